@@ -21,3 +21,5 @@ An independent tester of disks found these.
 **A full disk.** With one node stopped, 4 s of ENOSPC on another left a torn batch, and every partition waited for the stopped node. The writer knows that it never acknowledged a batch whose write failed, so it now zeroes that batch's first block. The tester's script resumed writes after 3 s (`TestFailedWriteIsNotReportedAsDamage` in internal/replication/wal). The wait remains if the overwrite fails too, as it may on a copy-on-write filesystem, or if only the sync fails and leaves a partial batch.
 
 **A clean restart (partly explained).** With the third node paused, 2 of 19 restarts after SIGTERM stopped writes, one of them for 39 s. One cause was found by reading the code: every start adds a segment, so retention may rewrite a group's state before the group starts. That erased the mark of the clean stop. The rewrite now keeps it (`TestStateRewritePreservesTailStatus` in internal/replication/multiraft). This fits the 39 s stall. The other one followed a node's first restart, which triggers retention only with less than 32 GiB free. Neither stall was reproduced, so another cause may remain.
+
+**A torn write (DISK-26).** An independent tester of power loss stopped one of three key nodes and cut the power of another. The cluster served nothing for 779 s, because the 10 minutes were counted in ticks, which a busy host stretches. They are now measured in time (`TestMajorityResumesAfterTornWrite`). The wait itself is the cost above: in a recycled segment, the unwritten part of a torn batch holds old data and cannot be told from damage.

@@ -97,6 +97,7 @@ func newReplica(config GroupConfig, log *groupLog, environment environment, logg
 		appliedIndex:    log.hardState.Commit,
 		recovery:        &recoveryState{isFirstStart: config.IsFirstStart, followsCrash: !config.IsFirstStart && !log.isClosed && log.hardState.Term > bootstrapPosition.Term},
 	}
+	r.recovery.startedAt = environment.getUptime()
 	if !r.needsRestore() {
 		r.appliedIndex = max(r.machine.GetDurableIndex(), bootstrapPosition.Index)
 		if r.appliedIndex < log.base.Index || r.appliedIndex > log.getLastIndex() {

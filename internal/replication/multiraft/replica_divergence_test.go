@@ -74,7 +74,9 @@ func TestMajorityResumesAfterTornWrite(t *testing.T) {
 		holders[0].damageTail(holders[0].store.syncedCount)
 		holders[0].boot()
 		others[0].boot()
-		s.runFor(time.Duration(damagedTailTimeoutTicks) * tickInterval)
+		// The ticks of a congested host fall behind the time.
+		holders[0].replica.recovery.startedAt -= damagedTailTimeout / 2
+		s.runFor(damagedTailTimeout / 2)
 		s.commitCommand(10 * time.Second)
 	})
 }

@@ -20,9 +20,10 @@ const (
 	// longerLogTimeoutTicks is how long it reserves its vote for a peer with a
 	// longer log, which may be unable to win.
 	longerLogTimeoutTicks = 100
-	// damagedTailTimeoutTicks replaces both timeouts while groupLog.mayLackEntries is set. It is
+	// damagedTailTimeout replaces both timeouts while groupLog.mayLackEntries is set. It is
 	// finite, because a torn write looks the same, and a majority must resume after a power loss.
-	damagedTailTimeoutTicks = int(10 * time.Minute / tickInterval)
+	// It does not count ticks, which congestion stretches.
+	damagedTailTimeout = 10 * time.Minute
 	// skippedTermCount exceeds the number of elections that an undetected rollback can undo.
 	skippedTermCount = 256
 )
@@ -40,8 +41,12 @@ type recoveryState struct {
 	catchUpIndex uint64
 	// elapsedTicks counts the ticks without a leader.
 	elapsedTicks int
-	isFirstStart bool
-	followsCrash bool
+	// startedAt is the environment's uptime at the replica's start.
+	startedAt time.Duration
+	// hasTailTimedOut means that damagedTailTimeout has passed.
+	hasTailTimedOut bool
+	isFirstStart    bool
+	followsCrash    bool
 	// hasSkippedTerms means that skipUnknownTerms has raised the term.
 	hasSkippedTerms bool
 }
@@ -148,7 +153,7 @@ func (r *replica) awaitsSilentVoter(voter wire.ReplicaID) bool {
 // an entry that a damaged batch of this replica helped to commit.
 func (r *replica) mayHideCommittedEntries(position entryID) bool {
 	state := r.recovery
-	if !r.log.mayLackEntries || state.elapsedTicks >= damagedTailTimeoutTicks {
+	if !r.log.mayLackEntries || state.hasTailTimedOut {
 		return false
 	}
 	hasAllReports := true
@@ -169,11 +174,12 @@ func (r *replica) tickRecovery() {
 	if r.recovery.elapsedTicks++; !r.log.mayLackEntries {
 		return
 	}
-	switch r.recovery.elapsedTicks {
-	case longerLogTimeoutTicks:
+	switch state := r.recovery; {
+	case state.elapsedTicks == longerLogTimeoutTicks:
 		r.logger.Logger.Warn("the log's last batch was torn or damaged, so the replica votes only after it has compared logs with the other voters",
-			"timeout", time.Duration(damagedTailTimeoutTicks)*tickInterval)
-	case damagedTailTimeoutTicks:
+			"timeout", damagedTailTimeout)
+	case !state.hasTailTimedOut && r.environment.getUptime()-state.startedAt >= damagedTailTimeout:
+		state.hasTailTimedOut = true
 		r.logger.Logger.Warn("the comparison of logs has timed out, so the replica treats its unreadable last batch as a torn write")
 	}
 }
