@@ -10,6 +10,10 @@
 its stored index and reopens the disk. It creates no file in place of one that it had loaded, takes no upload until repair has replaced that file, and ignores an index without a chunks file.
 A deletions file is compared by its size. A handoff first reads the damaged chunks again.
 
+**A missed trigger.** Files that were missing at a start were unknown to the node, so the volume took uploads until the controller had sealed it. `TestOpenVolumeWithoutFilesTakesNoChunks` failed in 3 of 4 runs
+once it no longer waited for that seal. The volume map now says which open volumes have held chunks, and a member without a file refuses uploads to them. The controller learns of a volume's first
+chunk from the next heartbeats; files that vanish from most members during a restart within that time are not recognized.
+
 **Test.** `TestFilesThatVanishFromRunningNodesTakeNoChunksAndReturn`, `TestVanishedChunksFileIsNotCreatedAgain`, `TestIndexOfAnotherChunksFileFreesNothing`, `TestReturnedDeletionsFileIsNotOverwritten`.
 
 **Cost.** Two more `stat` calls and two header reads for each batch; their time was not measured. A replaced file is scanned in full. No format changes.

@@ -109,16 +109,19 @@ func TestOpenVolumeWithoutFilesTakesNoChunks(t *testing.T) {
 	f := newFixture(t, blobtest.Options{})
 	chunks := f.writeChunks(20, testChunkBytes)
 	f.waitForCopies(f.Directories(), chunks)
+	firstChunks := slices.Clone(chunks)
 	waitForVolumes := func(condition string, holds func(*volumes.Record) bool) {
 		f.waitUntil(condition, func() bool {
 			return !slices.ContainsFunc(f.ListVolumes(), func(record *volumes.Record) bool {
-				return !holds(record) && slices.ContainsFunc(chunks, func(c chunk) bool { return c.volume == record.ID })
+				return !holds(record) && slices.ContainsFunc(firstChunks, func(c chunk) bool { return c.volume == record.ID })
 			})
 		})
 	}
 	waitForVolumes("the controller knows that the volumes have chunks", func(record *volumes.Record) bool { return record.HasHeldChunks })
 	var putBack func()
 	f.restartAll(func() { putBack = hideVolumeFiles(t, f.Directories()) })
+	// These writes race the sealing of the volumes.
+	chunks = append(chunks, f.writeChunks(20, testChunkBytes)...)
 	waitForVolumes("the volumes are sealed", func(record *volumes.Record) bool { return record.State == blobapi.VolumeSealed })
 	f.WaitUntilRepaired()
 	// The first client may still have the sealed volumes in its list of open ones.

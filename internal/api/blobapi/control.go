@@ -26,6 +26,8 @@ type Update struct {
 	Volumes VolumeList       `json:"volumes,omitempty"`
 	Disks   []DiskLocation   `json:"disks,omitempty"`
 	Nodes   []placement.Node `json:"nodes,omitempty"`
+	// UsedVolumes lists those of Volumes that are open and known to have held chunks.
+	UsedVolumes []VolumeID `json:"used_volumes,omitempty"`
 	// AreDisksFull means that only a lack of space keeps volumes from being opened. It is not part of Version.
 	AreDisksFull bool `json:"disks_full,omitempty"`
 }

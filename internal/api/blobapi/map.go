@@ -16,7 +16,11 @@ type Map struct {
 	OpenVolumes []Volume
 	volumes     btree.Map[VolumeID, Volume]
 	disks       map[DiskID]DiskLocation
+	usedVolumes btree.Set[VolumeID]
 }
+
+// HasHeldChunks reports whether the volume is open and a majority of its members must have a chunks file.
+func (m *Map) HasHeldChunks(id VolumeID) bool { return m.usedVolumes.Contains(id) }
 
 // GetVolume returns the zero Volume if the map lacks id.
 func (m *Map) GetVolume(id VolumeID) Volume {
@@ -38,7 +42,7 @@ func (m *Map) ApplyUpdate(update *Update) *Map {
 	if update.Version.HistoryID != m.Version.HistoryID {
 		m = new(Map)
 	}
-	next := &Map{Version: update.Version, OpenVolumes: m.OpenVolumes, volumes: *m.volumes.Copy(), disks: m.disks}
+	next := &Map{Version: update.Version, OpenVolumes: m.OpenVolumes, volumes: *m.volumes.Copy(), disks: m.disks, usedVolumes: *m.usedVolumes.Copy()}
 	if len(update.Disks) > 0 {
 		next.disks = make(map[DiskID]DiskLocation, len(m.disks)+len(update.Disks))
 		maps.Copy(next.disks, m.disks)
@@ -50,12 +54,16 @@ func (m *Map) ApplyUpdate(update *Update) *Map {
 	closed := map[VolumeID]bool{}
 	for _, volume := range update.Volumes {
 		previous, _ := next.volumes.Set(volume.ID, volume)
+		next.usedVolumes.Delete(volume.ID)
 		if previous.State == VolumeOpen && volume != previous {
 			closed[volume.ID] = true
 		}
 		if volume.State == VolumeOpen && volume != previous {
 			opened = append(opened, volume)
 		}
+	}
+	for _, id := range update.UsedVolumes {
+		next.usedVolumes.Insert(id)
 	}
 	if len(opened)+len(closed) > 0 {
 		next.OpenVolumes = append(slices.DeleteFunc(slices.Clone(m.OpenVolumes), func(volume Volume) bool { return closed[volume.ID] }), opened...)

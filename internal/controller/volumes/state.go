@@ -137,6 +137,9 @@ func (s *State) BuildUpdate(since, current placement.Version, nodes map[wire.Nod
 			return false
 		}
 		update.Volumes, lastIndex = append(update.Volumes, record.Volume), revision>>positionBits
+		if record.HasHeldChunks && record.IsWritable() {
+			update.UsedVolumes = append(update.UsedVolumes, record.ID)
+		}
 		return true
 	})
 	isInPage := func(index uint64) bool { return index > since.Index && index <= update.Version.Index }

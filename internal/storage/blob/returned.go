@@ -134,14 +134,18 @@ func (r *replica) compareDeletionsFile() error {
 	return err
 }
 
-// hasLostChunksFile reports whether the replica's chunks file has vanished while the node ran,
+// hasLostChunksFile reports whether the replica's chunks file may have vanished,
 // and repair has not replaced it. Its return would overwrite any upload in a new file.
 func (r *replica) hasLostChunksFile() bool {
 	if r.files.chunksID.Load() != 0 {
 		return false
 	}
-	_, hasChanged := r.disk.store.changedVolumes.Load(r.volume)
-	return hasChanged
+	if _, hasChanged := r.disk.store.changedVolumes.Load(r.volume); hasChanged || !r.disk.store.config.Volumes.GetMap().HasHeldChunks(r.volume) {
+		return hasChanged
+	}
+	// A member that missed every chunk before its deletion has only a deletions file, and nothing to copy.
+	index, _ := r.statFile(indexSuffix) // The write reports a failing disk.
+	return r.files.maxDeletionsBytes.Load() == 0 || index != nil
 }
 
 // watchForChangedFiles closes the disk once the files of a replica have changed, and have stopped growing.

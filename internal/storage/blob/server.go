@@ -101,12 +101,12 @@ func writeChunk(ctx context.Context, r *replica, target blobapi.Target, body *wi
 	if body.Err() != nil || len(data) > blobapi.MaxChunkBytes || header.Index > blobapi.MaxChunkIndex {
 		return nil, fmt.Errorf("chunk %d has %d bytes, expected a header and at most %d: %w", header.Index, len(data), blobapi.MaxChunkBytes, wire.ErrInvalid)
 	}
-	if r.hasLostChunksFile() {
-		return nil, fmt.Errorf("the chunks file of volume %s is missing: %w", r.volume, wire.ErrUnavailable)
-	}
 	if r.state.FindNextUpload(blobapi.UploadID{}).State == blobapi.ChunkAbsent {
 		// The controller seals a volume whose files are missing, because their return would overwrite a new file.
 		_ = r.disk.store.config.Volumes.RefreshMap(ctx, firstChunkTimeout) // Writes continue without the controller.
+	}
+	if r.hasLostChunksFile() {
+		return nil, fmt.Errorf("the chunks file of volume %s is missing: %w", r.volume, wire.ErrUnavailable)
 	}
 	return nil, r.state.Write(target, header.ChunkID, func() error { return r.storeChunk(header, data, iosched.Foreground) })
 }
