@@ -46,6 +46,9 @@ func (g *Group) runSnapshotTransfer(recipient wire.ReplicaID, term uint64) {
 }
 
 func (g *Group) sendSnapshot(recipient wire.ReplicaID, term uint64) error {
+	if err := g.flushForSnapshot(); err != nil {
+		return err
+	}
 	sent := new(sentSnapshot)
 	snapshot, offer, err := g.openSnapshot(recipient, term, sent)
 	if err != nil {
@@ -69,23 +72,44 @@ func (g *Group) sendSnapshot(recipient wire.ReplicaID, term uint64) error {
 	return writer.sendChunk(chunkLast)
 }
 
+// flushForSnapshot makes the next snapshot include the membership change that has added its recipient.
+func (g *Group) flushForSnapshot() error {
+	var flusher SnapshotFlusher
+	var index uint64
+	g.runTaskAndWait(func(r *replica) {
+		flusher, _ = r.machine.(SnapshotFlusher)
+		index = r.membership.Index
+	})
+	if flusher == nil {
+		return nil
+	}
+	return flusher.FlushForSnapshot(index)
+}
+
+// runTaskAndWait returns once the worker has run task, or the group has stopped.
+func (g *Group) runTaskAndWait(task func(*replica)) {
+	done := make(chan struct{})
+	g.enqueueTask(func(r *replica) {
+		task(r)
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-g.stopped:
+	}
+}
+
 // openSnapshot waits for the worker even while the group stops, so that no
 // opened snapshot is left unclosed. It links sent to the recipient.
 func (g *Group) openSnapshot(recipient wire.ReplicaID, term uint64, sent *sentSnapshot) (snapshot Snapshot, offer snapshotOffer, err error) {
 	err = errStopped
-	opened := make(chan struct{})
-	g.enqueueTask(func(r *replica) {
+	g.runTaskAndWait(func(r *replica) {
 		snapshot, offer, err = r.openSnapshot(recipient, term)
 		if err == nil {
 			sent.index = offer.Position.Index
 			r.findFollower(recipient).sentSnapshot = sent
 		}
-		close(opened)
 	})
-	select {
-	case <-opened:
-	case <-g.stopped:
-	}
 	return snapshot, offer, err
 }
 

@@ -95,6 +95,13 @@ type RangeSnapshot interface {
 	ListSplits() iter.Seq2[uint64, uint64]
 }
 
+// SnapshotFlusher is an optional extension of a StateMachine whose RequestFlush may wait for more changes.
+type SnapshotFlusher interface {
+	// FlushForSnapshot returns once a snapshot includes the entry at index, if that has been applied.
+	// It runs on the goroutine of a transfer.
+	FlushForSnapshot(index uint64) error
+}
+
 // SnapshotGate is an optional extension of StateMachine.
 type SnapshotGate interface {
 	// CheckSnapshot returns why the replica cannot take a snapshot of users now, or

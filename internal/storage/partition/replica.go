@@ -103,6 +103,14 @@ func (r *replica) GetDurableIndex() uint64 { return r.partition.GetDurableIndex(
 
 func (r *replica) RequestFlush() { r.server.engine.RequestFlush() }
 
+// FlushForSnapshot implements multiraft.SnapshotFlusher.
+func (r *replica) FlushForSnapshot(index uint64) error {
+	if r.partition.GetDurableIndex() >= index {
+		return nil
+	}
+	return r.server.engine.Flush()
+}
+
 func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
 	r.isLeader.Store(leadership.IsLeader)
 	r.deletions.reset()
