@@ -63,6 +63,7 @@ type Cluster interface {
 type KeyService interface {
 	WaitUntilArchived(ctx context.Context) error
 	ListErased(ctx context.Context, after keyapi.FeedPosition) (keyapi.ErasedPage, error)
+	ListUsers(ctx context.Context, cursor string, limit int) (keyapi.UserPage, error)
 	ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, error)
 }
 

@@ -62,11 +62,13 @@ func (c *testCluster) createStore(settings wire.ClusterSettings) *Store {
 func (c *testCluster) GetClusterVersion() wire.ClusterVersion {
 	return wire.ClusterVersion(c.version.Load())
 }
-func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID           { return []wire.NodeID{c.node} }
-func (c *testCluster) SaveJobState(context.Context, JobState) error           { return nil }
-func (c *testCluster) WaitUntilArchived(context.Context) error                { return nil }
-func (c *testCluster) IsLeader(wire.PartitionID) bool                         { return true }
-func (c *testCluster) GetRange() wire.Range                                   { return wire.Range{} }
+func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID { return []wire.NodeID{c.node} }
+func (c *testCluster) SaveJobState(context.Context, JobState) error { return nil }
+func (c *testCluster) WaitUntilArchived(context.Context) error      { return nil }
+func (c *testCluster) IsLeader(wire.PartitionID) bool               { return true }
+func (c *testCluster) GetRange() wire.Range                         { return wire.Range{} }
+func (c *testCluster) GetLostSpans() storageapi.SpanSet             { return nil }
+
 func (c *testCluster) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
 
 func (c *testCluster) GetTerm() uint64                     { return 1 }

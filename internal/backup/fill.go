@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -30,6 +31,10 @@ func (r *jobRun) fillPartitions(ctx context.Context, manifest *Manifest, ranges 
 	}
 	r.beginRangePhase(phaseImport, ranges)
 	err := runForPartitions(partitions, func(partition Partition) error { return r.fillPartition(ctx, manifest, partition) })
+	var unusedSpans storageapi.SpanSet
+	if err == nil {
+		unusedSpans, err = r.findUnusedSpans(ctx)
+	}
 	if err == nil {
 		// A partition that has finished no longer has its report.
 		err = r.saveState(ctx)
@@ -44,7 +49,7 @@ func (r *jobRun) fillPartitions(ctx context.Context, manifest *Manifest, ranges 
 		if overlapsAny(r.failedRanges, partition.Range) {
 			return nil
 		}
-		return r.finishFill(ctx, partition)
+		return r.finishFill(ctx, partition, unusedSpans.SelectUsers(partition.Range))
 	})
 	if err == nil && r.failure != nil {
 		err = fmt.Errorf("the backup cannot fill %d partitions; restore an earlier one with --all --lost-only: %w", len(r.failedRanges), r.getDamageError())
@@ -104,8 +109,8 @@ func (r *jobRun) fillPartition(ctx context.Context, manifest *Manifest, partitio
 }
 
 // finishFill returns once the controller knows that partition has finished.
-func (r *jobRun) finishFill(ctx context.Context, partition Partition) error {
-	_, err := r.runTask(ctx, &Task{Kind: TaskFinishFill, Partition: partition.ID, Range: partition.Range}, false)
+func (r *jobRun) finishFill(ctx context.Context, partition Partition, unusedSpans storageapi.SpanSet) error {
+	_, err := r.runTask(ctx, &Task{Kind: TaskFinishFill, Partition: partition.ID, Range: partition.Range, UnusedSpans: unusedSpans}, false)
 	isFilling := func(current Partition) bool { return current.IsFilling }
 	for err == nil && slices.ContainsFunc(r.Cluster.ListOverlapping(partition.Range), isFilling) {
 		err = wait.Sleep(ctx, retryDelay)

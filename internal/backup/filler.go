@@ -52,6 +52,8 @@ type filler struct {
 	// completed holds the users that are not in fill.Done yet. report covers both.
 	completed []wire.Range
 	report    TaskResult
+	// lostSpans holds those of the users in completed.
+	lostSpans []storageapi.Span
 	// These hold the users that are not in fill.Done, and that a request or the sweep has taken.
 	requestedUsers map[wire.StorageID]bool
 	sweptUsers     map[wire.StorageID]waitSignal
@@ -74,6 +76,9 @@ func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task 
 			return err
 		}
 		if task.Kind == TaskFinishFill {
+			if err := removeLostSpans(ctx, target, task.UnusedSpans); err != nil {
+				return err
+			}
 			return f.changeFill(ctx, storageapi.CommandFinishFill, storageapi.Fill{Revision: f.fill.Revision, Report: f.fill.Report})
 		}
 		if err := f.beginFill(ctx); err != nil {
@@ -245,7 +250,7 @@ func (f *filler) restoreRange(ctx context.Context, files *taskRepository, task T
 		if err != nil {
 			return err
 		}
-		f.addCompleted(users, &result, isSweep)
+		f.addCompleted(users, &result, nil, isSweep)
 	}
 	reader := f.worker.newRestoreReader(files)
 	for _, index := range f.indexes {
@@ -254,7 +259,7 @@ func (f *filler) restoreRange(ctx context.Context, files *taskRepository, task T
 		}
 		selected := index.Range.Intersect(users)
 		err := reader.RestoreEachUser(ctx, index, selected, f.worker.newImporter(task, selected), func(restored layers.RestoreResult) {
-			f.addCompleted(restored.Range, new(describeRestore(restored, reader)), isSweep)
+			f.addCompleted(restored.Range, new(describeRestore(restored, reader)), restored.LostSpans, isSweep)
 		})
 		if err != nil {
 			return err
@@ -263,14 +268,17 @@ func (f *filler) restoreRange(ctx context.Context, files *taskRepository, task T
 	return f.commitCompleted(ctx)
 }
 
-func (f *filler) addCompleted(users wire.Range, result *TaskResult, isSweep bool) {
+func (f *filler) addCompleted(users wire.Range, result *TaskResult, lostSpans storageapi.SpanSet, isSweep bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var skipped []wire.Range
 	if isSweep {
 		skipped = listUserRanges(maps.Keys(f.requestedUsers))
 	}
-	f.completed = append(f.completed, users.ListGaps(skipped)...)
+	completed := users.ListGaps(skipped)
+	if f.completed = append(f.completed, completed...); f.worker.config.Storage.TracksChanges() {
+		f.lostSpans = append(f.lostSpans, lostSpans.SelectUsers(completed...)...)
+	}
 
 	// An object of an awaited user exists only if an interrupted filler has restored it.
 	result.RestoredObjects, result.ExistingObjects = result.RestoredObjects+result.ExistingObjects, 0
@@ -288,9 +296,9 @@ func (f *filler) commitCompleted(ctx context.Context) (err error) {
 	f.commitMutex.Lock()
 	defer f.commitMutex.Unlock()
 	f.mutex.Lock()
-	change := storageapi.Fill{Revision: f.task.fillRevision, Done: wire.JoinRanges(f.completed...)}
+	change := storageapi.Fill{Revision: f.task.fillRevision, Done: wire.JoinRanges(f.completed...), LostSpans: storageapi.JoinSpans(f.lostSpans...)}
 	change.Report, err = json.Marshal(fillReport{TaskResult: f.report, Ancestries: f.ancestries})
-	f.completed = nil
+	f.completed, f.lostSpans = nil, nil
 	f.mutex.Unlock()
 	if err != nil || len(change.Done) == 0 {
 		return err
@@ -322,6 +330,7 @@ func (f *filler) keepWriters(ctx context.Context) error {
 		}
 	}
 	f.completed = listUserRanges(maps.Keys(leftovers.Writers))
+	f.lostSpans = f.fill.LostSpans.SelectUsers(f.completed...)
 	return f.commitCompleted(ctx)
 }
 

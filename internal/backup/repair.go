@@ -106,7 +106,11 @@ func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, t
 				pass.finder = reader.NewBlobFinder(task.Entries[0])
 				defer pass.finder.Close()
 			}
-			return pass.repairView(ctx, view)
+			err := pass.repairView(ctx, view)
+			if task.RepairedUsers == nil && !task.DryRun {
+				result.IncompleteRanges = listSpanUsers(view.GetLostSpans().SelectUsers(task.Range))
+			}
+			return err
 		})
 		result.RepairedVersions += pass.repairedCount.Load()
 		if err != nil || !pass.hasConflict.Load() {

@@ -83,6 +83,8 @@ type Task struct {
 	IsLost bool `json:"lost,omitempty"`
 	// BackupID is the backup of a fill.
 	BackupID string `json:"backup_id,omitempty"`
+	// UnusedSpans belong to no user. A TaskFinishFill removes them from the lost spans.
+	UnusedSpans storageapi.SpanSet `json:"unused_spans,omitempty"`
 	// Returned is the source of a TaskRecover.
 	Returned *ReturnedReplica `json:"returned,omitempty"`
 	// StartIndex is as in returned.Merge or export.ImportOptions.
@@ -93,6 +95,8 @@ type Task struct {
 	includeUser  func(wire.StorageID) bool
 	startedAt    time.Time
 	target       export.Target
+	// lostSpans are those of target when a restore of served users began.
+	lostSpans storageapi.SpanSet
 }
 
 func (t *Task) isFill() bool { return t.Kind == TaskFill || t.Kind == TaskFinishFill }
@@ -136,6 +140,9 @@ type TaskResult struct {
 	// Damage and OlderDamage are as in layers.InspectionResult.
 	Damage      layers.DamageList `json:"damage,omitempty"`
 	OlderDamage layers.DamageList `json:"older_damage,omitempty"`
+
+	// lostSpans is as in layers.RestoreResult.
+	lostSpans storageapi.SpanSet
 }
 
 func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Task) (TaskResult, error) {
@@ -202,15 +209,19 @@ func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, tas
 func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, task Task) (result TaskResult, _ error) {
 	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) (err error) {
 		// A new leader may not have applied the entry at StartIndex yet.
-		if _, err := target.GetFill(ctx); err != nil {
+		fill, err := target.GetFill(ctx)
+		if err != nil {
 			return err
 		}
-		if task.target = target; task.Kind == TaskRestore {
+		if task.target, task.lostSpans = target, fill.LostSpans; task.Kind == TaskRestore {
 			result, err = w.restoreUsers(ctx, files, task)
 		} else {
 			result, err = w.executeChainTask(ctx, files, task)
 		}
-		return err
+		if err != nil || len(task.lostSpans) == 0 || task.DryRun || len(task.ObjectIDs) > 0 || result.UnorderedObjects > 0 {
+			return err
+		}
+		return removeLostSpans(ctx, target, storageapi.NewRangeSpans(*cmp.Or(result.Covered, &task.Range)).Subtract(result.lostSpans))
 	})
 	return result, err
 }
@@ -223,6 +234,9 @@ func (w *Worker) restoreUsers(ctx context.Context, files *taskRepository, task T
 	}
 	reader := w.newRestoreReader(files)
 	reader.OmitsDamagedSpans = task.Overwrite
+	reader.IsUnrestorable = func(address storageapi.ObjectAddress) bool {
+		return !task.Overwrite && task.lostSpans.Overlaps(storageapi.Span{First: address, Last: address}) && mayLackVersions(task.target, address)
+	}
 	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task, entries[0].Range))
 	return describeRestore(restored, reader), err
 }
@@ -237,7 +251,7 @@ func (w *Worker) newRestoreReader(files *taskRepository) *layers.Reader {
 
 func describeRestore(restored layers.RestoreResult, reader *layers.Reader) TaskResult {
 	return TaskResult{
-		Covered: &restored.Range, ImportSummary: restored.ImportSummary,
+		Covered: &restored.Range, ImportSummary: restored.ImportSummary, lostSpans: restored.LostSpans,
 		DamagedObjects: restored.DamagedObjects, IncompleteRanges: restored.IncompleteRanges, Damage: reader.ListDamage(),
 	}
 }

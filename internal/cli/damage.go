@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -75,6 +76,8 @@ func printDamageReport(output io.Writer, report client.DamageReport) {
 		key := "unknown"
 		if object.Key != "" {
 			key = strconv.Quote(object.Key)
+		} else if strings.Trim(object.ObjectID, "0") == "" {
+			key = "unknown objects or settings in a damaged backup"
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", object.User, key, cmp.Or(object.VersionID, "-"), formatYesNo(object.IsHeld), object.ObjectID)
 	}

@@ -97,7 +97,7 @@ func (n *node) registerClientHandlers() {
 	n.Endpoint.Handle(keyapi.MethodGetCompressedErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getCompressedErasures)))
 	n.Endpoint.Handle(keyapi.MethodGetErasureStates, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasureStates)))
 	handleJSON(n, keyapi.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)
-	handleJSON(n, keyapi.MethodListUsers, gateways, leaderCall.listUsers)
+	handleJSON(n, keyapi.MethodListUsers, gateways|wire.RoleKey, leaderCall.listUsers)
 	handleJSON(n, keyapi.MethodListErased, everyRole, leaderCall.listErased)
 	handleJSON(n, keyapi.MethodCheckErased, everyRole, leaderCall.checkErased)
 	renewLease := onLeader(n, withRoot, leaderCall.renewLease)

@@ -8,6 +8,9 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 )
 
+// ErrDamagedBlob marks a failure of Source.ReadChunk that affects no other blob or record.
+var ErrDamagedBlob = errors.New("the source's copy of the blob is damaged")
+
 // BlobSeeker is a Source that can skip chunks without reading them.
 type BlobSeeker interface {
 	// SeekBlob makes ReadChunk continue with the blob at index of the current record.
@@ -39,6 +42,9 @@ func (im *importer) importBlobs(ctx context.Context, object *importedObject, blo
 			if err = im.seekBlob(index, skippedCount); err == nil {
 				err = im.copyBlob(ctx, object, &blobs[index])
 			}
+			if errors.Is(err, ErrDamagedBlob) && im.options.FillRevision != 0 {
+				err = im.keepDamagedBlob(ctx, commit, blob, adopted != nil, err)
+			}
 			skippedCount = 0
 		}
 		if err != nil {
@@ -46,6 +52,21 @@ func (im *importer) importBlobs(ctx context.Context, object *importedObject, blo
 		}
 	}
 	return nil
+}
+
+// keepDamagedBlob lets commit refer to the original chunks of a blob that could not be copied, and otherwise
+// returns cause. The version is then like any other with lost chunks: a disk that returns or a repair makes it readable.
+func (im *importer) keepDamagedBlob(ctx context.Context, commit *storageapi.Commit, blob storageapi.BlobRef, hasUpload bool, cause error) error {
+	if hasUpload {
+		return nil
+	}
+	upload, err := im.client.AdoptLostBlob(ctx, commit.User, blob)
+	if errors.Is(err, storageclient.ErrNotAdopted) {
+		return cause
+	} else if err == nil {
+		commit.Uploads = append(commit.Uploads, upload)
+	}
+	return err
 }
 
 // seekBlob advances the source to the blob at index, which follows skippedCount unread chunks.

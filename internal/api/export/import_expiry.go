@@ -40,20 +40,27 @@ func (im *importer) fetchRuleHistories(ctx context.Context, user wire.StorageID,
 		return histories, nil
 	}
 	if im.options.FillRevision != 0 {
-		// The cluster has lost the config, and gets that of the source.
-		if object, isObject := im.source.(ObjectSource); isObject {
-			histories.Bucket, _, err = storageapi.SplitConfig(object.GetUserConfig())
-		}
+		histories.Bucket, err = im.getSourceRuleHistory()
 		return histories, err
 	}
 	err = storageclient.RetryOverload(ctx, func() error {
 		config, err := im.client.GetConfig(ctx, user)
 		if err == nil {
 			histories.Bucket, _, err = storageapi.SplitConfig(config.Value)
+		} else if errors.Is(err, wire.ErrLostInBackup) {
+			histories.Bucket, err = im.getSourceRuleHistory()
 		}
 		return err
 	})
 	return histories, err
+}
+
+// getSourceRuleHistory applies if the cluster has lost the config, and gets that of the source.
+func (im *importer) getSourceRuleHistory() (history storageapi.RuleHistory, err error) {
+	if object, isObject := im.source.(ObjectSource); isObject {
+		history, _, err = storageapi.SplitConfig(object.GetUserConfig())
+	}
+	return history, err
 }
 
 // getClusterTime uses the local clock only while key leaders of release 0.3.0, which report no time, may run.

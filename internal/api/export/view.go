@@ -22,6 +22,8 @@ type View interface {
 	GetTerm() uint64
 	// DescribeAncestry returns the ancestry of users, or none if it is not needed or cannot be complete.
 	DescribeAncestry(users wire.Range) ([]Ancestry, error)
+	// GetLostSpans returns the partition's storageapi.Fill.LostSpans.
+	GetLostSpans() storageapi.SpanSet
 	// KnowsChangesSince reports whether the view holds every deletion after index.
 	KnowsChangesSince(index uint64) bool
 	// VisitSizes passes visit the size of each record and deletion of users, in

@@ -22,7 +22,8 @@ const (
 	// CommandResetUser deletes what earlier backups have left of User. StatusDeferred
 	// means that it must be repeated.
 	CommandResetUser
-	// CommandMarkFilled adds Done to the users that are done, and replaces Report.
+	// CommandMarkFilled adds Done to the users that are done, gives those that were not their part of
+	// LostSpans, and replaces Report.
 	CommandMarkFilled
 	// CommandFinishFill ends the fill, if every user is done, and replaces Report.
 	CommandFinishFill
@@ -42,6 +43,10 @@ const (
 // now on. Its User only selects the partition. It needs wire.ClusterVersion4.
 const CommandRecordDeletions = CommandAbandonReplicas + 1
 
+// CommandRemoveLostSpans subtracts the LostSpans of Command.Fill from the partition's, during or after
+// a fill. Its User only selects the partition. It needs wire.ClusterVersion4.
+const CommandRemoveLostSpans = CommandRecordDeletions + 1
+
 func (k CommandKind) liftsGuard() bool {
 	return k == CommandFinishRecovery || k == CommandAbandonReplicas
 }
@@ -52,10 +57,13 @@ const (
 	fillRecoveringFlag
 	fillAbandonedFlag
 	fillTermsFlag
+	fillLostSpansFlag
 )
 
 // IsFill reports whether the command has a Fill.
-func (k CommandKind) IsFill() bool { return k >= CommandBeginFill && k <= CommandFinishFill }
+func (k CommandKind) IsFill() bool {
+	return k >= CommandBeginFill && k <= CommandFinishFill || k == CommandRemoveLostSpans
+}
 
 // Fill says how the current incarnation of a partition got its first contents: from a
 // backup, or from a surviving replica. It is part of the partition's replicated state,
@@ -81,6 +89,9 @@ type Fill struct {
 	Sources []FillSource
 	// The contents were copied after StartRevision, and before EndRevision.
 	StartRevision, EndRevision Revision
+	// LostSpans is where the backup was unreadable, so that an absent record or config may have existed. It
+	// needs wire.ClusterVersion4. After a split it also has spans outside the partition's range.
+	LostSpans SpanSet
 }
 
 // FillSource says that the users of Range were copied as of Position.
@@ -144,6 +155,9 @@ func (f *Fill) encodeFlags() (flags byte) {
 	if slices.ContainsFunc(f.Sources, func(source FillSource) bool { return source.Term != 0 }) {
 		flags |= fillTermsFlag
 	}
+	if len(f.LostSpans) > 0 {
+		flags |= fillLostSpansFlag
+	}
 	return flags
 }
 
@@ -163,6 +177,9 @@ func (f *Fill) Append(buffer []byte) []byte {
 		if flags&fillTermsFlag != 0 {
 			buffer = wire.AppendUvarint(buffer, source.Term)
 		}
+	}
+	if flags&fillLostSpansFlag != 0 {
+		buffer = f.LostSpans.appendTo(buffer)
 	}
 	return buffer
 }
@@ -186,6 +203,9 @@ func DecodeFill(decoder *wire.Decoder) Fill {
 			source.Term = decoder.Uvarint()
 		}
 		fill.Sources = append(fill.Sources, source)
+	}
+	if flags&fillLostSpansFlag != 0 {
+		fill.LostSpans = decodeSpanSet(decoder)
 	}
 	return fill
 }

@@ -56,18 +56,8 @@ type adoption struct {
 // may return an upload too, whose chunks a commit that lists it deletes.
 // The caller must commit or abort the upload, and needs the storage role.
 func (c *Client) AdoptBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef) (storageapi.Upload, error) {
-	incarnation := c.getIncarnationOrder(user)
-	if incarnation == 0 || len(blob.Extents) == 0 {
-		return nil, ErrNotAdopted
-	}
-	upload := &adoption{client: c, user: user, description: storageapi.UploadDescription{ID: blob.Upload}}
-	// A retained record can share an upload with another record, and only one commit can take it.
-	if _, isTaken := c.adoptions.LoadOrStore(blob.Upload, upload); isTaken {
-		return nil, ErrNotAdopted
-	}
-	stamp, err := upload.openUpload(ctx, blob.Extents, incarnation)
+	upload, stamp, err := c.beginAdoption(ctx, user, blob, c.volumes.CheckAdoptable)
 	if err != nil {
-		upload.Abort()
 		return nil, err
 	}
 	request := blobapi.AdoptionRequest{
@@ -84,11 +74,44 @@ func (c *Client) AdoptBlob(ctx context.Context, user wire.StorageID, blob storag
 	return upload, nil
 }
 
+// AdoptLostBlob is AdoptBlob without any request to the volumes, which need only be known.
+func (c *Client) AdoptLostBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef) (storageapi.Upload, error) {
+	upload, _, err := c.beginAdoption(ctx, user, blob, func(volume blobapi.VolumeID) error {
+		if err := c.volumes.CheckAdoptable(volume); !errors.Is(err, wire.ErrNotFound) {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return upload, nil
+}
+
+// beginAdoption opens the upload of blob if checkVolume accepts each of its volumes.
+func (c *Client) beginAdoption(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, checkVolume func(blobapi.VolumeID) error) (*adoption, blobapi.Stamp, error) {
+	incarnation := c.getIncarnationOrder(user)
+	if incarnation == 0 || len(blob.Extents) == 0 {
+		return nil, blobapi.Stamp{}, ErrNotAdopted
+	}
+	upload := &adoption{client: c, user: user, description: storageapi.UploadDescription{ID: blob.Upload}}
+	// A retained record can share an upload with another record, and only one commit can take it.
+	if _, isTaken := c.adoptions.LoadOrStore(blob.Upload, upload); isTaken {
+		return nil, blobapi.Stamp{}, ErrNotAdopted
+	}
+	stamp, err := upload.openUpload(ctx, blob.Extents, incarnation, checkVolume)
+	if err != nil {
+		upload.Abort()
+		return nil, blobapi.Stamp{}, err
+	}
+	return upload, stamp, nil
+}
+
 // openUpload commits the adoption in the partition, and returns its stamp.
-func (a *adoption) openUpload(ctx context.Context, extents []blobapi.Extent, incarnation uint64) (blobapi.Stamp, error) {
+func (a *adoption) openUpload(ctx context.Context, extents []blobapi.Extent, incarnation uint64, checkVolume func(blobapi.VolumeID) error) (blobapi.Stamp, error) {
 	c := a.client
 	for _, extent := range extents {
-		if err := c.retryAdoption(ctx, func() error { return c.volumes.CheckAdoptable(extent.Volume) }); err != nil {
+		if err := c.retryAdoption(ctx, func() error { return checkVolume(extent.Volume) }); err != nil {
 			return blobapi.Stamp{}, err
 		}
 		a.description.Volumes = append(a.description.Volumes, extent.Volume)

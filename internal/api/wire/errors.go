@@ -39,8 +39,14 @@ var (
 // ErrOverloaded, as which release 0.3.0 decodes it.
 var ErrDiskFull error = &remoteError{message: "the disk is full", class: ErrOverloaded}
 
-// diskFullDetail marks an encoded ErrOverloaded as ErrDiskFull.
-const diskFullDetail = 1
+// ErrLostInBackup means that the answer depends on data that a restore could not read. It matches ErrCorrupt.
+var ErrLostInBackup error = &remoteError{message: "the data may have been in a damaged part of the backup that was restored", class: ErrCorrupt}
+
+// These mark an encoded ErrOverloaded as ErrDiskFull, and an ErrCorrupt as ErrLostInBackup.
+const (
+	diskFullDetail     = 1
+	lostInBackupDetail = 1
+)
 
 // errorClasses is indexed by the encoded error code; append only.
 var errorClasses = []error{
@@ -102,6 +108,8 @@ func AppendError(buffer []byte, err error) []byte {
 	detail := uint64(GetLeaderHint(err))
 	if errors.Is(errorClasses[code], ErrOverloaded) && errors.Is(err, ErrDiskFull) {
 		detail = diskFullDetail
+	} else if errors.Is(errorClasses[code], ErrCorrupt) && errors.Is(err, ErrLostInBackup) {
+		detail = lostInBackupDetail
 	}
 	buffer = AppendUvarint(append(buffer, code), detail)
 	return AppendString(buffer, err.Error())
@@ -121,6 +129,8 @@ func (d *Decoder) RemoteError() error {
 		decoded.class = &NotLeaderError{Leader: NodeID(detail)}
 	} else if errors.Is(decoded.class, ErrOverloaded) && detail == diskFullDetail {
 		decoded.class = ErrDiskFull
+	} else if errors.Is(decoded.class, ErrCorrupt) && detail == lostInBackupDetail {
+		decoded.class = ErrLostInBackup
 	}
 	return decoded
 }

@@ -1,8 +1,6 @@
 package layers
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -12,38 +10,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// ObjectAddress names an object of a user. A fence or config has the zero Object.
-type ObjectAddress struct {
-	User   wire.StorageID
-	Object [storageapi.ObjectIDBytes]byte
-}
-
-func (p ObjectAddress) compare(other ObjectAddress) int {
-	return cmp.Or(p.User.Compare(other.User), bytes.Compare(p.Object[:], other.Object[:]))
-}
-
-func (p ObjectAddress) appendTo(buffer []byte) []byte {
-	return append(append(buffer, p.User[:]...), p.Object[:]...)
-}
-
-func decodeAddress(decoder *wire.Decoder) (p ObjectAddress) {
-	decoder.Fill(p.User[:])
-	decoder.Fill(p.Object[:])
-	return p
-}
-
-// MarshalText returns the user and the object in hexadecimal.
-func (p ObjectAddress) MarshalText() ([]byte, error) {
-	return hex.AppendEncode(nil, p.appendTo(nil)), nil
-}
-
-// UnmarshalText decodes the output of MarshalText.
-func (p *ObjectAddress) UnmarshalText(text []byte) error {
-	decoded, err := hex.AppendDecode(nil, text)
-	decoder := wire.NewDecoder(decoded)
-	*p = decodeAddress(decoder)
-	return cmp.Or(err, decoder.Finish())
-}
+// ObjectAddress orders the items of a backup.
+type ObjectAddress = storageapi.ObjectAddress
 
 // GetUserRange returns the range from first up to and including last.
 func GetUserRange(first, last wire.StorageID) wire.Range {
@@ -68,13 +36,7 @@ func coverRanges(a, b wire.Range) wire.Range {
 
 // getLastAddress returns the highest address of users.
 func getLastAddress(users wire.Range) ObjectAddress {
-	last := ObjectAddress{User: users.End, Object: [storageapi.ObjectIDBytes]byte(bytes.Repeat([]byte{0xff}, storageapi.ObjectIDBytes))}
-	for index := range slices.Backward(last.User[:]) {
-		if last.User[index]--; last.User[index] != 0xff {
-			break
-		}
-	}
-	return last
+	return storageapi.NewRangeSpan(users).Last
 }
 
 // Digest is a SHA-256 hash.

@@ -45,7 +45,9 @@ func (generatedView) VisitBlobRecords(wire.Range, func(*export.Item) error) erro
 	return errors.ErrUnsupported
 }
 
-func (generatedView) GetRange() wire.Range                                     { return wire.Range{} }
+func (generatedView) GetRange() wire.Range               { return wire.Range{} }
+func (v generatedView) GetLostSpans() storageapi.SpanSet { return nil }
+
 func (v generatedView) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
 
 func (v generatedView) GetTerm() uint64             { return 1 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
@@ -73,6 +74,8 @@ type Index struct {
 	LargeUsers []UserSize `json:"large_users,omitempty"`
 	// IncompleteUsers have an object that was unavailable, or of which no replica had an intact copy.
 	IncompleteUsers []ObjectAddress `json:"incomplete_users,omitempty"`
+	// LostSpans is what the partition itself lacked after a restore from a damaged backup.
+	LostSpans storageapi.SpanSet `json:"lost_spans,omitempty"`
 }
 
 // CopyPosition is the last Raft entry that the copies of the users of Range reflect.
@@ -147,6 +150,7 @@ func (x Index) clip(ranges ...wire.Range) Index {
 	}
 	x.LargeUsers = slices.DeleteFunc(slices.Clone(x.LargeUsers), func(size UserSize) bool { return !containsUser(ranges, size.Position.User) })
 	x.IncompleteUsers = slices.DeleteFunc(slices.Clone(x.IncompleteUsers), func(at ObjectAddress) bool { return !containsUser(ranges, at.User) })
+	x.LostSpans = x.LostSpans.SelectUsers(ranges...)
 	return x
 }
 
@@ -167,6 +171,7 @@ func (x *Index) appendContents(next Index) {
 	x.Positions, x.Ancestries = append(x.Positions, next.Positions...), append(x.Ancestries, next.Ancestries...)
 	x.LargeUsers = append(x.LargeUsers, next.LargeUsers...)
 	x.IncompleteUsers = append(x.IncompleteUsers, next.IncompleteUsers...)
+	x.LostSpans = append(x.LostSpans, next.LostSpans...)
 }
 
 func (x *Index) listSegments() (segments []Segment) {

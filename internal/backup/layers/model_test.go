@@ -196,7 +196,9 @@ type modelView struct {
 	users wire.Range
 }
 
-func (v modelView) GetRange() wire.Range                                   { return v.users }
+func (v modelView) GetRange() wire.Range             { return v.users }
+func (v modelView) GetLostSpans() storageapi.SpanSet { return nil }
+
 func (v modelView) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
 
 func (v modelView) GetTerm() uint64  { return 1 }

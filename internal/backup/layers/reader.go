@@ -21,6 +21,8 @@ type Reader struct {
 	// OmitsDamagedSpans also omits the objects that later layers have within a damaged span. They
 	// may lack older versions, and so must not replace an existing object.
 	OmitsDamagedSpans bool
+	// IsUnrestorable, unless nil, selects the objects that a restore reports as lost instead of importing them.
+	IsUnrestorable func(ObjectAddress) bool
 
 	files repository.Repository
 	// cache, unless nil, keeps the segments that were read since rotateCache was last
@@ -71,7 +73,7 @@ type cursor struct {
 
 // compareElements puts a damaged span before the items at its address.
 func compareElements(a, b *element) int {
-	if order := a.address.compare(b.address); order != 0 {
+	if order := a.address.Compare(b.address); order != 0 {
 		return order
 	} else if a.item == nil {
 		return -1
@@ -119,7 +121,7 @@ type spanFilter struct {
 }
 
 func (f *spanFilter) isKept(next *element, depth int) bool {
-	f.spans = slices.DeleteFunc(f.spans, func(span hiddenSpan) bool { return span.last.compare(next.address) < 0 })
+	f.spans = slices.DeleteFunc(f.spans, func(span hiddenSpan) bool { return span.last.Compare(next.address) < 0 })
 	if len(f.spans) == 0 {
 		return true
 	} else if !f.keepsNewer || slices.ContainsFunc(f.spans, func(span hiddenSpan) bool { return span.depth >= depth }) {
@@ -185,7 +187,7 @@ func (r *Reader) mergeCatalog(ctx context.Context, index Index, users wire.Range
 				continue
 			}
 			for record, err := range r.mergeRecords(ctx, index, next.getUsers()) {
-				isInSpan := record.address.compare(next.address) >= 0 && record.address.compare(next.lastAddress) <= 0
+				isInSpan := record.address.Compare(next.address) >= 0 && record.address.Compare(next.lastAddress) <= 0
 				if (record.item == nil || (isInSpan && len(record.item.blobs) > 0)) && !yield(record, err) {
 					return
 				}
@@ -231,8 +233,8 @@ func newItemCursor(elements iter.Seq2[element, error]) *itemCursor {
 
 // visitSpan visits the items from first up to and including last, and skips damaged spans.
 func (c *itemCursor) visitSpan(first, last ObjectAddress, visit func(*item) error) error {
-	for c.head == nil || c.head.getAddress().compare(last) <= 0 {
-		if c.head != nil && c.head.getAddress().compare(first) >= 0 {
+	for c.head == nil || c.head.getAddress().Compare(last) <= 0 {
+		if c.head != nil && c.head.getAddress().Compare(first) >= 0 {
 			if err := visit(c.head); err != nil {
 				return err
 			}

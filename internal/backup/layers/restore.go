@@ -3,8 +3,10 @@ package layers
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,11 +28,31 @@ type ImportFunc func(ctx context.Context, source export.Source) (export.ImportSu
 type RestoreResult struct {
 	export.ImportSummary
 	Range wire.Range
-	// DamagedObjects were not restored, because a blob is damaged or the backup found no
+	// DamagedObjects are not readable, because a blob is damaged or the backup found no
 	// intact replica. The objects in damaged segments cannot be counted.
 	DamagedObjects uint64
 	// IncompleteRanges hold the users who may lack an object.
 	IncompleteRanges []wire.Range
+	// LostSpans is where a record or config of those users may be missing.
+	LostSpans storageapi.SpanSet
+}
+
+// spanCollector gathers the spans of one index that cannot be restored. It is safe for concurrent use.
+type spanCollector struct {
+	mutex sync.Mutex
+	spans storageapi.SpanSet
+}
+
+func (c *spanCollector) addSpan(first, last ObjectAddress) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.spans = storageapi.JoinSpans(append(slices.Clip(c.spans), storageapi.Span{First: first, Last: last})...)
+}
+
+func (c *spanCollector) selectUsers(users wire.Range) storageapi.SpanSet {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.spans.SelectUsers(users)
 }
 
 // Restore imports the objects of entry, except those that damaged files hold. Unless
@@ -44,7 +66,7 @@ func (r *Reader) Restore(ctx context.Context, entry Entry, timeLimit time.Durati
 	defer stop()
 	s := &restorer{
 		reader: r, importItems: importItems, transfers: semaphore.NewWeighted(maxTransferChunkCount), readElement: readElement,
-		result: RestoreResult{Range: entry.Range},
+		result: RestoreResult{Range: entry.Range}, damagedSpans: &spanCollector{spans: index.LostSpans},
 	}
 	if timeLimit > 0 {
 		s.deadline = time.Now().Add(timeLimit)
@@ -68,7 +90,14 @@ func (s *restorer) importAll(ctx context.Context) error {
 		s.addSummary(summary)
 		return err
 	})
-	return s.imports.Wait()
+	err := s.imports.Wait()
+	// A span may have begun at an earlier user.
+	spans := s.damagedSpans.selectUsers(s.result.Range)
+	for _, span := range spans {
+		s.recordIncomplete(GetUserRange(span.First.User, span.Last.User), 0)
+	}
+	s.result.LostSpans = storageapi.JoinSpans(append(s.lostObjects, spans...)...)
+	return err
 }
 
 // restorer is the export.Source of the small objects without blobs. It gives each
@@ -80,6 +109,8 @@ type restorer struct {
 	imports     *errgroup.Group
 	transfers   *semaphore.Weighted
 	deadline    time.Time
+	// damagedSpans is shared by the restorers of one index.
+	damagedSpans *spanCollector
 
 	readElement func() (element, error, bool)
 	// head is the next element, or nil at the end.
@@ -93,6 +124,8 @@ type restorer struct {
 
 	mutex  sync.Mutex
 	result RestoreResult
+	// lostObjects holds the span of each object of which a record was omitted.
+	lostObjects []storageapi.Span
 }
 
 func (s *restorer) advanceHead() error {
@@ -126,6 +159,13 @@ func (s *restorer) recordIncomplete(users wire.Range, objectCount uint64) {
 	}
 }
 
+func (s *restorer) recordLostObject(address ObjectAddress) {
+	s.recordIncomplete(GetUserRange(address.User, address.User), 1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lostObjects = append(s.lostObjects, storageapi.Span{First: address, Last: address})
+}
+
 func (s *restorer) ReadChunk() ([]byte, error) { return nil, io.EOF }
 
 func (s *restorer) Next() (export.Item, error) {
@@ -135,7 +175,7 @@ func (s *restorer) Next() (export.Item, error) {
 		case s.head == nil:
 			err = io.EOF
 		case s.head.item == nil:
-			s.recordIncomplete(s.head.getUsers(), 0)
+			s.damagedSpans.addSpan(s.head.address, s.head.lastAddress)
 			err = s.advanceHead()
 		default:
 			err = s.dispatchObject()
@@ -154,7 +194,7 @@ func (s *restorer) Next() (export.Item, error) {
 func (s *restorer) takeItem(address ObjectAddress) (*item, error) {
 	// A lost noncurrent version or part stays in every later backup, and must not cost the other versions.
 	for s.head != nil && s.head.address == address && s.head.item.isLostAndNotCurrent() {
-		s.recordIncomplete(GetUserRange(address.User, address.User), 1)
+		s.recordLostObject(address)
 		if err := s.advanceHead(); err != nil {
 			return nil, err
 		}
@@ -184,6 +224,9 @@ func (s *restorer) dispatchObject() error {
 	}
 	sizeBytes, chunkCount := 0, 0
 	var err error
+	if s.reader.IsUnrestorable != nil && s.reader.IsUnrestorable(object.address) {
+		err = errIncompleteObject
+	}
 	for sizeBytes < maxBufferedObjectBytes && err == nil {
 		var next *item
 		if next, err = s.takeItem(object.address); next == nil {
@@ -219,9 +262,12 @@ func (s *restorer) dispatchObject() error {
 
 func (s *restorer) importObject(object *objectSource) error {
 	summary, err := s.importItems(s.ctx, object)
-	if s.addSummary(summary); object.damage != nil {
-		err = object.damage
-	} else if IsDamage(err) {
+	if object.damage != nil && err == nil {
+		// The import has kept the records, which refer to lost chunks.
+		summary.RestoredObjects = 0
+		s.recordIncomplete(GetUserRange(object.address.User, object.address.User), 1)
+	}
+	if s.addSummary(summary); object.damage == nil {
 		return err // The cluster failed, not the backup.
 	}
 	return s.handleObjectError(object.address, err)
@@ -231,7 +277,7 @@ func (s *restorer) handleObjectError(address ObjectAddress, err error) error {
 	if !errors.Is(err, wire.ErrCorrupt) {
 		return err
 	}
-	s.recordIncomplete(GetUserRange(address.User, address.User), 1)
+	s.recordLostObject(address)
 	return nil
 }
 
@@ -284,5 +330,8 @@ func (o *objectSource) SeekBlob(index int) {
 
 func (o *objectSource) ReadChunk() ([]byte, error) {
 	chunk, err := o.chunks.ReadChunk()
+	if errors.Is(err, wire.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", export.ErrDamagedBlob, err)
+	}
 	return chunk, o.recordError(err)
 }

@@ -21,11 +21,11 @@ func (r *Reader) RestoreEachUser(ctx context.Context, index Index, users wire.Ra
 	imports.SetLimit(maxConcurrentUserCount)
 	readElement, stop := iter.Pull2(r.mergeRecords(ctx, index, users))
 	defer stop()
-	transfers := semaphore.NewWeighted(maxTransferChunkCount)
+	transfers, damagedSpans := semaphore.NewWeighted(maxTransferChunkCount), &spanCollector{spans: index.LostSpans}
 	for head := (*element)(nil); ; users.Start = head.address.User {
 		s := &restorer{
 			reader: r, importItems: importItems, transfers: transfers, readElement: readElement,
-			head: head, nextUser: make(chan *element, 1), result: RestoreResult{Range: users},
+			head: head, nextUser: make(chan *element, 1), result: RestoreResult{Range: users}, damagedSpans: damagedSpans,
 		}
 		imports.Go(func() error {
 			defer close(s.nextUser)

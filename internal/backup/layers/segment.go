@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
@@ -76,7 +77,7 @@ func (w *segmentWriter) flushSegment(ctx context.Context) error {
 	}
 	table := wire.AppendUvarint(nil, uint64(len(w.blocks)))
 	for _, block := range w.blocks {
-		table = append(wire.AppendUvarint(block.last.appendTo(block.first.appendTo(table)), uint64(block.sizeBytes)), block.digest[:]...)
+		table = append(wire.AppendUvarint(block.last.Append(block.first.Append(table)), uint64(block.sizeBytes)), block.digest[:]...)
 	}
 	first, last, content := w.blocks[0].first, w.blocks[len(w.blocks)-1].last, slices.Concat(w.content, table)
 	segment := Segment{
@@ -148,7 +149,7 @@ func (s *segmentRead) readTable(ctx context.Context) (blocks []blockLocation, _ 
 	}
 	decoder, offset := wire.NewDecoder(table), int64(0)
 	for range decoder.Count(minTableRowBytes) {
-		block := blockLocation{first: decodeAddress(decoder), last: decodeAddress(decoder), offset: offset, sizeBytes: int64(decoder.Uvarint())}
+		block := blockLocation{first: storageapi.DecodeObjectAddress(decoder), last: storageapi.DecodeObjectAddress(decoder), offset: offset, sizeBytes: int64(decoder.Uvarint())}
 		decoder.Fill(block.digest[:])
 		if offset += block.sizeBytes; s.users.Overlaps(GetUserRange(block.first.User, block.last.User)) {
 			blocks = append(blocks, block)

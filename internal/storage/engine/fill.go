@@ -44,6 +44,14 @@ func (p *Partition) GetFill() storageapi.Fill {
 	return p.state.Fill
 }
 
+// GetLostSpans returns the LostSpans of State.Fill. It fails unless the partition serves user.
+func (p *Partition) GetLostSpans(user wire.StorageID) (storageapi.SpanSet, error) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	_, err := p.checkUser(user)
+	return p.state.Fill.LostSpans, err
+}
+
 // GetGroupState returns what the controller must know of the replica's state.
 func (p *Partition) GetGroupState() placement.GroupState {
 	p.mutex.RLock()
@@ -158,7 +166,7 @@ func (s *State) beginIncarnation(incarnation, appliedTerm, index uint64) {
 	if !s.Fill.IsActive {
 		source := storageapi.FillSource{Range: s.Range, Position: storageapi.PartitionPosition{Incarnation: s.Incarnation, Index: s.AppliedIndex}, Term: appliedTerm}
 		revision := storageapi.NewRevision(index, 0)
-		s.Fill = storageapi.Fill{Sources: []storageapi.FillSource{source}, StartRevision: revision, EndRevision: revision}
+		s.Fill = storageapi.Fill{Sources: []storageapi.FillSource{source}, StartRevision: revision, EndRevision: revision, LostSpans: s.Fill.LostSpans}
 	}
 	s.Incarnation, s.Fill.IsRecovering, s.Fill.AreReplicasAbandoned = incarnation, true, false
 }

@@ -102,7 +102,8 @@ func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (st
 			return storageapi.StatusErased, nil
 		}
 		return a.applyUserCommit(command, user.GetRevision(), revision)
-	case storageapi.CommandBeginFill, storageapi.CommandResetUser, storageapi.CommandMarkFilled, storageapi.CommandFinishFill:
+	case storageapi.CommandBeginFill, storageapi.CommandResetUser, storageapi.CommandMarkFilled, storageapi.CommandFinishFill,
+		storageapi.CommandRemoveLostSpans:
 		return a.applyFillCommand(command, revision)
 	case storageapi.CommandFinishRecovery, storageapi.CommandAbandonReplicas:
 		return a.liftGuard(command), nil
@@ -112,6 +113,7 @@ func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (st
 	case storageapi.CommandFence:
 		if !user.IsFenced() {
 			a.transaction.Fence(command.User, revision)
+			a.removeLostSpans(command.User)
 		}
 		return storageapi.StatusOK, nil
 	case storageapi.CommandSetHold, storageapi.CommandReleaseHold:

@@ -34,13 +34,16 @@ func (a *applier) applyUserCommit(command *storageapi.Command, configRevision, r
 	if status != storageapi.StatusOK {
 		return status, nil
 	}
-	if !isFill && !command.IgnoreConfig && command.ConfigRevision != configRevision {
+	if !isFill && !command.IgnoreConfig && (command.ConfigRevision != configRevision || a.assumesLostConfig(command)) {
 		return storageapi.StatusConfigChanged, nil
 	}
 	status, err := a.applyCommit(command, revision)
 	state := a.transaction.GetState()
 	if err != nil || status != storageapi.StatusOK || isFill || (state.Incarnation == 0 && !state.RecordsDeletions) {
 		return status, err
+	}
+	if deletesLostSpans(command) {
+		a.removeLostSpans(command.User)
 	}
 	a.recordDeletions(command, revision)
 	if state.Fill.IsActive && changesContents(command) {
@@ -86,6 +89,8 @@ func (a *applier) applyFillCommand(command *storageapi.Command, revision uint64)
 	state, change := a.transaction.GetState(), command.Fill
 	fill := &state.Fill
 	switch {
+	case command.Kind == storageapi.CommandRemoveLostSpans:
+		fill.LostSpans = fill.LostSpans.Subtract(change.LostSpans)
 	case !fill.IsActive:
 		return storageapi.StatusConditionFailed, nil
 	case command.Kind == storageapi.CommandBeginFill:
@@ -99,6 +104,7 @@ func (a *applier) applyFillCommand(command *storageapi.Command, revision uint64)
 	case command.Kind == storageapi.CommandResetUser:
 		return a.resetUser(command.User, revision)
 	case command.Kind == storageapi.CommandMarkFilled:
+		replaceLostSpans(fill, change)
 		fill.Done, fill.Report = wire.JoinRanges(slices.Concat(fill.Done, change.Done)...), change.Report
 	case len(state.Range.ListGaps(fill.Done)) > 0:
 		return storageapi.StatusConditionFailed, nil

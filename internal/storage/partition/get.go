@@ -15,6 +15,7 @@ type lookup struct {
 	// Item has an empty Key in a request for the user's config.
 	engine.Item
 	configRevision storageapi.Revision
+	lostSpans      storageapi.SpanSet
 	err            error
 }
 
@@ -65,7 +66,7 @@ func (r *replica) appendLookups(lookups []lookup, requests *wire.Decoder) []look
 
 func (r *replica) findEntry(user wire.StorageID, key []byte) lookup {
 	found := lookup{Item: engine.Item{User: user, Key: key}}
-	if len(key) > 0 {
+	if found.lostSpans, found.err = r.partition.GetLostSpans(user); found.err == nil && len(key) > 0 {
 		found.Entry, found.configRevision, found.err = r.partition.Get(user, key)
 	}
 	if len(found.Blobs) > 1 {
@@ -90,12 +91,18 @@ func (r *replica) finishLookup(found *lookup, scratch *[]byte) (result storageap
 }
 
 func (r *replica) readFoundRecord(found *lookup, scratch *[]byte) (record storageapi.Record, err error) {
-	if len(found.Key) == 0 {
-		record.Value, record.Revision, err = r.partition.GetConfig(found.User)
-		return record, err
-	}
 	if found.err != nil {
 		return record, found.err
+	}
+	if len(found.Key) == 0 {
+		record.Value, record.Revision, err = r.partition.GetConfig(found.User)
+		if err == nil && len(record.Value) == 0 && found.lostSpans.Overlaps(storageapi.NewConfigSpan(found.User)) {
+			err = wire.ErrLostInBackup
+		}
+		return record, err
+	}
+	if err := found.checkLostSpans(); err != nil {
+		return record, err
 	}
 	return r.readRecord(&found.Item, true, scratch)
 }

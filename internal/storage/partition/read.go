@@ -38,6 +38,9 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 		return nil, err
 	}
 	r.usage.recordBatch(&r.usage.readCount, 1, scan.User)
+	if err := r.checkScanIsComplete(&scan); err != nil {
+		return nil, err
+	}
 	var result storageapi.ScanResult
 	err := retryAfterCorruption(func() error {
 		page, err := r.partition.Scan(&scan, maxReplyBytes)

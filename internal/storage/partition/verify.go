@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -110,6 +111,10 @@ func (r *replica) serveFindDamaged(request *wire.Decoder, reply []byte) ([]byte,
 	var report storageapi.DamageReport
 	if page.More {
 		report.After = page.Items[len(page.Items)-1].Key
+	}
+	selectsLostSpans := !scan.IsRetained && len(scan.After) == 0 && bytes.HasPrefix(storageapi.LostSpansKey[:], scan.Prefix)
+	if selectsLostSpans && r.partition.GetFill().LostSpans.Overlaps(storageapi.NewPrefixSpan(scan.User, nil)) {
+		report.Records = append(report.Records, storageapi.Record{Key: storageapi.LostSpansKey[:]})
 	}
 	for _, item := range damaged {
 		summary, _ := r.readRecord(&item, false, new([]byte)) // Meta stays empty if it is damaged too.

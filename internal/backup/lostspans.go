@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+)
+
+// maxSpansPerCommand keeps a command far below storageapi.MaxCommitBytes.
+const maxSpansPerCommand = 16384
+
+// findUnusedSpans returns the parts of the job's incomplete ranges that belong to no live user. They
+// must not stay lost, or a user who is created later would get 503.
+func (r *jobRun) findUnusedSpans(ctx context.Context) (storageapi.SpanSet, error) {
+	ranges, err := parseRanges(r.state.Result.IncompleteRanges)
+	if err != nil || len(ranges) == 0 || r.Cluster.GetClusterVersion() < wire.ClusterVersion4 {
+		return nil, err
+	}
+	incomplete := storageapi.NewRangeSpans(ranges...)
+	var used []storageapi.Span
+	for cursor := ""; ; {
+		pageContext, cancel := context.WithTimeout(ctx, stallTimeout)
+		page, err := r.Keys.ListUsers(pageContext, cursor, keyapi.MaxBatchUserCount)
+		if cancel(); err != nil {
+			return nil, err
+		}
+		for _, user := range page.Users {
+			if span := storageapi.NewPrefixSpan(user.StorageID, nil); incomplete.Overlaps(span) {
+				used = append(used, span)
+			}
+		}
+		if cursor = page.NextCursor; cursor == "" {
+			return incomplete.Subtract(storageapi.JoinSpans(used...)), nil
+		}
+	}
+}
+
+// removeLostSpans removes resolved from the storageapi.Fill.LostSpans of target.
+func removeLostSpans(ctx context.Context, target export.Target, resolved storageapi.SpanSet) error {
+	fill, err := target.GetFill(ctx)
+	if err != nil {
+		return err
+	}
+	resolved = slices.DeleteFunc(slices.Clone(resolved), func(span storageapi.Span) bool { return !fill.LostSpans.Overlaps(span) })
+	for batch := range slices.Chunk(resolved, maxSpansPerCommand) {
+		if err := target.ChangeFill(ctx, storageapi.CommandRemoveLostSpans, batch[0].First.User, storageapi.Fill{LostSpans: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayLackVersions reports whether target has several versions of the object at address. If that is in a lost
+// span, older ones may be missing. A restore cannot add them, because the ID of the current version is encrypted.
+func mayLackVersions(target export.Target, address storageapi.ObjectAddress) bool {
+	state, _ := target.ReadObjectState(address.User, address.Object[:]) // The import reads the state too, and handles the error.
+	return slices.ContainsFunc(state.Records, func(record storageapi.Record) bool {
+		return !record.Deleted && !storageapi.IsHeadKey(record.Key) && !storageapi.IsUploadKey(record.Key)
+	})
+}
+
+// listSpanUsers returns a bounded number of ranges that cover the users of spans.
+func listSpanUsers(spans storageapi.SpanSet) (ranges []wire.Range) {
+	for _, span := range spans {
+		ranges = append(ranges, layers.GetUserRange(span.First.User, span.Last.User))
+	}
+	ranges, _ = parseRanges(appendRanges(nil, ranges))
+	return ranges
+}
