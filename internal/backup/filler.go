@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -71,6 +72,9 @@ func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task 
 	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) (err error) {
 		if f.target = target; w.config.Storage.TracksChanges() {
 			f.task.target = target
+			f.task.locateBlobs = sync.OnceValue(func() storageclient.BlobLocations {
+				return w.config.Storage.LocateBlobs(ctx, task.Range, func() { files.requestCount.Add(1) })
+			})
 		}
 		if f.fill, err = target.GetFill(ctx); err != nil || !f.fill.IsActive {
 			return err

@@ -218,7 +218,10 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects
 		result.DamagedObjects, result.UnorderedObjects = summary.UnreadableObjects, summary.UnorderedObjects
-		return err
+		if err != nil || task.DryRun || result.DamagedObjects+result.UnorderedObjects > 0 {
+			return err
+		}
+		return removeLostSpans(ctx, target, findMergedSpans(&merge))
 	})
 	if errors.Is(err, wire.ErrDenied) || errors.Is(err, wire.ErrWrongRange) {
 		err = fmt.Errorf("this node no longer leads all users of the task: %w", wire.ErrNotLeader)

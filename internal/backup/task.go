@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -94,6 +95,7 @@ type Task struct {
 	fillRevision storageapi.Revision
 	includeUser  func(wire.StorageID) bool
 	startedAt    time.Time
+	locateBlobs  func() storageclient.BlobLocations
 	target       export.Target
 	// lostSpans are those of target when a restore of served users began.
 	lostSpans storageapi.SpanSet
@@ -280,7 +282,7 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{
 		Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime,
 		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
-		Target: task.target, StartIndex: task.StartIndex,
+		Target: task.target, StartIndex: task.StartIndex, LocateBlobs: task.locateBlobs,
 	})
 	// A leader accepts no commits from other storage nodes. That stops an import
 	// on a node that was paused while another node finished the task.

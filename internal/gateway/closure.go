@@ -124,6 +124,10 @@ func (r *userRequest) checkExists(configRevision storageapi.Revision) (err error
 	if configRevision != r.getPolicy().configRevision {
 		_, err = r.loadConfig()
 	}
+	if errors.Is(err, wire.ErrLostInBackup) && configRevision == 0 {
+		// Intact objects stay readable. Storage refuses the reads and commits that depend on the lost settings.
+		_, err = r.decryptConfig(storageapi.UserConfig{})
+	}
 	if err == nil && r.getPolicy().hasFlag(policyClosed) {
 		_, err = r.fetchCancelledClosure()
 	}

@@ -62,7 +62,7 @@ func TestBackupReplacesMissingFileWithoutVerification(t *testing.T) {
 	d.RunCLI("backup", "verify", first.ID, "--decrypt")
 }
 
-func TestRestoreOfLostPartitionsOmitsOnlyTheDamagedPhoto(t *testing.T) {
+func TestRestoreOfLostPartitionsLosesOnlyTheDamagedPhoto(t *testing.T) {
 	t.Parallel()
 	d := startDataset(t, "", 24)
 	d.putPhotos(d.userIDs[:1])
@@ -72,9 +72,20 @@ func TestRestoreOfLostPartitionsOmitsOnlyTheDamagedPhoto(t *testing.T) {
 	harness.RequireNoError(t, harness.FlipBit(d.listFiles("blobs/*/*/" + damagedPath)[0], 100))
 	d.wipeStorageNodes(3)
 	d.expectFailure(damagedPath, "restore", backup.ID, "--all", "--lost-only", "--yes")
-	delete(d.expected, objectPath{d.userIDs[0], "photo"})
+	photo := objectPath{d.userIDs[0], "photo"}
+	delete(d.everWritten, photo)
 	d.checkObjects()
+	d.expectUnavailable(photo.userID, photo.name)
+	if result := d.TryCLI("damage", "list"); result.ExitCode != 1 || !strings.Contains(result.Stdout, `"photo"`) {
+		t.Fatalf("damage list = %+v, expected exit code 1 and the photo", result)
+	}
+	d.expectFailure(damagedPath, "restore", backup.ID, "--all", "--lost-only", "--yes")
 	d.runJob("restore", backup.ID, "--user", d.userIDs[1], "--overwrite", "--yes")
+
+	harness.RequireNoError(t, harness.FlipBit(d.listFiles("blobs/*/*/" + damagedPath)[0], 100))
+	d.runJob("restore", backup.ID, "--all", "--lost-only", "--yes")
+	d.everWritten[photo] = true
+	d.checkObjects()
 }
 
 func (d *dataset) createBackupAndListBlobs() []string {

@@ -66,6 +66,22 @@ func TestRestoreDuringAnUpgradeFailsIfChunksStayLost(t *testing.T) {
 	d.checkObjects()
 }
 
+// Without the backup's blob files, only adoption can make the photos readable.
+func TestRestoreOfABackupWithoutLocationsAdoptsSurvivingChunks(t *testing.T) {
+	t.Parallel()
+	d := newDataset(t, harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, DiskCount: 2}), 8)
+	d.putPhotos(d.userIDs)
+	backup := d.createBackup()
+	d.RestartAll((*harness.Node).UseCurrentRelease)
+	d.WaitForKeyStatus("the cluster version is current", func(status keyapi.Status) bool { return status.ClusterVersion == wire.MaxClusterVersion })
+	for _, path := range d.listFiles("blobs/*/*/*") {
+		harness.RequireNoError(t, os.Remove(path))
+	}
+	d.wipeStorageNodes(3)
+	d.restoreLostPartitions(backup)
+	d.checkObjects()
+}
+
 func (d *dataset) splitAndRestore(backups ...savedBackup) {
 	d.runJob("prune")
 	d.splitPartitionsOnceMigrated()

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -86,7 +87,7 @@ func TestMixedFaultsWhileReplicasMove(t *testing.T) {
 }
 
 // The last backup builds on incremental backups that were written during faults.
-// Restoring it over the idle cluster must change no object.
+// It must restore every object after the loss of all storage disks, and a second restore must change none.
 func TestBackupsDuringFaults(t *testing.T) {
 	if !harness.BoundsDiskUsage() {
 		checkBackupsDuringFaults(t, (*run).injectFaults)
@@ -121,7 +122,27 @@ func checkBackupsDuringFaults(t *testing.T, injectFaults func(r *run, repeatCoun
 	defer cancel()
 	last, err := r.Client.RunBackupJob(ctx, create, nil)
 	harness.RequireNoError(t, err)
-	_, err = r.Client.RunBackupJob(ctx, client.BackupRequest{Operation: client.BackupRestore, BackupID: last.ID, All: true, Overwrite: true}, nil)
-	harness.RequireNoError(t, err)
+	nodes := r.ListNodes(wire.RoleStorage)
+	harness.KillNodes(nodes)
+	for _, node := range nodes {
+		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	r.StartNodes(nodes...)
+	filled := r.restoreAllUsers(client.BackupRequest{BackupID: last.ID, LostOnly: true})
+	missing := r.restoreAllUsers(client.BackupRequest{BackupID: last.ID, DryRun: true})
+	overwritten := r.restoreAllUsers(client.BackupRequest{BackupID: last.ID, Overwrite: true})
+	if filled.RestoredObjects == 0 || missing.RestoredObjects > 0 || overwritten.RestoredObjects == 0 {
+		t.Errorf("restored %d objects, then found %d missing, and overwrote %d", filled.RestoredObjects, missing.RestoredObjects, overwritten.RestoredObjects)
+	}
 	r.requireValidHistory()
+}
+
+func (r *run) restoreAllUsers(request client.BackupRequest) client.BackupResult {
+	r.t.Helper()
+	ctx, cancel := context.WithTimeout(r.t.Context(), 2*harness.Timeout)
+	defer cancel()
+	request.Operation, request.All = client.BackupRestore, true
+	job, err := r.Client.RunBackupJob(ctx, request, nil)
+	harness.RequireNoError(r.t, err)
+	return job.Result
 }

@@ -81,6 +81,13 @@ type Extent struct {
 	ChunkCount uint32
 }
 
+// StoredExtent is an extent as a replica has it.
+type StoredExtent struct {
+	Extent
+	// First is the header of its first chunk.
+	First ChunkHeader
+}
+
 // FindVolume returns the volume of chunk index in a blob that consists of
 // extents, or zero if the blob has no such chunk.
 func FindVolume(extents []Extent, index uint32) VolumeID {

@@ -28,6 +28,9 @@ func (m *Map) GetVolume(id VolumeID) Volume {
 	return volume
 }
 
+// ListVolumeIDs returns a new slice with the ID of every volume.
+func (m *Map) ListVolumeIDs() []VolumeID { return m.volumes.Keys() }
+
 // GetDisk returns a location that is gone if the map lacks id.
 func (m *Map) GetDisk(id DiskID) DiskLocation {
 	if disk, exists := m.disks[id]; exists {

@@ -26,6 +26,9 @@ const (
 	MethodListDifferencesPage
 	// MethodProbeDisks returns, in JSON, the DiskID of each disk that completes a write which begins after the call.
 	MethodProbeDisks
+	// MethodListExtents takes a wire.Range of users. It returns false if it must be repeated, and otherwise true and then,
+	// for each of their uploads, the first ChunkHeader and the number of consecutive chunks. It needs wire.ClusterVersion4.
+	MethodListExtents
 )
 
 // MaxListLength bounds the list of MethodFindChunks and MethodDeleteUploads.

@@ -3,11 +3,14 @@ package blobclient
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // ListUploads returns some of the uploads that follow after in ID order and that one member
@@ -36,6 +39,60 @@ func (c *Client) ListUploads(ctx context.Context, id blobapi.VolumeID, after blo
 		return nil
 	})
 	return uploads, err
+}
+
+// ListShuffledVolumes returns every volume in random order, which spreads concurrent passes over the disks.
+func (c *Client) ListShuffledVolumes() []blobapi.VolumeID {
+	ids := c.watcher.GetMap().ListVolumeIDs()
+	rand.Shuffle(len(ids), func(a, b int) { ids[a], ids[b] = ids[b], ids[a] })
+	return ids
+}
+
+// ListExtents returns what each member has of the uploads of users, and calls reportProgress after each
+// reply. It fails unless a majority answers.
+func (c *Client) ListExtents(ctx context.Context, id blobapi.VolumeID, users wire.Range, reportProgress func()) (extents []blobapi.StoredExtent, err error) {
+	err = c.runOnCurrentVolume(ctx, id, func(volume blobapi.Volume) error {
+		if err := c.checkMajority(volume); err != nil {
+			return err
+		}
+		var failures []error
+		var listed []blobapi.StoredExtent
+		disks := c.omitGoneDisks(volume.ListMembers())
+		for _, disk := range disks {
+			if stored, err := c.listReplicaExtents(ctx, volume.GetTarget(disk), users, reportProgress); err != nil {
+				failures = append(failures, err)
+			} else {
+				listed = append(listed, stored...)
+			}
+		}
+		if len(disks)-len(failures) < volume.GetMajority() {
+			return summarizeFailures(volume, failures, wire.ErrStale)
+		}
+		extents = listed
+		return nil
+	})
+	return extents, err
+}
+
+func (c *Client) listReplicaExtents(ctx context.Context, target blobapi.Target, users wire.Range, reportProgress func()) (extents []blobapi.StoredExtent, _ error) {
+	const pollInterval = 50 * time.Millisecond
+	for {
+		reply, err := c.callDisk(ctx, target.Disk, transport.LaneDefault, blobapi.MethodListExtents, users.Append(target.Append(nil)))
+		if err != nil {
+			return nil, err
+		}
+		reportProgress()
+		if decoder := wire.NewDecoder(reply); decoder.Bool() {
+			for decoder.Remaining() > 0 {
+				first := blobapi.DecodeChunkHeader(decoder)
+				extents = append(extents, blobapi.StoredExtent{First: first, Extent: blobapi.Extent{Volume: target.Volume, ChunkCount: decoder.Uint32()}})
+			}
+			return extents, decoder.Err()
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // FindMissingChunks returns those of chunks that a majority has deleted or that no member holds intact.

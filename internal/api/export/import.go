@@ -47,6 +47,8 @@ type ImportOptions struct {
 	// StartIndex, unless zero, is a result of Target.RecordDeletions. An object that a client has
 	// changed after that entry is skipped.
 	StartIndex uint64
+	// LocateBlobs, unless nil, finds the surviving chunks of the blobs for which the source has no location.
+	LocateBlobs func() storageclient.BlobLocations
 	// RenewalInterval is how often an object's finished uploads are renewed while
 	// its later blobs are copied: 3 minutes by default.
 	RenewalInterval time.Duration

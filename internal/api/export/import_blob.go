@@ -29,6 +29,10 @@ func (im *importer) importBlobs(ctx context.Context, object *importedObject, blo
 	commit := &object.commit
 	var skippedCount uint64
 	for index, blob := range blobs {
+		if len(blob.Extents) == 0 && blob.ChunkCount > 0 && im.options.LocateBlobs != nil {
+			blob = im.options.LocateBlobs().CompleteReference(commit.User, blob)
+			blobs[index] = blob
+		}
 		adopted, err := im.client.AdoptBlob(ctx, commit.User, blob)
 		if adopted != nil {
 			// What a failed adoption has found is deleted only by the commit that stores its copy.

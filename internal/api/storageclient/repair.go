@@ -3,7 +3,10 @@ package storageclient
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,6 +14,23 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
+
+// fullDiskTimeout is how long the copy of a blob waits for deletions to free space.
+const fullDiskTimeout = time.Minute
+
+// retryBlobWrite is RetryOverload, but fails with wire.ErrQuota if the disks are still full after fullDiskTimeout.
+func retryBlobWrite(ctx context.Context, write func() error) error {
+	var fullSince time.Time
+	return RetryOverload(ctx, func() error {
+		err := write()
+		if !errors.Is(err, wire.ErrDiskFull) {
+			return err
+		} else if fullSince = cmp.Or(fullSince, time.Now()); time.Since(fullSince) < fullDiskTimeout {
+			return err
+		}
+		return fmt.Errorf("the blob disks have been full for %s; add storage or delete data: %w", fullDiskTimeout, wire.ErrQuota)
+	})
+}
 
 // FindUnreadableChunks returns the chunks of blobs that no replica reports as intact, and ignores
 // chunk files. A chunk maps to wire.ErrNotFound if it is lost or damaged. Otherwise it maps to
@@ -56,14 +76,14 @@ func (u *Upload) CopyChunk(ctx context.Context, index uint32, readChunk func(ind
 	if err != nil {
 		return err
 	}
-	return RetryOverload(ctx, func() error { return u.PutChunk(ctx, index, chunk) })
+	return retryBlobWrite(ctx, func() error { return u.PutChunk(ctx, index, chunk) })
 }
 
 // WriteBlob is CopyBlob with a function that writes at least one chunk from index on.
 func (c *Client) WriteBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef,
 	writeChunks func(upload *Upload, index uint32) (chunkCount uint32, _ error),
 ) (upload *Upload, _ error) {
-	err := RetryOverload(ctx, func() (err error) {
+	err := retryBlobWrite(ctx, func() (err error) {
 		upload, err = c.BeginUpload(ctx, user, blob.ID)
 		return err
 	})

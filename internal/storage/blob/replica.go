@@ -51,6 +51,7 @@ type replica struct {
 	task               task
 	readErrors         readErrors
 	deletionsReadCount int
+	headerCache        headerCache
 }
 
 func (d *disk) newReplica(volume blobapi.VolumeID) *replica {

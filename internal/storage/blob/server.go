@@ -20,8 +20,6 @@ const (
 	generationTimeout = 2 * time.Second
 	// firstChunkTimeout bounds the wait for a current map before the first chunk of a replica.
 	firstChunkTimeout = 200 * time.Millisecond
-	// uploadListingDuration is the time after which a page of uploads ends.
-	uploadListingDuration = time.Second
 	// maxPageEntries lets one page hold the chunks of a full volume, so that they are copied in the order of its file.
 	maxPageEntries = 300_000
 )
@@ -59,6 +57,7 @@ func (s *Store) registerHandlers() (unregister func()) {
 	register(blobapi.MethodListDifferences, wire.RoleStorage, listDifferences)
 	register(blobapi.MethodListDifferencesPage, wire.RoleStorage, listDifferencesPage)
 	register(blobapi.MethodListUploads, wire.RoleKey|wire.RoleStorage, listUploads)
+	register(blobapi.MethodListExtents, wire.RoleStorage, listExtents)
 	return func() {
 		for _, method := range methods {
 			endpoint.RemoveHandler(method)
@@ -144,29 +143,6 @@ func listDifferencesPage(_ context.Context, r *replica, target blobapi.Target, b
 		return nil, err
 	}
 	return page.Append(wire.AppendUvarint(nil, uint64(nextBucket))), nil
-}
-
-func listUploads(ctx context.Context, r *replica, _ blobapi.Target, body *wire.Decoder) (reply []byte, err error) {
-	var after blobapi.UploadID
-	body.Fill(after[:])
-	for deadline := time.Now().Add(uploadListingDuration); body.Finish() == nil && (reply == nil || time.Now().Before(deadline)); {
-		entry := r.state.FindNextUpload(after)
-		if entry.State == blobapi.ChunkAbsent {
-			break
-		}
-		after = entry.Upload
-		err := r.disk.scheduler.Run(ctx, iosched.Scrub, recordHeaderBytes, func() error {
-			result, err := r.readChunk(blobapi.ReadRequest{Chunk: entry.ChunkID})
-			if err == nil {
-				reply = append(append(reply, result.header.User[:]...), after[:]...)
-			}
-			return err
-		})
-		if err != nil && !errors.Is(err, wire.ErrConflict) && !errors.Is(err, wire.ErrCorrupt) {
-			return nil, err
-		}
-	}
-	return reply, body.Err()
 }
 
 // serveRead needs no current map to return a chunk, which is immutable. To deny that a chunk

@@ -64,6 +64,9 @@ type Config struct {
 	ReclaimInterval time.Duration
 	// ScrubInterval is the mean time between scrubs: 24 hours by default.
 	ScrubInterval time.Duration
+
+	// flushInterval, unless zero, replaces the default of engine.Config.FlushInterval in tests.
+	flushInterval time.Duration
 }
 
 func (c *Config) setDefaults() {
@@ -155,7 +158,7 @@ func Open(config Config) (*Server, error) {
 	s.engine, err = engine.Open(engine.Config{
 		Directory: config.Directory, FS: config.FS, Log: s.host.Log(), Logger: config.Logger, OnFailure: s.fail,
 		InitialPartitionCount: config.InitialPartitionCount, IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
-		FlushInterval: min(maxFlushInterval, config.ReclaimInterval), Scheduler: s.scheduler,
+		FlushInterval: cmp.Or(config.flushInterval, min(maxFlushInterval, config.ReclaimInterval)), Scheduler: s.scheduler,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.host.Close())

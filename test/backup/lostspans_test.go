@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+var lostSpansObjectID = strings.Repeat("0", 32)
+
+// waitUntilLost repeats request during an election, and fails if it gets anything but 503.
+func (d *dataset) waitUntilLost(description string, request func() error) {
+	d.t.Helper()
+	harness.WaitUntil(d.t, description+" reports the damaged backup", func() error {
+		err := request()
+		if code := harness.GetErrorCode(err); code != "ServiceUnavailable" && code != "SlowDown" {
+			d.t.Fatalf("%s = %v, expected 503", description, err)
+		} else if strings.Contains(err.Error(), "damaged part of a backup") {
+			return nil
+		}
+		return err
+	})
+}
+
+func (d *dataset) expectLostObject(userID, name string) {
+	d.t.Helper()
+	d.waitUntilLost("GET "+userID+"/"+name, func() error {
+		_, err := d.s3.GetObject(d.t.Context(), &s3.GetObjectInput{Bucket: &userID, Key: &name}, disableRetries)
+		return err
+	})
+	d.expectLostListing(userID)
+}
+
+func (d *dataset) expectLostListing(userID string) {
+	d.t.Helper()
+	d.waitUntilLost("the listing of "+userID, func() error {
+		_, err := d.s3.ListObjectVersions(d.t.Context(), &s3.ListObjectVersionsInput{Bucket: &userID}, disableRetries)
+		return err
+	})
+}
+
+func disableRetries(options *s3.Options) { options.RetryMaxAttempts = 1 }
+
+// fillFromDamagedBackup loses all partitions, and returns the ranges that their restore from backupID reports.
+func (d *dataset) fillFromDamagedBackup(backupID string) string {
+	d.t.Helper()
+	d.wipeStorageNodes(3)
+	failed := d.TryCLI("backup", "restore", backupID, "--all", "--lost-only", "--yes")
+	ranges := regexp.MustCompile(`--range ([0-9a-f,-]+)`).FindStringSubmatch(failed.Stderr)
+	if failed.ExitCode != 1 || ranges == nil {
+		d.t.Fatalf("restore = %+v, expected exit code 1 and ranges", failed)
+	}
+	d.waitForPartitionStates(client.PartitionHealthy)
+	return ranges[1]
+}
+
+func (d *dataset) removeRecordFiles(backupID string) {
+	for _, path := range d.listFiles("records/*/*/*" + backupID + "*.records") {
+		harness.RequireNoError(d.t, os.Remove(path))
+	}
+}
+
+func TestLostSettingsRefuseWritesUntilAnEarlierBackupRestoresThem(t *testing.T) {
+	t.Parallel()
+	const noteCount = 30
+	d := startDataset(t, "", 1)
+	userID := d.userIDs[0]
+	d.enableVersioning(userID)
+	for index := 1; index < noteCount; index++ {
+		d.putObject(userID, fmt.Sprint("note-", index), 20*noteBytes)
+	}
+	earlier, damaged := d.createBackup(), d.createBackup("--full")
+	harness.RequireNoError(t, harness.FlipBit(d.listFiles("records/*/*/*" + damaged.ID + "*.records")[0], 100))
+	ranges := d.fillFromDamagedBackup(damaged.ID)
+
+	var intactNames []string
+	for path := range d.expected {
+		if _, err := d.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &userID, Key: &path.name}, disableRetries); err == nil {
+			intactNames = append(intactNames, path.name)
+		} else if harness.GetErrorCode(err) == "NotFound" {
+			t.Fatalf("HEAD %s = %v, expected 200 or 503", path.name, err)
+		}
+	}
+	if len(intactNames) == 0 || len(intactNames) == noteCount {
+		t.Fatalf("%d of %d notes are readable, expected those outside the first block", len(intactNames), noteCount)
+	}
+	d.waitUntilLost("an overwrite", func() error {
+		_, err := d.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &userID, Key: &intactNames[0]}, disableRetries)
+		return err
+	})
+	d.expectFailure("--range", "restore", damaged.ID, "--all", "--lost-only", "--yes")
+	d.expectFailure("--range", "restore", damaged.ID, "--all", "--yes")
+	d.expectLostListing(userID)
+
+	d.runJob("restore", earlier.ID, "--range", ranges, "--yes")
+	d.checkObjects()
+	d.listVersions(userID)
+	if status := testutil.RequireValue(d.s3.GetBucketVersioning(t.Context(), &s3.GetBucketVersioningInput{Bucket: &userID})).Status; status != types.BucketVersioningStatusEnabled {
+		t.Fatalf("versioning = %q, expected Enabled", status)
+	}
+	d.RunCLI("damage", "list")
+}
+
+func TestLostSpansSurviveBackupsSplitsAndRecoveriesUntilTheyAreDeleted(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 32)
+	damaged := d.createBackup()
+	d.removeRecordFiles(damaged.ID)
+	d.fillFromDamagedBackup(damaged.ID)
+	lostIDs := slices.Clone(d.userIDs)
+	// The damaged spans covered most storage IDs, and so some of these.
+	for index := range 16 {
+		userID := fmt.Sprint("new-user-", index)
+		d.CreateUsers(userID)
+		d.putObject(userID, "note-0", noteBytes)
+		d.listVersions(userID)
+	}
+	d.fillFromDamagedBackup(d.createBackup().ID)
+	d.splitPartitionsOnceMigrated()
+	d.waitForPartitionStates(client.PartitionHealthy)
+	harness.WaitUntil(t, "every node serves", d.CheckRepaired)
+	d.wipeStorageNodes(2)
+	d.RunCLI("partition", "recover", "--yes")
+	for _, userID := range lostIDs {
+		d.expectLostObject(userID, "note-0")
+		delete(d.expected, objectPath{userID, "note-0"})
+	}
+	if result := d.TryCLI("damage", "list"); result.ExitCode != 1 || strings.Count(result.Stdout, lostSpansObjectID) != len(lostIDs) {
+		t.Fatalf("damage list = %+v, expected exit code 1 and %d users", result, len(lostIDs))
+	}
+	d.createBackup()
+	d.eraseUsers(lostIDs[4:]...)
+	for _, userID := range lostIDs[:4] {
+		d.RunCLI("damage", "delete", userID, lostSpansObjectID, "--yes")
+	}
+	d.RunCLI("damage", "list")
+	d.restoreAndCheck(d.createBackup())
+}
+
+func TestObjectThatMayLackVersionsStaysReported(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 1)
+	userID := d.userIDs[0]
+	d.enableVersioning(userID)
+	earlier := d.createBackup()
+	d.putObject(userID, "note-0", 1)
+	damaged := d.createBackup()
+	d.putObject(userID, "note-0", 2)
+	newest := d.createBackup()
+	d.removeRecordFiles(damaged.ID)
+	d.expectFailure("--range", "restore", earlier.ID, "--range", d.fillFromDamagedBackup(newest.ID), "--yes")
+	d.checkObjects()
+	d.expectLostListing(userID)
+}
