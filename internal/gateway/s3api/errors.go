@@ -95,6 +95,7 @@ var errorMappings = []struct {
 }{
 	{wire.ErrErased, errUserErased, false},
 	{wire.ErrDiskFull, errSlowDown.WithMessage("The disks that would store this data are full. Delete data or add storage."), false},
+	{wire.ErrLostInBackup, errUnavailable.WithMessage("This data may have been in a damaged part of a backup. An operator must restore or delete it."), false},
 	{wire.ErrOverloaded, errSlowDown, false},
 	{wire.ErrUnavailable, errUnavailable, false},
 	{wire.ErrNotLeader, errUnavailable, false},
