@@ -7,13 +7,14 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // mergeConfig cannot decrypt a config. If both copies have changed, the changes may concern
 // different settings, so neither supersedes the other.
 func (m *Merge) mergeConfig(ctx context.Context, item *export.Item) error {
 	current, err := m.Storage.GetConfig(ctx, item.User)
-	if err != nil {
+	if err != nil && !errors.Is(err, wire.ErrLostInBackup) {
 		return err
 	}
 	currentIndex := storageapi.GetEntryIndex(current.Revision)
