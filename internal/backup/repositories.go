@@ -81,7 +81,7 @@ func (r *Repositories) openRepository(access RepositoryAccess) (*taskRepository,
 	defer r.mutex.Unlock()
 	location := cmp.Or(access.Location, r.settings.BackupRepository)
 	if r.byLocation[location] == nil && location != "" { // A TaskRecover needs none.
-		files, err := repository.OpenCluster(location, r.settings.ClusterID)
+		files, err := repository.OpenBackups(location, r.settings.ClusterID)
 		if err != nil {
 			return nil, err
 		}

@@ -64,7 +64,7 @@ var errPageFull = errors.New("the page is full")
 
 // ListRecords lets a gateway select objects by name without access to the repository.
 func (s *Store) ListRecords(ctx context.Context, request RecordsRequest) (page RecordPage, _ error) {
-	stored, err := s.findBackup(ctx, request.BackupID)
+	stored, err := s.copyForRequest().findBackup(ctx, request.BackupID)
 	if err != nil {
 		return page, err
 	}

@@ -20,12 +20,21 @@ type Store struct {
 	Files    repository.Repository
 	Settings wire.ClusterSettings
 	Tagger   Tagger
+	// skipsSecondCopy means that the caller needs no report of damaged manifests, and cannot wait for one.
+	skipsSecondCopy bool
 }
 
 // OpenStore returns the store at location, without performing I/O.
 func OpenStore(location string, settings wire.ClusterSettings, tagger Tagger) (*Store, error) {
-	files, err := repository.OpenCluster(location, settings.ClusterID)
+	files, err := repository.OpenBackups(location, settings.ClusterID)
 	return &Store{Location: location, Files: files, Settings: settings, Tagger: tagger}, err
+}
+
+// copyForRequest returns the store for a caller that is not a job.
+func (s *Store) copyForRequest() *Store {
+	copied := *s
+	copied.skipsSecondCopy = true
+	return &copied
 }
 
 // storedBackup is a manifest, or the reason why it cannot be used.
@@ -62,8 +71,16 @@ func (s *Store) CheckBackupExists(ctx context.Context, id string) error {
 
 // readBackup fails only if the repository or the key service does.
 func (s *Store) readBackup(ctx context.Context, id string) (storedBackup, error) {
+	stored, err := s.readManifestCopies(ctx, id, !s.skipsSecondCopy)
+	if s.skipsSecondCopy && err == nil && stored.err == nil && stored.IsFormat1() {
+		return s.readManifestCopies(ctx, id, true) // The other copy may be authentic.
+	}
+	return stored, err
+}
+
+func (s *Store) readManifestCopies(ctx context.Context, id string, readsBoth bool) (storedBackup, error) {
 	stored := storedBackup{id: id}
-	damagedNames, err := layers.ReadDuplicated(ctx, s.Files, formatManifestName(id), true, func(name string, encoded []byte) error {
+	damagedNames, err := layers.ReadDuplicated(ctx, s.Files, formatManifestName(id), readsBoth, func(name string, encoded []byte) error {
 		manifest, err := s.decodeManifest(ctx, name, encoded)
 		if err == nil && (manifest.ID != id || manifest.IsUnfinished || (manifest.IsFormat1() && name != formatManifestName(id))) {
 			err = fmt.Errorf("file %s is not the manifest of backup %s: %w", name, id, wire.ErrCorrupt)
@@ -162,13 +179,13 @@ type Located struct {
 
 // LocateBackup returns the manifest of backup id.
 func (s *Store) LocateBackup(ctx context.Context, id string) (Located, error) {
-	stored, err := s.findBackup(ctx, id)
+	stored, err := s.copyForRequest().findBackup(ctx, id)
 	return Located{Repository: s.Location, Manifest: stored.Manifest}, err
 }
 
 // ListBackups describes the finished backups, oldest first.
 func (s *Store) ListBackups(ctx context.Context) ([]adminapi.Backup, error) {
-	backups, err := s.readAllBackups(ctx)
+	backups, err := s.copyForRequest().readAllBackups(ctx)
 	descriptions := make([]adminapi.Backup, len(backups))
 	for index, stored := range backups {
 		description := adminapi.Backup{ID: stored.id, StartedAt: stored.getTime()}

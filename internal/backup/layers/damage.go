@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -16,6 +17,8 @@ const (
 	DuplicateSuffix = ".copy"
 	// maxDamageCount bounds the files that a DamageList names.
 	maxDamageCount = 1000
+	// duplicateHedgeDelay is how long the read of a second copy waits for that of the first.
+	duplicateHedgeDelay = 2 * time.Second
 )
 
 // Damage is a file that is missing or fails its checksum.
@@ -85,19 +88,38 @@ func WriteDuplicated(ctx context.Context, files repository.Repository, name stri
 func ReadDuplicated(ctx context.Context, files repository.Repository, name string, readsBoth bool,
 	accept func(name string, content []byte) error,
 ) (damagedNames []string, _ error) {
-	var errs []error
-	for _, copyName := range []string{name, name + DuplicateSuffix} {
-		content, err := files.Get(ctx, copyName)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type readResult struct {
+		copyIndex int
+		content   []byte
+		err       error
+	}
+	names, results := [2]string{name, name + DuplicateSuffix}, make(chan readResult, 2)
+	readCopy := func(copyIndex int) {
+		content, err := files.Get(ctx, names[copyIndex])
+		results <- readResult{copyIndex, content, err}
+	}
+	go readCopy(0)
+	secondRead := time.AfterFunc(duplicateHedgeDelay, func() { readCopy(1) })
+	defer secondRead.Stop()
+	var errs [2]error
+	for range names {
+		result := <-results
+		err := result.err
 		if err == nil {
-			err = accept(copyName, content)
+			err = accept(names[result.copyIndex], result.content)
 		}
-		if IsDamage(err) {
-			damagedNames, errs = append(damagedNames, copyName), append(errs, err)
+		if errs[result.copyIndex] = err; IsDamage(err) {
+			damagedNames = append(damagedNames, names[result.copyIndex])
 		} else if err != nil || !readsBoth {
 			return damagedNames, err
 		}
+		if secondRead.Stop() {
+			readCopy(1)
+		}
 	}
-	if len(errs) < 2 {
+	if len(damagedNames) < len(names) {
 		return damagedNames, nil
 	}
 	if errors.Is(errs[0], wire.ErrNotFound) && !errors.Is(errs[1], wire.ErrNotFound) {

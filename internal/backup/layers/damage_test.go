@@ -1,12 +1,15 @@
 package layers
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -72,4 +75,24 @@ func TestDamageFoundForOneUserIsReplacedForAll(t *testing.T) {
 			t.Fatalf("damage = %v, expected it to cover user %s of the same file", reader.ListDamage(), user)
 		}
 	}
+}
+
+// hungFirstCopy answers only the reads of second copies.
+type hungFirstCopy struct{ repository.Repository }
+
+func (hungFirstCopy) Get(ctx context.Context, name string) ([]byte, error) {
+	if !strings.HasSuffix(name, DuplicateSuffix) {
+		<-ctx.Done()
+	}
+	return nil, ctx.Err()
+}
+
+func TestSecondCopyIsReadWhileTheFirstDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*duplicateHedgeDelay)
+		defer cancel()
+		if _, err := ReadDuplicated(ctx, hungFirstCopy{}, "index.json", false, func(string, []byte) error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

@@ -49,7 +49,8 @@ type bucket struct {
 	client *minio.Core
 	name   string
 	// keyPrefix is empty or ends with a slash.
-	keyPrefix string
+	keyPrefix  string
+	unreadable unreadableDetector
 }
 
 func openBucket(location, accessKeyVariable, secretKeyVariable string) (Repository, error) {
@@ -114,18 +115,35 @@ func (b *bucket) GetRange(ctx context.Context, name string, offset int64, length
 
 func (b *bucket) readObject(ctx context.Context, name string, options minio.GetObjectOptions) ([]byte, error) {
 	var content bytes.Buffer
+	unreadable := b.unreadable
 	err := b.accessFile(ctx, name, func(ctx context.Context, detector stallDetector) error {
-		body, info, _, err := b.client.GetObject(ctx, b.name, b.keyPrefix+name, options)
-		if err != nil {
+		err := b.attemptRead(ctx, name, options, detector, &content)
+		if !mayIndicateDamage(err) {
+			unreadable = b.unreadable
 			return err
 		}
-		defer body.Close()
-		content.Reset()
-		content.Grow(int(min(max(info.Size, 0), maxPreallocatedBytes)) + bytes.MinRead)
-		_, err = content.ReadFrom(&progressReader{Reader: body, detector: detector})
-		return err
+		return unreadable.classifyFailure(err, func(probeName string) bool {
+			err := b.attemptRead(ctx, probeName, minio.GetObjectOptions{}, detector, new(bytes.Buffer))
+			return err == nil || minio.ToErrorResponse(err).Code == minio.NoSuchKey
+		})
 	})
 	return content.Bytes(), err
+}
+
+func (b *bucket) attemptRead(ctx context.Context, name string, options minio.GetObjectOptions, detector stallDetector, content *bytes.Buffer) error {
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.keyPrefix+name, options)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	content.Reset()
+	content.Grow(int(min(max(info.Size, 0), maxPreallocatedBytes)) + bytes.MinRead)
+	if _, err := content.ReadFrom(&progressReader{Reader: body, detector: detector}); err != nil {
+		return err
+	} else if isErrorPage(content.Bytes()) {
+		return fmt.Errorf("the response has a success status, but its body %.200q reports an error", content.Bytes())
+	}
+	return nil
 }
 
 func (b *bucket) List(ctx context.Context, prefix string) ([]File, error) {

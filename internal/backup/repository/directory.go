@@ -37,7 +37,8 @@ const (
 type directory struct {
 	root string
 	// One of markers must exist under root, unless there are none.
-	markers []string
+	markers    []string
+	unreadable unreadableDetector
 	// writeMutex is held during each write of writeStepBytes.
 	writeMutex sync.Mutex
 }
@@ -185,8 +186,25 @@ func (d *directory) writeInSteps(file *os.File, content []byte) (err error) {
 	return err
 }
 
+// readFile is accessFile that repeats a read for as long as it may turn out to be damage.
+func (d *directory) readFile(ctx context.Context, name string, read func(*os.Root) error) error {
+	for attemptIndex, unreadable := 0, d.unreadable; ; attemptIndex++ {
+		err := d.accessFile(ctx, name, read)
+		if !isMediumError(err) {
+			return err
+		}
+		err = unreadable.classifyFailure(err, func(probeName string) bool {
+			_, err := os.ReadFile(filepath.Join(d.root, probeName))
+			return err == nil
+		})
+		if !isMediumError(err) || unreadable.failingSince.IsZero() || retryBackoff.Sleep(ctx, attemptIndex) != nil {
+			return err
+		}
+	}
+}
+
 func (d *directory) Get(ctx context.Context, name string) (content []byte, err error) {
-	err = d.accessFile(ctx, name, func(root *os.Root) error {
+	err = d.readFile(ctx, name, func(root *os.Root) error {
 		content, err = root.ReadFile(name)
 		return err
 	})
@@ -195,7 +213,7 @@ func (d *directory) Get(ctx context.Context, name string) (content []byte, err e
 
 func (d *directory) GetRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	content := make([]byte, length)
-	err := d.accessFile(ctx, name, func(root *os.Root) error {
+	err := d.readFile(ctx, name, func(root *os.Root) error {
 		file, err := root.Open(name)
 		if err != nil {
 			return err

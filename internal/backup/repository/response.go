@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -50,9 +51,14 @@ func selectBodyCheck(request *http.Request, statusCode int) func(body []byte) bo
 	case query.Has("list-type"):
 		return func(body []byte) bool { return getRootElement(body) == "ListBucketResult" }
 	case query.Has("location"):
-		return func(body []byte) bool { return !isErrorDocument(body) && getRootElement(body) != "html" }
+		return func(body []byte) bool { return !isErrorPage(body) }
 	}
 	return nil
+}
+
+// isErrorPage reports whether body is an S3 error document or HTML. No file of a repository is either.
+func isErrorPage(body []byte) bool {
+	return bytes.HasPrefix(bytes.TrimLeft(body, "\ufeff \t\r\n"), []byte("<")) && (isErrorDocument(body) || strings.EqualFold(getRootElement(body), "html"))
 }
 
 func isErrorDocument(body []byte) bool {
