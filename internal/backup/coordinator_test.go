@@ -185,3 +185,38 @@ func TestLongTaskSurvivesSecondElection(t *testing.T) {
 		t.Errorf("the task failed after an outage of %v, expected at least %v", elapsed, stallTimeout)
 	}
 }
+
+// delayedManifestRepository ends the leader's term during the first write of a manifest, and keeps that write.
+type delayedManifestRepository struct {
+	repository.Repository
+	endTerm context.CancelFunc
+	delayed []byte
+}
+
+func (r *delayedManifestRepository) Put(ctx context.Context, name string, content []byte) error {
+	if r.delayed != nil || !strings.HasPrefix(name, "backups/") {
+		return r.Repository.Put(ctx, name, content)
+	}
+	r.delayed = content
+	r.endTerm()
+	return ctx.Err()
+}
+
+func TestLateManifestOfADeposedLeaderNamesTheSameFiles(t *testing.T) {
+	c := startTestCluster(t, wire.MaxClusterVersion)
+	term, endTerm := context.WithCancel(t.Context())
+	files := &delayedManifestRepository{Repository: c.coordinator.Files, endTerm: endTerm}
+	c.coordinator.Files = files
+	job := newJob(adminapi.BackupCreate)
+	job.ID = c.now.Format(idLayout)
+	c.coordinator.RunJob(term, job, adminapi.Policy{BackupBytesPerSecond: 1 << 30}, func(adminapi.BackupProgress) {})
+
+	// The next leader finds the partition split, so no worker has a result for its tasks.
+	middle := wire.StorageID{0x80}
+	c.partitions = []Partition{{Range: wire.Range{End: middle}}, {ID: 1, Range: wire.Range{Start: middle}}}
+	c.expectError(c.runJob(0, job), "")
+	delayed := testutil.RequireValue(c.coordinator.decodeManifest(t.Context(), formatManifestName(job.ID), files.delayed))
+	if stored := testutil.RequireValue(c.coordinator.findBackup(t.Context(), job.ID)); !slices.Equal(delayed.Entries, stored.Entries) {
+		t.Fatalf("the delayed manifest has entries %+v, expected %+v, because a prune deletes all other files", delayed.Entries, stored.Entries)
+	}
+}

@@ -28,6 +28,10 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 		return err
 	}
 	err := r.runWhileSaving(ctx, c.saveProgressManifest, func() error { return c.copyUsers(ctx) })
+	if err == nil {
+		// The next leader then uses the same files. Otherwise a late write of this manifest would need files that a prune has deleted.
+		err = c.saveProgressManifest(ctx)
+	}
 	manifest := c.buildManifest(false)
 	if err == nil && c.failure != nil {
 		err = c.carryOver(ctx, manifest)

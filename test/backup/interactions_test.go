@@ -92,6 +92,7 @@ func TestLostNoncurrentVersionCostsABackupNoOtherVersion(t *testing.T) {
 	d.wipeStorageNodes(3)
 	d.expectFailure("damaged for some users", "restore", backup.ID, "--all", "--lost-only", "--yes")
 	d.checkObjects()
+	d.expectLostListing(d.userIDs[0])
 }
 
 // The rebuilt controller cannot tell these disks from ones that are only down.

@@ -162,3 +162,13 @@ func TestObjectThatMayLackVersionsStaysReported(t *testing.T) {
 	d.checkObjects()
 	d.expectLostListing(userID)
 }
+
+// deleteLostSpans lets those of userIDs write again whose settings may have been in a damaged block.
+func (d *dataset) deleteLostSpans(userIDs ...string) {
+	d.t.Helper()
+	for _, userID := range userIDs {
+		if result := d.TryCLI("damage", "delete", userID, lostSpansObjectID, "--yes"); result.ExitCode != 0 && !strings.Contains(result.Stderr, "no damaged record") {
+			d.t.Fatalf("damage delete for %s = %+v", userID, result)
+		}
+	}
+}

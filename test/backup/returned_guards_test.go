@@ -91,6 +91,7 @@ func TestReturnedReplicaRecoversSettingsAndHeldCopiesThatADamagedBackupLacked(t 
 	backup := d.createBackup()
 	remount := d.unmountDataDirectories(nodes...)
 	d.restoreDamagedBackup(backup)
+	d.deleteLostSpans(overwritingID)
 	d.putObject(overwritingID, "note-0", noteBytes)
 	d.remountInTurn(remount, nodes[:2]...)
 
@@ -123,6 +124,8 @@ func TestReturnedReplicaOlderThanADamagedBackupIsReported(t *testing.T) {
 
 	d.expectReturnedFailure("shredstore: did not recover 4 objects that may have been changed or deleted later", "recover")
 	d.expectReturnedFailure("discarded: cannot recover 4 objects that may have been changed or deleted later", "discard")
+	d.expectLostObject(d.userIDs[1], "note-0")
+	d.deleteLostSpans(d.userIDs...)
 	clear(d.expected)
 	d.checkObjects()
 	d.RunCLI("partition", "returned", "discard", "--force", "--yes")

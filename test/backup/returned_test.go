@@ -129,10 +129,12 @@ func TestReturnedReplicaRecoversObjectsThatADamagedBackupLacked(t *testing.T) {
 	harness.RequireNoError(t, harness.FlipBit(d.listFiles("records/*/*/*.records")[0], 100))
 	remount := d.unmountDataDirectories(nodes...)
 	d.expectFailure("damaged", "restore", backup.ID, "--all", "--lost-only", "--yes")
+	d.deleteLostSpans(d.userIDs[:2]...)
 	d.putObject(d.userIDs[0], "note-0", noteBytes)
 	d.deleteObject(objectPath{d.userIDs[1], "note-0"})
 	d.remountInTurn(remount, nodes...)
 	d.RunCLI("partition", "returned", "recover", "--yes")
+	d.RunCLI("damage", "list")
 	d.checkObjects()
 }
 

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -69,7 +71,7 @@ func TestRestoreDuringAnUpgradeFailsIfChunksStayLost(t *testing.T) {
 // Without the backup's blob files, only adoption can make the photos readable.
 func TestRestoreOfABackupWithoutLocationsAdoptsSurvivingChunks(t *testing.T) {
 	t.Parallel()
-	d := newDataset(t, harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, DiskCount: 2}), 8)
+	d := newDataset(t, harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount}), 8)
 	d.putPhotos(d.userIDs)
 	backup := d.createBackup()
 	d.RestartAll((*harness.Node).UseCurrentRelease)
@@ -77,7 +79,16 @@ func TestRestoreOfABackupWithoutLocationsAdoptsSurvivingChunks(t *testing.T) {
 	for _, path := range d.listFiles("blobs/*/*/*") {
 		harness.RequireNoError(t, os.Remove(path))
 	}
-	d.wipeStorageNodes(3)
+	nodes := d.ListNodes(wire.RoleStorage)
+	harness.KillNodes(nodes)
+	for _, node := range nodes {
+		for _, path := range testutil.RequireValue(filepath.Glob(node.DataDirectory + "/*")) {
+			if path != node.BlobDirectories[0] {
+				harness.RequireNoError(t, os.RemoveAll(path))
+			}
+		}
+	}
+	d.StartNodes(nodes...)
 	d.restoreLostPartitions(backup)
 	d.checkObjects()
 }

@@ -249,7 +249,7 @@ func (r *run) restoreRecords(interrupt func() bool) {
 		resume()
 		result = <-results
 	}
-	expected := b.getOutcome(r.users)
+	expected, lostSpans := b.getOutcome(r.users), map[*user]outcome{}
 	for _, u := range r.listUsers((*user).isLive) {
 		switch {
 		case u.writtenOverBackupID != "":
@@ -259,6 +259,7 @@ func (r *run) restoreRecords(interrupt func() bool) {
 		case wasEnded:
 			u.candidates = append(u.candidates, r.readBackup(u, b.getBucket(u)))
 		default:
+			lostSpans[u] = b.omissions[u.id]
 			u.startIncarnation(r.readBackup(u, b.getBucket(u)))
 		}
 	}
@@ -278,6 +279,22 @@ func (r *run) restoreRecords(interrupt func() bool) {
 		u.candidates, u.writtenOverBackupID = nil, ""
 	}
 	r.waitUntilRepaired()
+	for _, u := range r.listUsers((*user).isLive) {
+		r.deleteLostSpans(u, lostSpans[u])
+	}
+}
+
+// deleteLostSpans gives up what a restore of lost partitions has omitted of u, whose listings fail until then.
+func (r *run) deleteLostSpans(u *user, omission outcome) {
+	if omission != mustFail && omission != mayFail {
+		return
+	}
+	result := r.tryCLI("damage delete --yes", u.id, strings.Repeat("0", 32))
+	if result.ExitCode == 0 {
+		r.eventCounts["damage_deleted"]++
+	} else if omission == mustFail {
+		r.requireExitCode("damage delete", result, 0)
+	}
 }
 
 func hasWrittenDuringRestore(u *user) bool { return u.writtenOverBackupID != "" }
