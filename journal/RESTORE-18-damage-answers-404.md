@@ -1,9 +1,21 @@
-# RESTORE-18: what a damaged backup lacks answers 404 (open)
+# RESTORE-18: what a damaged backup lacked answered 404
 
-Found by independent testers of storage and of expiry. After a restore of lost partitions, a photo whose file was damaged gets 404, and a bucket whose settings were in a damaged block has versioning off.
+**Found by** independent testers of storage and of expiry. After a restore of lost partitions, a photo whose file was damaged got 404. A bucket whose settings were
+in a damaged block had versioning off, so an overwrite destroyed a version. The repeated restore and `damage list` exited with 0.
 
-The fill marks a user as restored although some of the user's records were skipped, and a partition has no record of a span that is unknown. `--range` from an earlier backup also skips an object that exists without its older versions.
+**Cause.** The fill marked a user as restored although it had skipped records, and the partition kept no trace of that.
 
-Not attempted yet. Keeping those users awaited would make their intact objects unreadable for good if no earlier backup exists. A fix needs damaged spans in the partition's state, and a record whose blob is marked as lost.
+**Fix.**
 
-Two cases in test/knownissues show it.
+- A record whose blob file is damaged is restored with its original chunk locations. It is then an ordinary version with lost chunks.
+- Every other omission becomes a *lost span* of (user, object ID) in the partition's replicated state: a damaged block or file, a record that no replica had when the backup was made,
+  or a damaged blob without a known location. A lookup that finds nothing there, a scan that overlaps it, and a commit that assumes default settings there all fail.
+- Spans survive splits and `partition recover`, and later backups carry them. A restore or a returned replica that has the span intact removes it, as do `damage delete` and an erasure.
+- Before the fill ends, the controller removes the parts that belong to no live user. Otherwise a user who is created later could get 503.
+
+**Rejected.** Keeping such users awaited would make their intact objects unreadable. A marker record for each user fails because a damaged block hides which users it had.
+
+**Tests.** test/backup/lostspans_test.go, `TestRestoreOfLostPartitionsLosesOnlyTheDamagedPhoto`, `TestSpanSetMatchesABitmap`. The model test expects the spans after a fill.
+
+**Cost.** One command, a field of the fill and one of a backup's index, from cluster version 4. A user with a span cannot list until it is removed, and cannot write if it may
+include the settings, even if there were none. A damaged restore lists all users once.
