@@ -125,11 +125,12 @@ func (d *Decoder) RemoteError() error {
 	if code < len(errorClasses) {
 		decoded.class = errorClasses[code]
 	}
-	if errors.Is(decoded.class, ErrNotLeader) {
+	switch {
+	case errors.Is(decoded.class, ErrNotLeader):
 		decoded.class = &NotLeaderError{Leader: NodeID(detail)}
-	} else if errors.Is(decoded.class, ErrOverloaded) && detail == diskFullDetail {
+	case errors.Is(decoded.class, ErrOverloaded) && detail == diskFullDetail:
 		decoded.class = ErrDiskFull
-	} else if errors.Is(decoded.class, ErrCorrupt) && detail == lostInBackupDetail {
+	case errors.Is(decoded.class, ErrCorrupt) && detail == lostInBackupDetail:
 		decoded.class = ErrLostInBackup
 	}
 	return decoded
