@@ -109,7 +109,7 @@ type testCluster struct {
 	accessKey wire.AccessKey
 	storage   *fakeStorage
 	nodes     []*testNode
-	client    *keyclient.Client
+	client    retryingClient
 	verifier  *receipt.Verifier
 
 	hasControllers bool
@@ -139,7 +139,7 @@ func startCluster(t testing.TB, nodeCount int, options ...func(*testCluster)) *t
 		c.settings.KeyNodes = append(c.settings.KeyNodes, wire.NamedAddress{Name: name})
 	}
 	t.Cleanup(func() { c.stopNodes(c.nodes...) })
-	c.client = keyclient.New(c.network.AddEndpoint("gateway-1", wire.RoleGateway))
+	c.client.Client = keyclient.New(c.network.AddEndpoint("gateway-1", wire.RoleGateway))
 	c.startNodes(c.nodes...)
 	encoded, err := c.client.GetTrust(c.ctx)
 	testutil.RequireNoError(t, err)

@@ -39,7 +39,7 @@ func (c *testCluster) requireRefusal(expected string, call func(context.Context)
 func (c *testCluster) requestUnarchivedErasure(userID string) {
 	c.t.Helper()
 	c.requireRefusal("the change is in force", func(ctx context.Context) error {
-		_, err := c.client.SubmitErasures(ctx, keyapi.ErasureSubmission{UsersChange: c.newChange(userID)})
+		_, err := c.client.Client.SubmitErasures(ctx, keyapi.ErasureSubmission{UsersChange: c.newChange(userID)})
 		return err
 	})
 	c.requireErased(userID)
@@ -59,7 +59,12 @@ func TestAcknowledgedCreationsAndErasuresAreArchived(t *testing.T) {
 		}
 		c.startNodes(c.nodes...)
 	}
+	startedAt := time.Now()
+	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
 	storageID := c.createUser("halina")
+	if time.Since(startedAt) > maxCreationLag/2 { // A creation does not wait for an archive that lags.
+		testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	}
 	recoverNodes()
 	c.requireLive("halina", storageID)
 	c.storage.setUnavailable(storageID.Partition(testPartitionCount)) // A fence would bring the request back.
@@ -96,7 +101,7 @@ func TestCancellationIsInForceButUnacknowledgedWithoutTheArchive(t *testing.T) {
 	testutil.RequireValue(c.client.SubmitErasures(c.ctx, keyapi.ErasureSubmission{UsersChange: c.newChange("halina"), NotBefore: time.Now().Add(time.Hour)}))
 	testutil.RequireNoError(t, os.Rename(c.settings.BackupRepository, c.settings.BackupRepository+".unmounted"))
 	c.requireRefusal("the change is in force", func(ctx context.Context) error {
-		_, err := c.client.CancelErasures(ctx, keyapi.Cancellation{UsersChange: c.newChange("halina")})
+		_, err := c.client.Client.CancelErasures(ctx, keyapi.Cancellation{UsersChange: c.newChange("halina")})
 		return err
 	})
 	if actual := c.getSchedule("halina"); actual.State != adminapi.ErasureCancelled {
