@@ -34,8 +34,13 @@ func TestRollingRestartAddsOrMovesTheArchive(t *testing.T) {
 	c.startNodes(c.nodes...)
 	c.requireLive("marek", storageID)
 	c.requireErased("zofia")
+}
 
-	// A leader that was started without the location destroys no seal key.
+func TestLeaderWithoutTheArchiveLocationDestroysNoSealKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, func(c *testCluster) { c.settings.BackupRepository, c.settings.KeyArchive = "", t.TempDir() })
+	c.createUser("marek")
+	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
 	c.settings.KeyArchive = ""
 	for _, node := range c.nodes {
 		c.waitUntilHealthy(c.nodes...)
