@@ -94,14 +94,25 @@ func openTPMDevice(path string) (*tpmDevice, error) {
 		device.lockedFile, err = os.OpenFile(path, os.O_RDWR, 0)
 		device.tpm = transport.FromReadWriter(device.lockedFile)
 	case device.isEmulator:
-		// The transport connects for each command, so it needs no Close.
-		if device.tpm, err = linuxudstpm.Open(path); err == nil {
-			device.lockedFile, err = createFile(filepath.Dir(path), filepath.Base(path)+".lock")
-		}
+		device.tpm = emulatorSocket(path)
+		device.lockedFile, err = createFile(filepath.Dir(path), filepath.Base(path)+".lock")
 	default:
 		err = fmt.Errorf("%s is neither a character device nor a socket: %w", path, wire.ErrInvalid)
 	}
 	return device, err
+}
+
+// emulatorSocket is the path of an emulator's Unix socket.
+type emulatorSocket string
+
+// Send opens a transport for each command, because one that has failed to write refuses all later commands.
+func (s emulatorSocket) Send(command []byte) ([]byte, error) {
+	tpm, err := linuxudstpm.Open(string(s))
+	if err != nil {
+		return nil, err
+	}
+	defer tpm.Close()
+	return tpm.Send(command)
 }
 
 func (d *tpmDevice) Close() error { return d.lockedFile.Close() }
