@@ -103,7 +103,10 @@ func TestCreationRacingErasureIsErasedOrRefused(t *testing.T) {
 	userIDs := generateUserIDs(0, 300)
 	states := make([]keyapi.UserState, len(userIDs))
 	var calls sync.WaitGroup
+	// Each erasure waits for a write to the archive, so sequential ones would exceed testTimeout on a slow disk.
+	slots := make(chan struct{}, 20)
 	for index, userID := range userIDs {
+		slots <- struct{}{}
 		calls.Go(func() {
 			created, err := c.client.CreateUsers(c.ctx, []string{userID})
 			if copy(states[index:], created) != 1 {
@@ -111,7 +114,12 @@ func TestCreationRacingErasureIsErasedOrRefused(t *testing.T) {
 			}
 		})
 		time.Sleep(time.Duration(index%10) * 100 * time.Microsecond)
-		c.requestErasures(userID)
+		calls.Go(func() {
+			if _, err := c.client.SubmitErasures(c.ctx, newSubmission(c.accessKey.ID, []string{userID})); err != nil {
+				t.Errorf("erase %s: %v", userID, err)
+			}
+			<-slots
+		})
 	}
 	calls.Wait()
 	infos, err := c.client.CheckUsers(c.ctx, userIDs)
