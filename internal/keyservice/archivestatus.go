@@ -31,7 +31,7 @@ func (a *archiver) initialize(t *term) {
 	if isUnarchived || (t.archive != nil && t.machine.unarchived.GetArchivedSequence() != 0) {
 		t.replica.logic.IsHistoryVerified.Store(true)
 	}
-	if a.isCompared = t.archive == nil || t.logic.CheckHistory() == nil; t.archive != nil {
+	if a.isCompared = t.archive == nil || t.replica.logic.IsHistoryVerified.Load(); t.archive != nil {
 		a.conflict = view.Archive.Conflict
 	}
 }

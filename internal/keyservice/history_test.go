@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
@@ -34,6 +35,10 @@ func TestColdStartWithoutTheArchiveErasesAndDeniesNoUser(t *testing.T) {
 	requireErrorClass(t, err, wire.ErrUnavailable)
 	for _, change := range []func(context.Context) (any, error){
 		func(ctx context.Context) (any, error) { return c.client.CreateUsers(ctx, []string{"marek"}) },
+		func(ctx context.Context) (any, error) { return c.client.GetSchedules(ctx, []string{"halina"}) },
+		func(ctx context.Context) (any, error) {
+			return c.client.ListSchedules(ctx, keyapi.ScheduleQuery{ListsHolds: true})
+		},
 		func(ctx context.Context) (any, error) {
 			return c.client.SubmitErasures(ctx, newSubmission(c.accessKey.ID, []string{"halina"}))
 		},
@@ -63,7 +68,7 @@ func TestLeaderAcceptsOnlyAVerifiedMarkOfItsOwnHistory(t *testing.T) {
 	member, mark := leader.State.View().Members[0], leader.State.View().Mark
 	testutil.RequireValue(leader.Propose(c.ctx, &state.RecordEvent{}))
 	reportMark := func(mark state.Mark) error {
-		report := erasure.Report{Replica: member.Replica, SigningKey: member.Signer.PublicKey, VerifiedMark: mark}
+		report := erasure.Report{Replica: member.Replica, SigningKey: member.Signer.PublicKey, VerifiedMark: mark, IsHistoryRestricted: mark.Sequence == 0}
 		testutil.RequireValue(leader.AcceptReport(c.ctx, report))
 		return leader.CheckHistory()
 	}

@@ -1,9 +1,11 @@
 package keyservice
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -29,9 +31,7 @@ func (n *node) registerScheduleHandlers() {
 	handleJSON(n, keyapi.MethodChangeHolds, gateways, func(c leaderCall, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
 		return c.logic.Requests.ChangeHolds(c.ctx, change)
 	})
-	handleJSON(n, keyapi.MethodGetSchedules, gateways, func(c leaderCall, userIDs []string) (keyapi.SchedulePage, error) {
-		return c.logic.Requests.GetSchedules(userIDs)
-	})
+	handleJSON(n, keyapi.MethodGetSchedules, gateways, leaderCall.getSchedules)
 	handleJSON(n, keyapi.MethodAbortClosure, gateways, func(c leaderCall, abandoned keyapi.AbandonedClosure) (struct{}, error) {
 		return struct{}{}, c.logic.Requests.AbortClosure(c.ctx, abandoned)
 	})
@@ -41,10 +41,12 @@ func (n *node) registerScheduleHandlers() {
 	// onLeader stores the error of the handler.
 	handleJSON(n, keyapi.MethodCommitOutcome, gateways, func(_ leaderCall, refusal wire.Refusal) (struct{}, error) { return struct{}{}, refusal.Err() })
 	handleJSON(n, keyapi.MethodListSchedules, gateways, func(c leaderCall, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
-		return c.logic.Requests.ListSchedules(query)
+		page, err := c.logic.Requests.ListSchedules(query)
+		return page, cmp.Or(err, c.logic.CheckHistory())
 	})
 	handleJSON(n, keyapi.MethodListHeld, wire.RoleKey, func(c leaderCall, cursor string) (keyapi.HeldPage, error) {
-		return c.logic.Requests.ListHeld(cursor)
+		page, err := c.logic.Requests.ListHeld(cursor)
+		return page, cmp.Or(err, c.logic.CheckHistory())
 	})
 	handleJSON(n, keyapi.MethodUpdateErasurePolicy, gateways, func(c leaderCall, change keyapi.PolicyChange) (adminapi.ErasurePolicy, error) {
 		return c.logic.Requests.UpdatePolicy(c.ctx, change)
@@ -52,6 +54,15 @@ func (n *node) registerScheduleHandlers() {
 	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, leaderCall.recordEvent)
 	handleJSON(n, keyapi.MethodListEvents, gateways, leaderCall.listEvents)
 	handleJSON(n, keyapi.MethodComputeTag, wire.RoleKey, leaderCall.computeTag)
+}
+
+// getSchedules needs a current history unless every erasure has started, since only a tombstone is permanent.
+func (c leaderCall) getSchedules(userIDs []string) (keyapi.SchedulePage, error) {
+	page, err := c.logic.Requests.GetSchedules(userIDs)
+	if err == nil && slices.ContainsFunc(page.Schedules, func(schedule keyapi.Schedule) bool { return !schedule.State.HasStarted() }) {
+		err = c.logic.CheckHistory()
+	}
+	return page, err
 }
 
 // submitErasures needs no ReadIndex: a tombstone is permanent, and all else is proposed.

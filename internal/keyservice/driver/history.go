@@ -10,9 +10,21 @@ import (
 var errUnverifiedHistory = fmt.Errorf("every key node has restarted, and the key archive has not yet shown that their data directories are current; "+
 	"mount the repository or, if it is lost, run 'shredstore key-service confirm-archive': %w", wire.ErrUnavailable)
 
-// CheckHistory fails with wire.ErrUnavailable unless Replica.IsHistoryVerified is set. Until then the state
-// may lack users, cancellations and holds, so t must not start an erasure, create a user, or call one unknown.
+// CheckHistory fails with wire.ErrUnavailable while the state may lack users, requests, cancellations and
+// holds. Until then t must not create a user, call one unknown, or describe a schedule.
 func (t *Term) CheckHistory() error {
+	if t.replica.isHistoryRestricted() {
+		return errUnverifiedHistory
+	}
+	return nil
+}
+
+func (r *Replica) isHistoryRestricted() bool {
+	return !r.IsHistoryVerified.Load() && !r.isHistoryAssumed.Load()
+}
+
+// checkVerifiedHistory is CheckHistory for the start of an erasure, which is irreversible.
+func (t *Term) checkVerifiedHistory() error {
 	if !t.replica.IsHistoryVerified.Load() {
 		return errUnverifiedHistory
 	}
@@ -22,7 +34,7 @@ func (t *Term) CheckHistory() error {
 // acceptVerifiedMark sets Replica.IsHistoryVerified if the state's history contains mark, a voter's
 // erasure.Report.VerifiedMark. A node that is elected right after its restart has had no leader to learn it from.
 func (t *Term) acceptVerifiedMark(mark state.Mark) {
-	if mark.Sequence == 0 || t.CheckHistory() == nil {
+	if mark.Sequence == 0 || t.replica.IsHistoryVerified.Load() {
 		return
 	}
 	stored, isStored, err := t.State.GetMark(mark.Sequence)

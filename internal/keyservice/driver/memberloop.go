@@ -63,6 +63,7 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 	if view.Incarnation == l.Record.Get().Incarnation {
 		report.ExpiredPosition = l.feed.ObservePosition(view.GetFeedPosition(view.RevocationCount), l.GetMonotonicTime())
 	}
+	report.IsHistoryRestricted = l.replica.isHistoryRestricted()
 	if l.replica.IsHistoryVerified.Load() {
 		report.VerifiedMark = view.Mark
 	}
@@ -93,6 +94,12 @@ func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isS
 	l.releasedSequence = max(l.releasedSequence, reply.ReleasedSequence)
 	if reply.IsHistoryVerified {
 		l.replica.IsHistoryVerified.Store(true)
+	}
+	if reply.IsServing {
+		l.replica.lacksStoredShares.Store(reply.LacksStoredShares)
+		if !reply.IsHistoryRestricted {
+			l.replica.isHistoryAssumed.Store(true)
+		}
 	}
 	if reply.MayRelocate {
 		l.ReportProblem(ctx, "move the seal store", l.Store.Relocate(l.recordStoreCopy))

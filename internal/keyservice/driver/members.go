@@ -30,6 +30,10 @@ type ReportReply struct {
 	ReleasedSequence uint64 `json:"released_sequence"`
 	// IsHistoryVerified is as in Replica.
 	IsHistoryVerified bool `json:"is_history_verified,omitempty"`
+	// IsHistoryRestricted is as in erasure.Report.
+	IsHistoryRestricted bool `json:"is_history_restricted,omitempty"`
+	// LacksStoredShares means that membership.Tracker.CheckStoredShares fails.
+	LacksStoredShares bool `json:"lacks_stored_shares,omitempty"`
 }
 
 // AcceptReport records a member's health, and commits its seal key or cosignature.
@@ -40,6 +44,9 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 	}
 	if slices.Contains(group.Voters, report.Replica) {
 		t.acceptVerifiedMark(report.VerifiedMark)
+		if !report.IsHistoryRestricted && report.VerifiedMark.Sequence == 0 {
+			t.replica.isHistoryAssumed.Store(true)
+		}
 	}
 	if !group.IsRootOpen {
 		return ReportReply{}, nil
@@ -56,11 +63,13 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 	}
 	_ = t.Services.WaitForArchive(ctx, report.AwaitedSequence, erasure.ReportInterval) // The reply says how far it is.
 	return ReportReply{
-		IsServing:         group.IsFullVoter(t.State.View(), report.Replica),
-		StoreApproval:     approval,
-		ArchivedSequence:  t.GetArchivedSequence(),
-		ReleasedSequence:  t.GetReleasedSequence(),
-		IsHistoryVerified: t.replica.IsHistoryVerified.Load(),
+		IsServing:           group.IsFullVoter(t.State.View(), report.Replica),
+		StoreApproval:       approval,
+		ArchivedSequence:    t.GetArchivedSequence(),
+		ReleasedSequence:    t.GetReleasedSequence(),
+		IsHistoryVerified:   t.replica.IsHistoryVerified.Load(),
+		IsHistoryRestricted: t.replica.isHistoryRestricted(),
+		LacksStoredShares:   t.Members.CheckStoredShares(t.State.View()) != nil,
 	}, nil
 }
 

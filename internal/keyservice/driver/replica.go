@@ -33,6 +33,11 @@ type Replica struct {
 	// IsHistoryVerified means that the key nodes were not all rolled back: since this replica
 	// started, it has compared the state with the key archive, or shared a history with a member that knew.
 	IsHistoryVerified atomic.Bool
+	// isHistoryAssumed means that the key service has not stopped since it had a member of release
+	// 0.4.0, which serves every history and cannot tell whether it is verified.
+	isHistoryAssumed atomic.Bool
+	// lacksStoredShares is the last ReportReply.LacksStoredShares.
+	lacksStoredShares atomic.Bool
 
 	leadership        atomic.Pointer[leadership]
 	leadershipChanged Signal

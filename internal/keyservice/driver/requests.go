@@ -41,7 +41,7 @@ func (h requestHost) WaitForPredecessor(ctx context.Context) error {
 // ProposeErasures fails with wire.ErrOverloaded, and changes nothing, if the backlog stays
 // too long for command.
 func (h requestHost) ProposeErasures(ctx context.Context, command *state.RequestErasures) (skipped []wire.Subject, err error) {
-	if err := h.CheckHistory(); err != nil {
+	if err := h.checkVerifiedHistory(); err != nil {
 		return nil, err
 	}
 	reservation := h.backlog.Enqueue(len(command.Targets))
@@ -122,7 +122,7 @@ func (h requestHost) SetHolds(ctx context.Context, users []wire.StorageID, isHel
 func (t *Term) runSchedules() {
 	for delay := scheduleInterval; t.replica.Wait(t.Context, delay); {
 		startedAt, startedTotal := t.replica.GetMonotonicTime(), t.State.View().Schedules.StartedTotal
-		if err := t.CheckHistory(); err != nil {
+		if err := t.checkVerifiedHistory(); err != nil {
 			t.reportProblem("create users and start erasures", err)
 		} else if t.IsServing() {
 			t.reportProblem("start due erasures", t.Requests.StartDueErasures(t.Context))

@@ -51,6 +51,7 @@ func (r *Replica) newTerm(ctx context.Context, number uint64) *Term {
 		Number: number, Context: ctx, State: r.Group.GetState(), replica: r,
 		Members: membership.NewTracker(r), Leases: leases.NewTable(r), leaderLease: leases.NewLeaderLease(r),
 	}
+	t.Members.InheritsStoreShortage = r.lacksStoredShares.Load()
 	t.Leader = erasure.NewLeader(erasure.LeaderConfig{
 		State: t.State, Clock: r, PartitionCount: r.PartitionCount, RoundInterval: r.RoundInterval,
 		IsReachable: func(member *state.Member) bool { return t.Members.GetHealth(member).IsReachable },

@@ -63,9 +63,13 @@ type receivedReport struct {
 // Tracker holds the members' recent reports and decides who may join. It is safe
 // for concurrent use.
 type Tracker struct {
-	clock   timing.Clock
-	mutex   sync.Mutex
-	reports map[wire.ReplicaID]receivedReport
+	// InheritsStoreShortage, which is set before the first call, means that CheckStoredShares failed on the previous leader.
+	InheritsStoreShortage bool
+
+	clock     timing.Clock
+	electedAt time.Duration
+	mutex     sync.Mutex
+	reports   map[wire.ReplicaID]receivedReport
 	// candidates is keyed by name.
 	candidates map[string]waitingCandidate
 	approvals  map[wire.ReplicaID]pendingApproval
@@ -74,7 +78,7 @@ type Tracker struct {
 // NewTracker returns the tracker of a leader that has just been elected.
 func NewTracker(clock timing.Clock) *Tracker {
 	return &Tracker{
-		clock: clock, reports: map[wire.ReplicaID]receivedReport{},
+		clock: clock, electedAt: clock.GetMonotonicTime(), reports: map[wire.ReplicaID]receivedReport{},
 		candidates: map[string]waitingCandidate{}, approvals: map[wire.ReplicaID]pendingApproval{},
 	}
 }
@@ -110,20 +114,27 @@ func (t *Tracker) countOtherMembers(view *state.View, excluded *state.Member, is
 
 // CheckStoredShares fails with wire.ErrUnavailable if so many seal stores are known to be unreadable or lost that
 // a crash of the running nodes would lose every key. A member that is down counts as it last reported.
+// If it has not reported to this leader, it does not make up for a store that has failed.
 func (t *Tracker) CheckStoredShares(view *state.View) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var names []string
+	var unreportedNames []string
 	for _, member := range view.Members {
-		report := t.reports[member.Replica]
+		report, hasReported := t.reports[member.Replica]
 		if report.HasStoreFailure || t.candidates[member.Signer.Name].receivedAt > report.receivedAt {
 			names = append(names, member.Signer.Name)
+		} else if !hasReported {
+			unreportedNames = append(unreportedNames, member.Signer.Name)
 		}
+	}
+	if t.InheritsStoreShortage || (len(names) > 0 && t.clock.GetMonotonicTime()-t.electedAt > reportTimeout) {
+		names = append(names, unreportedNames...)
 	}
 	if len(view.Members)-len(names) >= view.Majority() {
 		return nil
 	}
-	return fmt.Errorf("changes are %w, because the seal stores of %s cannot be read; restart no key node, "+
+	return fmt.Errorf("changes are %w, because the seal stores of %s cannot be read; restart no running key node, "+
 		"and put the stores back or run 'shredstore node confirm'", wire.ErrUnavailable, strings.Join(names, ", "))
 }
 
