@@ -59,10 +59,16 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	}
 	w.mutex.Lock()
 	w.baseSequence, w.baseBytes, w.segmentBytes, w.segmentCount = view.Mark.Sequence, baseBytes, 0, 0
-	w.isUnconfirmed, w.isConfirming, w.isDamaged, w.unscrubbed = found.isUnconfirmed, false, false, nil
+	isDamaged := w.damagedSequence > view.Mark.Sequence
+	w.isUnconfirmed, w.isConfirming, w.isDamaged, w.unscrubbed = found.isUnconfirmed, false, isDamaged, nil
 	w.signersHash = signersHash
 	w.advanceArchivedSequence()
 	w.mutex.Unlock()
+	if found.isDamaged && !isDamaged {
+		if err := w.archive.Repository.Delete(ctx, w.archive.getDamageName()); err != nil {
+			return err
+		}
+	}
 	if !w.IsOriginal() {
 		return nil
 	}

@@ -25,7 +25,7 @@ type listing struct {
 	// latest is the file that reaches furthest, or zero.
 	latest file
 	chain
-	isUnconfirmed, hasConfirmation bool
+	isUnconfirmed, hasConfirmation, isDamaged bool
 }
 
 // chain is the newest complete base and the segments that continue it.
@@ -54,6 +54,7 @@ func (a Archive) listFiles(ctx context.Context) (found listing, err error) {
 	for _, stored := range slices.Compact(listed) {
 		found.isUnconfirmed = found.isUnconfirmed || stored.Name == a.getUnconfirmedName()
 		found.hasConfirmation = found.hasConfirmation || stored.Name == a.getConfirmationName()
+		found.isDamaged = found.isDamaged || stored.Name == a.getDamageName()
 		parsed, isValid := parseName(a.Cluster, stored.Name)
 		if !isValid {
 			continue

@@ -149,7 +149,7 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 	}
 	w := &Writer{
 		archive: a, source: source, incarnation: view.Incarnation, tail: found.latest,
-		isUnconfirmed: found.isUnconfirmed, isConfirming: found.hasConfirmation, isCopy: isCopy,
+		isUnconfirmed: found.isUnconfirmed, isConfirming: found.hasConfirmation, isCopy: isCopy, isDamaged: found.isDamaged,
 	}
 	if found.manifest.incarnation == view.Incarnation {
 		w.baseSequence, w.baseBytes = found.manifest.end.Sequence, found.baseBytes
@@ -159,6 +159,9 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 			if stored.kind != KindBasePart && stored.incarnation == view.Incarnation {
 				w.gapEnd = max(w.gapEnd, stored.end.Sequence)
 			}
+		}
+		if err := w.verifyRecentFiles(ctx, found.chain, expectedSequence); err != nil {
+			return nil, err
 		}
 	}
 	return w, nil

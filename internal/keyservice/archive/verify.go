@@ -17,8 +17,15 @@ var errConfirmed = errors.New("an administrator has confirmed the repository")
 func (w *Writer) moveTail(ctx context.Context, written file) error {
 	w.tailMutex.Lock()
 	defer w.tailMutex.Unlock()
-	if w.tail.kind != 0 {
-		if _, err := w.archive.Repository.GetRange(ctx, w.tail.getName(w.archive.Cluster), 0, 1); err != nil && !errors.Is(err, wire.ErrCorrupt) {
+	if w.tail.kind != 0 && !w.isTailDamaged {
+		err := w.archive.classifyRead(ctx, func(ctx context.Context) error {
+			_, err := w.archive.Repository.GetRange(ctx, w.tail.getName(w.archive.Cluster), 0, 1)
+			return err
+		})
+		if w.isTailDamaged = errors.Is(err, wire.ErrCorrupt); w.isTailDamaged {
+			err = w.recordDamage(ctx, w.tail)
+		}
+		if err != nil {
 			return fmt.Errorf("read the end of the key archive: %w", err)
 		}
 	}
@@ -27,7 +34,7 @@ func (w *Writer) moveTail(ctx context.Context, written file) error {
 	}
 	// A base replaces the segment that ends at its mark.
 	if order := compareEnds(written, w.tail); order > 0 || (order == 0 && written.kind == KindManifest) {
-		w.tail = written
+		w.tail, w.isTailDamaged = written, false
 	}
 	return nil
 }
@@ -68,19 +75,28 @@ func (w *Writer) VerifyListing(ctx context.Context) error {
 func (w *Writer) ScrubNextFile(ctx context.Context) (sizeBytes int, err error) {
 	w.mutex.Lock()
 	unscrubbed := w.unscrubbed
+	w.unscrubbed = unscrubbed[min(len(unscrubbed), 1):]
 	w.mutex.Unlock()
 	if len(unscrubbed) == 0 {
 		return 0, nil
 	}
-	body, signer, err := w.archive.readFile(ctx, unscrubbed[0])
+	return w.verifyFile(ctx, unscrubbed[0])
+}
+
+// verifyFile returns the size of the body of stored. Damage is recorded, and is no error.
+func (w *Writer) verifyFile(ctx context.Context, stored file) (sizeBytes int, _ error) {
+	var body []byte
+	var signer receipt.PublicKey
+	err := w.archive.classifyRead(ctx, func(ctx context.Context) (err error) {
+		body, signer, err = w.archive.readFile(ctx, stored)
+		return err
+	})
 	if view := w.source.State.View(); err == nil && view.Archive.SignersHash != (receipt.Hash{}) &&
 		view.FindParticipant(signer) == nil && !slices.Contains(view.RetiredKeys, signer) {
 		err = ErrUnauthenticated
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.unscrubbed = unscrubbed[1:]; errors.Is(err, wire.ErrCorrupt) {
-		w.isDamaged, err = true, nil
+	if errors.Is(err, wire.ErrCorrupt) {
+		err = w.recordDamage(ctx, stored)
 	}
 	return len(body), err
 }

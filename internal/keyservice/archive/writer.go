@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -27,7 +28,8 @@ type Writer struct {
 	tailMutex sync.Mutex
 	// tail is the last file that was written. Only a repository that has it can
 	// also have every file before it. It is zero in an empty archive.
-	tail file
+	tail          file
+	isTailDamaged bool
 
 	mutex sync.Mutex
 	// Segments cover the sequences from runStart to runEnd without a gap.
@@ -50,8 +52,9 @@ type Writer struct {
 	// isCopy is the result of Archive.isCopy, and awaitsUpgrade means that the state could not record an
 	// identity yet. Only CreateIdentity changes them, before any other call.
 	isCopy, awaitsUpgrade bool
-	// isDamaged means that a file of the chain fails its checksum.
-	isDamaged bool
+	// isDamaged means that a file of the chain fails its checksum or is unreadable. A base at damagedSequence replaces it.
+	isDamaged       bool
+	damagedSequence uint64
 	// unscrubbed are the files that ScrubNextFile has yet to read in this pass.
 	unscrubbed []file
 }
@@ -195,6 +198,9 @@ func (w *Writer) putFile(ctx context.Context, described file, body []byte) (read
 		stored, err := w.archive.Repository.Get(ctx, name)
 		if err == nil && !bytes.Equal(stored, content) {
 			err = fmt.Errorf("key archive file %s differs from what was just written: %w", name, wire.ErrCorrupt)
+			if w.isCurrentBasePart(described) { // The next writer reads the other files.
+				err = errors.Join(err, w.recordDamage(ctx, described))
+			}
 		}
 		return err
 	}
