@@ -6,4 +6,8 @@
 - **Test:** `TestColdStartWithoutTheArchiveErasesAndDeniesNoUser`.
 - **Cost:** if all key nodes restart during a repository outage, sign-ups and new erasures wait for the repository or for `confirm-archive`. A new state in lookup replies needs cluster version 4; before that, an unknown user fails its whole batch of lookups. A rolled-back service still applies its old access keys and suspensions until it sees the archive.
 
-**Still open,** from a tester of the fix: a rolling upgrade from 0.4.0 during a repository outage stops sign-ups, although `safe-to-stop` approves each step. A copied `dev` directory refuses them too, without naming `confirm-archive`.
+A tester of the fix found two regressions, and reading found a gap:
+
+- **A rolling upgrade from 0.4.0 during a repository outage stopped sign-ups,** since that release cannot say that its history is verified. A key service that has not stopped since it had such a member now serves as that member did, except that it starts no erasure until it has read the archive. So a rollback that 0.4.0 has already served keeps answering 404 for the users that it lost, until the repository returns. Test: `TestRollingUpgradeDuringARepositoryOutageKeepsSignUps`.
+- **A copied `dev` directory refused sign-ups,** because its repository is a copy. `dev` now notices that the whole directory was copied, and confirms the archive. Test: the last step of `runMainJob` in test/cluster.
+- **Schedules and holds were described and listed without the check,** so a rolled-back service denied a later hold. They now get 503 too, except for erasures that have started. A restore or `partition recover`, which copies the holds, and CreateBucket of an existing user wait likewise. Test: the cold start test above.

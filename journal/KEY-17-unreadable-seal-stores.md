@@ -6,4 +6,6 @@
 - **Tests:** `TestNoCreationIsAcknowledgedWhileAMajorityOfStoresIsDetachedOrLost` in the simulation; `TestNoWriteIsAcknowledgedWhileMostSealStoresAreUnreadable` in test/keyservice.
 - **Cost:** 503 for writes in that state. A gateway learns of it at its next renewal, and an upload that has begun still completes. A crash before the stores are repaired still loses all earlier data, as the loss of a majority of stores always does.
 
-**Still open,** from a tester of the fix: an election forgets that the crashed leader's seal store was lost, so writes are acknowledged with one of three shares. Proposed: members pass the failed stores to the next leader.
+A tester of the fix found that an election forgot the crashed leader's lost store. A member that has not reported to the new leader now makes up for no failed store: at once if the last leader had told this node that it refused writes, and otherwise from 2 s after the election.
+Tests: `TestUnreportedMemberDoesNotMakeUpForFailedStores` and `TestWritesStayRefusedAfterTheCrashOfALeaderWithoutASealStore`.
+Cost: with one unreadable store of three, the loss of the leader stops writes even if its store is intact.
