@@ -2,16 +2,20 @@ package controller
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// swapBucketDefaults stores what a gateway has validated, and does not interpret it.
+// swapBucketDefaults stores what a gateway has validated, and does not interpret its rules.
 func (l *leader) swapBucketDefaults(ctx context.Context, swap placement.BucketDefaultsSwap) (state adminapi.BucketDefaultsState, err error) {
 	l.machine.read(func() { state = l.machine.policy.BucketDefaults })
 	if swap.Next.Revision != "" && swap.ExpectedRevision == state.Revision {
+		swap.Next.RuleHistory = l.postponeNewGeneration(swap.Next.RuleHistory, state.RuleHistory)
 		_, err = l.propose(ctx, command{SwapBucketDefaults: &swap})
 	}
 	isApplied, _ := l.findOutcome(ctx) // No swap is refused.
@@ -20,6 +24,17 @@ func (l *leader) swapBucketDefaults(ctx context.Context, swap placement.BucketDe
 		state.Revision = swap.Next.Revision
 	}
 	return state, err
+}
+
+// postponeNewGeneration lets a generation that next adds start now, because the previous rules have applied until now.
+func (l *leader) postponeNewGeneration(next, previous string) string {
+	history, err := storageapi.ParseRuleHistory(next)
+	previousHistory, previousErr := storageapi.ParseRuleHistory(previous)
+	if err != nil || previousErr != nil {
+		return next
+	}
+	now := slices.MinFunc([]time.Time{l.clusterClock.GetTime(), time.Now()}, time.Time.Compare)
+	return history.PostponeNewGeneration(previousHistory, now).String()
 }
 
 func applyBucketDefaultsSwap(state *adminapi.BucketDefaultsState, swap *placement.BucketDefaultsSwap) {

@@ -151,6 +151,16 @@ func (h RuleHistory) AddGeneration(now time.Time) RuleHistory {
 	return append(slices.Clone(kept), max(now.UnixMilli(), h.GetGeneration()+1))
 }
 
+// PostponeNewGeneration returns h, in which a generation after those of previous starts no earlier than the second of now.
+// That prolongs the previous rules, so it ignores a delay of over wire.MaxClockOffset, which suggests a wrong clock.
+func (h RuleHistory) PostponeNewGeneration(previous RuleHistory, now time.Time) RuleHistory {
+	delay := time.Duration(now.Unix()-GetGenerationTime(h.GetGeneration())) * time.Second
+	if h.GetGeneration() <= previous.GetGeneration() || delay <= 0 || delay > wire.MaxClockOffset {
+		return h
+	}
+	return append(slices.Clone(h[:len(h)-1]), now.UnixMilli())
+}
+
 // getSupersededAt returns the start of generation if that is unknown, so that no later time holds.
 func (h RuleHistory) getSupersededAt(generation, now int64) int64 {
 	current := h.GetGeneration()

@@ -21,6 +21,8 @@ type batchSummary struct {
 	hasPut, hasOnlyPins bool
 	commandCount        int
 	lastUser            wire.StorageID
+	// A batch with either of these needs lifecycleState.amendBatch.
+	storesDueDefault, changesConfig bool
 }
 
 func summarizeBatch(payload []byte) (batchSummary, error) {
@@ -33,12 +35,14 @@ func summarizeBatch(payload []byte) (batchSummary, error) {
 		summary.permittedRoles &= decoder.Command.GetPermittedRoles()
 		summary.hasOnlyPins = summary.hasOnlyPins && decoder.Command.Kind.IsPin()
 		summary.hasPut = summary.hasPut || decoder.Command.HasPut()
+		summary.storesDueDefault = summary.storesDueDefault || storesDueDefault(&decoder.Command)
+		summary.changesConfig = summary.changesConfig || isClientConfigChange(&decoder.Command)
 	}
 	return summary, decoder.Err()
 }
 
 // handleWrite proposes a client's batch as it arrived, on the connection's
-// goroutine. The group's worker sends the reply.
+// goroutine, unless it must be amended. The group's worker sends the reply.
 func (s *Server) handleWrite(request transport.Request) {
 	s.proposeBatch(request, s.config.ReservedDiskBytes)
 }
@@ -51,22 +55,39 @@ func (s *Server) handleDeletions(request transport.Request) {
 }
 
 func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
-	r, err := s.admitWrite(request, reservedBytes)
+	var r *replica
+	batch, err := summarizeBatch(request.Payload)
+	if err == nil {
+		r, err = s.admitWrite(request, &batch, reservedBytes)
+	}
+	switch {
+	case err != nil:
+		request.Reply(nil, err)
+	case (batch.storesDueDefault || batch.changesConfig) && request.Peer.Role == wire.RoleGateway && s.config.Client != nil:
+		go s.proposeAmendedBatch(request, batch)
+	default:
+		r.proposeRequest(request, request.Payload)
+	}
+}
+
+func (s *Server) proposeAmendedBatch(request transport.Request, batch batchSummary) {
+	r, err := s.beginCall(batch.Partition, request.Peer.Role)
 	if err != nil {
 		request.Reply(nil, err)
 		return
 	}
-	r.group.Propose(multiraft.Proposal{Data: request.Payload, Done: func(result any, err error) {
+	defer s.calls.Done()
+	r.proposeRequest(request, r.fetchLifecycleState(batch.storesDueDefault).amendBatch(request.Payload))
+}
+
+func (r *replica) proposeRequest(request transport.Request, payload []byte) {
+	r.group.Propose(multiraft.Proposal{Data: payload, Done: func(result any, err error) {
 		reply, _ := result.([]byte)
 		request.Reply(reply, err)
 	}})
 }
 
-func (s *Server) admitWrite(request transport.Request, reservedBytes int64) (*replica, error) {
-	batch, err := summarizeBatch(request.Payload)
-	if err != nil {
-		return nil, err
-	}
+func (s *Server) admitWrite(request transport.Request, batch *batchSummary, reservedBytes int64) (*replica, error) {
 	if batch.permittedRoles&request.Peer.Role == 0 {
 		return nil, fmt.Errorf("role %s may not send a command of the batch: %w", request.Peer.Role, wire.ErrDenied)
 	}
