@@ -14,7 +14,6 @@ var canUseBackup = []condition{hasRecords, hasBackup}
 var backupSteps = []step{
 	{name: "back up", weight: 9, isInEverySeed: true, commands: []string{"backup create", "backup list"}, conditions: []condition{hasRecords},
 		execute: func(r *run) {
-			r.waitForLifecycleSweep()
 			r.runCLI(0, chooseOne(r, "backup create", "backup create", "backup create", "backup create --full"))
 			r.addBackup(r.buildBackup(false))
 		}},
@@ -63,7 +62,6 @@ func (r *run) addBackup(created backup) {
 
 // createPartialBackup takes over two minutes if a photo is in no backup yet.
 func createPartialBackup(r *run) {
-	r.waitForLifecycleSweep()
 	harness.KillNodes(r.blobNodes)
 	created, result := r.buildBackup(true), r.tryCLI("backup create")
 	r.requireOutcome("backup create", result, slices.Max(slices.AppendSeq([]outcome{mustSucceed}, maps.Values(created.omissions))))

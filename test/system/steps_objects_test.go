@@ -83,9 +83,6 @@ func passDays(r *run) {
 	// The minute keeps every deadline that is a whole number of days after an earlier step in the past.
 	r.clock.AdvanceTime(time.Duration(dayCount)*day + time.Minute)
 	r.daysPassedAt = time.Now()
-	if hasRecords(r) { // In real time, the sweep after a restore would have ended during these days.
-		r.waitForLifecycleSweep()
-	}
 }
 
 // waitForKeyNodeClocks precedes a request that starts a delay. That counts from the clocks
@@ -344,7 +341,7 @@ func setLifecycleRule(r *run) {
 	})
 }
 
-// setDefaults returns once the defaults apply to every user.
+// setDefaults returns once every gateway has the defaults. Their sweep races with the next steps.
 func setDefaults(r *run) {
 	var rules []jsonObject
 	r.defaults.rule, rules = r.generateRule()
@@ -365,24 +362,9 @@ func setDefaults(r *run) {
 			})
 		})
 	}
-	r.waitForLifecycleSweep()
 	if shown := r.runCLI(0, "bucket-defaults show"); !strings.Contains(shown, r.defaults.corsOrigin) {
 		r.t.Fatalf("defaults = %s, expected %+v", shown, r.defaults)
 	}
-}
-
-// waitForLifecycleSweep returns when no pass over the users' expiry times is running or due.
-func (r *run) waitForLifecycleSweep() {
-	harness.WaitUntil(r.t, "the lifecycle sweep has ended", func() error {
-		state := parseJSON[client.Policy](r, r.requireExitCode("policy", r.tryCLI("policy --json"), 0)).BucketDefaults
-		isDue := state.RestoreSweepAt != 0 && state.RestoreSweepAt <= r.clock.GetTime().Unix()
-		if isDue || state.Sweep != (client.LifecycleSweep{}) {
-			r.clock.AdvanceTime(5 * time.Second) // A second pass starts after 40 s.
-			time.Sleep(pollInterval)
-			return fmt.Errorf("state = %+v", state)
-		}
-		return nil
-	})
 }
 
 func compareUsage(r *run) {
