@@ -73,3 +73,8 @@ The last sweep ran 210 seeds while fixes were still landing, and 205 passed. See
 - `partition returned recover` runs only where the result does not depend on the timing of expiry. An object that expired in the restored partition counts as deleted, even if the returned replica has a newer version.
 - A volume without files takes chunks until the controller has sealed it, which follows the first heartbeats after the start. A node fetches the map before the first chunk of a replica, so it learns of the seal at once.
 - No step overlaps another, fills a disk, or leaves a multipart upload open.
+
+## No wait for the lifecycle sweep
+
+The model used to wait for the sweep after new defaults, after passing days and before each backup, which hid OBJECT-1 to OBJECT-4. Those waits are gone, so later steps race
+with the sweep. Seeds 1 to 21, 57, 62 and 141 passed without them.
