@@ -28,6 +28,9 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	if err == nil {
 		err = r.checkEvidence(backups, kept)
 	}
+	if err == nil && len(expired) > 0 {
+		err = r.checkKeptBackups(ctx, expired, kept)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was pruned: %w", err)
 	}
@@ -113,6 +116,44 @@ func (r *jobRun) checkEvidence(backups, kept []storedBackup) error {
 		return fmt.Errorf("the backups that would remain may depend on damaged files, such as %q; create a backup first: %w", r.job.Damage[0].File, wire.ErrConflict)
 	}
 	return nil
+}
+
+// checkKeptBackups fails if the newest and the oldest complete backups of kept both lack files. A prune by age
+// continues if the newest of expired lacks files too, because a full repository cannot take a new backup without it.
+func (r *jobRun) checkKeptBackups(ctx context.Context, expired, kept []storedBackup) error {
+	candidates := slices.DeleteFunc(slices.Clone(kept), func(stored storedBackup) bool { return stored.describePartial(wire.Range{}) != nil })
+	if len(candidates) == 0 {
+		candidates = kept
+	}
+	newest := candidates[len(candidates)-1]
+	damagedFiles, damage, err := r.findDamagedFiles(ctx, newest.Manifest)
+	if r.addDamage(damage, nil); err != nil || len(damagedFiles) == 0 {
+		return err
+	}
+	if len(candidates) > 1 {
+		if names, _, err := r.findDamagedFiles(ctx, candidates[0].Manifest); err != nil || len(names) == 0 {
+			return err
+		}
+	}
+	if last := expired[len(expired)-1]; r.job.Request.KeepLast == 0 && last.err == nil {
+		if names, _, err := r.findDamagedFiles(ctx, last.Manifest); err != nil || len(names) > 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("backup %s would remain, but has damaged or missing files, such as %q; create a backup first: %w", newest.id, damagedFiles[0], wire.ErrConflict)
+}
+
+// findDamagedFiles returns the files of manifest that are missing or have the wrong size, without adding them to the job's result.
+func (r *jobRun) findDamagedFiles(ctx context.Context, manifest *Manifest) (names []string, _ layers.DamageList, err error) {
+	saved := r.state
+	defer func() { r.state = saved }()
+	r.state = JobState{JobID: r.job.ID}
+	if manifests := []*Manifest{manifest}; manifest.IsFormat1() {
+		err = r.verifyChains(ctx, manifest, []wire.Range{{}})
+	} else {
+		err = r.runRepositoryPhase(ctx, phaseCheck, newInspections(TaskCheckFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}}))
+	}
+	return r.state.Result.DamagedFiles, r.state.Damage, errors.Join(err, r.failure)
 }
 
 func (r *jobRun) deleteManifest(ctx context.Context, id string) error {

@@ -39,3 +39,29 @@ func TestPruneKeepsBackupThatListingOmits(t *testing.T) {
 		c.expectError(outcome, expectedError)
 	}
 }
+
+func TestPruneKeepsTheLastIntactBackup(t *testing.T) {
+	c := startTestCluster(t, wire.ClusterVersion3)
+	intactID := c.createBackups(1)
+	c.incarnation.Add(1) // The next backup reuses no index.
+	damagedID := c.createBackups(1)
+	files, err := c.coordinator.Files.List(t.Context(), "records/")
+	testutil.RequireNoError(t, err)
+	for _, file := range files {
+		if strings.Contains(file.Name, damagedID) {
+			testutil.RequireNoError(t, c.coordinator.Files.Delete(t.Context(), file.Name))
+		}
+	}
+	prune := newJob(adminapi.BackupPrune)
+	prune.Request.KeepLast = 1
+	outcome := c.runJob(time.Hour, prune)
+	if c.expectError(outcome, "create a backup first"); len(outcome.Damage) == 0 {
+		t.Error("the outcome has no damage, expected the missing index")
+	}
+	testutil.RequireNoError(t, c.coordinator.CheckBackupExists(t.Context(), intactID))
+
+	c.incarnation.Add(1)
+	c.createBackups(1)
+	c.expectError(c.runJob(time.Hour, prune), "")
+	c.listBackups(1)
+}
