@@ -11,6 +11,7 @@ in a damaged block had versioning off, so an overwrite destroyed a version. The 
 - Every other omission becomes a *lost span* of (user, object ID) in the partition's replicated state: a damaged block or file, a record that no replica had when the backup was made,
   or a damaged blob without a known location. A lookup that finds nothing there, a scan that overlaps it, and a commit that assumes default settings there all fail.
 - Spans survive splits and `partition recover`, and later backups carry them. A restore or a returned replica that has the span intact removes it, as do `damage delete` and an erasure.
+- Within a span, a restore also adds the older versions that an existing object lacks. If a current version predates cluster version 4, its ID is encrypted, so the object stays reported instead.
 - Before the fill ends, the controller removes the parts that belong to no live user. Otherwise a user who is created later could get 503.
 
 **Rejected.** Keeping such users awaited would make their intact objects unreadable. A marker record for each user fails because a damaged block hides which users it had.

@@ -6,4 +6,4 @@
 - **Test:** `TestDamagedLayerHidesNoRecordOfALaterLayer` in internal/backup/layers.
 - **Cost:** none.
 
-A tester of the fix found that `--overwrite` then replaced an intact object with one that lacked its older versions. An overwrite omits the whole span, as before. That `--range` does not add such versions from an earlier backup remains part of RESTORE-18.
+A tester of the fix found that `--overwrite` then replaced an intact object with one that lacked its older versions. An overwrite omits the whole span, as before. After a restore of lost partitions, `--range` [adds such versions](RESTORE-18-damage-answers-404.md) from an earlier backup.

@@ -56,15 +56,6 @@ func removeLostSpans(ctx context.Context, target export.Target, resolved storage
 	return nil
 }
 
-// mayLackVersions reports whether target has several versions of the object at address. If that is in a lost
-// span, older ones may be missing. A restore cannot add them, because the ID of the current version is encrypted.
-func mayLackVersions(target export.Target, address storageapi.ObjectAddress) bool {
-	state, _ := target.ReadObjectState(address.User, address.Object[:]) // The import reads the state too, and handles the error.
-	return slices.ContainsFunc(state.Records, func(record storageapi.Record) bool {
-		return !record.Deleted && !storageapi.IsHeadKey(record.Key) && !storageapi.IsUploadKey(record.Key)
-	})
-}
-
 // listSpanUsers returns a bounded number of ranges that cover the users of spans.
 func listSpanUsers(spans storageapi.SpanSet) (ranges []wire.Range) {
 	for _, span := range spans {

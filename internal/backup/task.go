@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -98,7 +99,8 @@ type Task struct {
 	locateBlobs  func() storageclient.BlobLocations
 	target       export.Target
 	// lostSpans are those of target when a restore of served users began.
-	lostSpans storageapi.SpanSet
+	lostSpans        storageapi.SpanSet
+	reportIncomplete func(storageapi.ObjectAddress)
 }
 
 func (t *Task) isFill() bool { return t.Kind == TaskFill || t.Kind == TaskFinishFill }
@@ -215,15 +217,24 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 		if err != nil {
 			return err
 		}
+		var incomplete []storageapi.Span
+		var mutex sync.Mutex
+		task.reportIncomplete = func(address storageapi.ObjectAddress) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			incomplete = append(incomplete, storageapi.Span{First: address, Last: address})
+		}
 		if task.target, task.lostSpans = target, fill.LostSpans; task.Kind == TaskRestore {
 			result, err = w.restoreUsers(ctx, files, task)
 		} else {
 			result, err = w.executeChainTask(ctx, files, task)
 		}
+		result.IncompleteRanges = append(result.IncompleteRanges, listSpanUsers(incomplete)...)
 		if err != nil || len(task.lostSpans) == 0 || task.DryRun || len(task.ObjectIDs) > 0 || result.UnorderedObjects > 0 {
 			return err
 		}
-		return removeLostSpans(ctx, target, storageapi.NewRangeSpans(*cmp.Or(result.Covered, &task.Range)).Subtract(result.lostSpans))
+		unresolved := storageapi.JoinSpans(append(incomplete, result.lostSpans...)...)
+		return removeLostSpans(ctx, target, storageapi.NewRangeSpans(*cmp.Or(result.Covered, &task.Range)).Subtract(unresolved))
 	})
 	return result, err
 }
@@ -236,9 +247,6 @@ func (w *Worker) restoreUsers(ctx context.Context, files *taskRepository, task T
 	}
 	reader := w.newRestoreReader(files)
 	reader.OmitsDamagedSpans = task.Overwrite
-	reader.IsUnrestorable = func(address storageapi.ObjectAddress) bool {
-		return !task.Overwrite && task.lostSpans.Overlaps(storageapi.Span{First: address, Last: address}) && mayLackVersions(task.target, address)
-	}
 	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task, entries[0].Range))
 	return describeRestore(restored, reader), err
 }
@@ -282,7 +290,7 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{
 		Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime,
 		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
-		Target: task.target, StartIndex: task.StartIndex, LocateBlobs: task.locateBlobs,
+		Target: task.target, StartIndex: task.StartIndex, LocateBlobs: task.locateBlobs, LostSpans: task.lostSpans, ReportIncomplete: task.reportIncomplete,
 	})
 	// A leader accepts no commits from other storage nodes. That stops an import
 	// on a node that was paused while another node finished the task.

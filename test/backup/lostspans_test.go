@@ -147,20 +147,26 @@ func TestLostSpansSurviveBackupsSplitsAndRecoveriesUntilTheyAreDeleted(t *testin
 	d.restoreAndCheck(d.createBackup())
 }
 
-func TestObjectThatMayLackVersionsStaysReported(t *testing.T) {
+func TestEarlierBackupAddsTheOlderVersionsThatDamageLeftOut(t *testing.T) {
 	t.Parallel()
 	d := startDataset(t, "", 1)
 	userID := d.userIDs[0]
 	d.enableVersioning(userID)
+	d.putObject(userID, "note-0", photoBytes)
 	earlier := d.createBackup()
 	d.putObject(userID, "note-0", 1)
 	damaged := d.createBackup()
 	d.putObject(userID, "note-0", 2)
-	newest := d.createBackup()
+	newest, expectedVersions := d.createBackup(), d.listVersions(userID)
 	d.removeRecordFiles(damaged.ID)
-	d.expectFailure("--range", "restore", earlier.ID, "--range", d.fillFromDamagedBackup(newest.ID), "--yes")
-	d.checkObjects()
+	ranges := d.fillFromDamagedBackup(newest.ID)
 	d.expectLostListing(userID)
+	d.runJob("restore", earlier.ID, "--range", ranges, "--yes")
+	d.checkObjects()
+	if versions := d.listVersions(userID); versions != expectedVersions {
+		t.Fatalf("versions = %s, expected %s", versions, expectedVersions)
+	}
+	d.RunCLI("backup", "verify", d.createBackup().ID, "--decrypt")
 }
 
 // deleteLostSpans lets those of userIDs write again whose settings may have been in a damaged block.

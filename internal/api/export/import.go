@@ -47,6 +47,10 @@ type ImportOptions struct {
 	// StartIndex, unless zero, is a result of Target.RecordDeletions. An object that a client has
 	// changed after that entry is skipped.
 	StartIndex uint64
+	// LostSpans are those of Target, or none. An existing object in them gets the older versions that it lacks.
+	// If that fails, ReportIncomplete is called, possibly repeatedly and concurrently.
+	LostSpans        storageapi.SpanSet
+	ReportIncomplete func(storageapi.ObjectAddress)
 	// LocateBlobs, unless nil, finds the surviving chunks of the blobs for which the source has no location.
 	LocateBlobs func() storageclient.BlobLocations
 	// RenewalInterval is how often an object's finished uploads are renewed while

@@ -47,6 +47,9 @@ func (im *importer) commitObject(ctx context.Context, object *importedObject) er
 
 // commitUnlessChanged applies the last commit of object.
 func (im *importer) commitUnlessChanged(ctx context.Context, object *importedObject) error {
+	if object.partial != nil {
+		return im.commitMissingVersions(ctx, object)
+	}
 	if im.options.StartIndex == 0 || object.isRetained {
 		return im.commit(ctx, &object.commit)
 	}

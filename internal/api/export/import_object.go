@@ -31,6 +31,8 @@ type importedObject struct {
 	renewedAt  time.Time
 	// stored is set while the object exists with the records read so far.
 	stored *storedRecords
+	// partial is set if the commit only adds versions to an existing object.
+	partial *partialObject
 	// refusal is wire.ErrConflict or wire.ErrErased once the object is skipped.
 	refusal error
 }
@@ -73,6 +75,10 @@ func (im *importer) selectObject(ctx context.Context, item *Item) (*importedObje
 			return nil, err
 		}
 		im.object = newImportedVersions(item.User, id, im.options.Overwrite && !storageapi.IsRetainedKey(item.Record.Key))
+		im.object.isRetained = storageapi.IsRetainedKey(item.Record.Key)
+		if err := im.object.recordRefusal(im.findPartialObject(ctx, im.object)); err != nil {
+			return nil, err
+		}
 	}
 	if !storageapi.IsUploadKey(item.Record.Key) {
 		return im.object, im.finishUploads(ctx)
@@ -107,7 +113,10 @@ func (im *importer) addRecord(ctx context.Context, object *importedObject, recor
 	} else if wasExpired {
 		return im.retainExpiredRecord(ctx, object.commit.User, record)
 	}
-	object.recordCount, object.isRetained = object.recordCount+1, storageapi.IsRetainedKey(record.Key)
+	if object.partial != nil && !im.convertMissingVersion(object.partial, record) {
+		return nil
+	}
+	object.recordCount++
 	if im.options.DryRun {
 		return nil
 	}

@@ -21,8 +21,6 @@ type Reader struct {
 	// OmitsDamagedSpans also omits the objects that later layers have within a damaged span. They
 	// may lack older versions, and so must not replace an existing object.
 	OmitsDamagedSpans bool
-	// IsUnrestorable, unless nil, selects the objects that a restore reports as lost instead of importing them.
-	IsUnrestorable func(ObjectAddress) bool
 
 	files repository.Repository
 	// cache, unless nil, keeps the segments that were read since rotateCache was last

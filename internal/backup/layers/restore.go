@@ -224,9 +224,6 @@ func (s *restorer) dispatchObject() error {
 	}
 	sizeBytes, chunkCount := 0, 0
 	var err error
-	if s.reader.IsUnrestorable != nil && s.reader.IsUnrestorable(object.address) {
-		err = errIncompleteObject
-	}
 	for sizeBytes < maxBufferedObjectBytes && err == nil {
 		var next *item
 		if next, err = s.takeItem(object.address); next == nil {
