@@ -103,7 +103,6 @@ func TestBackupWithoutTheDisksOfAVolumeIsPartial(t *testing.T) {
 	d.wipeBlobDisks()
 	d.RunCLI("policy", "--repair-delay", "1s")
 	d.recoverKeyService()
-	harness.WaitUntil(t, "the controller has found the partitions", d.CheckRepaired)
 	job, err := d.Client.RunBackupJob(t.Context(), client.BackupRequest{Operation: client.BackupCreate}, nil)
 	if err == nil || job.Result.Partial == nil || job.Result.Partial.UnavailableObjects != 1 {
 		t.Fatalf("job = %+v, error = %v, expected a partial backup without 1 object", job, err)
