@@ -118,6 +118,7 @@ func TestScanCanCarryOnPastDamagedRecords(t *testing.T) {
 			return bytes.ReplaceAll(contents, newMeta(newValue(1, 100)), newMeta(nil))
 		})
 	}
+	c.transferLeadership(c.nodes[0]) // Only its index is changed below.
 	// The index has its own copy of each meta.
 	if records, _ := c.scanAll(storageapi.Scan{User: user}); len(records) != 3 || !bytes.Equal(records[1].Meta, newMeta(newValue(1, 100))) {
 		t.Fatalf("records = %+v, expected three with their Meta", records)
