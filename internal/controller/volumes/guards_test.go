@@ -43,6 +43,16 @@ func TestDrainNeedsThreeOtherNodesWithDisks(t *testing.T) {
 	}
 }
 
+func TestDrainingNodeCountsAsNoUploadSpace(t *testing.T) {
+	c := newTestCluster(t, 4, 1)
+	c.changeNodes(c.nodes[3:], func(node *Node) { node.IsDraining = true })
+	c.nodes[2].isDown = true
+	c.runSteps(100)
+	if c.assess().CheckUploadSpace([]wire.NodeID{c.nodes[0].id}) == "" {
+		t.Error("a stop is accepted that leaves one writable node")
+	}
+}
+
 func TestRetiredDisksCountAsNeitherZonesNorDownNodes(t *testing.T) {
 	c := newTestCluster(t, 7, 1)
 	c.changeNodes(c.nodes[3:], func(node *Node) { node.Zone = "0" })

@@ -44,7 +44,7 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 		if !disk.isGone(disk.node) {
 			a.ReplicaCounts[disk.Node] += disk.countVolumes() + disk.incomingCount + disk.unassignedCount
 		}
-		if disk.isLive && !disk.isFull() {
+		if disk.isWritable() {
 			a.usable = append(a.usable, disk)
 		}
 	}
