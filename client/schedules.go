@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 )
@@ -30,12 +32,21 @@ func (c *Client) CancelErasures(ctx context.Context, request CancellationsReques
 	})
 }
 
+// ErrResultsOmitted means that CancelErasuresOfKey has finished, but the results of an attempt were lost with its response.
+var ErrResultsOmitted = errors.New("no request of the access key is left, but the results omit what an attempt cancelled whose response was lost")
+
 // CancelErasuresOfKey drops every waiting request of accessKeyID, and passes the
 // results to visit a page at a time. They name users only by subject.
 func (c *Client) CancelErasuresOfKey(ctx context.Context, accessKeyID, reference string, visit func([]Schedule) error) error {
-	return visitPages(visit, func(cursor string) (SchedulesResponse, error) {
-		return postJSON[SchedulesResponse](ctx, c, "erasure-cancellations", CancellationsRequest{AccessKey: accessKeyID, Cursor: cursor, Reference: reference})
+	var omission error
+	err := visitPages(visit, func(cursor string) (SchedulesResponse, error) {
+		page, err := postJSON[SchedulesResponse](ctx, c, "erasure-cancellations", CancellationsRequest{AccessKey: accessKeyID, Cursor: cursor, Reference: reference})
+		if page.IsRepeated {
+			omission = ErrResultsOmitted
+		}
+		return page, err
 	})
+	return cmp.Or(err, omission)
 }
 
 // SetHolds keeps the users from being erased, and their objects from being lost. A

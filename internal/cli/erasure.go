@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -87,7 +88,7 @@ func (o *cancelOptions) run(command *cobra.Command, arguments []string) (err err
 	report := &changeReport{hasSucceeded: o.isCancelled}
 	err = o.printChange(command, report, !cancelsAll && len(userIDs) <= maxPrintedUsers, func(visit scheduleVisitor) error {
 		if cancelsAll {
-			return cluster.CancelErasuresOfKey(command.Context(), o.accessKeyID, o.reference, visit)
+			return o.cancelAllOfKey(command, cluster, report, visit)
 		}
 		return visitBatches(command, userIDs, func(batch []string) ([]client.Schedule, error) {
 			schedules, err := cluster.CancelErasures(command.Context(), client.CancellationsRequest{Users: batch, AccessKey: requesterID, Reference: o.reference})
@@ -95,12 +96,22 @@ func (o *cancelOptions) run(command *cobra.Command, arguments []string) (err err
 			return schedules, err
 		}, visit)
 	})
-	if err == nil && cancelsAll && report.totalCount == 0 {
-		return fmt.Errorf("access key %s has no waiting erasure request, so nothing was cancelled", o.accessKeyID)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return o.finishChange(command, report, "Cancelled erasures", "erasures were not cancelled: they have started, another access key requested them, or nobody did")
+}
+
+func (o *cancelOptions) cancelAllOfKey(command *cobra.Command, cluster *client.Client, report *changeReport, visit scheduleVisitor) error {
+	err := cluster.CancelErasuresOfKey(command.Context(), o.accessKeyID, o.reference, visit)
+	switch {
+	case errors.Is(err, client.ErrResultsOmitted):
+		fmt.Fprintf(command.ErrOrStderr(), "Note: %v; `shredstore events` lists every cancellation.\n", err)
+		return nil
+	case err == nil && report.totalCount == 0:
+		return fmt.Errorf("access key %s has no waiting erasure request, so nothing was cancelled", o.accessKeyID)
+	}
+	return err
 }
 
 // isCancelled accepts the remaining requests of other keys if --access-key selected one.

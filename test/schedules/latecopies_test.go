@@ -3,6 +3,7 @@ package schedules
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -95,6 +96,31 @@ func TestLateCopyOfARefusedRequestIsRefused(t *testing.T) {
 	f.StartNodes(added)
 	if statusCode := sendCopy(); statusCode != http.StatusNotFound {
 		t.Errorf("the late copy got status %d, expected 404", statusCode)
+	}
+}
+
+// firstResponseDropper loses the first successful response.
+type firstResponseDropper struct{ hasDropped bool }
+
+func (d *firstResponseDropper) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusOK || d.hasDropped {
+		return response, err
+	}
+	d.hasDropped = true
+	return nil, errors.Join(io.ErrUnexpectedEOF, response.Body.Close())
+}
+
+func TestRetriedCancellationOfAKeyReportsOmittedResults(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	f.RunCLI("erase", "halina", "--after", "1h", "--yes")
+	c := testutil.RequireValue(client.New(client.Config{
+		Endpoints: []string{f.ListNodes(wire.RoleGateway)[0].S3URL}, AccessKeyID: f.AccessKey.ID, SecretAccessKey: f.AccessKey.Secret,
+		HTTPClient: &http.Client{Transport: &firstResponseDropper{}}, RetryTimeout: harness.Timeout,
+	}))
+	err := c.CancelErasuresOfKey(t.Context(), f.AccessKey.ID, "", func([]client.Schedule) error { return nil })
+	if state := f.getSchedule("halina").State; !errors.Is(err, client.ErrResultsOmitted) || state != client.ErasureCancelled {
+		t.Errorf("error = %v and state = %s, expected ErrResultsOmitted and a cancellation", err, state)
 	}
 }
 

@@ -49,6 +49,8 @@ type SchedulesResponse struct {
 	Users []Schedule `json:"users"`
 	// Cursor continues a listing, or a cancellation without users. It is empty at the end.
 	Cursor string `json:"cursor,omitempty"`
+	// IsRepeated answers the retry of a cancellation without users. Users omits those whom the earlier attempt changed.
+	IsRepeated bool `json:"repeated,omitempty"`
 }
 
 // HoldsRequest is the body of POST holds and POST hold-releases.

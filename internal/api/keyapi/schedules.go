@@ -67,6 +67,8 @@ type ScheduleQuery struct {
 type SchedulePage struct {
 	Schedules []Schedule `json:"schedules"`
 	Cursor    string     `json:"cursor,omitempty"`
+	// IsRepeated is adminapi.SchedulesResponse.IsRepeated.
+	IsRepeated bool `json:"repeated,omitempty"`
 }
 
 // HeldPage is a page of the users who are or were held.

@@ -84,10 +84,12 @@ func (l *Leader) CancelErasures(ctx context.Context, cancellation keyapi.Cancell
 		return page, err
 	}
 	outcome := value.(state.ScheduleOutcome)
-	if outcome.IsRepeated && len(cancellation.Users) == 0 && len(subjects) > 0 {
-		// The first copy has shortened the list, so this page has subjects that it did not reach.
-		cursor = cmp.Or(cancellation.Cursor, hex.EncodeToString(make([]byte, len(wire.Subject{}))))
-		return keyapi.SchedulePage{Cursor: cursor}, nil
+	if outcome.IsRepeated && len(cancellation.Users) == 0 {
+		if len(subjects) > 0 {
+			// The first copy has shortened the list, so this page has subjects that it did not reach.
+			cursor = cmp.Or(cancellation.Cursor, hex.EncodeToString(make([]byte, len(wire.Subject{}))))
+		}
+		return keyapi.SchedulePage{Cursor: cursor, IsRepeated: true}, nil
 	}
 	page, err = l.describeOutcome(change, outcome)
 	page.Cursor = cursor
