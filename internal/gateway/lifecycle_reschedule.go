@@ -36,6 +36,8 @@ type rescheduler struct {
 	beginLargeScan func() bool
 	// markerKeys are the current records that must be read again, after all other records.
 	markerKeys []envelope.RecordKey
+	// needsReclamation means that a record has expired by a generation that its history will soon drop.
+	needsReclamation bool
 }
 
 // rescheduleBucket stores the times that the rules in effect give, and their generation.
@@ -50,7 +52,11 @@ func (b *backend) rescheduleBucket(ctx context.Context, bucket string, beginLarg
 	for _, key := range s.markerKeys {
 		s.startRecord(key)
 	}
-	return s.workers.Wait()
+	if err := s.workers.Wait(); err != nil || !s.needsReclamation {
+		return err
+	}
+	_, err := serveUser(ctx, b, bucket, (*userRequest).reclaimExpiredRecords)
+	return err
 }
 
 func (s *rescheduler) scanBucket(r *userRequest) error {
@@ -92,6 +98,7 @@ func (s *rescheduler) reschedulePage(r *userRequest, page *storageapi.ScanResult
 		}
 		needsTags := version.isVersion() && rules.dependsOnTags(&version.Summary)
 		isLive := rules.updateExpiry(&version, r.getTime().Unix())
+		s.needsReclamation = s.needsReclamation || !isLive && rules.histories.AreNearlyFull()
 		older.addRecord(&version, needsTags)
 		needsScan := false
 		if isLive && version.hasMarker() {

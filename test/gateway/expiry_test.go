@@ -170,4 +170,16 @@ func TestExpiryOverDays(t *testing.T) {
 	c.requireSuccess(c.gateways[0].DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: c.bucket, Key: new("draft"), VersionId: keptID}))
 	c.setTime(midnight.Add(4*day), 0)
 	c.requireTexts("marker", []string{c.findMarkerID("draft")}, markerID)
+
+	// What has expired stays expired after more changes than a history keeps.
+	const changeCount = 65
+	c.bucket = new("marek")
+	c.requireSuccess(c.gateways[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: c.bucket}))
+	c.setRules(newPrefixRule("note", &types.LifecycleExpiration{Days: new(int32(1))}))
+	c.putBody("note", nil)
+	c.setTime(midnight.Add(7*day), 0)
+	for index := range changeCount {
+		c.setRules(newPrefixRule(fmt.Sprint("other-", index), expiresNow))
+	}
+	c.requireTexts("keys after many changes", c.listKeys(), "probe")
 }

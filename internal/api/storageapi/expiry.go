@@ -200,6 +200,11 @@ func ParseRuleHistory(text string) (history RuleHistory, _ error) {
 // RuleHistories are the two histories that concern one user.
 type RuleHistories struct{ Bucket, Defaults RuleHistory }
 
+// AreNearlyFull reports whether further changes will soon drop a generation, whose passed times then no longer stand.
+func (h RuleHistories) AreNearlyFull() bool {
+	return max(len(h.Bucket), len(h.Defaults)) > maxGenerationCount/2
+}
+
 // GetSupersededAt returns when the rules that expiry names were replaced, or NotSuperseded.
 // Its times up to then hold for good. A gateway must evaluate the later ones again.
 func (h RuleHistories) GetSupersededAt(expiry *Expiry, now int64) int64 {
