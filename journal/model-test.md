@@ -77,4 +77,4 @@ The last sweep ran 210 seeds while fixes were still landing, and 205 passed. See
 ## No wait for the lifecycle sweep
 
 The model used to wait for the sweep after new defaults, after passing days and before each backup, which hid OBJECT-1 to OBJECT-4. Those waits are gone, so later steps race
-with the sweep. Seeds 1 to 21, 57, 62 and 141 passed without them.
+with the sweep. Of seeds 1 to 30, 57, 62 and 141, all but 22 passed without them. In that one, a backup after unmounted blob disks and a key service recovery was partial. It was not traced.
