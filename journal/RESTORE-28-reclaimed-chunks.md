@@ -10,3 +10,5 @@ DeleteBucket still deletes them, since the client gives up the whole bucket.
 **Test.** `TestListingOfHeldVersionsSparesTheChunksOfMissingReplicas`.
 
 **Cost.** One more call to the key service for each such listing.
+
+**Failed attempts.** Two versions of the test expected `returned recover` to miss the chunks, and passed without the fix. The test now observes the deletion of the record; a lost chunk was not shown.

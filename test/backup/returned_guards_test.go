@@ -211,18 +211,18 @@ func TestListingOfHeldVersionsSparesTheChunksOfMissingReplicas(t *testing.T) {
 	t.Parallel()
 	d := startReturningDataset(t, 1)
 	userID, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
-	d.putPhotos(d.userIDs)
-	backup := d.createBackup()
-	_, err := d.s3.DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: &userID, Key: new("photo")})
-	harness.RequireNoError(t, err)
-	remount := d.unmountDataDirectories(nodes...)
-	d.restoreLostPartitions(backup)
+	// With one node stopped, each write reaches both of the others.
+	nodes[2].Stop()
+	harness.WaitUntil(t, "the photo is written", func() error { return d.s3.Put(t.Context(), userID, "photo", make([]byte, photoBytes)) })
+	nodes[0].Stop()
+	d.unmountDataDirectories(nodes[1:]...)
+	d.recoverFromSurvivor(nodes[0])
+	d.waitUntilServed(userID, d.expected)
 	d.expirePhoto(userID)
 	d.requireHeldKeys(userID)
-	d.remountInTurn(remount, nodes[:2]...)
-	if output := d.RunCLI("partition", "returned", "recover", "--yes"); !strings.Contains(output, "Recovered 1 objects") {
-		t.Errorf("recover printed %q, expected 1 object", output)
-	}
+	// A hold retains the expired photo only if the first listing has not deleted it.
+	d.RunCLI("hold", "set", userID)
+	d.requireHeldKeys(userID, "photo")
 }
 
 func TestRecoveredPartitionAwaitsItsHoldsAfterKeyServiceRecovery(t *testing.T) {

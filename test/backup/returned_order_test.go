@@ -184,6 +184,18 @@ func TestDataDirectoryOfARemovedNodeReturnsUnderANewName(t *testing.T) {
 	d.recoverAndDiscardReturned()
 }
 
+// recoverFromSurvivor starts survivor, which has the only replica of the partition.
+func (d *dataset) recoverFromSurvivor(survivor *harness.Node) {
+	d.StartNodes(survivor)
+	harness.WaitUntil(d.t, "the partition is recovered", func() error {
+		if result := d.TryCLI("partition", "recover", "--yes"); result.ExitCode != 0 || !d.hasLogMessage(wire.RoleStorage, "recovering a partition") {
+			return fmt.Errorf("partition recover = %+v", result)
+		}
+		return nil
+	})
+	harness.WaitUntil(d.t, "the cluster is healthy", d.CheckRepaired)
+}
+
 func TestUncommittedEntriesOfASurvivorHideNoReturnedWrite(t *testing.T) {
 	t.Parallel()
 	d := startReturningDataset(t, 1)
@@ -213,14 +225,7 @@ func TestUncommittedEntriesOfASurvivorHideNoReturnedWrite(t *testing.T) {
 	}
 
 	remount := d.unmountDataDirectories(others...)
-	d.StartNodes(survivor)
-	harness.WaitUntil(t, "the partition is recovered", func() error {
-		if result := d.TryCLI("partition", "recover", "--yes"); result.ExitCode != 0 || !d.hasLogMessage(wire.RoleStorage, "recovering a partition") {
-			return fmt.Errorf("partition recover = %+v", result)
-		}
-		return nil
-	})
-	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+	d.recoverFromSurvivor(survivor)
 	d.waitUntilServed(userID, d.expected)
 	d.tagBucket(userID) // Only this side changes the settings.
 	d.remountInTurn(remount, others[0])
