@@ -75,7 +75,7 @@ var methodGroups = []methodGroup{
 		keyapi.MethodLookupKeys, keyapi.MethodLookupKeysUnderLease, keyapi.MethodRenewLease, keyapi.MethodReleaseLease,
 	}},
 	{"users, erasures, receipts and events", wire.RoleKey, wire.RoleGateway, []wire.Method{
-		keyapi.MethodCreateUsers, keyapi.MethodListUsers, keyapi.MethodRequestErasures, keyapi.MethodSubmitErasures,
+		keyapi.MethodCreateUsers, keyapi.MethodRequestErasures, keyapi.MethodSubmitErasures,
 		keyapi.MethodCancelErasures, keyapi.MethodGetErasureStates, keyapi.MethodGetCompressedErasures, keyapi.MethodChangeHolds,
 		keyapi.MethodGetSchedules, keyapi.MethodListSchedules, keyapi.MethodUpdateErasurePolicy, keyapi.MethodGetSalts, keyapi.MethodAbortClosure,
 		keyapi.MethodListCheckpoints, keyapi.MethodReadLog, keyapi.MethodGetPublication, keyapi.MethodListEvents, keyapi.MethodFindOutcome, keyapi.MethodCommitOutcome,
@@ -92,7 +92,7 @@ var methodGroups = []methodGroup{
 		placement.MethodSetPreferredZone, placement.MethodListReturned, placement.MethodDiscardReturned, placement.MethodListBackupRecords,
 	}},
 	{"user states and new events", wire.RoleKey, wire.RoleKey | wire.RoleGateway, []wire.Method{
-		keyapi.MethodCheckUsers, keyapi.MethodRecordEvent,
+		keyapi.MethodCheckUsers, keyapi.MethodListUsers, keyapi.MethodRecordEvent,
 	}},
 	{"placement, status and erased storage IDs", wire.RoleKey, wire.AllRoles, []wire.Method{
 		placement.MethodAdmitNode, placement.MethodFetchUpdate, blobapi.MethodFetchVolumes, keyapi.MethodGetStatus, keyapi.MethodGetTrust,
@@ -112,8 +112,9 @@ var methodGroups = []methodGroup{
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{
 		storageapi.MethodFetchChunk, storageapi.MethodFetchRecord, blobapi.MethodCopyChunk, blobapi.MethodDeleteUploads, blobapi.MethodAdoptUpload,
-		blobapi.MethodListDifferences, methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, methodGetLatency,
+		blobapi.MethodListDifferences, methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, methodGetLatency, blobapi.MethodListExtents,
 	}},
+	{"takeovers", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodRequestTakeover}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
 		storageapi.MethodListReferencedVolumes,
