@@ -19,7 +19,7 @@ func TestNodesThatMissedReplacementFindTheNewMember(t *testing.T) {
 	incoming := cluster.AddNode(wire.RoleKey)
 	incoming.Command = append(incoming.Command, "--replaces", outgoing.Name)
 	cluster.StartNodes(incoming)
-	outgoing.Kill()
+	requireRetired(t, outgoing) // Until then the group has six voters, of which three are no majority.
 	restarted.Kill()
 	// A new gateway's lease gives the new member the longest log of the last majority, so only it can win.
 	cluster.StartNodes(cluster.AddNode(wire.RoleGateway))

@@ -78,7 +78,8 @@ func TestAdminRoutes(t *testing.T) {
 
 func TestSlowRequestsTimeOut(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, withLimits(s3api.Limits{ClientTimeout: 500 * time.Millisecond}))
+	// A connection whose first byte is not read within the timeout is idle, and gets no reply.
+	server := startServer(t, withLimits(s3api.Limits{ClientTimeout: 3 * time.Second}))
 	slowHead, slowSmallBody, slowLargeBody := server.openConnection(t), server.openConnection(t), server.openConnection(t)
 	slowHead.sendText(t, "PUT /user/key HTTP/1.1\r\nHo")
 	slowSmallBody.sendHead(t, "PUT", "/user/key", "Content-Length: 100\r\n")

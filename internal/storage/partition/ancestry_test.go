@@ -24,17 +24,16 @@ func TestAncestryOfABusyPartitionKeepsItsDeletions(t *testing.T) {
 	testutil.WaitUntil(t, waitTimeout, "the recovery is finished", func() bool {
 		return target.runCommand(t.Context(), target.newPartitionCommand(storageapi.CommandFinishRecovery, c.incarnation)) == nil
 	})
-	// The recovery has evicted the sessions, so a commit from an earlier index can have an unknown outcome.
-	testutil.WaitUntil(t, waitTimeout, "the client has seen the recovered index", func() bool {
-		_, err := c.client.Get(t.Context(), user, newKey(0))
-		return err == nil
-	})
 
 	const putsPerCommit = 2048
 	commit := newDelete(user, newKey(0))
 	for number := 1; number <= export.MaxAncestryChangeCount; number++ {
 		if commit.Mutations = append(commit.Mutations, storageapi.Mutation{Key: newKey(number), Meta: []byte{1}}); number%putsPerCommit == 0 {
-			c.commit(commit)
+			// The recovery has evicted the sessions, so a commit that is sent twice can have an unknown outcome.
+			testutil.WaitUntil(t, waitTimeout, "the commit succeeds", func() bool {
+				_, err := c.client.Commit(t.Context(), &commit)
+				return err == nil
+			})
 			commit.Mutations = nil
 		}
 	}
