@@ -114,19 +114,10 @@ func (l *leader) checkNameIsFree(ctx context.Context, node placement.Node) error
 	if current.Role != wire.RoleStorage || current.Address == node.Address {
 		return nil
 	}
-	if l.isRunning(ctx, current) {
+	if placement.DialStorageNode(ctx, l.config.Endpoint, current) {
 		return fmt.Errorf("storage node %q is running at %s; stop it, or choose another name: %w", node.Name, current.Address, wire.ErrConflict)
 	}
 	return ctx.Err()
-}
-
-// isRunning reports whether the storage node answers at its address now.
-func (l *leader) isRunning(ctx context.Context, node placement.Node) bool {
-	const probeTimeout = 2 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	peer, err := l.config.Endpoint.Identify(ctx, wire.RoleStorage, node.Address)
-	return err == nil && peer.ID == node.ID()
 }
 
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {

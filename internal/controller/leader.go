@@ -32,6 +32,8 @@ type leader struct {
 	volumes  *volumes.Leader
 	usage    usageTable
 	splits   splitState
+	// reachability holds the results of checkReachability.
+	reachability reachabilityTable
 	// runningJobs maps the ID of each job in progress to its client.BackupProgress.
 	runningJobs sync.Map
 	probe       repositoryProbe
@@ -96,7 +98,7 @@ func (l *leader) run(ctx context.Context) {
 		l.followDemand,
 		l.sweepVolumes,
 		l.checkLostVolumes,
-		l.checkBlobNodeReachability,
+		l.checkReachability,
 		l.startJobs,
 		l.probeRepository,
 		l.followRecoveryState,
@@ -248,5 +250,10 @@ func (l *leader) assessHealth() map[wire.NodeID]topology.Health {
 	l.machine.read(func() {
 		nodes, repairDelay = l.machine.topology.ListStorageNodes(), time.Duration(l.machine.policy.RepairDelaySeconds)*time.Second
 	})
-	return l.contacts.assessHealth(nodes, repairDelay, time.Now())
+	health := l.contacts.assessHealth(nodes, repairDelay, time.Now())
+	for id, node := range health {
+		node.IsUnreachable = node.IsUp && l.reachability.getEntry(id).isUnreachableFromPeers()
+		health[id] = node
+	}
+	return health
 }

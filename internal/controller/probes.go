@@ -14,32 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-const (
-	nodeProbeRetryDelay = 250 * time.Millisecond
-	// reachabilityInterval is the time between two dials of the same node.
-	reachabilityInterval = 10 * time.Second
-)
-
-// checkBlobNodeReachability dials each node with blob disks once, spread over reachabilityInterval.
-// A node that sends heartbeats but fails two successive dials is unreachable in the status.
-func (l *leader) checkBlobNodeReachability(ctx context.Context) error {
-	cluster, nodes := l.DescribeCluster(), map[wire.NodeID]placement.Node{}
-	for _, disk := range cluster.State.Disks {
-		nodes[disk.Node] = cluster.Nodes[disk.Node].Node
-	}
-	if len(nodes) == 0 {
-		return wait.Sleep(ctx, reachabilityInterval)
-	}
-	var dials sync.WaitGroup
-	defer dials.Wait()
-	for id, node := range nodes {
-		dials.Go(func() { l.volumes.RecordDial(id, l.contacts.isUp(id) && !l.isRunning(ctx, node)) })
-		if err := wait.Sleep(ctx, reachabilityInterval/time.Duration(len(nodes))); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+const nodeProbeRetryDelay = 250 * time.Millisecond
 
 // observeWithProbes is observeFresh for a decision to do without a node. Meanwhile it calls each
 // storage node, which calls its peers and writes to its blob disks.

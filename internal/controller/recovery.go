@@ -166,7 +166,7 @@ func (l *leader) checkLastReplicas(ctx context.Context, node topology.Node) erro
 			return records.Nodes[replica.Node()].IsRemoved || (partition.IsPlaced() && !slices.Contains(partition.Voters, replica))
 		})
 		if len(remaining) == 1 && remaining[0].Node() == node.ID() {
-			if !l.isRunning(ctx, node.Node) {
+			if !placement.DialStorageNode(ctx, l.config.Endpoint, node.Node) {
 				return ctx.Err()
 			}
 			return fmt.Errorf("node %q runs the last replica of partition %d; run `partition recover` to keep its data, or stop the node first to give it up: %w",

@@ -47,7 +47,11 @@ func (l *leader) DescribeCluster() *volumes.Cluster {
 		cluster.RepairDelay, cluster.MaxMovesPerDisk = time.Duration(m.policy.RepairDelaySeconds)*time.Second, int(m.policy.MaxMovesPerNode)
 		for id, node := range m.topology.Nodes {
 			if node.Role == wire.RoleStorage {
-				cluster.Nodes[id] = volumes.Node{Node: node.Node, IsDraining: node.IsDraining, IsRemoved: node.IsRemoved, ModifiedIndex: node.ModifiedIndex}
+				entry := l.reachability.getEntry(id)
+				cluster.Nodes[id] = volumes.Node{
+					Node: node.Node, IsDraining: node.IsDraining, IsRemoved: node.IsRemoved, ModifiedIndex: node.ModifiedIndex,
+					IsUnreachableFromPeers: entry.isUnreachableFromPeers(), IsUnreachableFromController: entry.isUnreachableFromController(),
+				}
 			}
 		}
 	})
@@ -115,11 +119,11 @@ func (l *leader) checkAddress(ctx context.Context, id wire.NodeID, address strin
 }
 
 // countInitialRecordNodes returns how many nodes the first placement of partitions waits for.
-// A node that is up without a store's session holds only blobs.
+// A node that is up without a store's session holds only blobs, and an unreachable one gets no replica.
 func (l *leader) countInitialRecordNodes(health map[wire.NodeID]topology.Health) int {
 	count := l.config.Settings.InitialStorageNodes
 	for id, node := range health {
-		if node.IsUp && l.contacts.getContact(id).Session == 0 && count > topology.ReplicaCount {
+		if node.IsUp && (node.IsUnreachable || l.contacts.getContact(id).Session == 0) && count > topology.ReplicaCount {
 			count--
 		}
 	}

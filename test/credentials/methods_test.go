@@ -119,6 +119,6 @@ var methodGroups = []methodGroup{
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
 		storageapi.MethodListReferencedVolumes,
 		storageapi.MethodListFences, storageapi.MethodFindUnknownUploads, placement.MethodDescribeReplicas, placement.MethodChooseSplitKey, methodRunBackupTask,
-		placement.MethodDiscardReplicas, placement.MethodProbeReplicas, blobapi.MethodProbeDisks,
+		placement.MethodDiscardReplicas, placement.MethodProbeReplicas, blobapi.MethodProbeDisks, placement.MethodDialNode,
 	}},
 }

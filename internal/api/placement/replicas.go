@@ -20,6 +20,8 @@ const (
 	MethodDiscardReplicas
 	// MethodProbeReplicas returns a ReplicaProbeResult.
 	MethodProbeReplicas
+	// MethodDialNode takes a Node, and returns the result of DialStorageNode. Nodes that hold only blobs serve it too.
+	MethodDialNode
 )
 
 // SplitKeyRequest asks for the storage ID that divides a partition most evenly.

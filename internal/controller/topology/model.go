@@ -23,6 +23,9 @@ type Health struct {
 	IsDiskFull bool
 	// IsDiskExhausted means that the node is about to refuse data. It implies IsDiskFull.
 	IsDiskExhausted bool
+	// IsUnreachable means that the node is up, but accepts no connection from other storage nodes.
+	// It keeps its voters, and gets no new replica.
+	IsUnreachable bool
 }
 
 // candidate is a node in the planner's model of the cluster.
@@ -84,6 +87,10 @@ func newModel(records *Records, health map[wire.NodeID]Health) *model {
 			eligible = append(eligible, node)
 		}
 	}
+	if slices.ContainsFunc(eligible, func(node *candidate) bool { return node.IsUnreachable }) {
+		replicaCounts := records.countReplicasByNode()
+		eligible = slices.DeleteFunc(eligible, func(node *candidate) bool { return node.IsUnreachable && replicaCounts[node.id] == 0 })
+	}
 	markSurplus(records, eligible)
 	for _, node := range eligible {
 		if !node.isSurplus {
@@ -111,7 +118,7 @@ func (m *model) getCandidate(id wire.NodeID, records *Records, health map[wire.N
 	if record.IsRemoved {
 		node.Health = Health{IsDead: true}
 	}
-	node.isUsable = node.IsUp && record.CanHoldReplicas()
+	node.isUsable = node.IsUp && !node.IsUnreachable && record.CanHoldReplicas()
 	m.candidates[id] = node
 	return node
 }
@@ -165,8 +172,13 @@ func (g *group) updateCounts(delta int) {
 
 // isStable reports whether the group can move without adding to a risk.
 func (g *group) isStable() bool {
-	isDown := func(member *candidate) bool { return !member.IsUp }
+	isDown := func(member *candidate) bool { return !member.IsUp || member.IsUnreachable }
 	return !g.isPlanned && !g.record.IsChanging && !g.record.IsIncomplete() && g.record.Split == nil && !slices.ContainsFunc(g.members, isDown)
+}
+
+// isIncoming reports whether the replica of member is not known to be a voter.
+func (g *group) isIncoming(member *candidate) bool {
+	return !slices.Contains(g.record.Voters, g.record.FindReplica(member.id))
 }
 
 // listMembersExcept returns the group's members without excluded.

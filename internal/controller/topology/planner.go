@@ -39,6 +39,7 @@ func (l *Layout) PlanMoves(records *Records, health map[wire.NodeID]Health, dema
 		l.assignGroups(p.groups, p.copysets)
 		defer l.saveDestinations(p.groups)
 	}
+	p.planEachGroup(p.cancelMove)
 	p.planEachGroup(p.repairGroup)
 	p.planEachGroup(p.drainGroup)
 	p.planEachGroup(p.relieveExhaustedDisk)
@@ -62,6 +63,27 @@ func (p *planner) planEachGroup(plan func(*group)) {
 		if len(p.moves) < maxPlannedMoveCount && g.hasQuorum && !g.isPlanned {
 			plan(g)
 		}
+	}
+}
+
+// cancelMove replaces an incoming replica whose node is unreachable or draining: with the outgoing
+// voter if that can stay, and otherwise with a replica on another node.
+func (p *planner) cancelMove(g *group) {
+	index := slices.IndexFunc(g.members, func(member *candidate) bool {
+		return (member.IsUnreachable || member.isDraining) && g.isIncoming(member)
+	})
+	if index < 0 || len(g.members) > ReplicaCount {
+		return
+	}
+	incoming := g.members[index]
+	for _, replica := range g.record.Outgoing {
+		if node := p.candidates[replica.Node()]; node.isUsable && !node.IsDiskExhausted && !g.isIncoming(node) && !slices.Contains(g.members, node) {
+			p.moveReplica(g, incoming, node)
+			return
+		}
+	}
+	if destination := p.chooseReplacement(g, incoming); destination != nil {
+		p.moveIfIdle(g, incoming, destination)
 	}
 }
 
@@ -92,7 +114,7 @@ func (p *planner) redirectRebuild(g *group) {
 		return node == nil || node.IsDead || slices.Contains(g.record.Lost, voter)
 	}
 	index := slices.IndexFunc(g.members, func(member *candidate) bool {
-		return member.IsDiskFull && !slices.Contains(g.record.Voters, g.record.FindReplica(member.id))
+		return member.IsDiskFull && g.isIncoming(member)
 	})
 	if index < 0 || !slices.ContainsFunc(g.record.Voters, isMissing) {
 		return

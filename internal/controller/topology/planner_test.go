@@ -122,6 +122,51 @@ func TestRebuildLeavesDiskThatBecameFull(t *testing.T) {
 	}
 }
 
+// startMovesToNewNode adds a node, and leaves the first moves to it unfinished.
+func (c *testCluster) startMovesToNewNode() (nodeIndex int) {
+	nodeIndex = len(c.Nodes)
+	c.addNodes(1, 1)
+	c.mustApply(Command{Moves: c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)})
+	if c.countReplicasByNode()[getNodeID(nodeIndex)] == 0 {
+		c.t.Fatal("no replica moves to the new node")
+	}
+	return nodeIndex
+}
+
+func TestMovesToUnusableNodeAreCancelledWithoutCopies(t *testing.T) {
+	for _, isDraining := range []bool{false, true} {
+		c := newPlacedCluster(t, 4, 1, 16)
+		index := c.startMovesToNewNode()
+		c.health[getNodeID(index)] = Health{IsUp: true, IsUnreachable: !isDraining}
+		c.mustApply(Command{Drain: &Drain{Name: formatNodeName(index), IsDraining: isDraining}})
+		c.mustApply(Command{Moves: c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)})
+		for _, node := range c.buildModel().candidates {
+			if node.incomingCount != 0 {
+				t.Errorf("isDraining = %t: node %s has %d incoming replicas, expected 0", isDraining, node.id, node.incomingCount)
+			}
+		}
+	}
+}
+
+func TestRepairAvoidsUnreachableNode(t *testing.T) {
+	for _, nodeCount := range []int{4, 5, 6} {
+		c := newPlacedCluster(t, nodeCount, 1, 16)
+		unreachable := getNodeID(c.startMovesToNewNode())
+		c.health[getNodeID(0)], c.health[unreachable] = Health{IsDead: true}, Health{IsUp: true, IsUnreachable: true}
+		c.mustApply(Command{Moves: c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)})
+		c.runPlanner()
+		c.checkPlacement(1, nodeCount)
+	}
+}
+
+func TestUnreachableNodeKeepsItsVoters(t *testing.T) {
+	c := newPlacedCluster(t, 6, 3, 64)
+	c.health[getNodeID(0)] = Health{IsUp: true, IsUnreachable: true}
+	if moves := c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode); len(moves) != 0 {
+		t.Fatalf("moves = %v, expected none", moves)
+	}
+}
+
 func TestExhaustedDiskGivesUpOneReplicaAtATime(t *testing.T) {
 	c := newPlacedCluster(t, 5, 1, 16)
 	c.health[getNodeID(0)] = Health{IsUp: true, IsDiskFull: true, IsDiskExhausted: true}

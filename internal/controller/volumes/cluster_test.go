@@ -40,6 +40,7 @@ type testNode struct {
 	id               wire.NodeID
 	disks            []*testDisk
 	isDown           bool
+	refusesListings  bool
 	stream, sequence uint64
 	changes          []blobapi.ReplicaReport
 }
@@ -237,12 +238,22 @@ func (c *testCluster) followOrders(disk *testDisk) {
 		stepBytes := min(missingBytes, budgetBytes/uint64(len(orders)-index))
 		budgetBytes, c.copiedBytes = budgetBytes-stepBytes, c.copiedBytes+stepBytes
 		if stepBytes == missingBytes {
-			report.SyncCount, report.SyncedGeneration, report.SyncedMembers = previous.SyncCount+1, order.Generation, 7
+			report.SyncCount, report.SyncedGeneration, report.SyncedMembers = previous.SyncCount+1, order.Generation, c.selectListedMembers(order.Volume, disk)
 		} else {
 			report.StoredBytes, report.Digest = previous.StoredBytes+stepBytes, previous.StoredBytes+stepBytes
 		}
 		disk.setReplica(report)
 	}
+}
+
+// selectListedMembers returns the slots of volume that answer a synchronization of disk.
+func (c *testCluster) selectListedMembers(volume blobapi.VolumeID, disk *testDisk) (listed blobapi.MemberSet) {
+	for slot, id := range c.State.GetRecord(volume).Members {
+		if id == 0 || id == disk.id || !c.disks[id].node.refusesListings {
+			listed = listed.With(slot)
+		}
+	}
+	return listed
 }
 
 func (n *testNode) getStoredBytes() (storedBytes uint64) {

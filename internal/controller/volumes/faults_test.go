@@ -177,3 +177,89 @@ func TestHeartbeatDoesNotWaitForAPass(t *testing.T) {
 		t.Fatal("the heartbeat waits for the pass")
 	}
 }
+
+func (c *testCluster) setUnreachable(n *testNode, fromPeers, fromController bool) {
+	node := c.Nodes[n.id]
+	node.IsUnreachableFromPeers, node.IsUnreachableFromController = fromPeers, fromController
+	c.Nodes[n.id] = node
+}
+
+type assignmentCounts struct{ member, open, incoming int }
+
+func (c *testCluster) countAssignments(disk *testDisk) (counts assignmentCounts) {
+	for _, record := range c.State.ListRecords() {
+		if record.Incoming == disk.id {
+			counts.incoming++
+		} else if record.IsAssignedTo(disk.id) {
+			if counts.member++; record.State == blobapi.VolumeOpen {
+				counts.open++
+			}
+		}
+	}
+	return counts
+}
+
+func TestUnreachableNodeGetsNoVolumesAndLosesNone(t *testing.T) {
+	c := newTestCluster(t, 6, 1)
+	c.fill(10 << 30)
+	c.runUntilIdle()
+	c.addNodes(1, 1)
+	disk := c.nodes[6].disks[0]
+	disk.copyProblem = "connection refused"
+	c.setUnreachable(disk.node, false, true)
+	c.runSteps(5)
+	before := c.countAssignments(disk)
+	if before.open == 0 || before.incoming == 0 {
+		t.Fatalf("counts = %+v for a node that only the controller cannot dial, expected open and incoming volumes", before)
+	}
+	c.setUnreachable(disk.node, true, true)
+	c.runSteps(2)
+	expected := assignmentCounts{member: before.member}
+	c.nodes[0].isDown = true
+	for range 200 {
+		if counts := c.countAssignments(disk); counts != expected {
+			t.Fatalf("counts = %+v, expected %+v", counts, expected)
+		}
+		c.step()
+	}
+	if counts := c.countAssignments(c.nodes[0].disks[0]); counts.member != 0 {
+		t.Errorf("%d volumes of the dead node were not repaired", counts.member)
+	}
+}
+
+func TestVolumesOpenIfMostNodesAreUnreachable(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	c.setUnreachable(c.nodes[0], true, false)
+	c.setUnreachable(c.nodes[1], true, false)
+	c.runUntilIdle()
+	if counts := c.assess().Counts; counts.Open == 0 {
+		t.Errorf("counts = %+v, expected open volumes", counts)
+	}
+}
+
+func TestRepairWithUnreachableMemberEndsOnlyIfDigestsMatch(t *testing.T) {
+	c := newTestCluster(t, 5, 1)
+	c.fill(1 << 30)
+	c.runUntilIdle()
+	records := c.State.ListRecords()
+	record := records[slices.IndexFunc(records, func(record *Record) bool { return record.State == blobapi.VolumeOpen })]
+	dead, unreachable := c.disks[record.Members[0]], c.disks[record.Members[1]]
+	c.resizeVolume(record, 8<<20)
+	c.copyBytesPerSecond = 0
+	dead.node.isDown, dead.node.refusesListings, unreachable.node.refusesListings = true, true, true
+	c.setUnreachable(unreachable.node, true, true)
+	c.runSteps(80)
+	// The unreachable member has synchronized, and now reports a chunk that no other disk can copy.
+	matching := unreachable.replicas[record.ID]
+	differing := matching
+	differing.Digest++
+	unreachable.setReplica(differing)
+	c.copyBytesPerSecond, unreachable.copyProblem = 1<<40, "no further synchronization"
+	if c.runSteps(120); !c.State.GetRecord(record.ID).IsAssignedTo(dead.id) {
+		t.Fatal("the dead member was replaced by a replica that may lack an acknowledged chunk")
+	}
+	unreachable.setReplica(matching)
+	if c.runSteps(120); c.State.GetRecord(record.ID).IsAssignedTo(dead.id) {
+		t.Fatalf("volume = %+v, expected the dead member to be replaced", c.State.GetRecord(record.ID))
+	}
+}

@@ -22,8 +22,6 @@ const (
 	// An assessment of minCachedVolumeCount or more volumes is reused for cacheFactor times its duration.
 	minCachedVolumeCount = 10_000
 	cacheFactor          = 10
-	// unreachableDialCount successive failed dials make a node unreachable.
-	unreachableDialCount = 2
 	// maxDirectoryBytes is the longest path that Linux accepts.
 	maxDirectoryBytes = 4096
 	// MaxDisksPerNode bounds the blob directories of one node.
@@ -49,13 +47,11 @@ type Leader struct {
 	// cached is reused until cachedUntil.
 	cached      *Assessment
 	cachedUntil time.Time
-	// failedDialCounts holds the number of successive failures that RecordDial got for each node.
-	failedDialCounts map[wire.NodeID]int
 }
 
 // NewLeader returns a leader that has heard from no node.
 func NewLeader(host Host) *Leader {
-	return &Leader{host: host, failedDialCounts: map[wire.NodeID]int{}, tracker: NewTracker(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))}
+	return &Leader{host: host, tracker: NewTracker(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))}
 }
 
 // BuildUpdate serves blobapi.MethodFetchVolumes.
@@ -139,17 +135,6 @@ func (l *Leader) AssessProbed(since time.Time, probedDisks map[wire.NodeID][]blo
 	return l.tracker.Assess(cluster, since, time.Now())
 }
 
-// RecordDial takes the outcome of a dial of node. It affects only GetRecentAssessment, and so starts no repair.
-func (l *Leader) RecordDial(node wire.NodeID, hasFailed bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if hasFailed {
-		l.failedDialCounts[node]++
-	} else {
-		delete(l.failedDialCounts, node)
-	}
-}
-
 // GetRecentAssessment may be a few seconds old in a large cluster, where polling for the status
 // would otherwise delay planning. A decision needs Assess.
 func (l *Leader) GetRecentAssessment() *Assessment {
@@ -158,9 +143,9 @@ func (l *Leader) GetRecentAssessment() *Assessment {
 	if startedAt := time.Now(); startedAt.After(l.cachedUntil) {
 		cluster := l.host.DescribeCluster()
 		cluster.ProbedDisks = map[wire.NodeID][]blobapi.DiskID{}
-		for node, count := range l.failedDialCounts {
-			if count >= unreachableDialCount {
-				cluster.ProbedDisks[node] = nil
+		for id, node := range cluster.Nodes {
+			if node.IsUnreachableFromPeers || node.IsUnreachableFromController {
+				cluster.ProbedDisks[id] = nil
 			}
 		}
 		assessment := l.tracker.Assess(cluster, time.Time{}, startedAt)

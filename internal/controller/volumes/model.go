@@ -53,6 +53,8 @@ type diskModel struct {
 	// isOverdue means live, but silent for half of downTimeout. Disks that fail together are
 	// all overdue by the time that the first of them is down.
 	isOverdue bool
+	// isUnreachable is set by markUnreachableDisks. The disk stays live, so no repair starts.
+	isUnreachable bool
 	// isRetired means that the node's last report lacked the disk's directory. The disk may still return.
 	isRetired bool
 	// isDead means down for longer than the repair delay, or gone.
@@ -72,7 +74,9 @@ func (d *diskModel) isFull() bool {
 	return d.isLive && d.track.report.AvailableBytes < minAvailableBytes
 }
 
-func (d *diskModel) isWritable() bool { return d.isLive && !d.isFull() && !d.node.IsDraining }
+func (d *diskModel) isWritable() bool {
+	return d.isLive && !d.isFull() && !d.node.IsDraining && !d.isUnreachable
+}
 
 // isStaying reports whether the disk belongs to the cluster's layout. Every count of nodes, hosts and zones uses these disks.
 func (d *diskModel) isStaying() bool { return !d.isGone(d.node) && !d.node.IsDraining && !d.isRetired }
@@ -116,6 +120,7 @@ func (t *Tracker) buildModel(cluster *Cluster, since, now time.Time) *model {
 		m.disks[id], m.sortedDisks = disk, append(m.sortedDisks, disk)
 	}
 	m.measureLayout()
+	m.markUnreachableDisks()
 	m.activateChangedVolumes()
 	for _, id := range slices.Sorted(maps.Keys(t.active)) {
 		m.addVolume(t.active[id])
@@ -146,6 +151,16 @@ func (m *model) measureLayout() {
 	for _, isNodeUp := range isUp {
 		if !isNodeUp {
 			m.downNodeCount++
+		}
+	}
+}
+
+// markUnreachableDisks marks nothing if uploads need those disks, because the gateways may still reach them.
+func (m *model) markUnreachableDisks() {
+	reachable := slices.DeleteFunc(m.listWorkingDisks(), func(disk *diskModel) bool { return disk.isFull() || disk.node.IsUnreachableFromPeers })
+	if m.canHoldUploads(reachable) {
+		for _, disk := range m.sortedDisks {
+			disk.isUnreachable = disk.node.IsUnreachableFromPeers
 		}
 	}
 }

@@ -140,7 +140,7 @@ func (p *planner) isFinished(v *volumeModel) bool {
 func (p *planner) isUsable(v *volumeModel) bool {
 	usable := make([]*diskModel, 0, blobapi.ReplicaCount)
 	for _, member := range v.members {
-		if member != nil && !member.isDown && !member.isFull() {
+		if member != nil && !member.isDown && !member.isFull() && !member.isUnreachable {
 			usable = append(usable, member)
 		}
 	}

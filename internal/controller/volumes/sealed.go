@@ -41,6 +41,13 @@ func (v *volumeModel) coversAcknowledgedChunks(sources blobapi.MemberSet) bool {
 	return v.IntersectsEveryMajority(sources) || sources&v.Complete != 0
 }
 
+// matchesUnreachableMember reports whether replica has the contents of a complete member that it cannot list.
+func (v *volumeModel) matchesUnreachableMember(replica *holder) bool {
+	return v.Complete&v.live&v.selectSlots(func(member *diskModel, other *holder) bool {
+		return member.isUnreachable && other.DamagedCount == 0 && other.Digest == replica.Digest
+	}) != 0
+}
+
 // isEmpty reports whether every chunk that the members have held is known to be deleted.
 func (v *volumeModel) isEmpty() bool {
 	occupied := v.GetOccupiedSlots()
@@ -91,7 +98,7 @@ func (p *planner) isMerged(v *volumeModel, disk blobapi.DiskID) bool {
 func (p *planner) advanceMove(v *volumeModel, next *Record) {
 	disk, replica := p.disks[v.Incoming], v.track.getHolder(v.Incoming)
 	sources := replica.SyncedMembers
-	isComplete, unlisted := v.coversAcknowledgedChunks(sources), v.GetOccupiedSlots()&^sources
+	isComplete, unlisted := v.coversAcknowledgedChunks(sources) || v.matchesUnreachableMember(replica), v.GetOccupiedSlots()&^sources
 	if disk.isLive && replica.SyncedGeneration == v.Generation && (isComplete || unlisted&^v.getDeadSlots() == 0) {
 		next.Volume, next.Complete = v.FinishMove(), next.Complete&^blobapi.MemberSet(0).With(int(v.IncomingSlot))
 		// A listing omits damaged chunks, of which the outgoing member may have the only copy.
@@ -107,7 +114,7 @@ func (p *planner) advanceMove(v *volumeModel, next *Record) {
 		}
 		return
 	}
-	isAbsent := disk.isDead || (disk.isDown && p.now.Sub(disk.track.liveUntil) > cancelDelay)
+	isAbsent := disk.isDead || disk.isUnreachable || (disk.isDown && p.now.Sub(disk.track.liveUntil) > cancelDelay)
 	hasMemberReturned := v.track.repairGeneration == v.Generation && v.current.Has(int(v.IncomingSlot))
 	if isAbsent || disk.isFull() || disk.node.IsDraining || hasMemberReturned || p.detectStall(v, disk, replica) {
 		next.Incoming, next.IncomingSlot, next.Generation = 0, 0, v.Generation+1

@@ -90,6 +90,9 @@ type Node struct {
 	placement.Node
 	IsDraining, IsRemoved bool
 	ModifiedIndex         uint64
+	// The node sends heartbeats, but accepts no connection from other storage nodes, or from the controller.
+	// Only the former affects planning: the node gets no new replica, and keeps those that it has.
+	IsUnreachableFromPeers, IsUnreachableFromController bool
 }
 
 func (d Disk) isGone(node Node) bool { return d.IsReplaced || d.IsRolledBack || node.IsRemoved }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
@@ -30,8 +31,11 @@ type handler func(ctx context.Context, r *replica, target blobapi.Target, body *
 func (s *Store) registerHandlers() (unregister func()) {
 	const clients = wire.RoleGateway | wire.RoleStorage
 	endpoint := s.config.Endpoint
-	methods := []wire.Method{blobapi.MethodReadChunk, blobapi.MethodCopyChunk, blobapi.MethodProbeDisks}
+	methods := []wire.Method{blobapi.MethodReadChunk, blobapi.MethodCopyChunk, blobapi.MethodProbeDisks, placement.MethodDialNode}
 	transport.HandleJSON(endpoint, blobapi.MethodProbeDisks, wire.RoleKey, s.probeDisks)
+	transport.HandleJSON(endpoint, placement.MethodDialNode, wire.RoleKey, func(ctx context.Context, _ transport.Peer, node placement.Node) (bool, error) {
+		return placement.DialStorageNode(ctx, endpoint, node), nil
+	})
 	endpoint.HandleInline(blobapi.MethodReadChunk, clients, func(request transport.Request) { go s.serveRead(request, readChunk) })
 	endpoint.HandleInline(blobapi.MethodCopyChunk, wire.RoleStorage, func(request transport.Request) { go s.serveRead(request, copyChunk) })
 	register := func(method wire.Method, roles wire.Role, handle handler) {

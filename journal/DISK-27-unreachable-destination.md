@@ -1,0 +1,14 @@
+# DISK-27: a node that accepted no connection stopped the repair of every partition
+
+- **Found by** an independent tester of membership changes.
+- **Symptom:** a fifth storage node had a wrong `--advertise`. Another node died, and 72 s later its six partitions still had two replicas. The new node's drain did not end, and volumes were opened and repaired on it.
+- **Cause:** both planners judged a destination by its heartbeats. No move of a partition was cancelled, and repairs waited for the destination's move slots.
+- **Fix:** if the controller's dial of a node fails, or the node reports stale replicas, up to three storage nodes in different zones dial it. It is unreachable once two of them fail in two successive checks.
+  It then gets no replica, its moves are cancelled or redirected, and its open volumes are paused. It stays up, so no repair starts. A drain also cancels the moves of partitions to its node.
+  A volume with one dead and one unreachable member is repaired once the copy has the digest that the unreachable, complete member reports.
+- **Tests:** `TestUnreachableNodeBlocksNeitherRepairNorItsDrain`, `TestMovesToUnusableNodeAreCancelledWithoutCopies`, `TestRepairAvoidsUnreachableNode`, `TestUnreachableNodeGetsNoVolumesAndLosesNone`
+  and `TestRepairWithUnreachableMemberEndsOnlyIfDigestsMatch`.
+- **Cost:** one RPC, sent only about suspected nodes; nothing replicated. Checks are 10 s apart, and each new controller leader needs two, so it uses the node until then. Nodes of 0.4.0 dial for nobody.
+- **Limits:** a volume whose one member is dead while another reaches no storage node in either direction waits for one of them, and so does that node's drain.
+  A node that holds only blobs, and that the controller can dial, is never suspected; its moves end as stalled.
+- **Rejected:** planning on the controller's dials alone. A fault of its own links would have stopped every repair and paused every volume.
