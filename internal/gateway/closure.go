@@ -31,7 +31,14 @@ import (
 // closureTimeout is how long writes wait for step 2. An abort is safe at any time, but fails a DeleteBucket that still runs.
 const closureTimeout = 10 * time.Second
 
+// deletionArchiveTimeout is how long a repeated DeleteBucket waits for the key archive.
+const deletionArchiveTimeout = 10 * time.Second
+
 var (
+	errDeletionUnarchived = &s3api.Error{
+		Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
+		Message: "The deletion is in force, but the key archive is unavailable, so a recovery may lose it. Repeat the request.",
+	}
 	errBucketClosing = &s3api.Error{
 		Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
 		Message: "The bucket is being deleted. Repeat the request.",
@@ -145,7 +152,9 @@ func (r *userRequest) loadOpenConfig() (*bucketConfig, error) {
 
 func (b *backend) DeleteBucket(ctx context.Context, bucket string, request *s3api.AdminRequest) error {
 	closure, err := serveUser(ctx, b, bucket, (*userRequest).closeEmptyBucket)
-	if err != nil {
+	if errors.Is(err, s3api.ErrNoSuchBucket) {
+		return cmp.Or(b.waitUntilDeletionArchived(ctx, bucket), err)
+	} else if err != nil {
 		return err
 	}
 	actor := keyapi.Actor{AccessKeyID: request.AccessKey.ID, Source: request.Source}
@@ -162,6 +171,21 @@ func (b *backend) DeleteBucket(ctx context.Context, bucket string, request *s3ap
 		_ = b.keyService.AbortClosure(ctx, keyapi.AbandonedClosure{User: bucket, Closure: closure})
 	}
 	return err // After another error the erasure may have been accepted, so the bucket stays closed.
+}
+
+// waitUntilDeletionArchived fails if a recovery of the key service may lose an earlier DeleteBucket
+// of bucket. A client that repeats one after a 503 takes NoSuchBucket for its acknowledgement.
+func (b *backend) waitUntilDeletionArchived(ctx context.Context, bucket string) error {
+	page, err := b.keyService.GetSchedules(ctx, []string{bucket})
+	if err != nil || !page.Schedules[0].IsClosed {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, deletionArchiveTimeout)
+	defer cancel()
+	if b.keyService.WaitUntilArchived(ctx) != nil {
+		return errDeletionUnarchived
+	}
+	return nil
 }
 
 // removeClosure requires that step 2 of closure can no longer take effect.

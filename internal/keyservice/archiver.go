@@ -41,7 +41,8 @@ type archiver struct {
 	// hadArchive means that an earlier release may have created the archive.
 	hadArchive bool
 	// writer is nil from a failure until the archive is open again.
-	writer atomic.Pointer[archive.Writer]
+	writer    atomic.Pointer[archive.Writer]
+	creations pendingCreations
 
 	mutex sync.Mutex
 	// requestedSequence is the largest sequence that a caller waits for.

@@ -103,3 +103,25 @@ func TestOnlyBatchesWaitForTheArchiveAndOnlyUntilItStalls(t *testing.T) {
 		t.Errorf("a single creation took %s, expected less than %s", time.Since(startedAt), minBatchDelay)
 	}
 }
+
+func TestKeyOfNewUserIsServedOnlyAfterTheWaitForTheArchive(t *testing.T) {
+	t.Parallel()
+	c, leader, files := startWithBlockingRepository(t)
+	var currentAt time.Time
+	leader.archiver.updateStatus(func() { currentAt = leader.archiver.currentAt })
+	files.blocksSegments.Store(true)
+	// The creator's call has ended, and the creation still commits.
+	ctx, cancel := context.WithCancel(c.ctx)
+	cancel()
+	var creation sync.WaitGroup
+	defer creation.Wait()
+	userCount := leader.state.View().UserCount
+	creation.Go(func() {
+		_, _ = leaderCall{term: leader, ctx: ctx}.acceptCreations(keyapi.AppendUserIDs(nil, []string{"marek"}))
+	})
+	testutil.WaitUntil(t, testTimeout, "the creation is applied", func() bool { return leader.state.View().UserCount > userCount })
+	testutil.RequireValue(c.lookupStorageID("marek"))
+	if lag := time.Since(currentAt); lag < maxCreationLag {
+		t.Errorf("the unarchived key was served with the archive %s behind, expected at least %s", lag, maxCreationLag)
+	}
+}

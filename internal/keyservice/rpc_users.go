@@ -26,6 +26,10 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	reply := append(make([]byte, 0, (len(userIDs)+1)*(1+keymem.WrappedKeySize)), publicKey[:]...)
 	reply = wire.AppendUint64(reply, view.GetFeedPosition(view.RevocationCount))
 	results, err := c.wrapUserKeys(userIDs, cipher)
+	// A recovery that loses a key also loses every write that was acknowledged under it.
+	if err == nil && c.archiver.creations.containsAny(userIDs) {
+		err = c.archiver.waitUnlessUnavailable(c.ctx, c.state.View().Mark.Sequence)
+	}
 	for index := range results {
 		if reply = append(reply, byte(results[index].userState)); results[index].userState.HasKey() {
 			reply = append(reply, results[index].wrapped[:]...)
@@ -98,9 +102,12 @@ func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	states, err := c.logic.CreateUsers(c.ctx, userIDs)
+	c.archiver.creations.adjustCounts(userIDs, 1)
+	defer c.archiver.creations.adjustCounts(userIDs, -1)
+	// A queued creation commits even if c.ctx ends, so it stays pending regardless.
+	states, err := c.logic.CreateUsers(c.term.ctx, userIDs)
 	if err == nil {
-		err = c.archiver.waitUnlessUnavailable(c.ctx, c.state.View().Mark.Sequence)
+		err = c.archiver.waitUnlessUnavailable(c.term.ctx, c.state.View().Mark.Sequence)
 	}
 	reply := make([]byte, len(states))
 	for index, userState := range states {

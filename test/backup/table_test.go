@@ -23,6 +23,8 @@ type recoveryDrill struct {
 	nodes []*harness.Node
 	// afterCommand, unless nil, runs once after the first command.
 	afterCommand func()
+	// backupDirectory replaces the placeholder DIRECTORY.
+	backupDirectory string
 }
 
 // losses causes the loss of each row, prepares as the row says, and sets the objects that are
@@ -91,6 +93,12 @@ var losses = map[string]func(*recoveryDrill){
 			d.StartNodes(d.ListNodes(wire.RoleKey | wire.RoleStorage)...)
 		}
 	},
+	"A backup directory that was set with `policy`": func(d *recoveryDrill) {
+		d.backupDirectory = d.t.TempDir()
+		d.RunCLI("policy", "--backup-repository", d.backupDirectory, "--yes")
+		d.RunCLI("backup", "create")
+		harness.RequireNoError(d.t, errors.Join(os.Rename(d.backupDirectory, d.backupDirectory+".lost"), os.Mkdir(d.backupDirectory, 0o700)))
+	},
 	"The repository": func(d *recoveryDrill) {
 		d.nodes = d.nodes[:1]
 		harness.RequireNoError(d.t, errors.Join(os.Rename(d.BackupRepository, d.BackupRepository+".lost"), os.MkdirAll(d.BackupRepository, 0o700)))
@@ -133,7 +141,7 @@ func (d *recoveryDrill) runCommand(command string) {
 	for _, node := range nodes {
 		values := map[string][]string{
 			"BACKUP": {d.backup.ID}, "USER": {d.userIDs[1]}, "PREFIX": {"pho"}, "FILE": {listPath}, "NODE": {node.Name},
-			"TOKEN_FILE": {node.GetFlag("--token-file")}, "DATA_DIR": {node.DataDirectory},
+			"TOKEN_FILE": {node.GetFlag("--token-file")}, "DATA_DIR": {node.DataDirectory}, "DIRECTORY": {d.backupDirectory},
 			"SEAL_STORE_FLAGS": {"--seal-store", "file", "--seal-dir", node.SealDirectory},
 		}
 		var arguments []string
