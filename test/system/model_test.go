@@ -122,6 +122,9 @@ type model struct {
 	hasUnmountedRecords, hasReturnedRecords bool
 	areReturnedRecordsRecovered             bool
 	hasUnmountedBlobs                       bool
+	// unlocatedBlobs holds the write number of each blob that was unreadable when the controller was rebuilt.
+	// The controller knows no disk of its volume, so a backup treats it as unavailable and not as lost.
+	unlocatedBlobs map[int]bool
 
 	// accessKeys and tokens say whether each credential that a step created is still valid.
 	accessKeys map[accessKey]bool
@@ -192,19 +195,39 @@ func (m *model) setMinimumDelay(delay time.Duration) {
 
 // changeBlobStates gives every blob in the state from the state to.
 func (m *model) changeBlobStates(from, to blobState) {
+	for _, v := range m.listAllBlobs() {
+		if v.blob == from {
+			v.blob = to
+			delete(m.unlocatedBlobs, v.writeNumber)
+		}
+	}
+}
+
+func (m *model) rebuildController() {
+	m.unlocatedBlobs = map[int]bool{}
+	for _, v := range m.listAllBlobs() {
+		if isUnreadable(*v) {
+			m.unlocatedBlobs[v.writeNumber] = true
+		}
+	}
+}
+
+func (m *model) isBlobUnlocated(v version) bool {
+	return isUnreadable(v) && m.unlocatedBlobs[v.writeNumber]
+}
+
+// listAllBlobs includes the unreclaimed versions and those on unmounted data directories.
+func (m *model) listAllBlobs() (versions []*version) {
 	for _, u := range m.users {
 		buckets := []*bucket{u.bucket, {heldVersions: u.unreclaimed}}
 		if u.unmounted != nil {
 			buckets = append(buckets, u.unmounted.bucket)
 		}
 		for _, b := range buckets {
-			for _, v := range b.listBlobs() {
-				if v.blob == from {
-					v.blob = to
-				}
-			}
+			versions = append(versions, b.listBlobs()...)
 		}
 	}
+	return versions
 }
 
 func (m *model) hasUnreadableBlobs() bool {
@@ -213,20 +236,19 @@ func (m *model) hasUnreadableBlobs() bool {
 
 // buildBackup returns the content of a new backup. It has an unreadable version only if
 // the previous backup has its blob, and an object only with its current version. Of an object
-// with an unavailable blob it has the previous copy.
-func (m *model) buildBackup(areBlobsUnavailable bool) backup {
+// with an unavailable blob it has the previous copy. expected is the outcome of `backup create`.
+func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expected outcome) {
 	var previous backup
 	if len(m.backups) > 0 {
 		previous = m.backups[len(m.backups)-1]
 	}
 	created := backup{incarnationNumber: m.incarnation.number, buckets: map[string]*bucket{}, blobs: map[int]bool{}, omissions: map[string]outcome{}}
+	isOmitted := func(v version) bool { return (isUnreadable(v) || isUnavailable(v)) && !previous.blobs[v.writeNumber] }
+	isDeferred := func(v version) bool { return isOmitted(v) && isUnavailable(v) }
 	for _, u := range m.listUsers((*user).isLive) {
 		saved := u.clone()
-		isOmitted := func(v version) bool {
-			return (isUnreadable(v) || (areBlobsUnavailable && v.hasBlob())) && !previous.blobs[v.writeNumber]
-		}
 		for key, versions := range u.objects {
-			if areBlobsUnavailable && slices.ContainsFunc(versions, isOmitted) {
+			if slices.ContainsFunc(versions, isDeferred) {
 				saved.objects[key] = slices.Clone(previous.getBucket(u).objects[key])
 			} else if isOmitted(versions[len(versions)-1]) {
 				saved.objects[key] = nil
@@ -244,13 +266,22 @@ func (m *model) buildBackup(areBlobsUnavailable bool) backup {
 			created.unreclaimedBlobs = append(created.unreclaimedBlobs, v.writeNumber)
 		}
 		created.buckets[u.id] = saved
-		if slices.ContainsFunc(u.listBlobs(), func(v *version) bool { return isOmitted(*v) }) {
-			created.omissions[u.id] = mustFail
-		} else if slices.ContainsFunc(u.unreclaimed, isOmitted) {
-			created.omissions[u.id] = mayFail
-		}
+		// A restore only warns of the objects that were unavailable.
+		created.omissions[u.id] = u.getOmissionOutcome(func(v version) bool { return isOmitted(v) && !isUnavailable(v) })
+		expected = max(expected, u.getOmissionOutcome(isDeferred))
 	}
-	return created
+	return created, expected
+}
+
+// getOmissionOutcome returns the outcome of a command that fails if isOmitted holds for a stored blob of u.
+func (u *user) getOmissionOutcome(isOmitted func(version) bool) outcome {
+	switch {
+	case slices.ContainsFunc(u.listBlobs(), func(v *version) bool { return isOmitted(*v) }):
+		return mustFail
+	case slices.ContainsFunc(u.unreclaimed, isOmitted):
+		return mayFail
+	}
+	return mustSucceed
 }
 
 // restoreOptions are the flags of `backup restore`.

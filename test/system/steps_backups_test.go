@@ -2,7 +2,6 @@ package system
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/harbornote/shredstore/client"
@@ -14,8 +13,7 @@ var canUseBackup = []condition{hasRecords, hasBackup}
 var backupSteps = []step{
 	{name: "back up", weight: 9, isInEverySeed: true, commands: []string{"backup create", "backup list"}, conditions: []condition{hasRecords},
 		execute: func(r *run) {
-			r.runCLI(0, chooseOne(r, "backup create", "backup create", "backup create", "backup create --full"))
-			r.addBackup(r.buildBackup(false))
+			r.createBackup(chooseOne(r, "backup create", "backup create", "backup create", "backup create --full"), r.isBlobUnlocated)
 		}},
 	{name: "back up while the blob nodes are down", weight: 0.7, commands: []string{"backup create"}, execute: createPartialBackup,
 		conditions: []condition{hasRecords, hasSeparateBlobNodes, func(r *run) bool { return !r.hasUnreadableBlobs() }}},
@@ -49,8 +47,16 @@ func (r *run) compareBackupList(listed []client.Backup) {
 	}
 }
 
-// addBackup gives created the ID of the newest listed backup.
-func (r *run) addBackup(created backup) {
+// createBackup runs command, and adds the newest listed backup to the model.
+func (r *run) createBackup(command string, isUnavailable func(version) bool) {
+	created, expected := r.buildBackup(isUnavailable)
+	if expected == mustSucceed {
+		r.runCLI(0, command)
+	} else {
+		result := r.tryCLI(command)
+		r.requireOutcome(command, result, expected)
+		created.isPartial = result.ExitCode != 0
+	}
 	listed := r.listBackups()
 	if len(listed) > 0 {
 		created.id = listed[len(listed)-1].ID
@@ -63,11 +69,7 @@ func (r *run) addBackup(created backup) {
 // createPartialBackup takes over two minutes if a photo is in no backup yet.
 func createPartialBackup(r *run) {
 	harness.KillNodes(r.blobNodes)
-	created, result := r.buildBackup(true), r.tryCLI("backup create")
-	r.requireOutcome("backup create", result, slices.Max(slices.AppendSeq([]outcome{mustSucceed}, maps.Values(created.omissions))))
-	// A restore only warns of the objects that were unavailable.
-	created.isPartial, created.omissions = result.ExitCode != 0, nil
-	r.addBackup(created)
+	r.createBackup("backup create", version.hasBlob)
 	r.waitUntilRepaired()
 }
 

@@ -114,6 +114,7 @@ func listSealArguments(node *harness.Node) []string {
 func (r *run) waitForArchive() { r.eraseUser(r.addUser(false), 1000*day, erasureRequest{}) }
 
 func (r *run) recoverKeyService() {
+	r.rebuildController()
 	r.restartNodes(r.listActiveNodes(wire.RoleKey), func(node *harness.Node) {
 		r.removeDirectories(node.DataDirectory)
 		result := r.tryCLI("key-service recover --data-dir "+node.DataDirectory, listSealArguments(node)...)
