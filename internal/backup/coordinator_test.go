@@ -22,12 +22,14 @@ import (
 
 const secondsPerDay = 24 * 3600
 
-// testCluster is a coordinator and a worker of one empty partition.
+// testCluster is a coordinator and a worker of one partition.
 type testCluster struct {
 	Cluster
 	KeyService
 	Exporter
 	export.View
+	// item is the only record of the view, or nil.
+	item        atomic.Pointer[export.Item]
 	t           *testing.T
 	coordinator *Coordinator
 	node        wire.NodeID
@@ -79,7 +81,10 @@ func (c *testCluster) VisitSizes(wire.Range, func(wire.StorageID, storageapi.Rev
 	return nil
 }
 
-func (c *testCluster) VisitItems(context.Context, wire.Range, func(wire.StorageID, storageapi.Revision) bool, func(*export.Item, bool) error) error {
+func (c *testCluster) VisitItems(_ context.Context, _ wire.Range, isSelected func(wire.StorageID, storageapi.Revision) bool, visit func(*export.Item, bool) error) error {
+	if item := c.item.Load(); item != nil {
+		return visit(item, isSelected(item.User, item.Record.Revision))
+	}
 	return nil
 }
 

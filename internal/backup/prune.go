@@ -118,40 +118,46 @@ func (r *jobRun) checkEvidence(backups, kept []storedBackup) error {
 	return nil
 }
 
-// checkKeptBackups fails if the newest and the oldest complete backups of kept both lack files. A prune by age
+// checkKeptBackups fails if the oldest and the newest complete backups of kept are both damaged. A prune by age
 // continues if the newest of expired lacks files too, because a full repository cannot take a new backup without it.
 func (r *jobRun) checkKeptBackups(ctx context.Context, expired, kept []storedBackup) error {
 	candidates := slices.DeleteFunc(slices.Clone(kept), func(stored storedBackup) bool { return stored.describePartial(wire.Range{}) != nil })
 	if len(candidates) == 0 {
 		candidates = kept
 	}
-	newest := candidates[len(candidates)-1]
-	damagedFiles, damage, err := r.findDamagedFiles(ctx, newest.Manifest)
-	if r.addDamage(damage, nil); err != nil || len(damagedFiles) == 0 {
-		return err
-	}
+	// The expired backups share the kept files up to this job, so damage to one of those is no reason to keep them.
+	lastSharedJobID := expired[0].id
 	if len(candidates) > 1 {
-		if names, _, err := r.findDamagedFiles(ctx, candidates[0].Manifest); err != nil || len(names) == 0 {
+		if names, _, err := r.findDamagedFiles(ctx, candidates[0].Manifest, lastSharedJobID); err != nil || len(names) == 0 {
 			return err
 		}
 	}
+	newest := candidates[len(candidates)-1]
+	damagedFiles, damage, err := r.findDamagedFiles(ctx, newest.Manifest, lastSharedJobID)
+	if r.addDamage(damage, nil); err != nil || len(damagedFiles) == 0 {
+		return err
+	}
 	if last := expired[len(expired)-1]; r.job.Request.KeepLast == 0 && last.err == nil {
-		if names, _, err := r.findDamagedFiles(ctx, last.Manifest); err != nil || len(names) > 0 {
+		if names, _, err := r.findDamagedFiles(ctx, last.Manifest, ""); err != nil || len(names) > 0 {
 			return err
 		}
 	}
 	return fmt.Errorf("backup %s would remain, but has damaged or missing files, such as %q; create a backup first: %w", newest.id, damagedFiles[0], wire.ErrConflict)
 }
 
-// findDamagedFiles returns the files of manifest that are missing or have the wrong size, without adding them to the job's result.
-func (r *jobRun) findDamagedFiles(ctx context.Context, manifest *Manifest) (names []string, _ layers.DamageList, err error) {
+// findDamagedFiles returns the files of manifest that fail layers.Inspection.Check, without adding them to the job's result.
+func (r *jobRun) findDamagedFiles(ctx context.Context, manifest *Manifest, verifyAfterJobID string) (names []string, _ layers.DamageList, err error) {
 	saved := r.state
 	defer func() { r.state = saved }()
 	r.state = JobState{JobID: r.job.ID}
 	if manifests := []*Manifest{manifest}; manifest.IsFormat1() {
 		err = r.verifyChains(ctx, manifest, []wire.Range{{}})
 	} else {
-		err = r.runRepositoryPhase(ctx, phaseCheck, newInspections(TaskCheckFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}}))
+		tasks := newInspections(TaskCheckFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
+		for _, task := range tasks {
+			task.Inspection.VerifyAfterJobID = verifyAfterJobID
+		}
+		err = r.runRepositoryPhase(ctx, phaseCheck, tasks)
 	}
 	return r.state.Result.DamagedFiles, r.state.Damage, errors.Join(err, r.failure)
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -41,7 +43,25 @@ func TestPruneKeepsBackupThatListingOmits(t *testing.T) {
 }
 
 func TestPruneKeepsTheLastIntactBackup(t *testing.T) {
+	t.Run("missing files", func(t *testing.T) {
+		checkPruneAfterDamage(t, func(files repository.Repository, name string) error { return files.Delete(t.Context(), name) })
+	})
+	t.Run("flipped bit", func(t *testing.T) {
+		checkPruneAfterDamage(t, func(files repository.Repository, name string) error {
+			if !strings.HasSuffix(name, ".records") {
+				return nil
+			}
+			content := slices.Clone(testutil.RequireValue(files.Get(t.Context(), name)))
+			content[len(content)/2] ^= 1
+			return files.Put(t.Context(), name, content)
+		})
+	})
+}
+
+// checkPruneAfterDamage calls damageFile for each file under records/ of the newer of two backups.
+func checkPruneAfterDamage(t *testing.T, damageFile func(files repository.Repository, name string) error) {
 	c := startTestCluster(t, wire.ClusterVersion3)
+	c.item.Store(&export.Item{Kind: export.KindRecord, Record: storageapi.Record{Key: make([]byte, storageapi.ObjectIDBytes), Revision: 1, Value: []byte("note")}})
 	intactID := c.createBackups(1)
 	c.incarnation.Add(1) // The next backup reuses no index.
 	damagedID := c.createBackups(1)
@@ -49,14 +69,14 @@ func TestPruneKeepsTheLastIntactBackup(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	for _, file := range files {
 		if strings.Contains(file.Name, damagedID) {
-			testutil.RequireNoError(t, c.coordinator.Files.Delete(t.Context(), file.Name))
+			testutil.RequireNoError(t, damageFile(c.coordinator.Files, file.Name))
 		}
 	}
 	prune := newJob(adminapi.BackupPrune)
 	prune.Request.KeepLast = 1
 	outcome := c.runJob(time.Hour, prune)
 	if c.expectError(outcome, "create a backup first"); len(outcome.Damage) == 0 {
-		t.Error("the outcome has no damage, expected the missing index")
+		t.Error("the outcome has no damage, expected the damaged files")
 	}
 	testutil.RequireNoError(t, c.coordinator.CheckBackupExists(t.Context(), intactID))
 

@@ -21,6 +21,8 @@ type Inspection struct {
 	Prefix Prefix `json:"prefix"`
 	// Backups holds, newest first, the entries of each backup whose Extent overlaps Prefix.
 	Backups [][]Entry `json:"backups"`
+	// VerifyAfterJobID, unless empty, makes Check also compare the files of later jobs with their digests.
+	VerifyAfterJobID string `json:"verify_after_job_id,omitempty"`
 }
 
 // InspectionResult is the result of Check, Verify or Prune.
@@ -37,7 +39,7 @@ func (n Inspection) listFiles(ctx context.Context, files repository.Repository) 
 }
 
 // Check finds the files that are missing or have the wrong size. It reads only
-// indexes and catalogs.
+// indexes, catalogs, and the files that VerifyAfterJobID selects.
 func (n Inspection) Check(ctx context.Context, files repository.Repository) (InspectionResult, error) {
 	v, err := n.takeInventory(ctx, files)
 	if err != nil {
@@ -46,6 +48,11 @@ func (n Inspection) Check(ctx context.Context, files repository.Repository) (Ins
 	listed, err := n.listFiles(ctx, files)
 	if err != nil {
 		return InspectionResult{}, err
+	}
+	if n.VerifyAfterJobID != "" {
+		if err := v.verifyFiles(ctx, files, n.VerifyAfterJobID); err != nil {
+			return InspectionResult{}, err
+		}
 	}
 	for _, file := range listed {
 		if needed := v.needed[file.Name]; needed != nil {
@@ -79,10 +86,19 @@ func (n Inspection) Verify(ctx context.Context, files repository.Repository) (In
 	if err != nil {
 		return InspectionResult{}, err
 	}
+	err = v.verifyFiles(ctx, files, "")
+	return v.result, err
+}
+
+// verifyFiles compares the needed files of the jobs after afterJobID with their digests.
+func (v *inventory) verifyFiles(ctx context.Context, files repository.Repository, afterJobID string) error {
 	reads, readContext := errgroup.WithContext(ctx)
 	var resultMutex sync.Mutex
 	transfers := semaphore.NewWeighted(maxTransferChunkCount)
 	for name, file := range v.needed {
+		if parsed, isValid := parseFileName(name); isValid && parsed.jobID <= afterJobID {
+			continue
+		}
 		weight := getTransferWeight(int(file.sizeBytes / typicalChunkBytes))
 		if transfers.Acquire(readContext, weight) != nil {
 			break
@@ -98,8 +114,7 @@ func (n Inspection) Verify(ctx context.Context, files repository.Repository) (In
 			return err
 		})
 	}
-	err = errors.Join(reads.Wait(), ctx.Err())
-	return v.result, err
+	return errors.Join(reads.Wait(), ctx.Err())
 }
 
 func (f *neededFile) verifyContent(ctx context.Context, files repository.Repository, name string) (isIntact bool, _ error) {
