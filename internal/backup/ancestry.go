@@ -62,7 +62,14 @@ func (f *filler) commitChangeMarkers(ctx context.Context, changes export.UserCha
 }
 
 func newBase(fill storageapi.Fill) returned.Base {
-	return returned.Base{Fill: fill, InexactRanges: listInexactRanges(&fill)}
+	base := returned.Base{Fill: fill, InexactRanges: listInexactRanges(&fill)}
+	var report TaskResult
+	if len(base.InexactRanges) == 0 && json.Unmarshal(fill.Report, &report) == nil {
+		if base.SequenceLimit = report.SequenceLimit; report.RestoredObjects == 0 {
+			base.SequenceLimit = max(report.SequenceLimit, 1)
+		}
+	}
+	return base
 }
 
 // decodeAncestors returns the first contents of the partitions that the backup of fill has copied.

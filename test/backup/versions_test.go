@@ -97,6 +97,25 @@ func TestChangeOfOneVersionHidesNoOtherReturnedVersion(t *testing.T) {
 	d.RunCLI("damage", "list")
 }
 
+// A split raises the tombstone horizon, so the merge must allow for purged deletions.
+func TestVersionsWrittenAfterARestoreAreNotReportedAfterASplit(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 16)
+	userID, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
+	d.enableVersioning(userID)
+	object := d.createVersionedObject(userID, "diary", 2)
+	backup := d.createBackup()
+	d.splitPartitions()
+	object.putVersion()
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+	object.putVersion()
+	object.putVersion()
+	d.remountInTurn(remount, nodes[:2]...)
+	d.RunCLI("partition", "returned", "recover", "--yes")
+	object.checkVersions(false)
+}
+
 func TestDeletionOfOneVersionDuringARestoreSkipsNoOther(t *testing.T) {
 	t.Parallel()
 	d := startInterruptibleDataset(t, 1)

@@ -51,7 +51,7 @@ type Merge struct {
 	Storage   *storageclient.Client
 	// StartIndex, unless zero, is the partition's applied index before the first attempt at the merge.
 	StartIndex uint64
-	// TombstoneHorizon is the index up to which the replica may have purged its deletions.
+	// TombstoneHorizon is the index up to which the replica may have purged its deletions, or unknownHorizon.
 	TombstoneHorizon uint64
 	// IsDryRun counts without writing.
 	IsDryRun bool
@@ -80,14 +80,19 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	merges, ctx := errgroup.WithContext(ctx)
 	merges.SetLimit(maxConcurrentObjectCount)
 	var object []*export.Item
-	var returnedObjects objectSet
+	var contents replicaContents
+	var runningMerges sync.WaitGroup
 	mergeAsync := func(complete []*export.Item) {
-		merges.Go(func() error { return m.countOutcome(m.mergeItems(ctx, complete)) })
+		runningMerges.Add(1)
+		merges.Go(func() error {
+			defer runningMerges.Done()
+			return m.countOutcome(m.mergeItems(ctx, complete))
+		})
 	}
 	startMerge := func() {
 		if len(object) > 0 {
 			if mergeAsync(object); m.mayLackDeletions(object[0].User) {
-				returnedObjects.add(object[0].User, getObjectID(object[0]))
+				contents.addObject(object)
 			}
 		}
 		object = nil
@@ -105,7 +110,8 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	})
 	if err == nil {
 		startMerge()
-		err = m.visitPurgedDeletions(ctx, &returnedObjects, mergeAsync)
+		runningMerges.Wait()
+		err = m.visitPurgedDeletions(ctx, &contents, m.readObject, mergeAsync)
 	}
 	err = cmp.Or(merges.Wait(), err)
 	return m.summary, err

@@ -14,6 +14,8 @@ type Base struct {
 	storageapi.Fill
 	// InexactRanges covers the users of whom a damaged or partial backup may have lacked a change that precedes its source.
 	InexactRanges []wire.Range
+	// SequenceLimit, unless zero, exceeds the sequence of each version in the contents.
+	SequenceLimit uint64
 }
 
 func (b *Base) isInexact(user wire.StorageID) bool {

@@ -2,6 +2,7 @@ package returned
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"testing"
 
@@ -30,6 +31,14 @@ func (e entryTarget) VisitEntries(visit func(wire.StorageID, storageapi.Record) 
 	return err
 }
 
+func (e entryTarget) readObject(context.Context, *export.Item) (map[string]storageapi.Record, error) {
+	records := map[string]storageapi.Record{}
+	for _, entry := range e.entries {
+		records[string(entry.Key)] = entry
+	}
+	return records, nil
+}
+
 func TestPurgedDeletionsOfAReturnedReplicaAreInferred(t *testing.T) {
 	newEntry := func(name byte, index uint64) storageapi.Record {
 		return storageapi.Record{Key: bytes.Repeat([]byte{name}, storageapi.ObjectIDBytes), Revision: newRevision(index)}
@@ -44,20 +53,47 @@ func TestPurgedDeletionsOfAReturnedReplicaAreInferred(t *testing.T) {
 	}{
 		"purged after the backup":        {newBase("a", 2, 100), 150, "dz", 0},
 		"purged before the backup":       {newBase("a", 2, 100), 100, "", 0},
+		"file without a horizon":         {newBase("a", 2, 100), unknownHorizon, "", 2},
 		"survivor from an earlier term":  {newBase("", 1, 100), 150, "", 2},
 		"survivor from the current term": {newBase("", 2, 100), 150, "dz", 0},
 	} {
 		m := Merge{History: History{PartitionBase: c.base, Replica: placement.ReturnedReplica{LastTerm: 2, LastIndex: 200}}, Target: target, TombstoneHorizon: c.tombstoneHorizon}
-		var returnedObjects objectSet
-		returnedObjects.add(wire.StorageID{}, kept.Key)
+		var contents replicaContents
+		contents.addObject([]*export.Item{{Record: kept}})
 		var names []byte
-		err := m.visitPurgedDeletions(t.Context(), &returnedObjects, func(deletions []*export.Item) {
+		err := m.visitPurgedDeletions(t.Context(), &contents, target.readObject, func(deletions []*export.Item) {
 			if deletion := deletions[0].Record; deletion.Deleted && m.checkNewer(&difference{returned: deletion.Revision}) == nil {
 				names = append(names, deletion.Key[0])
 			}
 		})
 		if err != nil || string(names) != c.expectedNames || m.summary.UnorderedObjects != c.expectedUnorderedCount {
 			t.Errorf("%s: deleted %q with %+v, %v; expected %q and %d unordered", name, names, m.summary, err, c.expectedNames, c.expectedUnorderedCount)
+		}
+	}
+}
+
+func TestVersionWhoseDeletionMayBePurgedIsReported(t *testing.T) {
+	for name, c := range map[string]struct {
+		returned, stored                      string
+		sequenceLimit, expectedUnorderedCount uint64
+	}{
+		"unchanged object":                {"o=2", "o=2 o1", 3, 1},
+		"overwritten object":              {"o=2", "=3 2 o1", 3, 1},
+		"deleted version was overwritten": {"=1", "=3 2 o1", 3, 1},
+		"deleted version was tagged":      {"=1", "t=2 o1", 3, 1},
+		"only later versions":             {"o=2 o1", "=4 3 2 o1", 3, 0},
+		"later versions without a limit":  {"o=2 o1", "=4 3 2 o1", 0, 1},
+	} {
+		target := entryTarget{entries: parseRecords(c.stored, 5, 20)}
+		m := Merge{History: History{PartitionBase: newBase("a", 2, 100), Replica: placement.ReturnedReplica{LastTerm: 2, LastIndex: 200}}, Target: target, TombstoneHorizon: 150}
+		m.PartitionBase.SequenceLimit = c.sequenceLimit << 56 // parseRecords puts a version's digit in the high byte.
+		var contents replicaContents
+		for _, record := range parseRecords(c.returned, 50, 120) {
+			contents.addObject([]*export.Item{{Record: record}})
+		}
+		err := m.visitPurgedDeletions(t.Context(), &contents, target.readObject, func([]*export.Item) { t.Errorf("%s: the object was deleted", name) })
+		if err != nil || m.summary.UnorderedObjects != c.expectedUnorderedCount {
+			t.Errorf("%s: summary = %+v, %v; expected %d unordered", name, m.summary, err, c.expectedUnorderedCount)
 		}
 	}
 }

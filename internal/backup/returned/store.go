@@ -91,11 +91,11 @@ type fileDescription struct {
 	TombstoneHorizon uint64 `json:"tombstone_horizon,omitempty"`
 }
 
-// DecodeFill returns the arguments of export.BeginReplicaFunc for the file that has header. They are zero in a file of release 0.4.0.
+// DecodeFill returns the arguments of export.BeginReplicaFunc for the file that has header. A file of release 0.4.0 has no fill, and unknownHorizon.
 func DecodeFill(header export.Header) (_ storageapi.Fill, tombstoneHorizon uint64, _ error) {
 	var description fileDescription
 	if err := json.Unmarshal(header.ReplicaState, &description); err != nil || len(description.Fill) == 0 {
-		return storageapi.Fill{}, 0, err
+		return storageapi.Fill{}, unknownHorizon, err
 	}
 	decoder := wire.NewDecoder(description.Fill)
 	fill := storageapi.DecodeFill(decoder)
