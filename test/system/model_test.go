@@ -268,7 +268,10 @@ func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expecte
 		created.buckets[u.id] = saved
 		// A restore only warns of the objects that were unavailable.
 		created.omissions[u.id] = u.getOmissionOutcome(func(v version) bool { return isOmitted(v) && !isUnavailable(v) })
-		expected = max(expected, u.getOmissionOutcome(isDeferred))
+		deferral := u.getOmissionOutcome(isDeferred)
+		// The previous copy of such an object may be the record of its loss.
+		created.omissions[u.id] = max(created.omissions[u.id], min(deferral, previous.omissions[u.id], mayFail))
+		expected = max(expected, deferral)
 	}
 	return created, expected
 }
