@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,6 +182,16 @@ func TestDataDirectoryOfARemovedNodeReturnsUnderANewName(t *testing.T) {
 	d.restoreLostPartitions(backup)
 	d.StartNodes(successors...)
 	d.waitForReturnedNodes(len(successors))
+	// A node reports its volumes and its returned replicas separately.
+	harness.WaitUntil(t, "the returned chunks are available", func() error {
+		result := d.TryCLI("partition", "returned", "recover", "--yes")
+		if strings.Contains(result.Stderr, "lost or unavailable") {
+			return fmt.Errorf("partition returned recover = %+v", result)
+		} else if result.ExitCode != 0 {
+			t.Fatalf("partition returned recover = %+v, expected exit code 0", result)
+		}
+		return nil
+	})
 	d.recoverAndDiscardReturned()
 }
 
