@@ -25,4 +25,5 @@ That fix compared only attempts of one request. A presigned DeleteBucket, and an
   that was presigned before a cancellation gets 503 for 3 hours or more.
 - **No fix is possible** for an attempt that is delayed before it reaches a gateway, and whose signature is no older than that of the later request (for a DeleteBucket, at
   most a second older). A new request could have the same bytes and arrive at the same time. Below cluster version 4, old key nodes cannot store the times.
+  The case in test/knownissues shows it with a proxy that delays the release of a hold.
 - **Rejected:** comparing a signature with the cluster time of the later request. A single curl user with a slow clock could then not release the hold just set.

@@ -6,4 +6,5 @@
   cluster time. The tester's script then passed its 8 attempts.
 - **Test:** `TestLateRuleChangeStartsItsGenerationAtTheProposal`.
 - **Cost:** the leader reads the stored configuration for each change of it.
-- **Not shown:** by the code, an object can still come back if its time falls between that proposal and its commit, and a read is served in between.
+- **Still open:** an object comes back if its time falls between that proposal and its commit, and a read is served in between. The case in test/knownissues shows it in some runs,
+  by pausing both followers over midnight. A fix must make reads wait for a proposed change of the user's configuration, also on a new leader; it was not attempted.

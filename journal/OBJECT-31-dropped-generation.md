@@ -5,4 +5,5 @@
 - **Fix:** once a history is more than half full, a pass that meets an expired record deletes the user's expired records.
 - **Test:** the end of `TestExpiryOverDays`. Without the fix it fails only if the changes outrun the storage node's own deletion.
 - **Cost:** a second scan in that case.
-- **Not shown:** by the code, 64 changes of the defaults could still do this to a user whom neither a sweep nor the storage node reaches meanwhile.
+- **Still open:** 64 changes of the defaults do this to a user whom neither a sweep nor the storage node, which looks every 15 s, reaches meanwhile. The case in test/knownissues
+  shows it with 10,000 users. Refusing changes until a sweep has finished was rejected: a wrong rule could then not be removed for hours.

@@ -15,7 +15,7 @@ So `--discard-minority` now keeps the survivors as returned replicas too.
 
 **Recovery.** A restore below version 3 does not record its source. If it was the partition's only one and a majority has returned, the newest replica has all that the backup had.
 `recover` then adds each object of which the partition has neither a record nor a tombstone (`TestReturnedCopyIsNewerOnlyWithProof`). The tester's script passes if it returns two disks.
-With its single disk it still fails: that replica may lag behind the backup and hold an object that was deleted before it, so `recover` keeps both copies and exits with 1. Refusing restores below version 3 was rejected:
+With its single disk it still fails: that replica may lag behind the backup and hold an object that was deleted before it, so `recover` keeps both copies and exits with 1 (the case in test/knownissues). Refusing restores below version 3 was rejected:
 a cluster that is recovered from an old key archive may need one, and it would not help partitions that are already restored.
 
 **A regression of this fix**, found by an independent tester of disks. After `--discard-minority`, a survivor whose disk was 72% full stayed down. It exported all replicas before it removed

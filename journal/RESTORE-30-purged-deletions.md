@@ -7,8 +7,14 @@
 **Fix.** The file has the replica's tombstone horizon. If that follows the partition's source, the merge also visits the partition's index, and deletes each object that the replica
 lacks and no client has changed. After `partition recover` from a survivor of another term such an object is reported instead, since it may come from an uncommitted entry.
 
-**Test.** `TestPurgedDeletionsOfAReturnedReplicaAreInferred`.
+A first version still exited with 0 for a file of release 0.4.0, which has no horizon, and for a single deleted version or an object that a client had changed since. Those cannot be proved
+to be deletions, so `recover` keeps both copies and exits with 1. It reports each version of which the replica has neither a record nor a tombstone, unless its sequence exceeds all
+that the restore has read. The restore records that limit in its report.
 
-**Cost.** In that case, one scan of the index and 8 bytes of memory for each returned object.
+**Tests.** `TestPurgedDeletionsOfAReturnedReplicaAreInferred` and `TestVersionWhoseDeletionMayBePurgedIsReported`; against false reports, `TestVersionsWrittenAfterARestoreAreNotReportedAfterASplit`.
 
-**Limits.** A file of release 0.4.0 has no horizon. In an object that a client has changed since, a version whose tombstone was purged cannot be told from a new one, and stays.
+**Cost.** After a purge or a split, and for a file of release 0.4.0: one scan of the index, a read of each changed object, and 16 bytes of memory for each returned object and 8 for each record.
+No limit is known after `partition recover`, or if the backup is inexact or has versions from before cluster version 4. New versions are then reported too, although all is merged.
+
+**Not reproduced.** Checking the versions for every file of release 0.4.0 failed that release's fixture with a false report. They are now checked only if the file has a tombstone from after
+the backup, since a purge keeps the newer half. By the code, a version is still missed if a split, an erasure or new writes have removed all of that half.

@@ -4,11 +4,14 @@
 
 **Cause.** The prune deleted the expired manifests before it read the kept indexes, and knew only the damage that earlier jobs had found.
 
-**Fix.** It first checks the files of the newest complete backup that it keeps, and if that lacks any, those of the oldest. If both do, it deletes nothing, exits with 1 and queues
+**Fix.** It first checks the files of the oldest complete backup that it keeps, and if any is damaged, those of the newest. If both are damaged, it deletes nothing, exits with 1 and queues
 the damage for repair. A prune by age continues if the newest expired backup lacks files too, so that shared damage cannot keep a repository full.
+
+A first version compared only sizes, and missed a flipped bit. The check now also compares each file that is newer than the oldest expired backup with its digest. The expired backups share
+the older files, so keeping them would not help. A storage node of release 0.4.0 still compares only sizes.
 
 **Test.** `TestPruneKeepsTheLastIntactBackup`.
 
-**Cost.** A prune that deletes a backup lists the repository once more, and reads a kept backup of format 1 whole.
+**Cost.** A prune that deletes a backup lists the repository once more, and reads those newer files: one backup's new files for a daily prune. It reads a kept backup of format 1 whole.
 
-**Rejected.** Comparing every file with its digest: each prune would read all photos. The check reads indexes and catalogs and compares sizes, so only `backup verify` finds a flipped bit in another file.
+**Rejected.** Comparing every file with its digest: each prune would read all photos.
