@@ -16,5 +16,5 @@ that the restore has read. The restore records that limit in its report.
 **Cost.** After a purge or a split, and for a file of release 0.4.0: one scan of the index, a read of each changed object, and 16 bytes of memory for each returned object and 8 for each record.
 No limit is known after `partition recover`, or if the backup is inexact or has versions from before cluster version 4. New versions are then reported too, although all is merged.
 
-**Not reproduced.** Checking the versions for every file of release 0.4.0 failed that release's fixture with a false report. They are now checked only if the file has a tombstone from after
-the backup, since a purge keeps the newer half. By the code, a version is still missed if a split, an erasure or new writes have removed all of that half.
+**Limit.** Checking the versions for every file of release 0.4.0 failed that release's fixture with a false report. They are now checked only if the file has a tombstone from after
+the backup, since a purge keeps the newer half. By the code, a version is still missed if a split, an erasure or new writes have removed all of that half. That was not run, and has no case.
