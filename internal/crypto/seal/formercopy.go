@@ -17,10 +17,12 @@ func (s *Store) HasFormerCopy() bool {
 	return current != nil && current.hasFormerCopy
 }
 
-// RecordFormerCopy durably sets HasFormerCopy for a copy of which only the caller knows.
-func (s *Store) RecordFormerCopy() error {
+// RecordFormerCopy durably sets HasFormerCopy for a copy of which only the caller knows. It raises
+// WriteCount above copiedWriteCount, which includes failed writes that this medium never saw.
+func (s *Store) RecordFormerCopy(copiedWriteCount uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.writeCount.Store(max(s.writeCount.Load(), copiedWriteCount))
 	s.hasUnreachableCopy = true
 	return s.writeFormerCopyFlag(true)
 }

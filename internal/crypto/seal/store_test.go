@@ -50,6 +50,20 @@ func TestTPMStore(t *testing.T) {
 	})
 }
 
+func TestMarkedFormerMediumPassesTheCopiedWriteCount(t *testing.T) {
+	const copiedWriteCount = 100
+	directory := t.TempDir()
+	store := testutil.RequireValue(seal.OpenFile(directory))
+	testutil.RequireNoError(t, store.Initialize(testCluster, 1))
+	testutil.RequireNoError(t, store.RecordFormerCopy(copiedWriteCount))
+	testutil.RequireNoError(t, store.Close())
+	store = testutil.RequireValue(seal.OpenFile(directory))
+	defer store.Close()
+	if !store.HasFormerCopy() || store.WriteCount() <= copiedWriteCount {
+		t.Errorf("HasFormerCopy = %t and WriteCount = %d, expected true and more than %d", store.HasFormerCopy(), store.WriteCount(), copiedWriteCount)
+	}
+}
+
 // reopenStore checks that a restart changes nothing.
 func (b backend) reopenStore(t *testing.T, store *seal.Store) *seal.Store {
 	t.Helper()

@@ -122,9 +122,9 @@ func (s *memberStep) run() error {
 		}
 	}
 	// A replica records its own copies in its data directory.
-	wasCopied := s.Store.WriteCount() <= s.view.GetCopiedWriteCount(s.report.SigningKey, s.Replica)
-	if wasCopied && s.self != nil && !s.Store.HasFormerCopy() {
-		if err := s.Store.RecordFormerCopy(); err != nil {
+	copiedWriteCount := s.view.GetCopiedWriteCount(s.report.SigningKey, s.Replica)
+	if s.Store.WriteCount() <= copiedWriteCount && s.self != nil && !s.Store.HasFormerCopy() {
+		if err := s.Store.RecordFormerCopy(copiedWriteCount); err != nil {
 			return fmt.Errorf("record the copy of the seal store: %w", err)
 		}
 	}

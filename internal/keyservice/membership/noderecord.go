@@ -104,7 +104,7 @@ func (r *NodeRecord) MarkCopiedStore(store *seal.Store) error {
 	if r.CopiedWriteCount == 0 || r.SigningKey != erasure.GetSigningKey(store) || store.WriteCount() > r.CopiedWriteCount {
 		return nil
 	}
-	if err := store.RecordFormerCopy(); err != nil {
+	if err := store.RecordFormerCopy(r.CopiedWriteCount); err != nil {
 		return fmt.Errorf("record the copy of the seal store: %w", err)
 	}
 	return nil
