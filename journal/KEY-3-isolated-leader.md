@@ -19,4 +19,4 @@
 - **Found by** a search for the same mistake. A gateway without a route to one storage node got 503 from that node's partition for the whole test, 2 minutes.
 - **Fix:** after 5 s of redirections to a node that it cannot reach, a gateway asks the follower to take over. That follower does not return a leadership to that node for 5 minutes, unless its own disk or shutdown requires it.
 - **Test:** `TestGatewayWritesWithoutARouteToThePreferredLeader`.
-- **Cost:** one new call. While the fault lasts, the 5 s recur every 5 minutes.
+- **Cost:** one new call. While the fault lasts, the 5 s recur every 5 minutes. With two gateways that each lacked another node, an independent tester saw them about every 15 s, and no failed request.

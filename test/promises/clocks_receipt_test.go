@@ -28,3 +28,13 @@ func TestReceiptHasTheTimeOfAMajorityThatDidNotSign(t *testing.T) {
 	harness.ApplyToNodes(keyNodes[3:], (*harness.Node).Stop)
 	eraseUser(userWithoutRules)
 }
+
+func TestLeaderWhoseClockIsAheadDoesNotDateTheRequest(t *testing.T) {
+	t.Parallel()
+	c := startSkewedCluster(t)
+	verifier := receipts.NewVerifier(testutil.RequireValue(receipts.ParseTrust(testutil.RequireValue(os.ReadFile(c.TrustFile())))))
+	c.setClockOffset(10*time.Minute, []*harness.Node{c.FindKeyLeader()})
+	if result := testutil.RequireValue(verifier.VerifyJSON(c.EraseUsers(userWithRules)[0])); time.Until(result.RequestedAt) > time.Minute {
+		t.Errorf("the request has the time %s, and its receipt %s", result.RequestedAt, result.CompletedAt)
+	}
+}

@@ -66,6 +66,9 @@ func (l *Leader) agreeOnTime() (schedule.AgreedTime, error) {
 	return now, nil
 }
 
+// maxTimestampSkew is how far ahead of a majority the leader's clock may date a request. It exceeds the age of the members' reports.
+const maxTimestampSkew = 10 * time.Second
+
 // getTimestampMillis returns the time for receipts, events and quotas: this node's, unless a majority shows that
 // it is wrong. While the majority disagrees, it continues the last agreed time, or else takes the earliest.
 func (l *Leader) getTimestampMillis() int64 {
@@ -75,7 +78,7 @@ func (l *Leader) getTimestampMillis() int64 {
 	case now.IsAmbiguous():
 		continuedMillis := l.monotonicOffsetMillis.Load() + l.Host.GetMonotonicTime().Milliseconds()
 		return min(max(continuedMillis, now.PassedMillis), now.UpcomingMillis)
-	case now.GetOffset(wallTime).Abs() > wire.MaxClockOffset:
+	case now.GetOffset(wallTime) > maxTimestampSkew, now.GetOffset(wallTime).Abs() > wire.MaxClockOffset:
 		return now.PassedMillis
 	}
 	return wallTime
