@@ -18,7 +18,10 @@ import (
 
 // hideVolumeFiles renames the files of every volume until putBack is called.
 func hideVolumeFiles(t testing.TB, directories []string) (putBack func()) {
-	paths := listFiles(directories, "[0-9]*")
+	return hideFiles(t, listFiles(directories, "[0-9]*"))
+}
+
+func hideFiles(t testing.TB, paths []string) (putBack func()) {
 	for _, path := range paths {
 		testutil.RequireNoError(t, os.Rename(path, path+".hidden"))
 	}
@@ -106,6 +109,12 @@ func TestLostVolumeIsReportedAcrossARecoveryUntilNoObjectRefersToIt(t *testing.T
 // A new chunk would start a file with the same name, which the returning one then overwrites.
 func TestOpenVolumeWithoutFilesTakesNoChunks(t *testing.T) {
 	t.Parallel()
+	t.Run("no file", func(t *testing.T) { checkVolumeWithoutFilesTakesNoChunks(t, false) })
+	t.Run("only deletions", func(t *testing.T) { checkVolumeWithoutFilesTakesNoChunks(t, true) })
+}
+
+func checkVolumeWithoutFilesTakesNoChunks(t *testing.T, keepsDeletions bool) {
+	t.Parallel()
 	f := newFixture(t, blobtest.Options{})
 	chunks := f.writeChunks(20, testChunkBytes)
 	f.waitForCopies(f.Directories(), chunks)
@@ -118,8 +127,13 @@ func TestOpenVolumeWithoutFilesTakesNoChunks(t *testing.T) {
 		})
 	}
 	waitForVolumes("the controller knows that the volumes have chunks", func(record *volumes.Record) bool { return record.HasHeldChunks })
+	hiddenPattern := "[0-9]*"
+	if keepsDeletions {
+		f.deleteChunks(f.writeChunks(20, testChunkBytes))
+		hiddenPattern = "[0-9]*.[ci]*" // The chunks and the index.
+	}
 	var putBack func()
-	f.restartAll(func() { putBack = hideVolumeFiles(t, f.Directories()) })
+	f.restartAll(func() { putBack = hideFiles(t, listFiles(f.Directories(), hiddenPattern)) })
 	// These writes race the sealing of the volumes.
 	chunks = append(chunks, f.writeChunks(20, testChunkBytes)...)
 	waitForVolumes("the volumes are sealed", func(record *volumes.Record) bool { return record.State == blobapi.VolumeSealed })

@@ -143,9 +143,9 @@ func (r *replica) hasLostChunksFile() bool {
 	if _, hasChanged := r.disk.store.changedVolumes.Load(r.volume); hasChanged || !r.disk.store.config.Volumes.GetMap().HasHeldChunks(r.volume) {
 		return hasChanged
 	}
-	// A member that missed every chunk before its deletion has only a deletions file, and nothing to copy.
+	// A member that missed every chunk before its deletion has only a deletions file, even after a synchronization.
 	index, _ := r.statFile(indexSuffix) // The write reports a failing disk.
-	return r.files.maxDeletionsBytes.Load() == 0 || index != nil
+	return r.files.maxDeletionsBytes.Load() == 0 || index != nil || r.state.GetReport().SyncCount == 0
 }
 
 // watchForChangedFiles closes the disk once the files of a replica have changed, and have stopped growing.
