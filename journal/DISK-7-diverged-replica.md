@@ -4,9 +4,9 @@
 - **Cause:** etcd/raft answers an append below the commit index with that index, without comparing terms. The gateway refused answers below an index that it had seen, and the idle log never got there.
 - **Fix:** each response names the follower's last committed entry. If the leader's history excludes it, the leader drops the response and tells the follower. A storage node saves that one replica as a returned replica and starts it empty; a key node rejoins. The leader appends empty entries up to the lost index, so gateways resume.
 - **Rejected:** retiring the whole store. The node that rolled back may be rejoining at the same time, and their other partitions would lose a majority.
-- **Two triggers that the first fix missed.** A leader forgot the terms of truncated entries at a restart. It now stores the first entries of the last 16 terms, and passes them on with a snapshot. A rollback that undid a vote let two leaders share a term. A restarted replica that would vote without every voter's report now skips 256 terms first.
+- **Two triggers that the first fix missed.** A leader forgot the terms of truncated entries at a restart. It now stores the first entries of the last 16 terms, and passes them on with a snapshot. A rollback that undid a vote let two leaders share a term. A restarted replica that would vote without every voter's report now raises its term to the Unix time in milliseconds first, and at least by 256. A first version only added 256; an independent tester of elections rolled that skip back too, and lost 10 to 14 of 48 writes.
 - **A fault of the first fix,** found by reading: a replay kept the terms of a removed replica, which could mark a lagging follower of the restored partition as diverged.
 - **Limit:** the write itself is lost, which is DISK-6. A gateway that saw it waits for the diverged replica, or for other gateways' writes. A replica that stays away for 16 further terms is overwritten by a snapshot, without having counted.
 - **Wrong guess:** entries of the leader's own term were first exempt from the check. The second test showed that a rollback can reuse a term.
 - **Tests:** `TestDivergedReplicaCountsTowardNoMajority`, `TestRollbackOfAVoteReusesNoTerm` and `TestTermStartsOutliveTheirSegmentsButNotTheirReplica` in internal/replication/multiraft, `TestDivergedReplicaIsKeptAndRebuilt` in internal/controller.
-- **Cost:** two fields of existing messages are now filled. Nodes of 0.4.0 leave them empty and are not checked. Each truncation writes up to 16 records without entries, which 0.4.0 ignores. An election after a restart takes a second round if a voter is down.
+- **Cost:** two fields of existing messages are now filled. Nodes of 0.4.0 leave them empty and are not checked. Each truncation writes up to 32 records without entries, which 0.4.0 ignores. An election after a restart takes a second round if a voter is down, and its term then takes 6 bytes in each message.

@@ -52,6 +52,8 @@ type groupLog struct {
 	isClosed bool
 	// truncatedTermStarts holds the first entries of the latest truncated terms, in order.
 	truncatedTermStarts []entryID
+	// replayedStartTerm is the value of the latest record with tailStartTerm.
+	replayedStartTerm uint64
 	// lastSequence is the batch that holds the group's newest record.
 	lastSequence uint64
 	// notifySynced, if not nil, is called after each sync of a record.
@@ -176,7 +178,7 @@ func (l *groupLog) writeRecord(written *record) (address wal.Address, length int
 func (l *groupLog) indexRecord(indexed *record, address wal.Address, length int) {
 	l.hardState = indexed.hardState
 	l.isClosed = indexed.tail == tailClosed
-	if indexed.tail != tailUnchanged && indexed.tail < tailTermStart {
+	if indexed.tail != tailUnchanged && indexed.tail < tailStartIndex {
 		l.mayLackEntries = indexed.tail == tailDamaged
 	}
 	l.indexTermStarts(indexed)

@@ -6,12 +6,7 @@ import (
 )
 
 // A log keeps the first entries of its truncated terms, to recognize a diverged follower.
-const (
-	maxTermStartCount = 16
-	// A stored term start has its index in the low termStartIndexBits, and above them its term's distance from the base's.
-	termStartIndexBits = 48
-	maxTermDistance    = uint64(tailTermStart>>termStartIndexBits) - 1
-)
+const maxTermStartCount = 16
 
 // mergeTermStarts returns the lowest known entry of each of the latest terms.
 func mergeTermStarts(known []entryID, added ...entryID) []entryID {
@@ -39,21 +34,18 @@ func (l *groupLog) indexTermStarts(indexed *record) {
 		l.truncatedTermStarts = l.listTermStarts(indexed.state.base.Index)
 	case indexed.kind == recordReset && (indexed.state.isRemoved || indexed.state.replica != l.replica):
 		l.truncatedTermStarts = nil // The next replica may have another history.
-	case indexed.tail >= tailTermStart:
-		packed := uint64(indexed.tail - tailTermStart)
-		// A replay that starts after the state record has no base yet, and will find these starts again.
-		if distance := packed >> termStartIndexBits; distance < l.base.Term {
-			l.truncatedTermStarts = mergeTermStarts(l.truncatedTermStarts, entryID{Term: l.base.Term - distance, Index: packed % (1 << termStartIndexBits)})
-		}
+	case indexed.tail >= tailStartTerm:
+		l.replayedStartTerm = uint64(indexed.tail - tailStartTerm)
+	case indexed.tail >= tailStartIndex && l.replayedStartTerm != 0:
+		l.truncatedTermStarts = mergeTermStarts(l.truncatedTermStarts, entryID{Term: l.replayedStartTerm, Index: uint64(indexed.tail - tailStartIndex)})
 	}
 }
 
 // writeTermStarts follows each state record, because the segments before that record may be retired.
 func (l *groupLog) writeTermStarts() {
 	for _, start := range l.truncatedTermStarts {
-		if distance := l.base.Term - start.Term; distance <= maxTermDistance && start.Index < 1<<termStartIndexBits {
-			l.writeRecord(&record{kind: recordEntries, tail: tailTermStart | tailStatus(distance<<termStartIndexBits|start.Index)})
-		}
+		l.writeRecord(&record{kind: recordEntries, tail: tailStartTerm | tailStatus(start.Term)})
+		l.writeRecord(&record{kind: recordEntries, tail: tailStartIndex | tailStatus(start.Index)})
 	}
 }
 

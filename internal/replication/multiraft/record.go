@@ -57,8 +57,9 @@ const (
 	tailComplete
 	tailDamaged
 	tailClosed
-	// tailTermStart is the flag of a value that holds an element of groupLog.truncatedTermStarts.
-	tailTermStart tailStatus = 1 << 63
+	// These flags mark the two consecutive records that hold an element of groupLog.truncatedTermStarts.
+	tailStartTerm  tailStatus = 1 << 63
+	tailStartIndex tailStatus = 1 << 62
 )
 
 // record is one change to one group's log.

@@ -32,6 +32,8 @@ type environment interface {
 	isStopped(node wire.NodeID) bool
 	// getUptime is monotonic. It spaces read rounds and ends resignations, and no answer depends on it.
 	getUptime() time.Duration
+	// getWallTime only selects terms, so a wrong clock is harmless unless a disk goes back in time.
+	getWallTime() time.Time
 	// startFetch runs readEntries in the background and then calls finishFetch.
 	startFetch(firstIndex uint64, slots []entrySlot)
 	// startSnapshot leads to a call of openSnapshot, a transfer, and a call of

@@ -158,6 +158,10 @@ func TestRollbackOfAVoteReusesNoTerm(t *testing.T) {
 		rolledBack, diverged := voters[0], voters[1]
 		recordCount, grantedVote := rolledBack.store.syncedCount, rolledBack.grantedVote
 		stale.crash()
+		if seed%4 < 2 { // The lost election skips terms too.
+			rolledBack.crash()
+			rolledBack.boot()
+		}
 		s.commitCommand(10 * time.Second)
 		lostTerm := diverged.status.Term
 		rolledBack.crash()

@@ -131,7 +131,9 @@ func (r *replica) skipUnknownTerms(term uint64) bool {
 		return false
 	}
 	state.hasSkippedTerms = true
-	r.step(raftpb.Message{Type: raftpb.MsgVoteResp, From: uint64(r.id), To: uint64(r.id), Term: max(term, r.raftStatus.Term) + skippedTermCount, Reject: true})
+	// A rollback can also undo an earlier skip, but not the passing of time.
+	term = max(max(term, r.raftStatus.Term)+skippedTermCount, uint64(max(r.environment.getWallTime().UnixMilli(), 0)))
+	r.step(raftpb.Message{Type: raftpb.MsgVoteResp, From: uint64(r.id), To: uint64(r.id), Term: term, Reject: true})
 	r.election.campaignDelayTicks = 0
 	return true
 }

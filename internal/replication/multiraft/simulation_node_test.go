@@ -258,6 +258,10 @@ func (n *simulatedNode) isStopped(node wire.NodeID) bool {
 
 func (n *simulatedNode) getUptime() time.Duration { return n.simulation.now }
 
+func (n *simulatedNode) getWallTime() time.Time {
+	return time.Unix(1_800_000_000, 0).Add(n.simulation.now)
+}
+
 func (n *simulatedNode) startFetch(firstIndex uint64, slots []entrySlot) {
 	n.deliverAfter(n.simulation.drawDelay(), func(r *replica) {
 		entries, err := readEntries(n.store, firstIndex, slots)

@@ -193,6 +193,8 @@ var processStartTime = time.Now()
 
 func (groupEnvironment) getUptime() time.Duration { return time.Since(processStartTime) }
 
+func (groupEnvironment) getWallTime() time.Time { return time.Now() }
+
 func (e groupEnvironment) startFetch(firstIndex uint64, slots []entrySlot) {
 	e.background.Go(func() {
 		if e.isCatchUpPaced() {
