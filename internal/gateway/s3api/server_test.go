@@ -78,8 +78,7 @@ func TestAdminRoutes(t *testing.T) {
 
 func TestSlowRequestsTimeOut(t *testing.T) {
 	t.Parallel()
-	// A connection whose first byte is not read within the timeout is idle, and gets no reply.
-	server := startServer(t, withLimits(s3api.Limits{ClientTimeout: 3 * time.Second}))
+	server := startServer(t, withLimits(s3api.Limits{ClientTimeout: 500 * time.Millisecond}))
 	slowHead, slowSmallBody, slowLargeBody := server.openConnection(t), server.openConnection(t), server.openConnection(t)
 	slowHead.sendText(t, "PUT /user/key HTTP/1.1\r\nHo")
 	slowSmallBody.sendHead(t, "PUT", "/user/key", "Content-Length: 100\r\n")
@@ -94,6 +93,19 @@ func TestSlowRequestsTimeOut(t *testing.T) {
 		conn.receiveReply(t).expectStatus(t, 400, "RequestTimeout")
 	}
 	server.expectNoObjects(t)
+}
+
+func TestBusyServerStillReportsTheTimeout(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, withLimits(s3api.Limits{ClientTimeout: 500 * time.Millisecond}),
+		withPutHook(func(_ context.Context, input s3api.PutInput) error {
+			_, err := io.Copy(io.Discard, input.Body)
+			time.Sleep(time.Second)
+			return err
+		}))
+	conn := server.openConnection(t)
+	conn.sendHead(t, "PUT", "/user/key", largeLength)
+	conn.receiveReply(t).expectStatus(t, 400, "RequestTimeout")
 }
 
 func TestIdleAndSlowConnectionsCannotExcludeOthers(t *testing.T) {

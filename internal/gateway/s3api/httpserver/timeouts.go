@@ -66,8 +66,8 @@ func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 		}
 		current.idleTime = 0
 	case current.clientLag > limits.client:
-		// Writes fail one interval after reads, which lets an error response out.
-		if c.isInterrupted.Load() {
+		// Only a write that blocks fails, which lets an error response out however late the handler runs.
+		if c.isInterrupted.Load() && isWriting {
 			c.InterruptWrite()
 		}
 		c.InterruptRead()
