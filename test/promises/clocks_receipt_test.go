@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,8 +34,16 @@ func TestLeaderWhoseClockIsAheadDoesNotDateTheRequest(t *testing.T) {
 	t.Parallel()
 	c := startSkewedCluster(t)
 	verifier := receipts.NewVerifier(testutil.RequireValue(receipts.ParseTrust(testutil.RequireValue(os.ReadFile(c.TrustFile())))))
-	c.setClockOffset(10*time.Minute, []*harness.Node{c.FindKeyLeader()})
-	if result := testutil.RequireValue(verifier.VerifyJSON(c.EraseUsers(userWithRules)[0])); time.Until(result.RequestedAt) > time.Minute {
-		t.Errorf("the request has the time %s, and its receipt %s", result.RequestedAt, result.CompletedAt)
+	eraseUser := func(userID string) {
+		if result := testutil.RequireValue(verifier.VerifyJSON(c.EraseUsers(userID)[0])); time.Until(result.RequestedAt) > time.Minute {
+			t.Errorf("the request for %s has the time %s, and its receipt %s", userID, result.RequestedAt, result.CompletedAt)
+		}
 	}
+	leader := c.FindKeyLeader()
+	c.setClockOffset(10*time.Minute, []*harness.Node{leader})
+	eraseUser(userWithRules)
+	followers := slices.DeleteFunc(c.ListNodes(wire.RoleKey), func(node *harness.Node) bool { return node == leader })
+	harness.ApplyToNodes(followers[:2], (*harness.Node).Stop)
+	time.Sleep(3 * time.Second) // The key leader counts a reported clock for 2 s.
+	eraseUser(userWithoutRules)
 }

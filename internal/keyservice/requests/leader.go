@@ -60,7 +60,7 @@ func (l *Leader) agreeOnTime() (schedule.AgreedTime, error) {
 	if !isAgreed {
 		return now, fmt.Errorf("%d key nodes have reported their clocks, expected %d: %w", len(wallTimes), majority, wire.ErrUnavailable)
 	}
-	if !now.IsAmbiguous() {
+	if !hasTimestampSkew(now) {
 		l.monotonicOffsetMillis.Store(now.PassedMillis - l.Host.GetMonotonicTime().Milliseconds())
 	}
 	return now, nil
@@ -69,13 +69,18 @@ func (l *Leader) agreeOnTime() (schedule.AgreedTime, error) {
 // maxTimestampSkew is how far ahead of a majority the leader's clock may date a request. It exceeds the age of the members' reports.
 const maxTimestampSkew = 10 * time.Second
 
+// hasTimestampSkew reports whether the clocks of the majority differ by more than maxTimestampSkew.
+func hasTimestampSkew(now schedule.AgreedTime) bool {
+	return now.UpcomingMillis-now.PassedMillis > maxTimestampSkew.Milliseconds()
+}
+
 // getTimestampMillis returns the time for receipts, events and quotas: this node's, unless a majority shows that
 // it is wrong. While the majority disagrees, it continues the last agreed time, or else takes the earliest.
 func (l *Leader) getTimestampMillis() int64 {
 	wallTime := l.Host.GetWallTime().UnixMilli()
 	switch now, err := l.agreeOnTime(); {
 	case err != nil:
-	case now.IsAmbiguous():
+	case hasTimestampSkew(now):
 		continuedMillis := l.monotonicOffsetMillis.Load() + l.Host.GetMonotonicTime().Milliseconds()
 		return min(max(continuedMillis, now.PassedMillis), now.UpcomingMillis)
 	case now.GetOffset(wallTime) > maxTimestampSkew, now.GetOffset(wallTime).Abs() > wire.MaxClockOffset:
