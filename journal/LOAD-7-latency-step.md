@@ -11,3 +11,4 @@
 - **Rejected for that case:** following a slow rise, which would turn admission off for a demand that grows slowly past the capacity. Shortening the queue as a probe fails
   with many gateways, since the others' queues keep the latency up, and each would then adopt the overload as its base.
 - **Cost:** a bounded pool that saturates at once a resource that was within 5% of its capacity is taken for a step. Its requests then wait and are not refused.
+- **The second fix does not hold on real processes.** On an overloaded machine, an independent tester saw a step of 700 ms refuse about 45% of the writes in 3 of 3 runs, as 0.4.0 does. By the code, the limit starts before the detector has had its 4 s.

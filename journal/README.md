@@ -115,6 +115,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Independent check of the promises](independent-check.md)
 - [Dropping release 0.2.0 from mixed clusters](old-releases.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)
+- [Intermittent test failures](intermittent-test-failures.md), and [those of the key service](key-service-tests.md)
+- Leads about [backups](leads-backups.md), [disks](leads-disks.md), [the gateway](leads-gateway.md), [the key service](leads-key-service.md), [the repository](leads-repository.md) and [returned replicas](leads-returned-replicas.md)
 
 ## Bugs
 
@@ -141,6 +143,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [DISK-21: a chunk without an intact copy gave 500](DISK-21-damaged-chunk-status.md)
 - [DISK-22: "possibly incomplete" never ended](DISK-22-incomplete-count.md)
 - [DISK-23: a replaced disk was not used if its directory was nested](DISK-23-nested-blob-directory.md)
+- [DISK-24: compaction dropped values after an hour of read errors](DISK-24-long-read-outage.md)
+- [DISK-25: a blob replica loaded what a failed sync had left in the page cache](DISK-25-failed-sync-in-page-cache.md)
+- [DISK-27: a node that accepted no connection stopped the repair of every partition](DISK-27-unreachable-destination.md)
 - [ERASE-1: A paused gateway ran attempts that the client had abandoned](ERASE-1-late-copies.md)
 - [ERASE-2: The gateway's own retry applied one request twice](ERASE-2-repeated-rpc.md)
 - [ERASE-3: An abandoned `bucket-defaults set` brought back a removed rule](ERASE-3-late-bucket-defaults.md)
@@ -155,7 +160,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [ERASE-12: A hold that had missed its partition kept nothing](ERASE-12-pending-hold.md)
 - [ERASE-13: a DeleteBucket that got 503 blocked all writes](ERASE-13-interrupted-delete-bucket.md)
 - [ERASE-14: a header, or an ID without its leading zeros, named another user](ERASE-14-header-and-zeros.md)
-- [ERASE-15: The revoked `key.token` from `init` poses as the cluster (not fixed)](ERASE-15-init-token.md)
+- [ERASE-15: The revoked `key.token` from `init` poses as the cluster (partly fixed)](ERASE-15-init-token.md)
 - [ERASE-16: an unsigned If-Range widened a signed range](ERASE-16-if-range.md)
 - [ERASE-17: A resumed gateway denied an acknowledged access key](ERASE-17-new-key-denied.md)
 - [ERASE-18: DeleteObjects got 404 after it had deleted objects](ERASE-18-delete-objects-refusal.md)
@@ -193,7 +198,15 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-24: one slow disk in a bare majority prevented every election](KEY-24-slow-votes.md)
 - [KEY-25: a previously used TPM received the keys without a confirmation](KEY-25-used-tpm.md)
 - [KEY-26: a paused 0.4.0 gateway answered 403 after the cluster version rose](KEY-26-outdated-gateway.md)
-- [KEY-27: a receipt got the time of two wrong clocks (open)](KEY-27-receipt-time.md)
+- [KEY-27: a receipt got the time of two wrong clocks](KEY-27-receipt-time.md)
+- [KEY-28: a quick rolling restart without the archive counted as a cold start](KEY-28-quick-rolling-restart.md)
+- [KEY-29: a key node that lost its disk during a replacement never voted again](KEY-29-stuck-promotion.md)
+- [KEY-30: a segment that failed its read-back counted as archived](KEY-30-failed-read-back.md)
+- [KEY-31: an unreadable archive file was never replaced](KEY-31-unreadable-archive-file.md)
+- [KEY-32: one failed write to a TPM emulator failed every later command](KEY-32-tpm-socket-write.md)
+- [KEY-33: a repeated DeleteBucket got 404 before the key archive had the request](KEY-33-repeated-delete-bucket.md)
+- [KEY-34: a user's key was served before the key archive had it](KEY-34-write-before-archived-creation.md)
+- [KEY-35: a restart undid `node confirm --destroyed`](KEY-35-destruction-forgotten-at-restart.md)
 - [LOAD-1: requests with a wrong signature starved a gateway](LOAD-1-quadratic-authentication.md)
 - [LOAD-2: one user's idle connections made a gateway refuse other users](LOAD-2-stalled-empty-uploads.md)
 - [LOAD-3: temporary credentials drove a gateway past its memory limit](LOAD-3-unreserved-memory.md)
@@ -206,6 +219,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [LOAD-10: an upload at a permitted rate was aborted as idle](LOAD-10-slow-upload-expired.md)
 - [LOAD-11: A graceful shutdown failed receipt polls](LOAD-11-poll-during-shutdown.md)
 - [LOAD-12: a download got 503 when its replicas were silent for half a second](LOAD-12-first-chunk-ping-timeout.md)
+- [LOAD-13: a busy gateway closed a slow request without its 400](LOAD-13-lost-timeout-response.md)
 - [OBJECT-1: a gateway with outdated default rules destroyed data](OBJECT-1-outdated-defaults.md)
 - [OBJECT-2: an undeleted version lost its day](OBJECT-2-undeleted-version.md)
 - [OBJECT-3: one gateway's clock decided expiry](OBJECT-3-gateway-clock.md)
@@ -233,6 +247,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-25: a suspended user reappeared as the erasure started](OBJECT-25-suspended-user-listed.md)
 - [OBJECT-26: PutBucketVersioning got 503 after it had taken effect](OBJECT-26-versioning-transfer-memory.md)
 - [OBJECT-27: a copy of the null version onto its own key reverted a write](OBJECT-27-self-copy-of-null-version.md)
+- [OBJECT-28: one key with a control character failed a whole DeleteObjects](OBJECT-28-control-character-in-batch.md)
+- [OBJECT-29: a removed default rule deleted objects when a paused gateway resumed](OBJECT-29-late-sweep-commit.md)
+- [OBJECT-30: a slow DeleteBucketLifecycle brought back expired objects](OBJECT-30-late-rule-removal.md)
+- [OBJECT-31: 64 changes of the rules brought back an expired object](OBJECT-31-dropped-generation.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)
@@ -250,15 +268,23 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-15: a restored log reused the indexes of the lost one](RESTORE-15-reused-log-indexes.md)
 - [RESTORE-16: the documented recovery forfeited the writes on returning disks](RESTORE-16-forfeited-disks.md)
 - [RESTORE-17: `returned recover` left large objects, and everything after 100,000 deletions](RESTORE-17-large-objects-and-deletions.md)
-- [RESTORE-18: what a damaged backup lacks answers 404 (open)](RESTORE-18-damage-answers-404.md)
+- [RESTORE-18: what a damaged backup lacked answered 404](RESTORE-18-damage-answers-404.md)
 - [RESTORE-19: the backup after a damage report still needed the damaged file](RESTORE-19-damage-range.md)
 - [RESTORE-20: a backup after `key-service recover` omitted photos, or failed at once](RESTORE-20-backup-after-key-recovery.md)
-- [RESTORE-21: a restore of a 0.3.0 backup fills the blob disks (open)](RESTORE-21-old-backup-fills-disks.md)
+- [RESTORE-21: a restore of a 0.3.0 backup filled the blob disks](RESTORE-21-old-backup-fills-disks.md)
 - [RESTORE-22: frequent manual backups turned pruning off](RESTORE-22-manual-backups.md)
 - [RESTORE-23: a prune that waited for a verification blocked a restore](RESTORE-23-waiting-prune.md)
-- [RESTORE-24: `partition recover` is slow for many partitions (open)](RESTORE-24-slow-partition-recover.md)
+- [RESTORE-24: `partition recover` was slow for many partitions](RESTORE-24-slow-partition-recover.md)
 - [RESTORE-25: the recovery of a lost repository failed beside a separate key archive](RESTORE-25-separate-archive.md)
-- [RESTORE-26: a write after a restore drops the returned versions of its object (open)](RESTORE-26-returned-versions.md)
+- [RESTORE-26: a write after a restore dropped the returned versions of its object](RESTORE-26-returned-versions.md)
+- [RESTORE-27: a restore fixed its start only after it had read the backup](RESTORE-27-late-start.md)
+- [RESTORE-28: listing held versions or damage freed chunks that a missing replica needed](RESTORE-28-reclaimed-chunks.md)
+- [RESTORE-29: `returned recover` exited with 0 although a retired store had not been exported](RESTORE-29-unexported-store.md)
+- [RESTORE-30: `returned recover` skipped the deletions whose tombstones were purged](RESTORE-30-purged-deletions.md)
+- [RESTORE-31: an error document with status 200 made a restore serve empty users](RESTORE-31-error-page-as-damage.md)
+- [RESTORE-32: one unreadable file stopped every backup, or kept a restore from ending](RESTORE-32-unreadable-file.md)
+- [RESTORE-33: a deposed leader's late manifest could name pruned files](RESTORE-33-late-manifest.md)
+- [RESTORE-34: a prune deleted the last intact backup](RESTORE-34-prune-of-last-intact-backup.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)
@@ -266,3 +292,5 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [STATUS-5: a hold or cancellation from before the closure explained an account](STATUS-5-earlier-statement.md)
 - [STATUS-6: a usage error left the earlier HTML report](STATUS-6-stale-html-report.md)
 - [STATUS-7: commands exited with 0 although their output was lost](STATUS-7-failed-output.md)
+- [STATUS-8: `safe-to-stop` counted a drained node as upload space](STATUS-8-drained-node-as-upload-space.md)
+- [STATUS-9: a retried `erasure cancel --access-key` said that nothing was cancelled](STATUS-9-retried-cancellation.md)

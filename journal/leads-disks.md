@@ -1,0 +1,13 @@
+# Leads about disks, `safe-to-stop` and `migrate`
+
+| Lead | Outcome |
+|---|---|
+| A read error of over an hour drops intact data | Fixed: [DISK-24](DISK-24-long-read-outage.md) |
+| A reload trusts the page cache after a failed sync | Fixed: [DISK-25](DISK-25-failed-sync-in-page-cache.md) |
+| `safe-to-stop` during the four-voter step of a move | No fault, by reading: it needs a majority of the current voters and of the target. |
+| `migrate` loops on a repeated token, fails above 5 GiB, or passes with a wrong prefix | Fixed earlier; see [OBJECT-10](OBJECT-10-unverified-migration.md) and the changelog. |
+| No test shows that the sweep spares chunks after a key service recovery | Such a test passed with the partition's guard removed, so it was not kept. Why it passed is unknown. |
+| `TestHungOrFailedDisk` failed once | It has not failed again. |
+| A node whose disk is too full to keep a diverged replica closes its whole store | True by reading; not run, and not fixed. Nothing is deleted. |
+| `safe-to-stop` counts a volume replica with a damaged chunk as current, and a drain counts down or full nodes among those that remain | Not run. |
+| One 429 ends the example app's `process_closures` before it stores receipts | Not run. Its next run repeats the requests. |
