@@ -4,4 +4,10 @@
 - **Cause:** XML 1.0 forbids such characters even as references, and `encoding/xml` has no option to accept them.
 - **Fix:** DeleteObjects escapes them before the decoder and restores them in each key. Other documents still refuse them, since their values can end up in headers.
 - **Test:** `TestDeleteObjectsAcceptsEveryKey`.
-- **Cost:** up to two more copies of such a body. A client with a strict XML parser cannot read a reply that names such a key, and must set `Quiet`.
+- **Cost:** up to two more copies of such a body.
+
+## The reply made boto3 repeat the request
+
+- **Found by** an independent tester of that fix. boto3 could not parse the 200 that named such a key, sent the batch five times, and reported 500. Two keys got 10 delete markers.
+- **Fix:** the reply has no `Deleted` entry for such a key. An `Error` entry has an empty `Key`, and quotes the key in its `Message`. A replacement character would name another key.
+- **Test:** `TestDeleteObjectsReplyIsValidXML`.

@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"context"
+	"encoding/xml"
 	"strings"
 	"testing"
 
@@ -31,15 +32,43 @@ func TestDeleteObjectsIsRefusedOnlyWithoutEffect(t *testing.T) {
 	}
 }
 
+// deletionRecorder sends each deleted key to deletedKeys.
+type deletionRecorder struct {
+	s3api.Backend
+	deletedKeys chan string
+}
+
+func (r deletionRecorder) DeleteObject(_ context.Context, ref s3api.ObjectRef, _ s3api.Condition) (s3api.WriteResult, error) {
+	r.deletedKeys <- strings.Clone(ref.Key)
+	return s3api.WriteResult{}, nil
+}
+
 func TestDeleteObjectsAcceptsEveryKey(t *testing.T) {
-	server := startServer(t, func(config *s3api.Config) { config.Backend = closingBackend{config.Backend} })
+	deletedKeys := make(chan string, 1)
+	server := startServer(t, func(config *s3api.Config) { config.Backend = deletionRecorder{config.Backend, deletedKeys} })
 	for sent, expected := range map[string]string{
-		"a&#1;b&#x1F;": "a&#1;b&#31;", "a\x01\uffff&#65534;": "a&#1;\uffff\ufffe", "\x7f\u0101&#127;\u0101": "\x7f\u0101\x7f\u0101",
-		"&amp;#1;&#10;": "&amp;#1;&#10;", "<![CDATA[&#1;\x01]]>&#1;": "&amp;#1;&#1;&#1;", "<!-- <![CDATA[ -->&#127;a": "\x7fa",
+		"a&#1;b&#x1F;": "a\x01b\x1f", "a\x01\uffff&#65534;": "a\x01\uffff\ufffe", "\x7f\u0101&#127;\u0101": "\x7f\u0101\x7f\u0101",
+		"&amp;#1;&#10;": "&#1;\n", "<![CDATA[&#1;\x01]]>&#1;": "&#1;\x01\x01", "<!-- <![CDATA[ -->&#127;a": "\x7fa",
 	} {
 		result := server.sendCall(t, call{method: "POST", target: "/halina?delete", body: "<Delete><Object><Key>" + sent + "</Key></Object></Delete>"})
-		if !strings.Contains(result.body, "<Deleted><Key>"+expected+"</Key>") {
-			t.Errorf("key %q: reply = %q, expected the deletion of %q", sent, result.body, expected)
+		if result.status != 200 || len(deletedKeys) == 0 || <-deletedKeys != expected {
+			t.Fatalf("key %q: reply = %q, expected the deletion of %q", sent, result.body, expected)
+		}
+	}
+}
+
+func TestDeleteObjectsReplyIsValidXML(t *testing.T) {
+	server := startServer(t, func(config *s3api.Config) { config.Backend = closingBackend{config.Backend} })
+	for sent, expected := range map[string]struct {
+		deletedCount int
+		errorText    string
+	}{"a&#1;": {0, `a\x01`}, "a\uffff": {0, `a\uffff`}, "a\x7f&#10;": {1, "<Error><Key>a\x7f&#10;</Key>"}} {
+		entry := "<Object><Key>" + sent + "</Key>"
+		result := server.sendCall(t, call{method: "POST", target: "/halina?delete", body: "<Delete>" + entry + "</Object>" + entry + "<VersionId>null</VersionId></Object></Delete>"})
+		var decoded struct{ Deleted, Error []struct{} }
+		err := xml.Unmarshal([]byte(result.body), &decoded)
+		if err != nil || len(decoded.Deleted) != expected.deletedCount || len(decoded.Error) != 1 || !strings.Contains(result.body, expected.errorText) {
+			t.Errorf("key %q: reply = %q, %v, expected %+v", sent, result.body, err, expected)
 		}
 	}
 }

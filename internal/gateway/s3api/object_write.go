@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -210,7 +211,17 @@ func getElementText(element *string) string {
 	return *element
 }
 
+// addDeletion writes no key that XML 1.0 forbids, because an SDK repeats a request whose reply it cannot parse.
+// It omits the success of such a key, and quotes the key in the message of a failure.
 func (w *xmlWriter) addDeletion(entry *deletion) {
+	if strings.ContainsFunc(entry.Key, isForbiddenInXML) {
+		if entry.failure == nil {
+			return
+		}
+		keymem.Protect(func() {
+			entry = &deletion{VersionID: entry.VersionID, failure: entry.failure.WithMessage("Key %q: %s", entry.Key, entry.failure.Message)}
+		})
+	}
 	name := "Deleted"
 	if entry.failure != nil {
 		name = "Error"

@@ -18,9 +18,13 @@ const (
 // referencePattern matches a character reference, or a section in which one is plain text.
 var referencePattern = regexp.MustCompile(`(?s)&#(?:[0-9]+|x[0-9a-fA-F]+);|<!\[CDATA\[.*?(?:\]\]>|\z)|<!--.*?(?:-->|\z)|<\?.*?(?:\?>|\z)`)
 
-func needsControlEscape(character rune) bool {
+func isForbiddenInXML(character rune) bool {
 	isControl := character < ' ' && character != '\t' && character != '\n' && character != '\r'
-	return isControl || character == controlEscape || character == '\ufffe' || character == '\uffff'
+	return isControl || character == '\ufffe' || character == '\uffff'
+}
+
+func needsControlEscape(character rune) bool {
+	return character == controlEscape || isForbiddenInXML(character)
 }
 
 func appendControlEscape(buffer []byte, character rune) []byte {
