@@ -102,8 +102,6 @@ type Request struct {
 	waitsForCapacity bool
 	// header is sent with every attempt.
 	header http.Header
-	// minSigningTime is the gateway's time at the last attempt that was out of order.
-	minSigningTime time.Time
 }
 
 // Call sends request and decodes a 2xx answer into response, unless that is
@@ -153,8 +151,8 @@ func (c *Client) sendWithRetries(ctx context.Context, request Request, requestBo
 		if request.AtMostOnce && !isDialError(err) {
 			return nil, err
 		}
-		if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == adminapi.OutOfOrderCode {
-			request.minSigningTime = refusal.gatewayTime
+		if refusal, ok := errors.AsType[*Error](err); ok && refusal.minSigningTime != "" {
+			request.header.Set(adminapi.MinSigningTimeHeader, refusal.minSigningTime)
 		}
 		if request.waitsForCapacity && isOverloaded(err) {
 			deadline, overloadedRound = time.Now().Add(c.config.RetryTimeout), attempt/len(c.endpoints)
@@ -189,11 +187,7 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 	if requestBody != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
-	signingTime := time.Now()
-	if signingTime.Before(request.minSigningTime) {
-		signingTime = request.minSigningTime
-	}
-	c.signer.SignHTTP(httpRequest, sigv4.HashPayload(requestBody), signingTime)
+	c.signer.SignHTTP(httpRequest, sigv4.HashPayload(requestBody), time.Now())
 	httpResponse, err := c.config.HTTPClient.Do(httpRequest)
 	if err != nil {
 		return nil, classifyTransportError(err)
@@ -207,7 +201,7 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 		return nil, fmt.Errorf("response body exceeds %d bytes", maxResponseBytes)
 	case httpResponse.StatusCode/100 != 2:
 		refusal := decodeError(httpResponse.StatusCode, responseBody)
-		refusal.gatewayTime, _ = http.ParseTime(httpResponse.Header.Get("Date")) // It is zero after an error.
+		refusal.minSigningTime = httpResponse.Header.Get(adminapi.MinSigningTimeHeader)
 		return nil, refusal
 	}
 	return responseBody, nil

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
@@ -50,7 +49,8 @@ type Error struct {
 	Code       string `json:"code" xml:"Code"`
 	Message    string `json:"message" xml:"Message"`
 
-	gatewayTime time.Time
+	// minSigningTime is the value of adminapi.MinSigningTimeHeader, or empty.
+	minSigningTime string
 }
 
 func (e *Error) Error() string {

@@ -59,11 +59,11 @@ func TestLongRequestLeavesAPausedGateway(t *testing.T) {
 	}
 }
 
-func TestClientWithASlowClockSignsByTheGatewayAfterAnOutOfOrderAttempt(t *testing.T) {
-	gatewayTime := time.Now().Add(10 * time.Minute).UTC()
+func TestClientCopiesTheMinSigningTimeOfAnOutOfOrderAttempt(t *testing.T) {
+	const headerName, minSigningTime = "X-Amz-Shredstore-Min-Signing-Time", "1800000000"
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("X-Amz-Date") < gatewayTime.Format("20060102T150405Z") {
-			w.Header().Set("Date", gatewayTime.Format(http.TimeFormat))
+		if r.Header.Get(headerName) != minSigningTime {
+			w.Header().Set(headerName, minSigningTime)
 			w.WriteHeader(http.StatusServiceUnavailable)
 			fmt.Fprint(w, `{"code": "RequestOutOfOrder"}`)
 		}

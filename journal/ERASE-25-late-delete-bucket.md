@@ -14,14 +14,13 @@ That fix compared only attempts of one request. A presigned DeleteBucket, and an
 
 - **Fix:** every attempt carries two times: its arrival at a gateway's socket, and its signature. The key service stores the latest of each for every user's erasures,
   cancellations, holds and releases, also if they changed nothing. The controller does so for each setting and node. `Apply` refuses an attempt that precedes a conflicting
-  request in either time, with 503 `RequestOutOfOrder`. Stored times are limited to the cluster time, so a client whose clock is ahead blocks nobody. The Go client signs its
-  next attempt by the gateway's `Date`, so a slow clock cannot delay its cancellation.
+  request in either time, with 503 `RequestOutOfOrder`. Stored times are limited to the cluster time, so a client whose clock is ahead blocks nobody.
 - A rebuilt controller has lost these records, so it refuses every attempt from before its rebuild.
 - `damage delete` stores its outcome in the key service, and looks for it after its scan. A late copy therefore deletes nothing that was damaged later.
 - **Tests:** `TestAbandonedRequestUndoesNoLaterOne`, `TestPresignedDeleteBucketUndoesNoLaterCancellation`, `checkLateDamageDeletion`, internal/keyservice/state/order_test.go,
   internal/controller/requests_test.go, and the model's step "release a hold".
 - **Cost:** one more lookup for each user of an erasure. A scheduled erasure, cancellation, hold or release needs two for each user, and keeps two records for 3 hours.
-  Of two concurrent conflicting requests, one can get 503. A caller whose clock is behind another's gets 503 for that long, unless it follows `Date`. A DeleteBucket
+  Of two concurrent conflicting requests, one can get 503. A caller whose clock is behind another's gets 503 for that long, unless it copies the header described below. A DeleteBucket
   that was presigned before a cancellation gets 503 for 3 hours or more.
 - **No fix is possible** for an attempt that is delayed before it reaches a gateway, and whose signature is no older than that of the later request (for a DeleteBucket, at
   most a second older). A new request could have the same bytes and arrive at the same time. Below cluster version 4, old key nodes cannot store the times.

@@ -85,6 +85,22 @@ func TestAbandonedRequestUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+// The stored signing time is ahead of the clocks of both the second client and the gateway.
+func TestRefusalSuppliesTheSigningTimeOfTheNextAttempt(t *testing.T) {
+	f, halina := startWithUsers(t, "halina"), client.HoldsRequest{Users: []string{"halina"}}
+	key, slowClient := f.newKey("hold")
+	fastClient, signedAt := f.NewRecordingClient(key.ID, key.Secret), time.Now().Add(14*time.Minute)
+	fastClient.GetTime = func() time.Time { return signedAt }
+	testutil.RequireValue(fastClient.SetHolds(t.Context(), halina))
+	signedAt = signedAt.Add(-time.Minute)
+	if err := fastClient.PostLate("hold-releases", halina, func() {}); !errors.Is(err, client.ErrUnavailable) || !f.getSchedule("halina").IsHeld {
+		t.Fatalf("release with an older signature = %v, expected ErrUnavailable and a hold", err)
+	}
+	if _, err := slowClient.ReleaseHolds(t.Context(), halina); err != nil || f.getSchedule("halina").IsHeld {
+		t.Errorf("release with retries = %v, expected no hold", err)
+	}
+}
+
 func TestLateCopyOfARefusedRequestIsRefused(t *testing.T) {
 	f := startWithUsers(t, "halina")
 	key, _ := f.newKey("admin")

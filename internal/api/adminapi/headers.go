@@ -9,5 +9,9 @@ const IdempotencyKeyHeader = "idempotency-key"
 const ErasureDelayHeader = "shredstore-erasure-delay"
 
 // OutOfOrderCode is the error code of an attempt that reached a gateway, or was signed, before a conflicting
-// request that has been applied. The next attempt should be signed no earlier than the Date header.
+// request that has been applied. The response has a MinSigningTimeHeader.
 const OutOfOrderCode = "RequestOutOfOrder"
+
+// MinSigningTimeHeader has a time in Unix seconds. An attempt that copies it from the previous
+// response is ordered as if it was signed no earlier than that. SigV4 requires a signature for its prefix.
+const MinSigningTimeHeader = "x-amz-shredstore-min-signing-time"

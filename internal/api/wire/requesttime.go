@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -17,6 +18,18 @@ var ErrOutOfOrder = fmt.Errorf("a later change came first, or the client's clock
 // IsOutOfOrder also recognizes an ErrOutOfOrder from another node, of which only the class and the text arrive.
 func IsOutOfOrder(err error) bool {
 	return errors.Is(err, ErrStale) && strings.Contains(err.Error(), ErrOutOfOrder.Error())
+}
+
+// minSigningTimeLabel precedes the result of ParseMinSigningTime in the text of an error.
+const minSigningTimeLabel = "; minimum signing time "
+
+// ParseMinSigningTime returns the signing time, in Unix seconds, that passes the CheckOrder which
+// returned err on any node. It returns 0 for other errors.
+func ParseMinSigningTime(err error) int64 {
+	_, suffix, _ := strings.Cut(err.Error(), minSigningTimeLabel)
+	digits, _, _ := strings.Cut(suffix, " ")
+	seconds, _ := strconv.ParseInt(digits, 10, 64)
+	return seconds
 }
 
 // RequestTime orders an attempt of a request against conflicting requests.
@@ -34,7 +47,7 @@ func (t RequestTime) isAhead(nowMillis int64) bool {
 // CheckOrder fails with ErrOutOfOrder if t precedes latest, which is a result of AddRequest.
 func (t RequestTime) CheckOrder(latest RequestTime, nowMillis int64) error {
 	if !latest.isAhead(nowMillis) && (t.ReceivedAtMillis < latest.ReceivedAtMillis || t.SignedAtMillis < latest.SignedAtMillis) {
-		return ErrOutOfOrder
+		return fmt.Errorf("%w%s%d s", ErrOutOfOrder, minSigningTimeLabel, time.UnixMilli(latest.SignedAtMillis).Unix())
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -53,6 +54,7 @@ type AdminRequest struct {
 	// ReceivedAt is when a change reached the socket. It precedes the check of the signature's time.
 	ReceivedAt time.Time
 	// SignedAt is by the client's clock. For the presigned URL of an admin route it is the gateway's time.
+	// adminapi.MinSigningTimeHeader can raise it.
 	SignedAt time.Time
 	// PollContext ends a few seconds after the server begins to stop, or when the client closes its
 	// connection. A long poll then answers.
@@ -155,7 +157,10 @@ func (x *exchange) serveAdmin() error {
 	if err := x.checkUnreadTime(); err != nil {
 		return err
 	}
-	request.Body, request.ReceivedAt, request.SignedAt = bytes.Clone(body), x.getArrivalTime(), x.getSigningTime()
+	if request.SignedAt, err = x.getSigningTime(); err != nil {
+		return err
+	}
+	request.Body, request.ReceivedAt = bytes.Clone(body), x.getArrivalTime()
 	status, response, err := x.runAdminRoute(route, request)
 	if err != nil {
 		return err
@@ -182,11 +187,22 @@ func (x *exchange) getArrivalTime() time.Time {
 }
 
 // getSigningTime returns the value of AdminRequest.SignedAt.
-func (x *exchange) getSigningTime() time.Time {
-	if x.authorization.Presigned {
-		return x.receivedAt
+func (x *exchange) getSigningTime() (time.Time, error) {
+	signedAt, text := x.receivedAt, x.getHeader(adminapi.MinSigningTimeHeader)
+	if !x.authorization.Presigned {
+		signedAt = x.authorization.GetSigningTime()
 	}
-	return x.authorization.GetSigningTime()
+	if text == "" {
+		return signedAt, nil
+	}
+	seconds, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || seconds > x.receivedAt.Add(wire.RequestRetention).Unix() {
+		return signedAt, ErrInvalidArgument.WithMessage("The header %s must have the value from the previous response.", adminapi.MinSigningTimeHeader)
+	}
+	if seconds > signedAt.Unix() {
+		signedAt = time.Unix(seconds, 0)
+	}
+	return signedAt, nil
 }
 
 func (x *exchange) isLongPoll() bool { return x.hasParameter("wait") }

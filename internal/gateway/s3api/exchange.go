@@ -9,9 +9,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"runtime/debug"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -195,6 +197,9 @@ func (x *exchange) writeError(err error) {
 	x.response.Body, x.response.ContentLength = x.response.Body[:0], 0
 	if failure == errInternal {
 		x.handler.logFailure(x.operationName, strings.Clone(x.requestID), err)
+	}
+	if failure.Code == adminapi.OutOfOrderCode {
+		x.response.AddHeader(adminapi.MinSigningTimeHeader, strconv.FormatInt(max(wire.ParseMinSigningTime(err), x.receivedAt.Unix()), 10))
 	}
 	switch x.operationName {
 	case assumeRoleOperationName:

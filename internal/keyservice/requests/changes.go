@@ -76,7 +76,8 @@ func (l *Leader) CancelErasures(ctx context.Context, cancellation keyapi.Cancell
 	if err != nil {
 		return page, err
 	}
-	value, err := l.ProposeOnce(ctx, &state.CancelErasures{ScheduleChange: change, RequesterID: cancellation.RequesterID})
+	coversAllUsers := len(cancellation.Users) == 0 && l.State.View().Version >= wire.ClusterVersion4
+	value, err := l.ProposeOnce(ctx, &state.CancelErasures{ScheduleChange: change, RequesterID: cancellation.RequesterID, CoversAllUsers: coversAllUsers})
 	if err == nil {
 		err = l.Host.WaitUntilArchived(ctx)
 	}

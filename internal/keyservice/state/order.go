@@ -2,6 +2,7 @@ package state
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -16,6 +17,7 @@ const (
 	changeRelease
 	changeRequesterCancellation
 	changePolicy
+	changeBySigner
 )
 
 // encodeChangeID returns the key of the RequestOutcome that has the wire.RequestTime of the latest change of one kind to target.
@@ -28,6 +30,19 @@ func encodeChangeID(kind changeKind, target []byte) wire.RequestID {
 func encodeRequesterCancellationID(accessKeyID string) wire.RequestID {
 	digest := sha256.Sum256([]byte(accessKeyID))
 	return encodeChangeID(changeRequesterCancellation, digest[:])
+}
+
+// encodeSignerChangeID returns the key of the record that has the latest signing time of changeID by one
+// access key, without the limit of wire.RequestTime.AddRequest. It exists only if that limit applied.
+func encodeSignerChangeID(changeID wire.RequestID, accessKeyID string) wire.RequestID {
+	digest := sha256.Sum256(append(changeID[:], accessKeyID...))
+	return encodeChangeID(changeBySigner, digest[:])
+}
+
+// preventsErasure selects the changes that get a record of their signer. Hosts may share an access key,
+// and one whose clock is ahead must not delay the holds and cancellations of the others.
+func (k changeKind) preventsErasure() bool {
+	return k == changeCancellation || k == changeRequesterCancellation || k == changeHold
 }
 
 // listChangeIDs returns the changes that command requests, and those that it could undo.
@@ -44,7 +59,7 @@ func listChangeIDs(command Command) (requested, conflicting []wire.RequestID) {
 		conflicting = append(conflicting, encodeRequesterCancellationID(c.AccessKeyID))
 	case *CancelErasures:
 		requested, conflicting = c.encodeChangeIDs(changeCancellation), c.encodeChangeIDs(changeErasure)
-		if c.RequesterID != "" {
+		if c.CoversAllUsers {
 			requested = append(requested, encodeRequesterCancellationID(c.RequesterID))
 		}
 	case *ChangeHolds:
@@ -67,17 +82,23 @@ func (c *ScheduleChange) encodeChangeIDs(kind changeKind) []wire.RequestID {
 }
 
 // checkOrder fails with wire.ErrOutOfOrder if one of the conflicting changes was requested after c.Request.
-func (c *ApplyOnce) checkOrder(tx *transaction, conflicting []wire.RequestID) error {
-	for _, id := range conflicting {
-		outcome, found, err := tx.GetRequestOutcome(id)
-		if found {
-			err = c.Request.CheckOrder(outcome.Latest, c.Now.UpcomingMillis)
-		}
-		if err != nil {
-			return err
+// The error has the latest of their signing times, so that one more attempt suffices for a batch.
+func (c *ApplyOnce) checkOrder(tx *transaction, conflicting []wire.RequestID) (refusal error) {
+	var maxSignedAtMillis int64
+	for _, changeID := range conflicting {
+		for _, id := range []wire.RequestID{changeID, encodeSignerChangeID(changeID, c.Request.AccessKeyID)} {
+			outcome, found, err := tx.GetRequestOutcome(id)
+			if err != nil {
+				return err
+			} else if !found {
+				break // The record of a signer exists only with that of its change.
+			}
+			if err := c.Request.CheckOrder(outcome.Latest, c.Now.UpcomingMillis); err != nil && outcome.Latest.SignedAtMillis >= maxSignedAtMillis {
+				refusal, maxSignedAtMillis = err, outcome.Latest.SignedAtMillis
+			}
 		}
 	}
-	return nil
+	return refusal
 }
 
 // addChangeTimes adds the records of the requested changes to outcomes. A change that had no effect
@@ -90,6 +111,17 @@ func (c *ApplyOnce) addChangeTimes(tx *transaction, requested []wire.RequestID, 
 		}
 		outcome.Latest = outcome.Latest.AddRequest(c.Request.RequestTime, c.Now.UpcomingMillis)
 		outcomes[id] = outcome
+		signedAtMillis := time.UnixMilli(c.Request.SignedAtMillis).Truncate(time.Second).UnixMilli()
+		if signedAtMillis <= outcome.Latest.SignedAtMillis || !changeKind(id[0]).preventsErasure() {
+			continue
+		}
+		signerID := encodeSignerChangeID(id, c.Request.AccessKeyID)
+		if outcome, _, err = tx.GetRequestOutcome(signerID); err != nil {
+			return err
+		}
+		outcome.Latest = outcome.Latest.AddRequest(c.Request.RequestTime, c.Now.UpcomingMillis)
+		outcome.Latest.SignedAtMillis = max(outcome.Latest.SignedAtMillis, signedAtMillis)
+		outcomes[signerID] = outcome
 	}
 	return nil
 }

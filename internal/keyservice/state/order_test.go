@@ -14,7 +14,7 @@ func TestRequestIsRefusedAfterALaterOneThatItWouldUndo(t *testing.T) {
 	scheduled := f.buildRequest(state.OriginCaller, schedule.Timing{NotBeforeMillis: 1 << 30}, 1, "halina")
 	scheduled.Targets[0].IsDeferred = true
 	cancellation := &state.CancelErasures{ScheduleChange: f.buildChange("erase")}
-	cancellationOfAll := &state.CancelErasures{ScheduleChange: state.ScheduleChange{Actor: cancellation.Actor}, RequesterID: "erase"}
+	cancellationOfAll := &state.CancelErasures{ScheduleChange: state.ScheduleChange{Actor: cancellation.Actor}, RequesterID: "erase", CoversAllUsers: true}
 	hold, release := &state.ChangeHolds{ScheduleChange: f.buildChange("hold"), IsHeld: true}, &state.ChangeHolds{ScheduleChange: f.buildChange("hold")}
 	// Some of the later commands change nothing.
 	for index, pair := range []struct{ earlier, later state.Command }{
@@ -31,6 +31,25 @@ func TestRequestIsRefusedAfterALaterOneThatItWouldUndo(t *testing.T) {
 		f.requireRejected(delayedInside, wire.ErrOutOfOrder)
 		f.requireRejected(delayedOutside, wire.ErrOutOfOrder)
 	}
+}
+
+func TestCancellationOfNamedUsersRefusesNoOtherErasure(t *testing.T) {
+	f := newScheduleFixture(t)
+	f.requireAccepted(wrapCommand(1, 2000, &state.CancelErasures{ScheduleChange: f.buildChange("admin"), RequesterID: "erase"}))
+	f.requireRejected(wrapCommand(2, 1000, f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "halina")), wire.ErrOutOfOrder)
+	f.requireAccepted(wrapCommand(3, 1000, f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "marek")))
+}
+
+func TestClientWithAFastClockDoesNotUndoItsCancellation(t *testing.T) {
+	f := newScheduleFixture(t)
+	cancellation := wrapCommand(1, 10_000, &state.CancelErasures{ScheduleChange: f.buildChange("erase")})
+	erasure := wrapCommand(2, 11_000, f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "halina"))
+	cancellation.Request.SignedAtMillis, erasure.Request.SignedAtMillis = 60_000, 59_000
+	f.requireAccepted(cancellation)
+	f.reopenState()
+	f.requireRejected(erasure, wire.ErrOutOfOrder)
+	erasure.Request.AccessKeyID = "admin"
+	f.requireAccepted(erasure)
 }
 
 func TestWrongClockOfOneRequestDelaysNoOther(t *testing.T) {

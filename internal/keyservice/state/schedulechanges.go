@@ -101,6 +101,8 @@ type CancelErasures struct {
 	// RequesterID, if set, selects the requests of one access key. Without the admin
 	// permission the actor cancels only its own.
 	RequesterID string `json:"requester_id,omitempty"`
+	// CoversAllUsers means that the caller named no user, so Targets is a page of the requests of RequesterID.
+	CoversAllUsers bool `json:"covers_all_users,omitempty"`
 }
 
 func (c *CancelErasures) apply(tx *transaction) (any, error) {
