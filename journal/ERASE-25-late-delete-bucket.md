@@ -26,3 +26,19 @@ That fix compared only attempts of one request. A presigned DeleteBucket, and an
   most a second older). A new request could have the same bytes and arrive at the same time. Below cluster version 4, old key nodes cannot store the times.
   The case in test/knownissues shows it with a proxy that delays the release of a hold.
 - **Rejected:** comparing a signature with the cluster time of the later request. A single curl user with a slow clock could then not release the hold just set.
+
+## Three faults of that order
+
+An independent tester of request ordering found them. The first two were regressions.
+
+- **A slow host could not cancel, so the user was erased.** The Go client signed again by `Date`, but its gateway's clock was 120 s behind too. The refusal now has the header
+  `x-amz-shredstore-min-signing-time`, with the later of the stored signing time and the gateway's time, and the client copies it into its next attempt.
+  Signing by that time instead would get 403 from a gateway that is over 15 minutes behind it.
+  Tests: `TestSecondAttemptIsInOrderAtAGatewayWithASlowClock`, `TestRefusalSuppliesTheSigningTimeOfTheNextAttempt`.
+- **`erasure cancel USER --access-key KEY` refused that key's earlier erasures of all users.** The record for the whole key is now stored only if the request names no user.
+  Test: `TestCancellationOfNamedUsersRefusesNoOtherErasure`.
+- **A client whose clock was ahead undid its own later hold or cancellation,** because the stored signature was limited to the cluster time. Where that limit applies, a second
+  record now keeps the unlimited time for that access key. Test: `TestClientWithAFastClockDoesNotUndoItsCancellation`.
+  Cost: that record, and one more lookup if a conflicting record exists. Other hosts with the key get 503 for that user's erasure or release until that time, unless they copy the header.
+- **Remains:** such a client's delayed hold, cancellation or change of a setting or node can still undo its later request. Releases and erasures get no second record, since
+  one fast host could then block the holds and cancellations of a plain HTTP client that shares its key. It was not tried for settings and nodes.
