@@ -15,3 +15,7 @@ the others. If the deleted ID may be that of a returned current version without 
 
 **Missed trigger.** An independent tester of recovery deleted the only restored version by its ID, and the merge dropped a newer returned one with exit status 0. So did a deletion
 that made an older version current. The merge by ID of RESTORE-26 recovers both (`TestChangeOfOneVersionHidesNoOtherReturnedVersion`).
+
+**Missed trigger.** An independent tester of the merge deleted the only version by its ID under release 0.4.0, and wrote the object after the restore. The deleted version stayed readable,
+because that release left no tombstone under the ID of a current version. The merge now reports a version that may be the backup's and of which the replica has no entry, if the replica
+has such a deletion or a newer current version (`TestVersionsThatChangedOnBothSidesAreMerged`).

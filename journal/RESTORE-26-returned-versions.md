@@ -17,3 +17,9 @@ or if the later write sorts before a returned version.
 **Cost.** From cluster version 4, one byte for each unversioned object and at least 20 for each other version. Storage nodes see the IDs of current versions, and how often tags have changed.
 
 **Rejected.** Letting a gateway encrypt the version again: the job would need the key of every affected user, and a second commit for each object.
+
+**Missed triggers.** An independent tester of the merge found two, both with exit code 0. The first two tests above cover them.
+
+- Tags on the restored copy of an unversioned object counted as a write, and hid a returned overwrite. They hid a returned deletion too. Both are now reported. So is a real write
+  that was then tagged or that has no label, since its record looks the same.
+- Deleting the absent version `ff…f` wrote the marker of `restore --overwrite`, which hid all returned versions. That request now leaves no tombstone.

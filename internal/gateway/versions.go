@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -181,6 +182,8 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 func (r *userRequest) planAbsentVersionDeletion(object envelope.ObjectID, versionID string, condition s3api.Condition) (version record, err error) {
 	if version.VersionID, err = parseVersionID(versionID); err != nil {
 		return record{}, err
+	} else if storageapi.VersionID(version.VersionID) == export.OverwriteMarkerID {
+		return version, version.checkCondition(&condition) // No version has this ID.
 	}
 	current, err := r.loadRecord(envelope.RecordKey{Object: object})
 	if err != nil {

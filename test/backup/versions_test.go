@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -67,7 +68,7 @@ func TestChangeOfOneVersionHidesNoOtherReturnedVersion(t *testing.T) {
 	userID, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
 	d.enableVersioning(userID)
 	objects := map[string]*versionedObject{}
-	for name, versionCount := range map[string]int{"created": 0, "written": 1, "marked": 1, "emptied": 1, "promoted": 2, "truncated": 1} {
+	for name, versionCount := range map[string]int{"created": 0, "written": 1, "marked": 1, "emptied": 1, "promoted": 2, "truncated": 1, "reserved": 1} {
 		objects[name] = d.createVersionedObject(userID, name, versionCount)
 	}
 	backup := d.createBackup()
@@ -84,6 +85,7 @@ func TestChangeOfOneVersionHidesNoOtherReturnedVersion(t *testing.T) {
 	objects["emptied"].deleteVersion(2)
 	objects["promoted"].deleteVersion(2)
 	objects["truncated"].deleteVersion(0)
+	d.deleteVersion(userID, "reserved", strings.Repeat("f", 32)) // export.OverwriteMarkerID
 	d.remountInTurn(remount, nodes[:2]...)
 	d.RunCLI("partition", "returned", "recover", "--yes")
 	for name, object := range objects {

@@ -116,7 +116,7 @@ func (u *user) planRecovery(key string) (versions []version, isReplaced bool, _ 
 	case u.changedKeys[key] && key == settingsKey:
 		return nil, false, mustFail
 	case u.changedKeys[key] && !u.needsVersionMerge(key):
-		return nil, false, mustSucceed
+		return nil, false, u.getReplacementOutcome(key)
 	}
 	versions = slices.DeleteFunc(slices.Clone(u.unmounted.objects[key]), func(v version) bool {
 		return slices.ContainsFunc(u.deletedVersions[key], func(deleted version) bool {
@@ -129,6 +129,19 @@ func (u *user) planRecovery(key string) (versions []version, isReplaced bool, _ 
 		}
 	}
 	return versions, true, mustSucceed
+}
+
+// getReplacementOutcome returns the outcome for a key that both sides have changed, and whose versions are not merged.
+// A change of tags replaces no returned write or deletion.
+func (u *user) getReplacementOutcome(key string) outcome {
+	switch {
+	case u.overwrittenKeys[key] || !slices.ContainsFunc(u.objects[key], func(v version) bool { return v.hasChangedTags }):
+		return mustSucceed
+	case u.rewrittenKeys[key] || u.unmounted.rewrittenKeys[key]:
+		return mayFail
+	default:
+		return mustFail
+	}
 }
 
 func containsWrite(versions []version, v version) bool {

@@ -79,7 +79,7 @@ func (im *importer) commitUnlessChanged(ctx context.Context, object *importedObj
 		}
 		// A resumed job and the merge of a returned replica must not take the replacement for a client's deletions.
 		if !object.mustBeAbsent && (filledIndex != 0 || slices.ContainsFunc(records, func(record storageapi.Record) bool { return !storageapi.IsHeadKey(record.Key) })) {
-			marker := storageapi.Mutation{Operation: storageapi.OperationDelete, Key: storageapi.NewNoncurrentKey(object.id, overwriteMarkerID)}
+			marker := storageapi.Mutation{Operation: storageapi.OperationDelete, Key: storageapi.NewNoncurrentKey(object.id, OverwriteMarkerID)}
 			object.commit.Mutations = append(object.commit.Mutations, marker)
 		}
 		// Adding an object must neither hide a newer copy in a returned replica, nor a client's deletion from it.

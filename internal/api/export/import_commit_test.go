@@ -23,7 +23,7 @@ func (f fixedStateTarget) ReadObjectState(wire.StorageID, []byte) (ObjectState, 
 func TestImportReportsVersionsThatItSkipsForADeletedVersionID(t *testing.T) {
 	id, label := make([]byte, storageapi.ObjectIDBytes), storageapi.VersionLabel{ID: storageapi.VersionID{1}}
 	versionDeletion := storageapi.Record{Key: storageapi.NewNoncurrentKey(id, label.ID), Revision: storageapi.NewRevision(20, 0), Deleted: true}
-	overwriteMarker := storageapi.Record{Key: storageapi.NewNoncurrentKey(id, overwriteMarkerID), Revision: versionDeletion.Revision, Deleted: true}
+	overwriteMarker := storageapi.Record{Key: storageapi.NewNoncurrentKey(id, OverwriteMarkerID), Revision: versionDeletion.Revision, Deleted: true}
 	head, changedHead := storageapi.Record{Key: id, Revision: storageapi.NewRevision(5, 0)}, storageapi.Record{Key: id, Revision: versionDeletion.Revision}
 	for name, c := range map[string]struct {
 		stored     []storageapi.Record

@@ -12,8 +12,8 @@ import (
 // promotionGracePeriod is how long no lifecycle rule expires a version that has become current again.
 const promotionGracePeriod = 24 * time.Hour
 
-// overwriteMarkerID belongs to no version. A tombstone at its key shows that a restore has replaced all versions.
-var overwriteMarkerID = storageapi.VersionID(bytes.Repeat([]byte{0xff}, len(storageapi.VersionID{})))
+// OverwriteMarkerID belongs to no version. A tombstone at its key shows that a restore has replaced all versions.
+var OverwriteMarkerID = storageapi.VersionID(bytes.Repeat([]byte{0xff}, len(storageapi.VersionID{})))
 
 // VersionChanges describes what clients have done to the versions of an object after some entry.
 type VersionChanges struct {
@@ -37,7 +37,7 @@ func FindVersionChanges(records []storageapi.Record, index uint64) VersionChange
 		case !record.IsChangedAfter(index):
 		case len(record.Key) == storageapi.ObjectIDBytes:
 			current, changes.IsCurrentChanged = record, true
-		case id == overwriteMarkerID:
+		case id == OverwriteMarkerID:
 			changes.IsOverwritten = true
 		case isNoncurrent && record.Deleted:
 			changes.DeletedIDs[id], lastDeletion = true, max(lastDeletion, record.GetChangeRevision())

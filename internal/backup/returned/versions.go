@@ -150,11 +150,38 @@ func (m *versionMerge) selectLaterCopy(stored, returned *version) *version {
 		return nil
 	case isSame && (stored.Label.TagChangeCount == 0 || !isChanged), !isChanged && returnedSequence > storedSequence:
 		return returned
-	case storedSequence == 0 && stored.IsCurrent(), returnedSequence != 0 && storedSequence > returnedSequence:
+	case storedSequence == 0 && m.isNullWrite(stored), returnedSequence != 0 && storedSequence > returnedSequence:
 		return stored // A client has replaced the null version.
 	default:
 		return nil
 	}
+}
+
+// isNullWrite reports whether a client is proved to have written stored as the current null version.
+// A change of its tags, or the deletion of a newer version, also rewrites the record.
+func (m *versionMerge) isNullWrite(stored *version) bool {
+	mayBePromoted := stored.Label.NullSequence != 0 && m.changes.DeletedIDs[stored.Label.ID] && len(m.changes.DeletedIDs) > 1
+	return stored.Label.ID.IsNull() && stored.IsCurrent() && stored.HasLabel && stored.Label.TagChangeCount == 0 && !mayBePromoted
+}
+
+// mayBeDeletedWithoutTombstone reports whether the replica may lack stored because a client deleted it while it was current.
+// Below wire.ClusterVersion4 that left no tombstone under its ID, and a later write replaces the one at the current key.
+func (m *versionMerge) mayBeDeletedWithoutTombstone(stored *version) bool {
+	id := stored.Label.ID
+	if !m.mayBeVersioned || stored.IsCurrent() && stored.HasLabel && stored.Label.TagChangeCount == 0 && !m.changes.DeletedIDs[id] {
+		return false
+	}
+	var records []storageapi.Record
+	for _, item := range m.unit.returned {
+		if recordID, isNoncurrent := storageapi.ParseNoncurrentKey(item.Record.Key); isNoncurrent && recordID == id {
+			return false
+		}
+		records = append(records, item.Record)
+	}
+	if current := m.returned.findCurrent(); current != nil {
+		return !id.IsNull() && id != unknownID && current.HasLabel && current.Label.GetSequence() > stored.Label.GetSequence()
+	}
+	return m.returnedDeletions[storageapi.VersionID{}] && export.FindVersionChanges(records, 0).IsObjectDeleted
 }
 
 // addStoredVersions adds the versions that only the partition has.
@@ -162,7 +189,9 @@ func (m *versionMerge) addStoredVersions() error {
 	for id, stored := range m.stored {
 		switch {
 		case m.returned[id] != nil, !m.mayBeNew(stored):
-		case !m.returnedDeletions[id], id.IsNull() && stored.IsCurrent():
+		case !m.returnedDeletions[id] && m.mayBeDeletedWithoutTombstone(stored):
+			return export.ErrUnordered
+		case !m.returnedDeletions[id], m.isNullWrite(stored):
 			m.merged[id] = stored
 		case id.IsNull(), stored.changeRevision != 0 && stored.Label.TagChangeCount > 0:
 			return export.ErrUnordered // A client may have written or tagged it after the deletion.

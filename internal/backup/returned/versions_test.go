@@ -90,6 +90,13 @@ func TestVersionsThatChangedOnBothSidesAreMerged(t *testing.T) {
 		"deletion of an unknown ID":            {"-5", "=2", "=2"},
 		"deletion that may concern no label":   {"-5", "=?2", "unordered"},
 		"deletion beside no label":             {"-1", "=?2 ?1", "=2"},
+		"tags of an overwritten null version":  {"=t0", "=0", "unordered"},
+		"tags of a deleted null version":       {"=t0", "=-0", "unordered"},
+		"write over a deleted null version":    {"=0", "=-0", "changed"},
+		"write over a deletion by 0.4.0":       {"=3 ?1", "=-1", "unordered"},
+		"tags over a deletion by 0.4.0":        {"=t1", "=-1", "unordered"},
+		"deletion by 0.4.0, then two writes":   {"=3 1", "=2", "unordered"},
+		"two writes over a deleted version":    {"=4 3 1", "=-1 -1", "=4 3"},
 	} {
 		u, err := planVersions(parseRecords(c.stored, 5, 20), parseRecords(c.returned, 50, 200)...)
 		actual := formatResult(u)
