@@ -10,3 +10,6 @@
 **Test.** `TestUnreadableStoreOutlivesARestoreAndBlocksTheRemovalOfItsNode`.
 
 **Cost.** The controller cannot tell which partitions an unreadable store holds, so any such store fails the command.
+
+**Remainder.** An independent tester of the merge got exit code 0 while the node was down and the controller had restarted, since the count is only in the leader's memory.
+The store stays on that node, like a disk that has not returned. Naming every node without a heartbeat would fail the command whenever any node is down. A fix must commit the count.
