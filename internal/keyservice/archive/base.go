@@ -65,7 +65,7 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	w.advanceArchivedSequence()
 	w.mutex.Unlock()
 	if found.isDamaged && !isDamaged {
-		if err := w.archive.Repository.Delete(ctx, w.archive.getDamageName()); err != nil {
+		if err := w.archive.clearDamage(ctx); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,25 @@ const firstReadTimeout, secondReadTimeout = 10 * time.Second, 30 * time.Second
 // getDamageName names the file that tells later writers that the archive needs a new base.
 func (a Archive) getDamageName() string { return getClusterPrefix(a.Cluster) + "damaged" }
 
+// repairNote replaces the content of the file of getDamageName in a repository that refuses its deletion.
+const repairNote = "A new base has replaced the damaged file.\n"
+
+// clearDamage reverts recordDamage for later writers.
+func (a Archive) clearDamage(ctx context.Context) error {
+	if a.Repository.Delete(ctx, a.getDamageName()) == nil {
+		return nil
+	}
+	return a.Repository.Put(ctx, a.getDamageName(), []byte(repairNote))
+}
+
+// hasRepairNote returns false after a read error, so that the caller writes a new base.
+func (a Archive) hasRepairNote(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, firstReadTimeout)
+	defer cancel()
+	content, err := a.Repository.Get(ctx, a.getDamageName())
+	return err == nil && string(content) == repairNote
+}
+
 // classifyRead fails with wire.ErrCorrupt if read fails before and after the repository has answered
 // for another file. Storage with checksums of its own reports damage only as a read error.
 func (a Archive) classifyRead(ctx context.Context, read func(context.Context) error) error {

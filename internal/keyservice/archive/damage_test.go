@@ -79,6 +79,30 @@ func TestSegmentThatFailedItsReadBackIsNotReliedOn(t *testing.T) {
 	leader.requireRepairByNextWriter(8)
 }
 
+// undeletableRepository fails every Delete.
+type undeletableRepository struct{ repository.Repository }
+
+func (undeletableRepository) Delete(context.Context, string) error { return syscall.EACCES }
+
+func TestRepairedArchiveIsReliedOnIfDeletionsFail(t *testing.T) {
+	leader, undeletable := startArchive(t), &undeletableRepository{}
+	undeletable.Repository = leader.mountRepository(undeletable)
+	leader.buffer.Trim(6)
+	// The first pass damages a segment, and the second a part of the base that replaced it.
+	for range 2 {
+		found := testutil.RequireValue(leader.archive.listFiles(t.Context()))
+		files := found.listChainFiles()
+		testutil.RequireNoError(t, undeletable.Put(t.Context(), files[len(files)-1].getName(leader.archive.Cluster), []byte("corrupt")))
+		leader.scrubArchive()
+		testutil.RequireNoError(t, leader.openWriter())
+		leader.requireArchivedSequence(0)
+		testutil.RequireError(t, leader.writer.WriteBase(t.Context(), leader.store, func(int) {}), syscall.EACCES)
+		testutil.RequireNoError(t, leader.openWriter())
+		leader.requireArchivedSequence(6)
+		requireRestoredSequence(t, leader.archive, 6)
+	}
+}
+
 func TestUnreadableFileIsReplaced(t *testing.T) {
 	const chainFileCount = 4
 	for index := range chainFileCount {

@@ -149,7 +149,8 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 	}
 	w := &Writer{
 		archive: a, source: source, incarnation: view.Incarnation, tail: found.latest,
-		isUnconfirmed: found.isUnconfirmed, isConfirming: found.hasConfirmation, isCopy: isCopy, isDamaged: found.isDamaged,
+		isUnconfirmed: found.isUnconfirmed, isConfirming: found.hasConfirmation, isCopy: isCopy,
+		isDamaged: found.isDamaged && !a.hasRepairNote(ctx),
 	}
 	if found.manifest.incarnation == view.Incarnation {
 		w.baseSequence, w.baseBytes = found.manifest.end.Sequence, found.baseBytes
