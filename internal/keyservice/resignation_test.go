@@ -155,6 +155,18 @@ func TestLeaderResignsOnlyForAnOutageThatOthersDoNotShare(t *testing.T) {
 			}
 			c.restrictFault(selectFault(faults), c.findLeader())
 			c.waitForReceipt("marek")
+			// If such a change preceded the resignation, the fault moves to the new leader.
+			for _, userID := range []string{"halina", "zofia"} {
+				if faults.resignationCount.Load() == 0 {
+					selectFault(faults).Clear()
+					c.createUser(userID)
+					selectFault(faults).Store(c.findLeader().name, true)
+					c.eraseUser(userID)
+				}
+			}
+			if faults.resignationCount.Load() == 0 {
+				t.Error("resignationCount = 0 after an outage of only the leader, expected at least 1")
+			}
 		})
 	}
 }
