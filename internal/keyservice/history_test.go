@@ -36,6 +36,11 @@ func TestColdStartWithoutTheArchiveErasesAndDeniesNoUser(t *testing.T) {
 	for _, change := range []func(context.Context) (any, error){
 		func(ctx context.Context) (any, error) { return c.client.CreateUsers(ctx, []string{"marek"}) },
 		func(ctx context.Context) (any, error) { return c.client.GetSchedules(ctx, []string{"halina"}) },
+		func(ctx context.Context) (any, error) { return nil, c.client.RevokeAccessKey(ctx, "unknown") },
+		func(ctx context.Context) (any, error) { return nil, c.client.RevokeToken(ctx, "unknown") },
+		func(ctx context.Context) (any, error) {
+			return c.client.UpdateErasurePolicy(ctx, keyapi.PolicyChange{})
+		},
 		func(ctx context.Context) (any, error) {
 			return c.client.ListSchedules(ctx, keyapi.ScheduleQuery{ListsHolds: true})
 		},
@@ -54,6 +59,7 @@ func TestColdStartWithoutTheArchiveErasesAndDeniesNoUser(t *testing.T) {
 	c.eraseUser("halina")
 	_, err = c.lookupStorageID("marek")
 	requireErrorClass(t, err, wire.ErrNotFound)
+	requireErrorClass(t, c.client.RevokeAccessKey(c.ctx, "unknown"), wire.ErrNotFound)
 }
 
 func TestLeaderAcceptsOnlyAVerifiedMarkOfItsOwnHistory(t *testing.T) {
@@ -64,7 +70,8 @@ func TestLeaderAcceptsOnlyAVerifiedMarkOfItsOwnHistory(t *testing.T) {
 	c.settings.BackupRepository, c.instrumentNode = "", func(n *node) { started <- n }
 	c.startNodes(c.nodes...)
 	c.waitUntilHealthy(c.nodes...)
-	leader := (<-started).current.Load().logic.GetTerm()
+	logic := (<-started).current.Load().logic
+	leader := logic.GetTerm()
 	member, mark := leader.State.View().Members[0], leader.State.View().Mark
 	testutil.RequireValue(leader.Propose(c.ctx, &state.RecordEvent{}))
 	reportMark := func(mark state.Mark) error {
@@ -76,4 +83,42 @@ func TestLeaderAcceptsOnlyAVerifiedMarkOfItsOwnHistory(t *testing.T) {
 		requireErrorClass(t, reportMark(foreign), wire.ErrUnavailable)
 	}
 	testutil.RequireNoError(t, reportMark(mark))
+	if !logic.IsHistoryVerified.Load() {
+		t.Fatal("IsHistoryVerified = false after a report with a mark of the leader's history")
+	}
+}
+
+func TestAssumedHistoryStartsNoErasure(t *testing.T) {
+	t.Parallel()
+	c, started := startCluster(t, 1), make(chan *node, 1)
+	storageID, directory := c.createUser("halina"), c.settings.BackupRepository
+	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
+	c.stopNodes(c.nodes...)
+	testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
+	c.instrumentNode = func(n *node) { started <- n }
+	c.startNodes(c.nodes...)
+	c.waitUntilHealthy(c.nodes...)
+	c.requireLive("halina", storageID)
+	leader := (<-started).current.Load().logic.GetTerm()
+	member := leader.State.View().Members[0]
+	// A member of release 0.4.0 reports neither VerifiedMark nor IsHistoryRestricted.
+	testutil.RequireValue(leader.AcceptReport(c.ctx, erasure.Report{Replica: member.Replica, SigningKey: member.Signer.PublicKey}))
+	testutil.RequireNoError(t, leader.CheckHistory())
+	scheduledStorageID := c.createUser("marek")
+
+	// The schedule of marek is committed but not archived, and becomes due during its call.
+	scheduled := newSubmission(c.accessKey.ID, []string{"marek"})
+	scheduled.NotBefore, scheduled.Delay = time.Now().Add(time.Second), time.Second
+	for _, submission := range []keyapi.ErasureSubmission{scheduled, newSubmission(c.accessKey.ID, []string{"halina"})} {
+		ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+		_, err := c.client.SubmitErasures(ctx, submission)
+		if cancel(); err == nil {
+			t.Fatalf("SubmitErasures(%+v) succeeded without the archive", submission)
+		}
+	}
+	c.requireLive("halina", storageID)
+	c.requireLive("marek", scheduledStorageID)
+
+	testutil.RequireNoError(t, os.Rename(directory+".unmounted", directory))
+	c.eraseUser("halina")
 }

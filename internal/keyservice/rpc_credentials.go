@@ -167,7 +167,7 @@ func (c leaderCall) revokeToken(id string) (struct{}, error) {
 	initialID := credentials.GetInitialKeyTokenID(time.Now())
 	// The state no longer describes a token whose revocation is repeated.
 	mayBeInitial := id == initialID || (initialID == "" && !credentials.HasToken(id))
-	err := c.commitRevocation(&state.RevokeToken{ID: id})
+	err := c.verifyNotFound(c.commitRevocation(&state.RevokeToken{ID: id}))
 	if err == nil && mayBeInitial {
 		err = c.waitForAuthorityFile()
 	}

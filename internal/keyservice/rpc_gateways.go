@@ -1,7 +1,9 @@
 package keyservice
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -67,7 +69,15 @@ func (c leaderCall) createAccessKey(key wire.AccessKey) (struct{}, error) {
 }
 
 func (c leaderCall) revokeAccessKey(accessKeyID string) (struct{}, error) {
-	return struct{}{}, c.changeAccessKeys(c.ctx, &state.RevokeAccessKey{ID: accessKeyID})
+	return struct{}{}, c.verifyNotFound(c.changeAccessKeys(c.ctx, &state.RevokeAccessKey{ID: accessKeyID}))
+}
+
+// verifyNotFound returns err, unless it is wire.ErrNotFound from a state that may have been rolled back.
+func (t *term) verifyNotFound(err error) error {
+	if errors.Is(err, wire.ErrNotFound) {
+		return cmp.Or(t.logic.CheckHistory(), err)
+	}
+	return err
 }
 
 func (c leaderCall) checkAccessKey(accessKeyID string) (struct{}, error) {

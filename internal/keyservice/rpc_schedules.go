@@ -49,6 +49,9 @@ func (n *node) registerScheduleHandlers() {
 		return page, cmp.Or(err, c.logic.CheckHistory())
 	})
 	handleJSON(n, keyapi.MethodUpdateErasurePolicy, gateways, func(c leaderCall, change keyapi.PolicyChange) (adminapi.ErasurePolicy, error) {
+		if err := c.logic.CheckHistory(); err != nil {
+			return adminapi.ErasurePolicy{}, err
+		}
 		return c.logic.Requests.UpdatePolicy(c.ctx, change)
 	})
 	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, leaderCall.recordEvent)
