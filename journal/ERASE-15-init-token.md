@@ -4,7 +4,9 @@
 - **Cause:** `init` runs before the cluster has a key of its own, so its tokens trust generation 0 of the authority, which is in `key.token`.
 - **Fix:** once that token is revoked or has expired, the key leader writes generations 0 to 2 to the backup repository, and `token revoke` waits for that. A node with a token from `init` and no saved authority reads the file at its start, and then accepts no other cluster. This also covers the tokens of earlier releases.
 - **Test:** `TestNewNodesRefuseAClusterFromTheRevokedKeyToken` in test/credentials.
-- **Cost:** one file in the repository, which the leader reads once a minute. An unresponsive repository delays such a node's start by 5 s.
+- **Cost:** one file in the repository, which the leader reads once a minute. An unresponsive repository delays such a node's start by 5 s. While the leader cannot write the backup repository, the revocation of `key.token` takes effect but gets 503, even if a separate key archive is healthy. After it, so does a repeated revocation of any token.
+
+An independent tester of the key archive found that 503 (after 31 s), which the HTTP reference did not state. The reference was corrected and the wait stays: a directory that the leader lacks may be mounted on a new node, which would find no file there and join the second cluster without a warning, after a 200. The leader keeps trying to write the file.
 
 ## What remains
 A node that cannot read the repository, as most gateways cannot, still joins the second cluster, after a warning in its log. So does any such node if the token's holder can also delete the file.
