@@ -19,3 +19,6 @@ Every partition of the selection must answer before any is restored.
 leaves out the deleted IDs and restores the other versions, by their [labels](RESTORE-26-returned-versions.md) (`TestDeletionOfOneVersionDuringARestoreSkipsNoOther`). It reports the object and exits
 with 1 if the current version has no label, if the object exceeds one commit, or if `--overwrite` meets both a deletion by ID and a write (`TestImportReportsVersionsThatItSkipsForADeletedVersionID`).
 A first attempt compared the numbers of versions and deleted IDs, which missed the deletion of an ID that the backup lacked.
+
+**Remainder.** An independent tester of the merge found that a restore reports each object that a client has both written and deleted by version ID since its start.
+The message advises a second run, but does not say that with `--overwrite` this replaces those writes.
