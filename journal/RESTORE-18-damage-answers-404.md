@@ -20,3 +20,13 @@ in a damaged block had versioning off, so an overwrite destroyed a version. The 
 
 **Cost.** One command, a field of the fill and one of a backup's index, from cluster version 4. A user with a span cannot list until it is removed, and cannot write if it may
 include the settings, even if there were none. A damaged restore lists all users once.
+
+**Found in the fix** by an independent tester of backups:
+
+- `restore EARLIER --range` removed the spans of a user whom EARLIER predates, so GET got 404 and versioning was off. An earlier backup now resolves only the users of whom it
+  has an item; an empty user needs `damage delete`. Test: `TestBackupThatPredatesAUserKeepsItsLostSpan`.
+- Users who were created between the loss and the restore got spans, and could not write. A manifest now records when the backup ended, and later users get none. The two times
+  may be from different clocks, so users of the first 15 minutes still get 503 until `damage delete`. So do all if the backup is from 0.4.0, or if users have diverged.
+  Test: `TestUserWhoIsNewerThanTheBackupGetsNoLostSpan`.
+- `restore EARLIER --range` no longer brings back the earlier content of an overwritten photo whose newer file is damaged, because the newer version exists. Replacing it would
+  destroy a version that may still be repaired, so that stays. The error now says to run `damage delete` first.

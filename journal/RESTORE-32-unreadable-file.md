@@ -6,3 +6,5 @@
   In a directory, the same applies to `EIO` and checksum errors. The second copy of a manifest or index is read after 2 s, and a listing needs only one.
 - **Tests:** `TestOnlyAFileThatFailsAloneIsDamaged`, `TestFileInADirectoryIsDamagedAfterRepeatedMediumErrors`, `TestSecondCopyIsReadWhileTheFirstDoesNotAnswer`.
 - **Cost:** a job waits 20 s for each read of such a file. A longer outage of only some files looks like damage, so a restore then exits with 1 and must be completed with `--range`.
+- **Regression,** found by an independent tester of backups: a prune deleted the only complete backup while its manifests got 503, because an unreadable backup did not count as complete.
+  One that is newer than every readable complete backup now stops the prune. Test: `TestPruneKeepsAnUnreadableBackupThatMayBeTheLastCompleteOne`.

@@ -15,3 +15,10 @@ the older files, so keeping them would not help. A storage node of release 0.4.0
 **Cost.** A prune that deletes a backup lists the repository once more, and reads those newer files: one backup's new files for a daily prune. It reads a kept backup of format 1 whole.
 
 **Rejected.** Comparing every file with its digest: each prune would read all photos.
+
+**Missed at first,** and found by an independent tester of backups:
+
+- A prune by age still deleted it. Workers cached a result by job and range, so the check of the expired backup got the result of the kept one. The key now includes the backup
+  (not on a storage node that still runs 0.4.0), and the expired backup must lack the same files. Tests: `TestPruneByAgeKeepsABackupThatLacksOtherFiles`, `TestPruneByAgeContinuesAfterSharedDamage`.
+- `--keep-last` deleted the only backup that could fill a kept one's lost spans. It is now refused, by comparing the counts of damaged objects. A prune by age continues, or one lost
+  object would suspend the retention for all users. Test: `TestKeepLastKeepsTheOnlyCopyOfLostObjects`.

@@ -202,7 +202,7 @@ func (c *creation) buildManifest(isUnfinished bool) *Manifest {
 	defer c.mutex.Unlock()
 	manifest := &Manifest{
 		ID: c.job.ID, ClusterID: c.Settings.ClusterID, WrittenBytes: c.state.Result.WrittenBytes, LostObjects: c.state.Result.DamagedObjects,
-		StartedAt: c.job.SubmittedAt, EarlierIDs: c.earlierIDs, Format1IDs: c.format1IDs,
+		StartedAt: c.job.SubmittedAt, FinishedAt: time.Now().UTC(), EarlierIDs: c.earlierIDs, Format1IDs: c.format1IDs,
 	}
 	if isUnfinished {
 		manifest.IsUnfinished, manifest.Done = true, c.state.Done

@@ -33,7 +33,7 @@ func (r *jobRun) fillPartitions(ctx context.Context, manifest *Manifest, ranges 
 	err := runForPartitions(partitions, func(partition Partition) error { return r.fillPartition(ctx, manifest, partition) })
 	var unusedSpans storageapi.SpanSet
 	if err == nil {
-		unusedSpans, err = r.findUnusedSpans(ctx)
+		unusedSpans, err = r.findUnusedSpans(ctx, manifest)
 	}
 	if err == nil {
 		// A partition that has finished no longer has its report.

@@ -82,7 +82,7 @@ func (r *jobRun) verifyChains(ctx context.Context, manifest *Manifest, ranges []
 	var tasks []*Task
 	for partition, users := range manifest.ListRanges() {
 		if overlapsAny(ranges, users) {
-			tasks = append(tasks, &Task{Kind: TaskVerifyChain, Range: users, Layers: manifest.Layers[partition : partition+1]})
+			tasks = append(tasks, &Task{Kind: TaskVerifyChain, BackupID: manifest.ID, Range: users, Layers: manifest.Layers[partition : partition+1]})
 		}
 	}
 	return r.runRepositoryPhase(ctx, phaseVerify, tasks)

@@ -15,9 +15,9 @@ import (
 // maxSpansPerCommand keeps a command far below storageapi.MaxCommitBytes.
 const maxSpansPerCommand = 16384
 
-// findUnusedSpans returns the parts of the job's incomplete ranges that belong to no live user. They
-// must not stay lost, or a user who is created later would get 503.
-func (r *jobRun) findUnusedSpans(ctx context.Context) (storageapi.SpanSet, error) {
+// findUnusedSpans returns the parts of the job's incomplete ranges that belong to no live user whom manifest
+// may hold. They must not stay lost, or a user who is created after the backup would get 503.
+func (r *jobRun) findUnusedSpans(ctx context.Context, manifest *Manifest) (storageapi.SpanSet, error) {
 	ranges, err := parseRanges(r.state.Result.IncompleteRanges)
 	if err != nil || len(ranges) == 0 || r.Cluster.GetClusterVersion() < wire.ClusterVersion4 {
 		return nil, err
@@ -31,7 +31,9 @@ func (r *jobRun) findUnusedSpans(ctx context.Context) (storageapi.SpanSet, error
 			return nil, err
 		}
 		for _, user := range page.Users {
-			if span := storageapi.NewPrefixSpan(user.StorageID, nil); incomplete.Overlaps(span) {
+			// A diverged user has the spans of another backup, which may be a later one.
+			isNew := r.state.Result.DivergedUsers == 0 && manifest.isFinishedBefore(user.CreatedAt)
+			if span := storageapi.NewPrefixSpan(user.StorageID, nil); !isNew && incomplete.Overlaps(span) {
 				used = append(used, span)
 			}
 		}

@@ -40,6 +40,8 @@ type Manifest struct {
 	WrittenBytes int64          `json:"written_bytes"`
 	// StartedAt is the SubmittedAt of the backup's job.
 	StartedAt time.Time `json:"started_at,omitzero"`
+	// FinishedAt is when the manifest was built. Releases up to 0.4.0 wrote none.
+	FinishedAt time.Time `json:"finished_at,omitzero"`
 	// LostObjects counts the records of which no replica had an intact copy.
 	LostObjects uint64 `json:"lost_objects,omitempty"`
 	// Entries are sorted. Those of a finished backup cover every storage ID.
@@ -63,6 +65,11 @@ func (s storedBackup) getTime() time.Time {
 		return parseID(s.id)
 	}
 	return s.StartedAt
+}
+
+// isFinishedBefore reports whether the backup is known to have ended before eventTime, which is from another node's clock.
+func (m *Manifest) isFinishedBefore(eventTime time.Time) bool {
+	return !m.FinishedAt.IsZero() && eventTime.Sub(m.FinishedAt) > wire.MaxClockOffset
 }
 
 // IsFormat1 reports whether package chains reads the backup.

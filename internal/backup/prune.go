@@ -29,7 +29,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 		err = r.checkEvidence(backups, kept)
 	}
 	if err == nil && len(expired) > 0 {
-		err = r.checkKeptBackups(ctx, expired, kept)
+		err = errors.Join(r.checkLostObjects(expired, kept), r.checkKeptBackups(ctx, expired, kept))
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was pruned: %w", err)
@@ -66,6 +66,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 }
 
 // selectExpired splits backups. It keeps the newest complete one at any age, even if later ones are partial.
+// Any later one whose manifest is unreadable may be that backup, so it is kept too.
 func (r *jobRun) selectExpired(backups []storedBackup) (expired, kept []storedBackup) {
 	expiredCount, lastCompleteIndex := r.countExpired(backups), -1
 	for index, stored := range backups {
@@ -74,7 +75,8 @@ func (r *jobRun) selectExpired(backups []storedBackup) (expired, kept []storedBa
 		}
 	}
 	for index, stored := range backups {
-		if index < expiredCount && index != lastCompleteIndex {
+		mayBeLastComplete := index == lastCompleteIndex || index > lastCompleteIndex && stored.err != nil
+		if index < expiredCount && !mayBeLastComplete {
 			expired = append(expired, stored)
 		} else {
 			kept = append(kept, stored)
@@ -118,8 +120,21 @@ func (r *jobRun) checkEvidence(backups, kept []storedBackup) error {
 	return nil
 }
 
+// checkLostObjects refuses KeepLast if a backup of expired lacks fewer objects than each of kept, since it may
+// have their only copy. A prune by age continues, or one lost object would suspend the retention of all users.
+func (r *jobRun) checkLostObjects(expired, kept []storedBackup) error {
+	for _, stored := range slices.Backward(expired) {
+		if r.job.Request.KeepLast > 0 && stored.err == nil &&
+			!slices.ContainsFunc(kept, func(other storedBackup) bool { return other.LostObjects <= stored.LostObjects }) {
+			return fmt.Errorf("the backups that would remain lack damaged objects that backup %s may have; "+
+				"restore or delete what `shredstore damage list` names, and create a backup first: %w", stored.id, wire.ErrConflict)
+		}
+	}
+	return nil
+}
+
 // checkKeptBackups fails if the oldest and the newest complete backups of kept are both damaged. A prune by age
-// continues if the newest of expired lacks files too, because a full repository cannot take a new backup without it.
+// continues if the newest of expired lacks the same files, because a full repository cannot take a new backup without it.
 func (r *jobRun) checkKeptBackups(ctx context.Context, expired, kept []storedBackup) error {
 	candidates := slices.DeleteFunc(slices.Clone(kept), func(stored storedBackup) bool { return stored.describePartial(wire.Range{}) != nil })
 	if len(candidates) == 0 {
@@ -138,7 +153,8 @@ func (r *jobRun) checkKeptBackups(ctx context.Context, expired, kept []storedBac
 		return err
 	}
 	if last := expired[len(expired)-1]; r.job.Request.KeepLast == 0 && last.err == nil {
-		if names, _, err := r.findDamagedFiles(ctx, last.Manifest, ""); err != nil || len(names) > 0 {
+		names, _, err := r.findDamagedFiles(ctx, last.Manifest, "")
+		if err != nil || !slices.ContainsFunc(damagedFiles, func(name string) bool { return !slices.Contains(names, name) }) {
 			return err
 		}
 	}
@@ -155,11 +171,18 @@ func (r *jobRun) findDamagedFiles(ctx context.Context, manifest *Manifest, verif
 	} else {
 		tasks := newInspections(TaskCheckFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
 		for _, task := range tasks {
-			task.Inspection.VerifyAfterJobID = verifyAfterJobID
+			task.BackupID, task.Inspection.VerifyAfterJobID = manifest.ID, verifyAfterJobID
 		}
 		err = r.runRepositoryPhase(ctx, phaseCheck, tasks)
 	}
-	return r.state.Result.DamagedFiles, r.state.Damage, errors.Join(err, r.failure)
+	// Damage names more files than DamagedFiles.
+	names = slices.Clone(r.state.Result.DamagedFiles)
+	for _, damage := range r.state.Damage {
+		if !slices.Contains(names, damage.File) {
+			names = append(names, damage.File)
+		}
+	}
+	return names, r.state.Damage, errors.Join(err, r.failure)
 }
 
 func (r *jobRun) deleteManifest(ctx context.Context, id string) error {

@@ -85,3 +85,86 @@ func checkPruneAfterDamage(t *testing.T, damageFile func(files repository.Reposi
 	c.expectError(c.runJob(time.Hour, prune), "")
 	c.listBackups(1)
 }
+
+func (c *testCluster) listFileNames(prefix, backupID string) (names []string) {
+	for _, file := range testutil.RequireValue(c.coordinator.Files.List(c.t.Context(), prefix)) {
+		if strings.Contains(file.Name, backupID) {
+			names = append(names, file.Name)
+		}
+	}
+	return names
+}
+
+func TestPruneKeepsAnUnreadableBackupThatMayBeTheLastCompleteOne(t *testing.T) {
+	c := startTestCluster(t, wire.ClusterVersion3)
+	c.partitions = []Partition{{ID: 0, Range: wire.GetInitialRange(0, 2)}, {ID: 1, Range: wire.GetInitialRange(1, 2)}}
+	completeID := c.createBackups(1)
+	c.isUnavailable = map[wire.PartitionID]bool{1: true}
+	c.expectError(c.runJob(time.Hour, newJob(adminapi.BackupCreate)), "is partial")
+	for _, name := range c.listFileNames(manifestPrefix, completeID) {
+		testutil.RequireNoError(t, c.coordinator.Files.Put(t.Context(), name, []byte("unreadable")))
+	}
+	prune := newJob(adminapi.BackupPrune)
+	prune.Request.KeepLast = 1
+	c.expectError(c.runJob(time.Hour, prune), "nothing was pruned")
+	testutil.RequireNoError(t, c.coordinator.CheckBackupExists(t.Context(), completeID))
+
+	clear(c.isUnavailable)
+	c.createBackups(1)
+	c.expectError(c.runJob(time.Hour, prune), "")
+	c.listBackups(1)
+}
+
+// pruneByAge runs a prune for which all backups but the newest have expired.
+func (c *testCluster) pruneByAge() Outcome {
+	prune := newJob(adminapi.BackupPrune)
+	prune.ID = c.now.Add(time.Hour).Format(idLayout)
+	policy := adminapi.Policy{BackupBytesPerSecond: 1 << 30, BackupRetentionSeconds: 1}
+	return c.coordinator.RunJob(c.t.Context(), prune, policy, func(adminapi.BackupProgress) {})
+}
+
+func TestPruneByAgeKeepsABackupThatLacksOtherFiles(t *testing.T) {
+	c := startTestCluster(t, wire.ClusterVersion3)
+	earlierID := c.createBackups(1)
+	c.incarnation.Add(1) // The next backup reuses no index.
+	damagedID := c.createBackups(1)
+	for _, name := range c.listFileNames("records/", "") {
+		if strings.Contains(name, damagedID) || strings.HasSuffix(name, ".copy") {
+			testutil.RequireNoError(t, c.coordinator.Files.Delete(t.Context(), name))
+		}
+	}
+	c.expectError(c.pruneByAge(), "nothing was pruned")
+	testutil.RequireNoError(t, c.coordinator.CheckBackupExists(t.Context(), earlierID))
+}
+
+func TestKeepLastKeepsTheOnlyCopyOfLostObjects(t *testing.T) {
+	c := startTestCluster(t, wire.ClusterVersion3)
+	manifest := testutil.RequireValue(c.coordinator.LocateBackup(t.Context(), c.createBackups(2))).Manifest
+	manifest.LostObjects = 1
+	for _, name := range c.listFileNames(manifestPrefix, manifest.ID) {
+		testutil.RequireNoError(t, c.coordinator.Files.Put(t.Context(), name, testutil.RequireValue(c.coordinator.encodeManifest(t.Context(), manifest))))
+	}
+	prune := newJob(adminapi.BackupPrune)
+	prune.Request.KeepLast = 1
+	c.expectError(c.runJob(time.Hour, prune), "damage list")
+	c.listBackups(2)
+
+	c.createBackups(1)
+	c.expectError(c.runJob(time.Hour, prune), "")
+	c.listBackups(1)
+}
+
+func TestPruneByAgeContinuesAfterSharedDamage(t *testing.T) {
+	c := startTestCluster(t, wire.ClusterVersion3)
+	manifest := testutil.RequireValue(c.coordinator.LocateBackup(t.Context(), c.createBackups(1))).Manifest
+	manifest.ID = c.now.Add(time.Minute).Format(idLayout)
+	testutil.RequireNoError(t, c.coordinator.Files.Put(t.Context(), formatManifestName(manifest.ID), testutil.RequireValue(c.coordinator.encodeManifest(t.Context(), manifest))))
+	for _, name := range c.listFileNames("records/", "") {
+		testutil.RequireNoError(t, c.coordinator.Files.Delete(t.Context(), name))
+	}
+	c.listBackups(2)
+	if outcome := c.pruneByAge(); len(outcome.Damage) == 0 {
+		t.Errorf("outcome = %+v, expected the missing index as damage", outcome)
+	}
+	c.listBackups(1)
+}

@@ -91,7 +91,8 @@ func (r *jobRun) getRepairError() error {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("repaired %d versions, but %d still have lost, damaged or unavailable chunks of which this backup has no intact copy; "+
-		"bring their disks back, try another backup, or see `shredstore damage list`", result.RepairedVersions, result.UnrepairedVersions), r.getDamageError())
+		"bring their disks back, try another backup, or see `shredstore damage list`; after `damage delete`, a restore adds the object's earlier content",
+		result.RepairedVersions, result.UnrepairedVersions), r.getDamageError())
 }
 
 // repairUsers runs a TaskRepair. A write can move a version to another record while its blob is

@@ -189,7 +189,7 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 	request := r.job.Request
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
 		r.setCopyTimes(task, manifest)
-		task.ObjectIDs = r.job.ObjectIDs
+		task.BackupID, task.ObjectIDs = manifest.ID, r.job.ObjectIDs
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
 		if users, index := findByUser(r.state.StartIndexes, task.Range.Start); index != 0 {
 			task.Range, task.StartIndex = task.Range.Intersect(users), index

@@ -83,7 +83,7 @@ type Task struct {
 	RepairedUsers []wire.StorageID `json:"repaired_users,omitzero"`
 	// IsLost makes a dry run assume an empty partition.
 	IsLost bool `json:"lost,omitempty"`
-	// BackupID is the backup of a fill.
+	// BackupID is the backup of a fill, a restore or a prune's check.
 	BackupID string `json:"backup_id,omitempty"`
 	// UnusedSpans belong to no user. A TaskFinishFill removes them from the lost spans.
 	UnusedSpans storageapi.SpanSet `json:"unused_spans,omitempty"`
@@ -217,12 +217,22 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 		if err != nil {
 			return err
 		}
-		var incomplete []storageapi.Span
+		var incomplete, foundUsers []storageapi.Span
 		var mutex sync.Mutex
 		task.reportIncomplete = func(address storageapi.ObjectAddress) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			incomplete = append(incomplete, storageapi.Span{First: address, Last: address})
+		}
+		task.includeUser = func(user wire.StorageID) bool {
+			if span := storageapi.NewPrefixSpan(user, nil); fill.LostSpans.Overlaps(span) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if len(foundUsers) == 0 || foundUsers[len(foundUsers)-1] != span {
+					foundUsers = append(foundUsers, span)
+				}
+			}
+			return true
 		}
 		if task.target, task.lostSpans = target, fill.LostSpans; task.Kind == TaskRestore {
 			result, err = w.restoreUsers(ctx, files, task)
@@ -234,7 +244,13 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 			return err
 		}
 		unresolved := storageapi.JoinSpans(append(incomplete, result.lostSpans...)...)
-		return removeLostSpans(ctx, target, storageapi.NewRangeSpans(*cmp.Or(result.Covered, &task.Range)).Subtract(unresolved))
+		covered := *cmp.Or(result.Covered, &task.Range)
+		resolved := storageapi.NewRangeSpans(covered)
+		if fill.BackupID == "" || task.BackupID < fill.BackupID {
+			// An earlier backup that has nothing of a user may predate that user.
+			resolved = storageapi.JoinSpans(foundUsers...).SelectUsers(covered)
+		}
+		return removeLostSpans(ctx, target, resolved.Subtract(unresolved))
 	})
 	return result, err
 }

@@ -68,6 +68,8 @@ type taskKey struct {
 	kind      TaskKind
 	partition wire.PartitionID
 	users     wire.Range
+	// backupID distinguishes the checks of several backups by one prune.
+	backupID string
 }
 
 type taskRun struct {
@@ -107,7 +109,7 @@ func (w *Worker) Stop() {
 }
 
 func (w *Worker) handleTask(_ context.Context, _ transport.Peer, task Task) (TaskResult, error) {
-	key := taskKey{task.JobID, task.Kind, task.Partition, task.Range}
+	key := taskKey{task.JobID, task.Kind, task.Partition, task.Range, task.BackupID}
 	run, err := w.startOrRenewTask(key, task)
 	if err != nil {
 		return TaskResult{}, err

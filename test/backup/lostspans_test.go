@@ -169,6 +169,20 @@ func TestEarlierBackupAddsTheOlderVersionsThatDamageLeftOut(t *testing.T) {
 	d.RunCLI("backup", "verify", d.createBackup().ID, "--decrypt")
 }
 
+func TestBackupThatPredatesAUserKeepsItsLostSpan(t *testing.T) {
+	t.Parallel()
+	const userID = "later-user"
+	d := startDataset(t, "", 1)
+	earlier := d.createBackup()
+	d.CreateUsers(userID)
+	d.putObject(userID, "note-0", noteBytes)
+	damaged := d.createBackup("--full")
+	d.removeRecordFiles(damaged.ID)
+	d.expectFailure("--range", "restore", earlier.ID, "--range", d.fillFromDamagedBackup(damaged.ID), "--yes")
+	d.expectLostObject(userID, "note-0")
+	d.listVersions(d.userIDs[0])
+}
+
 // deleteLostSpans lets those of userIDs write again whose settings may have been in a damaged block.
 func (d *dataset) deleteLostSpans(userIDs ...string) {
 	d.t.Helper()

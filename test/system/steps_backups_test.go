@@ -85,10 +85,6 @@ func verifyBackups(r *run) {
 
 func pruneBackups(r *run) {
 	keptCount := 1 + r.random.IntN(3)
-	r.runCLI(0, "backup prune --dry-run --keep-last", fmt.Sprint(keptCount))
-	r.compareBackupList(r.listBackups())
-	r.runCLI(0, "backup prune --yes --keep-last", fmt.Sprint(keptCount))
-	r.eventCounts["prune_requested"]++
 	var kept []backup
 	hasCompleteBackup := false
 	for _, b := range slices.Backward(r.backups) {
@@ -97,6 +93,23 @@ func pruneBackups(r *run) {
 			hasCompleteBackup = hasCompleteBackup || !b.isPartial
 		}
 	}
+	if !r.includesLeastDamagedBackup(kept) {
+		r.runCLI(1, "backup prune --dry-run --keep-last", fmt.Sprint(keptCount))
+		return
+	}
+	r.runCLI(0, "backup prune --dry-run --keep-last", fmt.Sprint(keptCount))
+	r.compareBackupList(r.listBackups())
+	r.runCLI(0, "backup prune --yes --keep-last", fmt.Sprint(keptCount))
+	r.eventCounts["prune_requested"]++
 	r.backups = kept
 	verifyBackups(r)
+}
+
+// includesLeastDamagedBackup reports whether no listed backup lacks fewer damaged objects than each of kept.
+func (r *run) includesLeastDamagedBackup(kept []backup) bool {
+	listed := r.listBackups()
+	return slices.ContainsFunc(listed, func(candidate client.Backup) bool {
+		return slices.ContainsFunc(kept, func(b backup) bool { return b.id == candidate.ID }) &&
+			!slices.ContainsFunc(listed, func(other client.Backup) bool { return other.DamagedObjects < candidate.DamagedObjects })
+	})
 }
