@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -22,8 +23,10 @@ import (
 
 const (
 	peerTimeout = 10 * time.Second
-	// copyConcurrency fills one batch while the previous one is being synced.
-	copyConcurrency = 6
+	// maxCopyingBytes fills one batch while the previous one is being synced. A chunk counts as
+	// blobapi.MaxChunkBytes until it has arrived, and then as at least minCopyBytes.
+	maxCopyingBytes = 6 * blobapi.MaxChunkBytes
+	minCopyBytes    = 32 << 10
 	// inFlightDelay lets the third copy of a recent chunk arrive from its gateway.
 	inFlightDelay = 500 * time.Millisecond
 	// A task is repeated at the same generation only after a delay, which for a handoff doubles each time.
@@ -201,7 +204,7 @@ func (e *repairEnvironment) CopyChunks(chunks []protocol.MissingChunk) {
 		_ = wait.Sleep(e.ctx, inFlightDelay)
 	}
 	copies, ctx := errgroup.WithContext(e.ctx)
-	copies.SetLimit(copyConcurrency)
+	memory := semaphore.NewWeighted(maxCopyingBytes)
 	for index, chunk := range chunks {
 		if ctx.Err() != nil || e.disk.availableBytes.Load() <= 0 {
 			break
@@ -209,7 +212,9 @@ func (e *repairEnvironment) CopyChunks(chunks []protocol.MissingChunk) {
 		if state := e.state.Find(chunk.ID).State; state != blobapi.ChunkIntact && state != blobapi.ChunkDeleted {
 			// Consecutive chunks come from one source, so that its reads stay sequential.
 			const runLength = 4
-			copies.Go(func() error { return e.copyChunk(chunk, index/runLength, class) })
+			if memory.Acquire(ctx, blobapi.MaxChunkBytes) == nil {
+				copies.Go(func() error { return e.copyChunk(chunk, index/runLength, class, memory) })
+			}
 		}
 	}
 	if err := copies.Wait(); err != nil {
@@ -217,8 +222,10 @@ func (e *repairEnvironment) CopyChunks(chunks []protocol.MissingChunk) {
 	}
 }
 
-// copyChunk fails only if the local disk does.
-func (e *repairEnvironment) copyChunk(chunk protocol.MissingChunk, firstSource int, class iosched.Class) error {
+// copyChunk fails only if the local disk does. It releases blobapi.MaxChunkBytes of memory.
+func (e *repairEnvironment) copyChunk(chunk protocol.MissingChunk, firstSource int, class iosched.Class, memory *semaphore.Weighted) error {
+	heldBytes := int64(blobapi.MaxChunkBytes)
+	defer func() { memory.Release(heldBytes) }()
 	for attempt := range chunk.Sources {
 		source := chunk.Sources[(firstSource+attempt)%len(chunk.Sources)]
 		if _, hasFailed := e.failedSources.Load(source.Disk); hasFailed {
@@ -235,6 +242,8 @@ func (e *repairEnvironment) copyChunk(chunk protocol.MissingChunk, firstSource i
 		decoder := wire.NewDecoder(reply)
 		if header := blobapi.DecodeChunkHeader(decoder); decoder.Err() == nil && header.ChunkID == chunk.ID && decoder.Remaining() <= blobapi.MaxChunkBytes {
 			defer bufferpool.Put(reply)
+			heldBytes = min(max(int64(cap(reply)), minCopyBytes), blobapi.MaxChunkBytes)
+			memory.Release(blobapi.MaxChunkBytes - heldBytes)
 			e.disk.metrics.copiedBytes.Add(float64(decoder.Remaining()))
 			return e.storeChunk(header, reply[decoder.Offset():], class)
 		}
