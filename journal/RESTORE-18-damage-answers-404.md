@@ -30,3 +30,5 @@ include the settings, even if there were none. A damaged restore lists all users
   Test: `TestUserWhoIsNewerThanTheBackupGetsNoLostSpan`.
 - `restore EARLIER --range` no longer brings back the earlier content of an overwritten photo whose newer file is damaged, because the newer version exists. Replacing it would
   destroy a version that may still be repaired, so that stays. The error now says to run `damage delete` first.
+
+**Lead.** That tester saw once that `--range` brought back a version whose deletion is in an intact later layer. It was not investigated.

@@ -83,7 +83,8 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 // getUnorderedError returns an error if the restore has skipped objects without knowing that a client changed them.
 func (r *jobRun) getUnorderedError() error {
 	if count := r.state.Result.UnorderedObjects; count > 0 {
-		return fmt.Errorf("%d objects were not restored, because they may have been deleted during the restore; run the command again: %w", count, wire.ErrConflict)
+		return fmt.Errorf("%d objects were not restored, because they may have been deleted during the restore; run the command again, "+
+			"which with --overwrite also replaces what clients have written since: %w", count, wire.ErrConflict)
 	}
 	return nil
 }
