@@ -1,3 +1,7 @@
-# DISK-20: repair exceeded its limit in the strict long fault run (open)
+# DISK-20: repair exceeded its limit in the strict long fault run (partly fixed)
 
-Found by `TestLostDisks` with seed 3395887163. It has not been run again, since it needs a quiet machine and about 20 GB.
+- **Found by** `TestLostDisks` with seed 3395887163. On a loaded machine it failed again, with only 1.2 GB in volumes; the repair before that took 104 s.
+- **Cause:** a repair kept six chunks in flight, whatever their size. With small chunks each sync stored three, and under foreground I/O a device runs one repair operation at a time.
+- **Fix:** the limit is now the bytes of six full chunks, so the memory is the same and small chunks share a sync.
+- **Test:** `TestRepairStoresManySmallChunksWithOneSync` in test/blobs. 600 chunks took 201 syncs before, and at most 85 now.
+- **Still open:** with the fix, the same seed passed 21 of its 40 faults and was then stopped, because it shared the machine with other tests. Its first repairs took 6 to 12 s, and its last about 90 s. No complete run exists, and its history is unchecked.

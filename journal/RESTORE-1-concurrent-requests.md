@@ -21,4 +21,4 @@ with 1 if the current version has no label, if the object exceeds one commit, or
 A first attempt compared the numbers of versions and deleted IDs, which missed the deletion of an ID that the backup lacked.
 
 **Remainder.** An independent tester of the merge found that a restore reports each object that a client has both written and deleted by version ID since its start.
-The message advises a second run, but does not say that with `--overwrite` this replaces those writes.
+The message advises a second run, and now says that with `--overwrite` this replaces those writes.
