@@ -9,6 +9,6 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 - **`TestScanCanCarryOnPastDamagedRecords` got no error.** It changes one node's index, and had not made that node the leader.
 - **`TestNodesThatMissedReplacementFindTheNewMember` lost its majority.** It killed two nodes while the group had six voters and one was paused. It now waits for the end of the replacement.
 - **`TestAncestryOfABusyPartitionKeepsItsDeletions` got an expired session** after its recovery, which is a permitted answer. It now repeats the commit.
-- **`TestRecordsSpreadOnlyAsTheirLoadGrows` timed out once,** at a load average of about 300, with too few splits. It needs a request rate that the machine probably did not reach. It is unchanged.
+- **`TestRecordsSpreadOnlyAsTheirLoadGrows` timed out twice** on an overloaded machine, with 12 and 19 of 24 partitions. It needs about 120 requests/s, which its four writers probably did not reach. It now has readers too; its limit and checks are the same. A lower limit is not allowed.
 
 Two other failures were bugs: [KEY-35](KEY-35-destruction-forgotten-at-restart.md) and [LOAD-13](LOAD-13-lost-timeout-response.md).

@@ -83,6 +83,25 @@ func startWorkload(t *testing.T, cluster *harness.Cluster) *workload {
 	return w
 }
 
+// startReaders raises the request rate, which for the writers depends on the duration of a sync.
+func (w *workload) startReaders() (stop func()) {
+	const readerCount, readInterval = 16, 10 * time.Millisecond
+	var isStopped atomic.Bool
+	var readers sync.WaitGroup
+	for readerIndex := range readerCount {
+		readers.Go(func() {
+			for index := readerIndex; !isStopped.Load(); index += readerCount {
+				_, _ = w.s3.Get(context.Background(), w.objects[index%len(w.objects)].userID, "object") // The writers check their own reads.
+				time.Sleep(readInterval)
+			}
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		readers.Wait()
+	}
+}
+
 func (w *workload) readAndOverwrite(o *object, version uint64) {
 	readErr := w.checkObject(o)
 	writeErr := w.s3.Put(context.Background(), o.userID, "object", o.generateBody(version))
