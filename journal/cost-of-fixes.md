@@ -12,3 +12,13 @@
 | Request to receipt p99, ms | 885 (877 to 1,270) | 766 (750 to 1,139) |
 
 Only the erasure request differs beyond the spread of the runs. It now waits for a write of the key archive (KEY-6).
+
+A second comparison, of 4b68b8d, ran on a busier host, which overloaded both builds in their first run. All checks passed.
+
+| Median (range) | 0.4.0 | 4b68b8d |
+|---|---|---|
+| CPU seconds of a run | 556 (528 to 560) | 586 (559 to 589) |
+| Write p99, ms | 444 (299 to 11,534) | 1,614 (179 to 10,027) |
+| Erasure request p50, ms | 28 (19 to 52) | 68 (37 to 72) |
+
+The spread is too large to show a cost in latency. The CPU time was 5% higher.
