@@ -12,3 +12,4 @@
   with many gateways, since the others' queues keep the latency up, and each would then adopt the overload as its base.
 - **Cost:** a bounded pool that saturates at once a resource that was within 5% of its capacity is taken for a step. Its requests then wait and are not refused.
 - **The second fix does not hold on real processes.** On an overloaded machine, an independent tester saw a step of 700 ms refuse about 45% of the writes in 3 of 3 runs, as 0.4.0 does. By the code, the limit starts before the detector has had its 4 s.
+- The original case, a step of 100 ms, failed in 2 of 3 later runs on a shared host. In one of them the refusals began before the step.
