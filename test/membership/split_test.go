@@ -71,13 +71,15 @@ func TestRecordsSpreadOnlyAsTheirLoadGrows(t *testing.T) {
 		t.Fatalf("a new cluster has partitions %+v, expected them on three nodes", initial)
 	}
 	cluster.RunCLI("policy", "--partition-requests-per-second", "10")
-	defer load.startReaders()()
+	stopReaders := load.startReaders()
+	defer stopReaders()
 	harness.WaitUntil(t, "the partitions split and spread", func() error {
 		if partitions := cluster.ListPartitions(); len(partitions) < 2*len(initial) || countHolders(partitions) < 6 {
 			return fmt.Errorf("%d partitions are on %d nodes", len(partitions), countHolders(partitions))
 		}
 		return nil
 	})
+	stopReaders()
 	load.finishWithoutFailures()
 }
 

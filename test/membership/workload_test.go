@@ -83,16 +83,19 @@ func startWorkload(t *testing.T, cluster *harness.Cluster) *workload {
 	return w
 }
 
-// startReaders raises the request rate, which for the writers depends on the duration of a sync.
+// startReaders adds up to 250 requests/s, because the rate of the writers depends on the duration of a sync.
 func (w *workload) startReaders() (stop func()) {
-	const readerCount, readInterval = 16, 10 * time.Millisecond
+	const readerCount, readInterval = 16, 4 * time.Millisecond
+	ticks := time.Tick(readInterval)
 	var isStopped atomic.Bool
 	var readers sync.WaitGroup
 	for readerIndex := range readerCount {
 		readers.Go(func() {
 			for index := readerIndex; !isStopped.Load(); index += readerCount {
-				_, _ = w.s3.Get(context.Background(), w.objects[index%len(w.objects)].userID, "object") // The writers check their own reads.
-				time.Sleep(readInterval)
+				<-ticks
+				if _, err := w.s3.Get(context.Background(), w.objects[index%len(w.objects)].userID, "object"); err != nil && w.failureCount.Add(1) == 1 {
+					w.t.Logf("first failure at %s: read: %v", time.Now().Format(time.StampMilli), err)
+				}
 			}
 		})
 	}
