@@ -32,3 +32,5 @@ include the settings, even if there were none. A damaged restore lists all users
   destroy a version that may still be repaired, so that stays. The error now says to run `damage delete` first.
 
 **Lead.** That tester saw once that `--range` brought back a version whose deletion is in an intact later layer. It was not investigated.
+
+**Permission.** Key nodes may now call `MethodListUsers`, which a restore uses for its lost spans.
