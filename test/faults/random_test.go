@@ -122,6 +122,8 @@ func checkBackupsDuringFaults(t *testing.T, injectFaults func(r *run, repeatCoun
 	defer cancel()
 	last, err := r.Client.RunBackupJob(ctx, create, nil)
 	harness.RequireNoError(t, err)
+	_, err = r.Client.RunBackupJob(ctx, client.BackupRequest{Operation: client.BackupRestore, BackupID: last.ID, All: true, Overwrite: true}, nil)
+	harness.RequireNoError(t, err)
 	nodes := r.ListNodes(wire.RoleStorage)
 	harness.KillNodes(nodes)
 	for _, node := range nodes {
