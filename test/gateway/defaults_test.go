@@ -101,7 +101,8 @@ func TestBucketDefaults(t *testing.T) {
 // cannot have heard of that, and whose rule would expire it at once.
 func (t *bucketTest) writeUnderRemovedDefault(key string) {
 	const overdueRule = `{"Status": "Enabled", "Filter": {"Prefix": "overdue/"}, "Expiration": {"Date": "2020-01-01T00:00:00Z"}}`
-	t.requireSuccess(t.cluster.Client.SetBucketDefaults(t.Context(), []byte(`{"Rules": [`+overdueRule+`]}`)))
+	const futureRule = `{"ID": "future", "Status": "Enabled", "Filter": {"Prefix": "trash/"}, "Expiration": {"Days": 30}}`
+	t.requireSuccess(t.cluster.Client.SetBucketDefaults(t.Context(), []byte(`{"Rules": [`+overdueRule+`, `+futureRule+`]}`)))
 	harness.WaitUntil(t, "the gateway has the rule", func() error {
 		if t.putBody("overdue/expired", nil).Expiration == nil {
 			return errors.New("a write does not expire")
@@ -110,6 +111,10 @@ func (t *bucketTest) writeUnderRemovedDefault(key string) {
 	})
 	t.cluster.Network.Partition(t.cluster.ListNodes(wire.RoleGateway)[1:], t.cluster.ListNodes(wire.RoleKey))
 	t.requireSuccess(t.cluster.Client.SetBucketDefaults(t.Context(), []byte("{}")))
+	time.Sleep(2 * time.Second) // The first pass of the sweep does not see the next write.
+	if t.putBody("trash/new", nil).Expiration == nil {
+		t.Fatal("the gateway that is cut off did not write under the removed rule")
+	}
 	runRace(func() {
 		if expiration := t.putBody(key, nil).Expiration; expiration != nil {
 			t.Errorf("a write after the removal of the rule has the expiration %s", *expiration)
