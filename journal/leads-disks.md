@@ -10,4 +10,4 @@
 | `TestHungOrFailedDisk` failed once | It has not failed again. |
 | A node whose disk is too full to keep a diverged replica closes its whole store | True by reading; not run, and not fixed. Nothing is deleted. |
 | `safe-to-stop` counts a volume replica with a damaged chunk as current, and a drain counts down or full nodes among those that remain | Not run. |
-| One 429 ends the example app's `process_closures` before it stores receipts | Not run. Its next run repeats the requests. |
+| One 429 ends the example app's `process_closures` before it stores receipts | Fixed: [ERASE-26](ERASE-26-example-quota.md) |

@@ -108,9 +108,16 @@ class PhotoApp:
     def process_closures(self) -> None:
         """Erase the closed accounts and store their receipts. Run it regularly; it is idempotent."""
         user_ids = [user_id for (user_id,) in self.database.execute("SELECT user_id FROM closures WHERE receipt IS NULL")]
-        # A receipt may take hours, so no request waits for an earlier one's.
-        for user_id in user_ids:
-            self.call_shredstore("POST", "erasures", {"users": [user_id]})
+        try:
+            # A receipt may take hours, so no request waits for an earlier one's.
+            for user_id in user_ids:
+                self.call_shredstore("POST", "erasures", {"users": [user_id]})
+        finally:
+            # After an error, such as 429 for an exhausted daily quota, the accepted erasures still get receipts.
+            self.store_receipts(user_ids)
+
+    def store_receipts(self, user_ids: list[str]) -> None:
+        """Store the receipt of each of user_ids whose erasure is complete, after a wait of up to 30 s."""
         for start in range(0, len(user_ids), 1000):
             path = "receipts?wait=30s" if start == 0 else "receipts"
             for status in self.call_shredstore("POST", path, {"users": user_ids[start : start + 1000]})["erasures"]:

@@ -5,6 +5,7 @@ import json
 import sqlite3
 import tempfile
 import unittest
+import urllib.error
 import zipfile
 
 import boto3
@@ -64,6 +65,21 @@ class PhotoAppTest(unittest.TestCase):
         app.call_shredstore = lambda method, path, document=None: paths.append(path) or call_shredstore(method, path, document)
         app.process_closures()
         self.assertEqual(paths[:3], ["erasures"] * 3)
+
+    def test_exhausted_quota_does_not_prevent_the_storage_of_receipts(self):
+        def call_with_quota(_method, path, document):
+            if path != "erasures":
+                return {"erasures": [{"user": "accepted", "state": "complete", "receipt": {}}, {"user": "refused", "state": "not_requested"}]}
+            if document["users"] == ["refused"]:
+                raise urllib.error.HTTPError(path, 429, "QuotaExceeded", {}, None)
+            return {}
+
+        app = PhotoApp(sqlite3.connect(":memory:"))
+        app.close_account("accepted")
+        app.close_account("refused")
+        app.call_shredstore = call_with_quota
+        self.assertRaisesRegex(urllib.error.HTTPError, "429", app.process_closures)
+        self.assertEqual(dict(app.database.execute("SELECT user_id, receipt FROM closures")), {"accepted": "{}", "refused": None})
 
 
 if __name__ == "__main__":
