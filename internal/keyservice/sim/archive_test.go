@@ -150,6 +150,9 @@ func (s *simulator) runOnWrongRepository(files map[string][]byte, afterStep func
 }
 
 func TestArchiveOpensAfterAMissingOrOldRepositoryWasMounted(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
 	runScenarioSeeds(t, func(s *simulator) {
 		s.recordsArchive, s.network.isUnreliable = true, true
 		injectFault := func() {

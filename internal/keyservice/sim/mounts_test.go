@@ -49,6 +49,9 @@ func (n *node) swapMounts() {
 }
 
 func TestOriginalDisksReturnAtAnyStageOfARejoin(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
 	faultMix{transientFault: 3 * time.Second, mountSwap: 700 * time.Millisecond, deposeProbability: 0.05}.runSeeds(t)
 }
 

@@ -47,6 +47,9 @@ func (s *simulator) runBurst() {
 }
 
 func TestPromisesHoldWhileCreationsAndEpochsAreInFlight(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
 	var total pipelineCounts
 	runScenarioSeeds(t, func(s *simulator) {
 		s.startWithUsers()

@@ -61,6 +61,9 @@ func runWithCrash(t *testing.T, startOperation func(*simulator), faults faultInj
 // TestCrashAtEveryStep crashes at every seal store write and at least once for each
 // log entry. A long run crashes at every disk operation of every node.
 func TestCrashAtEveryStep(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
 	// An entry takes two operations on each member.
 	const stride = 2*memberCount - 1
 	for name, startOperation := range crashedOperations {

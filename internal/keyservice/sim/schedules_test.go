@@ -183,6 +183,9 @@ func (s *simulator) startRacers(duration time.Duration) (racers []*racer) {
 }
 
 func TestCancellationOrHoldThatRacesTheStartHasOneOutcome(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
 	const duration = 30 * time.Second
 	tooLateCounts := map[bool]int{}
 	runScenarioSeeds(t, func(s *simulator) {

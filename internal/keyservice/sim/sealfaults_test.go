@@ -66,11 +66,17 @@ func (s *simulator) eraseUserAfterOutage() {
 }
 
 func TestPromisesHoldWhileSealStoresAreDamaged(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
 	faultMix{transientFault: 2 * time.Second, storeDamage: 500 * time.Millisecond, deposeProbability: 0.05}.runSeeds(t)
 }
 
 // Every node restarts in turn on empty mounts, and the original disks return at the end.
 func TestNoSequenceOfEmptyMountsLosesDataWithoutAConfirmation(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
 	for seed := range uint64(6) {
 		err := runSimulation(t, seed, plantedBug{}, func(s *simulator) {
 			s.isAdministratorAbsent = true

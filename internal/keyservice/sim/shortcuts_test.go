@@ -169,6 +169,9 @@ func recoverDuringRound(s *simulator) {
 // TestSimulationDetectsPlantedBugs covers the shortcuts of journal/seal-rounds.md.
 // Each scenario has only the faults that its counterexample needs.
 func TestSimulationDetectsPlantedBugs(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
 	const maxSeedCount = 100
 	cases := []struct {
 		name     string

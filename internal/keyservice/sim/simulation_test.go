@@ -10,7 +10,9 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-func isLongRun() bool { return os.Getenv("SHREDSTORE_LONG_TESTS") == "1" }
+func isLongRun() bool { return os.Getenv(longRunVariable) == "1" }
+
+func isTracingRun() bool { return os.Getenv(seedVariable) != "" && !isLongRun() }
 
 // faultMix gives the mean time between events of each kind. Zero means never.
 type faultMix struct {
@@ -80,7 +82,12 @@ func (m faultMix) runScenario(s *simulator) {
 	s.waitUntilSettled()
 }
 
-func TestPromisesHoldUnderRandomFaults(t *testing.T) { defaultMix.runSeeds(t) }
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
+	defaultMix.runSeeds(t)
+}
 
 func (m faultMix) runSeeds(t *testing.T) { runScenarioSeeds(t, m.runScenario) }
 
@@ -100,6 +107,9 @@ func runScenarioSeeds(t *testing.T, scenario func(*simulator)) {
 }
 
 func TestSeedDeterminesTheHistory(t *testing.T) {
+	if rerunInChildProcess(t) {
+		return
+	}
 	var marks [2]state.Mark
 	for index := range marks {
 		err := runSimulation(t, 1, plantedBug{}, func(s *simulator) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -23,6 +22,7 @@ const (
 	// livenessTimeout is the simulated time within which a wait must end.
 	livenessTimeout = 3 * time.Minute
 	seedVariable    = "SHREDSTORE_SIM_SEED"
+	longRunVariable = "SHREDSTORE_LONG_TESTS"
 )
 
 var (
@@ -84,7 +84,7 @@ type simulator struct {
 // first violation. The seed also determines all cryptographic randomness.
 func runSimulation(t *testing.T, seed uint64, bug plantedBug, scenario func(*simulator)) (err error) {
 	cryptotest.SetGlobalRandom(t, seed)
-	s := &simulator{t: t, random: rand.New(rand.NewPCG(seed, 0)), bug: bug, isTracing: os.Getenv(seedVariable) != "" && !isLongRun()}
+	s := &simulator{t: t, random: rand.New(rand.NewPCG(seed, 0)), bug: bug, isTracing: isTracingRun()}
 	s.clusterVersion = wire.MaxClusterVersion
 	s.repository = &memoryRepository{files: map[string][]byte{}}
 	s.archive = archive.Archive{Repository: s.repository, Cluster: clusterID}
