@@ -59,14 +59,25 @@ type ReceiptVerifier func(userID string, encoded []byte) error
 
 type checker struct {
 	verifyReceipt ReceiptVerifier
-	violations    []Violation
+	// isComplete enables the rules that the absence of an operation breaks.
+	isComplete bool
+	violations []Violation
 }
 
 // Check returns the violations in a complete history: one that holds every request
 // for its users, and ends with a Get of each object of each live user and with the
 // receipt of each accepted erasure. A lost write breaks RuleLinearizable.
 func Check(operations []*Operation, verifyReceipt ReceiptVerifier) []Violation {
-	c := &checker{verifyReceipt: verifyReceipt}
+	return (&checker{verifyReceipt: verifyReceipt, isComplete: true}).findViolations(operations)
+}
+
+// CheckSnapshot returns those violations in a result of Recorder.TakeSnapshot that no
+// later operation can remove.
+func CheckSnapshot(snapshot []*Operation, verifyReceipt ReceiptVerifier) []Violation {
+	return (&checker{verifyReceipt: verifyReceipt}).findViolations(snapshot)
+}
+
+func (c *checker) findViolations(operations []*Operation) []Violation {
 	operations = slices.SortedFunc(slices.Values(operations), func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
 	for _, ofUser := range groupOperations(operations, func(operation *Operation) string { return operation.User }) {
 		c.checkUser(ofUser)

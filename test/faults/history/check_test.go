@@ -109,3 +109,30 @@ func TestCheck(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotHoldsOnlyViolationsThatNoLaterOperationRemoves(t *testing.T) {
+	recorder := NewRecorder()
+	record := func(operation *Operation) {
+		recorder.Record("gateway-1", operation.Request, func() Reply {
+			time.Sleep(time.Microsecond) // End must exceed the End of the previous operation.
+			return operation.Reply
+		})
+	}
+	requireRules := func(expected ...Rule) {
+		t.Helper()
+		violations := CheckSnapshot(recorder.TakeSnapshot(), verifyReceipt)
+		if !slices.EqualFunc(violations, expected, func(violation Violation, rule Rule) bool { return violation.Rule == rule }) {
+			t.Errorf("violations = %v, expected %q", violations, expected)
+		}
+	}
+	recorder.Record("gateway-2", newPut("1", OK).Request, func() Reply {
+		record(newGet("1"))
+		requireRules() // The write is in flight.
+		return Reply{Status: OK}
+	})
+	requireRules() // The read-back is missing.
+	record(newErasure())
+	requireRules() // The receipt is missing.
+	record(newGet(""))
+	requireRules(RuleLinearizable)
+}

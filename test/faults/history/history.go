@@ -143,10 +143,13 @@ type Recorder struct {
 	createdAt  time.Time
 	mutex      sync.Mutex
 	operations []*Operation
+	inFlight   map[*Operation]struct{}
 }
 
 // NewRecorder returns an empty Recorder.
-func NewRecorder() *Recorder { return &Recorder{createdAt: time.Now()} }
+func NewRecorder() *Recorder {
+	return &Recorder{createdAt: time.Now(), inFlight: map[*Operation]struct{}{}}
+}
 
 // GetTime returns the current time on the scale of Operation.Start.
 func (r *Recorder) GetTime() time.Duration { return time.Since(r.createdAt) }
@@ -154,12 +157,30 @@ func (r *Recorder) GetTime() time.Duration { return time.Since(r.createdAt) }
 // Record calls send, which must not retry, and records and returns its reply.
 func (r *Recorder) Record(gateway string, request Request, send func() Reply) Reply {
 	operation := &Operation{Start: r.GetTime(), Gateway: gateway, Request: request}
-	operation.Reply = send()
-	operation.End = r.GetTime()
+	r.mutex.Lock()
+	r.inFlight[operation] = struct{}{}
+	r.mutex.Unlock()
+	reply := send()
+	end := r.GetTime()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	delete(r.inFlight, operation)
+	operation.Reply, operation.End = reply, end
 	r.operations = append(r.operations, operation)
-	return operation.Reply
+	return reply
+}
+
+// TakeSnapshot returns the finished operations, and each request in flight with status Unknown.
+func (r *Recorder) TakeSnapshot() []*Operation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	snapshot := slices.Clone(r.operations)
+	for operation := range r.inFlight {
+		unanswered := *operation
+		unanswered.Reply.Status, unanswered.End = Unknown, r.GetTime()
+		snapshot = append(snapshot, &unanswered)
+	}
+	return snapshot
 }
 
 // ListOperations returns the finished operations, which callers must not modify.

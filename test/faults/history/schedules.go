@@ -72,7 +72,7 @@ func (c *checker) checkRace(operations []*Operation) {
 		}
 	}
 	switch {
-	case found.dueAt == never:
+	case found.dueAt == never, found.start == nil && !c.isComplete:
 	case found.start == nil:
 		if found.schedule != nil && found.cancellation == nil && !found.hasUnansweredCancellation && (found.hold == nil || found.releasedAt != never) {
 			c.addViolation(RuleErasureDurable, "the scheduled erasure never started", found.schedule)

@@ -68,6 +68,7 @@ func (c *checker) checkUser(operations []*Operation) {
 		if err := c.verifyReceipt(user.receipt.User, []byte(user.receipt.Reply.Receipt)); err != nil {
 			c.addViolation(RuleReceiptValid, err.Error(), user.receipt)
 		}
+	case !c.isComplete:
 	case proof != nil && user.requestedAt != never:
 		c.addViolation(RuleErasureDurable, "the history holds no receipt", proof)
 	default:
