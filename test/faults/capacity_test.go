@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -18,8 +17,7 @@ func startWithMemoryDisk(t *testing.T, storageNodeCount, photoBytes int) (*harne
 	cluster := harness.New(t, harness.Options{StorageNodeCount: storageNodeCount, GatewayCount: 1, PartitionCount: 4})
 	node := cluster.GetNode("storage-1")
 	node.MountMemoryDisk()
-	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
-	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+	startCluster(t, cluster)
 	cluster.CreateUsers("marek")
 	harness.WaitUntil(t, "the photo is stored", func() error {
 		return cluster.NewS3Client(0).Put(t.Context(), "marek", "photo", make([]byte, photoBytes))

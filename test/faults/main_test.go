@@ -40,6 +40,12 @@ func getSeed(t *testing.T) uint64 {
 	return seed
 }
 
+// startCluster starts every node of a cluster from harness.New, and writes the trust file.
+func startCluster(t *testing.T, cluster *harness.Cluster) {
+	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
+	harness.WaitUntil(t, "the trust file is written", func() error { return cluster.WriteClientFiles(t.Context()) })
+}
+
 // startRun starts 5 key nodes, 3 gateways and the load. It first passes each node
 // to prepareNodes.
 func startRun(t *testing.T, storageNodeCount int, prepareNodes ...func(*harness.Node)) *run {
@@ -51,8 +57,7 @@ func startRun(t *testing.T, storageNodeCount int, prepareNodes ...func(*harness.
 			prepareNode(node)
 		}
 	}
-	r.StartNodes(r.ListNodes(wire.AllRoles)...)
-	harness.RequireNoError(t, r.WriteClientFiles(t.Context()))
+	startCluster(t, cluster)
 	r.Workload = workload.Start(t, cluster, r.seed)
 	r.WaitForProgress()
 	return r

@@ -79,8 +79,10 @@ func TestMixedFaultsWhileReplicasMove(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startRun(t, 5)
-			_, err := r.Client.UpdatePolicy(t.Context(), map[string]int64{"repair_delay_seconds": 4})
-			harness.RequireNoError(t, err)
+			harness.WaitUntil(t, "the repair delay is set", func() error {
+				_, err := r.Client.UpdatePolicy(t.Context(), map[string]int64{"repair_delay_seconds": 4})
+				return err
+			})
 			r.checkFaults(1, faults)
 		})
 	}

@@ -64,8 +64,11 @@ func TestGatewayWithWarmCacheAndDownloadIsIsolatedAcrossErasure(t *testing.T) {
 			uploader := *r.Clients[0]
 			uploader.Timeout = harness.Timeout
 			r.createUser(&uploader, erasedUserID, photoBytes)
-			download, err := r.NewS3Client(0).GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(erasedUserID), Key: new(objectName)})
-			harness.RequireNoError(t, err)
+			var download *s3.GetObjectOutput
+			harness.WaitUntil(t, "the download has begun", func() (err error) {
+				download, err = r.NewS3Client(0).GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(erasedUserID), Key: new(objectName)})
+				return err
+			})
 			defer download.Body.Close()
 			finishDownload := readSlowly(download.Body)
 			// The gateway must notice from its lease alone, before any revocation arrives.
