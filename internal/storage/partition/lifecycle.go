@@ -67,7 +67,8 @@ func (s *Server) startReplica(config ReplicaConfig) (err error) {
 		ID: config.Partition.Group(), Replica: config.Replica, InitialVoters: config.InitialVoters,
 		PreferredLeader: config.PreferredLeader, StateMachine: r, IsFirstStart: config.isFirstStart,
 	}
-	if origin := r.partition.GetOrigin(); origin != nil && origin.Replica == config.Replica {
+	if origin := r.getOrigin(); origin != nil {
+		r.hasStartedFromOrigin = true
 		group.Origin = &multiraft.Origin{Term: origin.Term, Index: r.partition.GetAppliedIndex(), Voters: origin.Voters}
 	}
 	if r.group, err = s.host.StartGroup(group); err != nil {
@@ -77,6 +78,14 @@ func (s *Server) startReplica(config ReplicaConfig) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replicas[config.Partition] = r
+	return nil
+}
+
+// getOrigin returns the partition's engine.Origin if it names this replica, or nil.
+func (r *replica) getOrigin() *engine.Origin {
+	if origin := r.partition.GetOrigin(); origin != nil && origin.Replica == r.id {
+		return origin
+	}
 	return nil
 }
 

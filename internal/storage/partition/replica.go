@@ -23,6 +23,8 @@ type replica struct {
 	// group is set before the replica serves calls. The state machine methods run
 	// earlier, so they must not use it.
 	group *multiraft.Group
+	// hasStartedFromOrigin means that the group was started with a multiraft.Origin.
+	hasStartedFromOrigin bool
 	// ctx ends when the replica is removed or the server closes.
 	ctx      context.Context
 	cancel   context.CancelFunc

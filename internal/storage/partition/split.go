@@ -137,7 +137,15 @@ func (r *replica) CheckSnapshot(users *wire.Range) error {
 	if users == nil {
 		users = new(r.server.engine.GetInitialDescriptor(r.partition.ID()).Range)
 	}
-	return r.partition.CheckOverlap(*users)
+	if err := r.partition.CheckOverlap(*users); err != nil {
+		return err
+	}
+	// A split ends the overlap and sets the origin at once, so the origin is read second. An accepted
+	// snapshot would invalidate the child's data, although only the sender may have a log of it.
+	if !r.hasStartedFromOrigin && r.getOrigin() != nil {
+		return fmt.Errorf("the replica of partition %d is about to restart with the data of its split: %w", r.partition.ID(), wire.ErrUnavailable)
+	}
+	return nil
 }
 
 // ListSplits implements multiraft.RangeSnapshot.

@@ -137,6 +137,43 @@ func TestReplicaThatMissedASplitCompletesTheMajority(t *testing.T) {
 	c.waitUntilReplicasMatchMap(followers[0])
 }
 
+// The followers run the child empty when they apply the split, and lifecycleMutex delays its restart.
+func TestChildRefusesSnapshotsBetweenItsSplitAndItsRestart(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, newSmallConfig())
+	c.commit(newPut(upperUser, newKey(1), []byte("old")))
+	leader, followers := c.findLeader()
+	for _, node := range followers {
+		c.waitUntilReplicasMatchMap(node)
+		testutil.RequireNoError(t, node.server.StartReplica(ReplicaConfig{Partition: 1, Replica: node.replica}))
+	}
+	pending := c.beginSplit(0, 1, middleKey)
+	func() {
+		for _, node := range followers {
+			node.server.lifecycleMutex.Lock()
+			defer node.server.lifecycleMutex.Unlock()
+		}
+		for _, node := range followers {
+			child := node.server.getReplica(1)
+			testutil.WaitUntil(t, waitTimeout, node.name+" has applied the split", func() bool {
+				for _, proposer := range c.nodes {
+					proposer.server.ProposeSplit(0, pending.Generation, *pending.Split)
+				}
+				_, hasData := child.partition.GetDescriptor()
+				return hasData
+			})
+			testutil.RequireError(t, child.CheckSnapshot(&pending.Split.Range), wire.ErrUnavailable)
+		}
+		c.stopNode(leader)
+	}()
+	c.finishSplit(pending)
+	for _, node := range followers {
+		c.waitUntilReplicasMatchMap(node)
+		testutil.RequireNoError(t, node.server.getReplica(1).CheckSnapshot(&pending.Split.Range))
+	}
+	c.expectValue(upperUser, newKey(1), []byte("old"))
+}
+
 // blockRepairClass keeps scheduler from admitting iosched.Repair operations until the test ends.
 // It runs one that does not return, and records the foreground I/O that limits the class to one.
 func blockRepairClass(t *testing.T, scheduler *iosched.Scheduler) {
