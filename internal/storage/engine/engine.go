@@ -115,6 +115,8 @@ type Engine struct {
 	ingestMutex   sync.Mutex
 	flushErr      error
 	nextIngestion atomic.Pointer[ingestion]
+	// startedFlushCount grows under ingestMutex, before a flush freezes the buffers.
+	startedFlushCount atomic.Uint64
 
 	indexPrefetches errgroup.Group
 

@@ -85,11 +85,18 @@ func newFrozenPartition(partition *Partition, state *State, changes *writeBuffer
 // Flush makes every update that has returned durable, and visible to views.
 // A failure is permanent.
 func (e *Engine) Flush() error {
+	return e.flushUnlessStartedAfter(e.startedFlushCount.Load())
+}
+
+// flushUnlessStartedAfter lets the callers that wait for ingestMutex share one flush. One that
+// has started after they read startedFlushCount includes their updates, and has ended.
+func (e *Engine) flushUnlessStartedAfter(flushCount uint64) error {
 	e.ingestMutex.Lock()
 	defer e.ingestMutex.Unlock()
-	if e.flushErr != nil {
+	if e.flushErr != nil || e.startedFlushCount.Load() > flushCount {
 		return e.flushErr
 	}
+	e.startedFlushCount.Add(1)
 	var frozen []frozenPartition
 	for _, partition := range e.ListPartitions() {
 		frozen = partition.appendFrozen(frozen)

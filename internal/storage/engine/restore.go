@@ -50,11 +50,13 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 			}
 			return errors.Join(ctx.Err(), p.restoreItem(table, payloads, item))
 		})
-		if err != nil {
+		if err == nil {
+			err = payloads.finish()
+		}
+		if err != nil || header.SinceIndex == 0 {
 			return err
 		}
-		// An incremental snapshot builds on the buffered changes.
-		return errors.Join(payloads.finish(), e.Flush())
+		return e.Flush() // An incremental snapshot builds on the buffered changes.
 	})
 	defer p.isPurgingSuspended.Store(false)
 	if err != nil {
