@@ -46,7 +46,7 @@ func (i *injector) injectFault(injected fault) {
 // waitForRepair restarts processes that have exited, as systemd would, and confirms the
 // nodes whose seal stores the fault touched. The cluster must do everything else by itself.
 func (i *injector) waitForRepair() {
-	harness.WaitUntil(i.t, "the cluster has repaired itself", func() error {
+	i.waitDuringSplits("the cluster has repaired itself", func() error {
 		harness.ApplyToNodes(i.ListNodes(wire.AllRoles), (*harness.Node).Start)
 		i.confirmSealStores()
 		return i.CheckRepaired()
@@ -113,7 +113,7 @@ func (i *injector) drawDiskTargets() []*harness.Node {
 }
 
 func (i *injector) waitUntilSafeToStop(nodes []*harness.Node) {
-	harness.WaitUntil(i.t, "a minority is safe to stop", func() error {
+	i.waitDuringSplits("a minority is safe to stop", func() error {
 		response, err := i.Client.CheckSafeToStop(i.t.Context(), listNames(nodes)...)
 		if err == nil && !response.IsSafe {
 			return fmt.Errorf("%v is not: %v", listNames(nodes), response.Reasons)

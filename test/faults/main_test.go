@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -27,6 +28,8 @@ type run struct {
 	*workload.Workload
 	t    *testing.T
 	seed uint64
+	// areSplitsPaused is set by waitDuringSplits.
+	areSplitsPaused atomic.Bool
 }
 
 func getSeed(t *testing.T) uint64 {

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,8 +14,12 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-// maxPartitionCount ends the splits of a run, so that they do not become its load.
-const maxPartitionCount = 96
+const (
+	// maxPartitionCount ends the splits of a run, so that they do not become its load.
+	maxPartitionCount = 96
+	// splitPauseDelay exceeds a repair on a fast disk, so splits continue throughout that.
+	splitPauseDelay = harness.Timeout / 6
+)
 
 // splitContinuously asks for a split every few hundred milliseconds until stop is called.
 // A fault may fail any of these requests.
@@ -24,6 +29,9 @@ func (r *run) splitContinuously() (stop func()) {
 	splitter.Go(func() {
 		random := rand.New(rand.NewPCG(r.seed, 2))
 		for ; ctx.Err() == nil; time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond) {
+			if r.areSplitsPaused.Load() {
+				continue
+			}
 			if listed, err := r.Client.ListPartitions(ctx); err == nil && len(listed.Partitions) < maxPartitionCount {
 				partition := listed.Partitions[random.IntN(len(listed.Partitions))]
 				_, _ = r.Client.SplitPartition(ctx, client.SplitRequest{ID: partition.ID, Generation: partition.Generation})
@@ -34,6 +42,29 @@ func (r *run) splitContinuously() (stop func()) {
 		cancel()
 		splitter.Wait()
 	}
+}
+
+// waitDuringSplits is harness.WaitUntil for a check of all partitions at one instant. On a slow
+// disk each split begins before the previous child is healthy, so no such instant occurs.
+// It therefore pauses splitContinuously from splitPauseDelay until check succeeds.
+func (r *run) waitDuringSplits(condition string, check func() error) {
+	r.t.Helper()
+	defer r.areSplitsPaused.Store(false)
+	startedAt := time.Now()
+	harness.WaitUntil(r.t, condition, func() error {
+		err := check()
+		if err == nil || time.Since(startedAt) < splitPauseDelay {
+			return err
+		}
+		r.areSplitsPaused.Store(true)
+		listed, _ := r.Client.ListPartitions(r.t.Context()) // The list only adds detail to err.
+		for _, partition := range listed.Partitions {
+			if partition.State != client.PartitionHealthy {
+				err = fmt.Errorf("%w; partition %d on %v is %s", err, partition.ID, partition.Nodes, partition.State)
+			}
+		}
+		return err
+	})
 }
 
 // crashDuringSplits begins several splits, and kills storage nodes while they are applied.
