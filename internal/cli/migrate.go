@@ -33,7 +33,7 @@ func newMigrateCommand() *cobra.Command {
 		Use:   "migrate SOURCE",
 		Short: "Split an S3 bucket with a prefix for each user into users",
 		Long: "Copy each object PREFIX/ID/NAME of an S3 bucket to the object NAME of the user ID, with its metadata and tags.\n" +
-			"SOURCE is s3://BUCKET[/PREFIX]?endpoint=URL[&region=REGION], and is only read. Its credentials are in\n" +
+			"SOURCE is s3://BUCKET[/PREFIX]?endpoint=URL[&region=REGION][&server=NAME], and is only read. Its credentials are in\n" +
 			sourceAccessKeyVariable + " and " + sourceSecretKeyVariable + ".\n" +
 			"Run the command again to resume. Without --sync it never replaces or deletes an object.\n" +
 			"It changes nothing more for a user once another client has written to that user.\n" +

@@ -46,7 +46,11 @@ func (r *userRequest) guardMigration(policy bucketPolicy) error {
 	}
 	if !isMigration {
 		// policy is outdated afterwards, so the commit is refused and planned again.
-		return r.updateConfig(func(config *bucketConfig) { config.Migration = migrationEnded })
+		// The write may be a deletion, which full disks must accept, and the config does not grow.
+		return r.transactConfig(storageapi.Commit{IsDeletion: true}, func(config *bucketConfig) error {
+			config.Migration = migrationEnded
+			return nil
+		})
 	}
 	config, err := r.loadConfig()
 	switch {
@@ -81,22 +85,28 @@ func (b *backend) handleStartMigration(ctx context.Context, request *s3api.Admin
 			return err
 		}
 		if body.Resume {
-			return r.startMigration(migrationExclusive, tag)
+			return r.startMigration(migrationExclusive, tag, true)
 		}
-		if err = r.startMigration(migrationExclusive, tag, storageapi.Condition{Prefix: true}); errors.Is(err, storageapi.ErrConditionFailed) {
-			return r.startMigration(migrationAdditive, tag)
+		if err = r.startMigration(migrationExclusive, tag, false, storageapi.Condition{Prefix: true}); errors.Is(err, storageapi.ErrConditionFailed) {
+			return r.startMigration(migrationAdditive, tag, false)
 		}
 		return err
 	})
 }
 
-func (r *userRequest) startMigration(state migrationState, tag s3api.Field, conditions ...storageapi.Condition) error {
+func (r *userRequest) startMigration(state migrationState, tag s3api.Field, isResumption bool, conditions ...storageapi.Condition) error {
 	return r.transactConfig(storageapi.Commit{Conditions: conditions}, func(config *bucketConfig) error {
-		config.Migration = cmp.Or(config.Migration, state)
+		previousState := config.Migration
+		config.Migration = cmp.Or(previousState, state)
 		switch index := slices.IndexFunc(config.Tags, func(other s3api.Field) bool { return other.Name == tag.Name }); {
 		case index < 0:
 			config.Tags = append(config.Tags, tag)
-		case config.Tags[index].Value+adminapi.MigrationListedSuffix == tag.Value:
+			// The tag was removed, so the objects that exist are those of another origin.
+			if previousState == migrationExclusive && !isResumption {
+				config.Migration = state
+			}
+		case isResumption && previousState == migrationNotStarted, // The tag of an earlier release names no server.
+			config.Tags[index].Value+adminapi.MigrationListedSuffix == tag.Value:
 			config.Tags[index] = tag
 		case config.Tags[index] != tag && config.Tags[index].Value != tag.Value+adminapi.MigrationListedSuffix:
 			return errMigrationRefused.WithMessage("Another run has copied another prefix to this user.")

@@ -44,7 +44,7 @@ const (
 
 // Config configures Run.
 type Config struct {
-	// Source has the form s3://BUCKET[/PREFIX]?endpoint=URL[&region=REGION].
+	// Source has the form s3://BUCKET[/PREFIX]?endpoint=URL[&region=REGION][&server=NAME].
 	Source                                                 string
 	SourceAccessKeyID, SourceSecretKey, SourceSessionToken string
 	Cluster                                                client.Config
@@ -86,10 +86,12 @@ var (
 )
 
 type migration struct {
-	config  Config
-	source  location
-	target  *service
-	cluster *client.Client
+	config Config
+	source location
+	// serverName tells the source from another server with the same bucket and prefix.
+	serverName string
+	target     *service
+	cluster    *client.Client
 	// transfers runs the tasks of single objects, for all users.
 	transfers               errgroup.Group
 	stop                    context.CancelCauseFunc
@@ -154,6 +156,8 @@ func (m *migration) connect() error {
 	if source.endpoints, err = (client.Config{Endpoints: parsed.Query()["endpoint"]}).ParseEndpoints(); err != nil {
 		return err
 	}
+	firstEndpoint := slices.MinFunc(source.endpoints, func(a, b url.URL) int { return strings.Compare(a.Host, b.Host) })
+	m.serverName = strings.ToLower(cmp.Or(parsed.Query().Get("server"), firstEndpoint.Host))
 	m.source = location{source, parsed.Host, strings.TrimPrefix(strings.Trim(parsed.Path, "/")+"/", "/")}
 	m.target = &service{
 		signer: sigv4.NewSigner(cluster.AccessKeyID, cluster.SecretAccessKey, cluster.Region),

@@ -24,7 +24,8 @@ const originTagKey, selectedSuffix = adminapi.MigrationTagKey, adminapi.Migratio
 
 var (
 	errOtherOrigin = errors.New("the user has objects, the source has none, and no run has copied this prefix to the user; nothing was deleted")
-	errOtherPrefix = errors.New("an earlier run copied another prefix to this user, so erasing either owner would erase both; " +
+	errOtherPrefix = errors.New("an earlier run copied another prefix or server to this user, so erasing either owner would erase both; " +
+		"if only the endpoint has changed, add &server=HOST[:PORT] of the earlier one to the source; " +
 		"if they are one person, remove the bucket's tag " + originTagKey)
 	errSelectedEarlier = errors.New("the user has objects and the source has none, but a run with --file may have switched the user " +
 		"to this cluster; only --sync --file deletes them")
@@ -42,9 +43,14 @@ type origin struct {
 	isThisSource, isOtherPrefix, wasSelected bool
 }
 
-// hashSourcePrefix omits the endpoint, because a source may be reached through several.
-func (m *migration) hashSourcePrefix(user sourceUser) string {
-	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(m.source.bucket+"/"+user.prefix)))
+// hashOrigin identifies the user's prefix on the server with serverName. The tags of
+// release 0.4.0 and earlier have an empty serverName.
+func (m *migration) hashOrigin(serverName string, user sourceUser) string {
+	path := m.source.bucket + "/" + user.prefix
+	if serverName != "" {
+		path = serverName + "\x00" + path
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(path)))
 }
 
 func (m *migration) readOrigin(ctx context.Context, user sourceUser) (found origin, _ error) {
@@ -58,7 +64,7 @@ func (m *migration) readOrigin(ctx context.Context, user sourceUser) (found orig
 	}
 	for _, current := range document.Tags {
 		if hash, hasSuffix := strings.CutSuffix(current.Value, selectedSuffix); current.Key == originTagKey {
-			found.isThisSource = hash == m.hashSourcePrefix(user)
+			found.isThisSource = hash == m.hashOrigin(m.serverName, user) || hash == m.hashOrigin("", user)
 			found.isOtherPrefix, found.wasSelected = !found.isThisSource, hasSuffix
 		}
 	}
@@ -75,7 +81,7 @@ func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous 
 	if m.config.Mode == ModeCheck || previous.isThisSource && !isSelected {
 		return nil
 	}
-	body := adminapi.MigrationRequest{Origin: m.hashSourcePrefix(user), Resume: previous.isThisSource}
+	body := adminapi.MigrationRequest{Origin: m.hashOrigin(m.serverName, user), Resume: previous.isThisSource}
 	if isSelected {
 		body.Origin += selectedSuffix
 	}
