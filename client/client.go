@@ -108,6 +108,7 @@ type Request struct {
 // nil. While the cluster is unavailable it tries every endpoint in rounds, with
 // backoff, until Config.RetryTimeout; the error then wraps ErrUnavailable and
 // the outcome is unknown. Any other error response is returned as an *Error.
+// An endpoint with a wrong certificate or clock is skipped, unless all have one.
 // All attempts share one idempotency key, so the cluster applies at most one of them.
 func (c *Client) Call(ctx context.Context, request Request, response any) error {
 	var requestBody []byte
@@ -137,18 +138,22 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 func (c *Client) sendWithRetries(ctx context.Context, request Request, requestBody []byte) ([]byte, error) {
 	deadline := time.Now().Add(c.config.RetryTimeout)
 	firstIndex, overloadedRound := int(c.preferredIndex.Load()), -1
+	var unavailableErr error
 	for attempt := 0; ; attempt++ {
 		endpointIndex := (firstIndex + attempt) % len(c.endpoints)
 		responseBody, err := c.sendOnce(ctx, c.endpoints[endpointIndex], request, requestBody)
 		switch {
+		case isMisconfigured(err):
 		case !isUnavailable(err):
 			c.preferredIndex.Store(int64(endpointIndex))
 			return responseBody, err
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
+		default:
+			unavailableErr = err
 		}
 		c.preferredIndex.CompareAndSwap(int64(endpointIndex), int64((endpointIndex+1)%len(c.endpoints)))
-		if request.AtMostOnce && !isDialError(err) {
+		if request.AtMostOnce && isUnavailable(err) && !isDialError(err) {
 			return nil, err
 		}
 		if refusal, ok := errors.AsType[*Error](err); ok && refusal.minSigningTime != "" {
@@ -160,11 +165,14 @@ func (c *Client) sendWithRetries(ctx context.Context, request Request, requestBo
 		if isRoundComplete := (attempt+1)%len(c.endpoints) == 0; !isRoundComplete {
 			continue
 		}
-		if time.Now().After(deadline) && overloadedRound != attempt/len(c.endpoints) {
+		if unavailableErr == nil {
 			return nil, err
 		}
+		if time.Now().After(deadline) && overloadedRound != attempt/len(c.endpoints) {
+			return nil, unavailableErr
+		}
 		if waitErr := retryBackoff.Sleep(ctx, attempt/len(c.endpoints)); waitErr != nil {
-			return nil, fmt.Errorf("%w after %w", waitErr, err)
+			return nil, fmt.Errorf("%w after %w", waitErr, unavailableErr)
 		}
 	}
 }

@@ -84,10 +84,18 @@ func isOverloaded(err error) bool {
 	return ok && refusal.Code == "SlowDown"
 }
 
+// isMisconfigured reports whether one endpoint refused the request unread, because of its
+// certificate, scheme or clock. Another endpoint may accept it, but no retry can.
+func isMisconfigured(err error) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch) || isRefusal && refusal.Code == "RequestTimeTooSkewed"
+}
+
 // classifyTransportError marks err as ErrUnavailable unless it is a
 // configuration error that no retry can fix.
 func classifyTransportError(err error) error {
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, http.ErrSchemeMismatch) {
+	if isMisconfigured(err) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnavailable, err)

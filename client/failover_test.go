@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -75,5 +76,31 @@ func TestClientCopiesTheMinSigningTimeOfAnOutOfOrderAttempt(t *testing.T) {
 	}
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestClientLeavesAMisconfiguredGateway(t *testing.T) {
+	const skewedBody = `{"code":"RequestTimeTooSkewed"}`
+	skewed := httptest.NewServer(&fixedResponse{statusCode: http.StatusForbidden, body: skewedBody})
+	defer skewed.Close()
+	untrusted := httptest.NewTLSServer(http.NotFoundHandler())
+	defer untrusted.Close()
+	for _, misconfigured := range []string{skewed.URL, untrusted.URL} {
+		// A client starts at a random endpoint.
+		for range 20 {
+			cluster := newTestClient(t, client.Config{Endpoints: []string{misconfigured}}, benchtest.NewServer())
+			if _, err := cluster.RequestErasures(t.Context(), "halina"); err != nil {
+				t.Fatalf("error beside %s = %v", misconfigured, err)
+			}
+		}
+		alone := newTestClient(t, client.Config{Endpoints: []string{misconfigured}, RetryTimeout: time.Hour})
+		if _, err := alone.RequestErasures(t.Context(), "halina"); err == nil || errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("error of %s alone = %v, expected its refusal", misconfigured, err)
+		}
+		config := client.Config{Endpoints: []string{misconfigured}, RetryTimeout: time.Nanosecond}
+		besideOverloaded := newTestClient(t, config, &fixedResponse{statusCode: http.StatusServiceUnavailable})
+		if _, err := besideOverloaded.RequestErasures(t.Context(), "halina"); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("error of %s beside a 503 = %v, expected an unknown outcome", misconfigured, err)
+		}
 	}
 }
