@@ -188,8 +188,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-12: After an accepted rollback, a hold kept nothing](KEY-12-positions-after-rollback.md)
 - [KEY-13: a recovered key node led with an empty database](KEY-13-lost-recovered-database.md)
 - [KEY-14: a superseded replacement stopped receipts for good](KEY-14-superseded-replacement.md)
-- [KEY-15: a second fault during a replacement ended the controller's quorum](KEY-15-controller-quorum.md)
 - [KEY-15, second case: a brief lag removed a replaced voter too early](KEY-15-early-removal.md)
+- [KEY-15: a second fault during a replacement ended the controller's quorum](KEY-15-controller-quorum.md)
 - [KEY-16: a copy of the repository passed for the original](KEY-16-copied-repository.md)
 - [KEY-17: writes were acknowledged while most seal stores were unreadable](KEY-17-unreadable-seal-stores.md)
 - [KEY-18: the archive does not open after a repository outage of 12 hours (not fixed)](KEY-18-long-archive-outage.md)
@@ -254,6 +254,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-29: a removed default rule deleted objects when a paused gateway resumed](OBJECT-29-late-sweep-commit.md)
 - [OBJECT-30: a slow DeleteBucketLifecycle brought back expired objects](OBJECT-30-late-rule-removal.md)
 - [OBJECT-31: 64 changes of the rules brought back an expired object](OBJECT-31-dropped-generation.md)
+- [OBJECT-32: `migrate` took two servers with one bucket name for one source](OBJECT-32-two-servers-one-bucket-name.md)
+- [OBJECT-33: after the removal of the origin tag, `--sync` deleted the first prefix's objects](OBJECT-33-sync-after-tag-removal.md)
+- [OBJECT-34: the client stayed at a gateway with an expired certificate or a wrong clock](OBJECT-34-misconfigured-gateway.md)
+- [OBJECT-35: full disks refused the first deletion of a migrated user](OBJECT-35-deletion-ends-migration.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)
@@ -297,3 +301,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [STATUS-7: commands exited with 0 although their output was lost](STATUS-7-failed-output.md)
 - [STATUS-8: `safe-to-stop` counted a drained node as upload space](STATUS-8-drained-node-as-upload-space.md)
 - [STATUS-9: a retried `erasure cancel --access-key` said that nothing was cancelled](STATUS-9-retried-cancellation.md)
+- [STATUS-10: `partition recover` reported partitions as recovered that had no majority](STATUS-10-recovery-without-majority.md)

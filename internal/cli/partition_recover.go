@@ -13,6 +13,10 @@ import (
 	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
+// majorityTimeout is how long a partition may be unavailable once the cluster no longer recovers it.
+// The controller learns of a new majority from the next heartbeats.
+const majorityTimeout = time.Minute
+
 func newPartitionRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
@@ -39,7 +43,7 @@ func newPartitionRecoverCommand() *cobra.Command {
 			if plan, err = cluster.RecoverPartitions(command.Context(), client.RecoveryRequest{Survivors: plan.Survivors}); err != nil {
 				return plan, err
 			}
-			return plan, waitForRecovery(command, cluster)
+			return plan, waitForRecovery(command, cluster, plan.Survivors, majorityTimeout)
 		},
 		printText: func(output io.Writer, plan client.RecoveryPlan) { printRecoveryPlan(output, plan, *isDryRun) },
 		checkResult: func(plan client.RecoveryPlan) error {
@@ -64,19 +68,30 @@ func describeRecoveryRisk(plan client.RecoveryPlan) string {
 	return question
 }
 
-func waitForRecovery(command *cobra.Command, cluster *client.Client) error {
+func waitForRecovery(command *cobra.Command, cluster *client.Client, survivors []client.Survivor, timeout time.Duration) error {
 	progress := console.NewProgressLine(command)
 	defer progress.Clear()
-	for {
+	for lastRecoveringAt := time.Now(); ; {
 		response, err := cluster.ListPartitions(command.Context())
 		if err != nil {
 			return fmt.Errorf("%w; the recovery continues in the cluster, and `shredstore partition list` shows it", err)
 		}
-		remaining := slices.DeleteFunc(response.Partitions, func(partition client.PartitionStatus) bool { return partition.State != client.PartitionRecovering })
-		if len(remaining) == 0 {
+		recoveringCount, unavailableCount := 0, 0
+		for _, partition := range response.Partitions {
+			isPlanned := slices.ContainsFunc(survivors, func(survivor client.Survivor) bool { return survivor.ID == partition.ID })
+			if partition.State == client.PartitionRecovering {
+				recoveringCount, lastRecoveringAt = recoveringCount+1, time.Now()
+			} else if isPlanned && partition.State == client.PartitionUnavailable {
+				unavailableCount++
+			}
+		}
+		if recoveringCount+unavailableCount == 0 {
 			return nil
 		}
-		progress.Update("%d partitions are being copied and fenced", len(remaining))
+		if recoveringCount == 0 && time.Since(lastRecoveringAt) >= timeout {
+			return fmt.Errorf("%d partitions are still without a majority, and the cluster no longer recovers them; run the command again", unavailableCount)
+		}
+		progress.Update("%d partitions are being copied and fenced", recoveringCount+unavailableCount)
 		time.Sleep(drainPollInterval)
 	}
 }
