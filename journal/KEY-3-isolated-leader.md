@@ -19,4 +19,12 @@
 - **Found by** a search for the same mistake. A gateway without a route to one storage node got 503 from that node's partition for the whole test, 2 minutes.
 - **Fix:** after 5 s of redirections to a node that it cannot reach, a gateway asks the follower to take over. That follower does not return a leadership to that node for 5 minutes, unless its own disk or shutdown requires it.
 - **Test:** `TestGatewayWritesWithoutARouteToThePreferredLeader`.
-- **Cost:** one new call. While the fault lasts, the 5 s recur every 5 minutes. With two gateways that each lacked another node, an independent tester saw them about every 15 s, and no failed request.
+- **Cost:** one new call. While the fault lasts, the 5 s recur every 5 minutes.
+
+## Two gateways moved the leadership in a cycle
+
+- **Found by** an independent tester of the fix. With two gateways that each lacked another storage node, writes stalled for 5 s about every 15 s. None failed. It repeated in 1 of 6 runs, with 16 stalls in 100 s.
+- **Cause:** a gateway asked the follower that had redirected it last, which could be the same one each time: the one that the other gateway lacked. The third node, which both reached, did not learn that the preferred leader was cut off, and returned the leadership to it.
+- **Fix:** a gateway asks another follower than last time, if another has redirected it. Six runs of 70 s then had at most three stalls each, all in the first 21 s.
+- **Test:** `TestRepeatedTakeoverAsksAnotherFollowerIfOneAnswers`.
+- **Cost:** none. Those first stalls remain, and can recur every 5 minutes.

@@ -29,6 +29,8 @@ type route struct {
 	mutex     sync.Mutex
 	leader    wire.NodeID
 	redirects failedRedirects
+	// previousSuccessor is the follower that was last asked to take over.
+	previousSuccessor wire.NodeID
 	// seen is the latest position in any reply.
 	seen storageapi.PartitionPosition
 }
