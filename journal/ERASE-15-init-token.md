@@ -8,6 +8,8 @@
 
 An independent tester of the key archive found that 503 (after 31 s), which the HTTP reference did not state. The reference was corrected and the wait stays: a directory that the leader lacks may be mounted on a new node, which would find no file there and join the second cluster without a warning, after a 200. The leader keeps trying to write the file.
 
+A later run repeated this with a separate key archive and no backup directory: 503 after 32 s with the token revoked, and 200 within 2 s once the directory was back. With `--backup-repository none` the first attempt got 200. The file goes to the location from `init`, the only one that new nodes know, even after `policy --backup-repository`; the backup guide now says so.
+
 ## What remains
 A node that cannot read the repository, as most gateways cannot, still joins the second cluster, after a warning in its log. So does any such node if the token's holder can also delete the file.
 
