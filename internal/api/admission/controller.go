@@ -83,7 +83,8 @@ func (c *controller) updateLimit(latest sample) int64 {
 	if latency := c.steps.detectLatency(summary); c.allowedDelay == 0 {
 		c.baseLatency = max(c.baseLatency, latency)
 	}
-	targetDelay := c.baseLatency + targetQueueDelay
+	unloadedLatency := c.getUnloadedLatency(summary.minDelay)
+	targetDelay := unloadedLatency + targetQueueDelay
 	c.updateStandingQueue(float64(arrivedCost), targetDelay)
 
 	if summary.refusingCount == 0 && !c.detectOverload(summary.minDelay, targetDelay) {
@@ -98,7 +99,7 @@ func (c *controller) updateLimit(latest sample) int64 {
 	} else if delayError < 0 || latest.hasRefused {
 		c.allowedDelay += delayError / (windowLength / 2)
 	}
-	c.allowedDelay = min(max(c.allowedDelay, targetDelay), c.baseLatency+MaxQueueDelay)
+	c.allowedDelay = min(max(c.allowedDelay, targetDelay), unloadedLatency+MaxQueueDelay)
 	if summary.peakCompletedCost == 0 && c.OutageLimit > 0 {
 		return c.OutageLimit
 	}
@@ -140,6 +141,15 @@ func (c *controller) updateBaseLatency(latest sample) {
 			c.baseLatency = min(c.baseLatency, requests.getMeanLatency())
 		}
 	}
+}
+
+// getUnloadedLatency returns baseLatency, or the network's round-trip time if that is more.
+// The latency of requests alone cannot tell a delayed link from the queues of other gateways.
+func (c *controller) getUnloadedLatency(minDelay time.Duration) time.Duration {
+	if c.GetRoundTripTime == nil || c.allowedDelay == 0 && minDelay <= c.baseLatency+targetQueueDelay {
+		return c.baseLatency
+	}
+	return max(c.baseLatency, c.GetRoundTripTime())
 }
 
 func (c *controller) updateStandingQueue(arrivedCost float64, targetDelay time.Duration) {

@@ -43,9 +43,10 @@ func (d *stepDetector) detectLatency(window windowSummary) time.Duration {
 	// The step may fall into the window between the plateaus. Its pause in completions may begin in the one before.
 	latest, earlier := mergePlateaus(d.history[:plateauLength]), mergePlateaus(d.history[plateauLength+1:][:plateauLength])
 	earlier.completedCost = mergePlateaus(d.history[plateauLength+2:]).completedCost
-	rise, spread := latest.minDelay-earlier.minDelay, latest.maxDelay-latest.minDelay+earlier.maxDelay-earlier.minDelay
+	// A growing queue makes the newest window of a plateau its highest. A peak in an older window is only jitter.
+	rise, growth := latest.minDelay-earlier.minDelay, d.history[0].minDelay-latest.minDelay+d.history[plateauLength+1].minDelay-earlier.minDelay
 	switch {
-	case rise > targetQueueDelay && spread <= rise/4 && latest.minDelay < failoverTimeout:
+	case rise > targetQueueDelay && growth <= rise/4 && latest.minDelay < failoverTimeout:
 		d.before, d.after = earlier, latest
 	case latest.maxDelay < (d.before.minDelay+d.after.minDelay)/2:
 		d.before, d.after = plateau{}, plateau{}

@@ -52,6 +52,9 @@ type Config struct {
 	ShareDivisor int64
 	// IsContended, unless nil, must return true for an overload to start.
 	IsContended func() bool
+	// GetRoundTripTime, unless nil, returns the network's part of the latency, or zero if that is unknown.
+	// It must not block. It is called only during an overload, or while a whole window is above the target delay.
+	GetRoundTripTime func() time.Duration
 }
 
 // NewQueue returns an empty Queue.

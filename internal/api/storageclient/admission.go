@@ -32,10 +32,12 @@ const (
 	classCount
 )
 
-func (c *Client) newAdmissionQueues() (queues [classCount]*admission.Queue) {
-	isContended := func() bool { return c.pacer.pendingCount.Load() >= minContendedRequests }
+func (r *route) newAdmissionQueues() (queues [classCount]*admission.Queue) {
+	isContended := func() bool { return r.client.pacer.pendingCount.Load() >= minContendedRequests }
 	for class := range queues {
-		queues[class] = admission.NewQueue(admission.Config{MinLimit: minAdmittedCost, OutageLimit: 1, IsContended: isContended})
+		queues[class] = admission.NewQueue(admission.Config{
+			MinLimit: minAdmittedCost, OutageLimit: 1, IsContended: isContended, GetRoundTripTime: r.getRoundTripTime,
+		})
 	}
 	return queues
 }

@@ -30,6 +30,8 @@ type Client struct {
 	routes    sync.Map
 	pacer     pacer
 	userCosts [classCount]admission.OwnerTable
+	// roundTripMeters maps a wire.NodeID to its *roundTripMeter.
+	roundTripMeters sync.Map
 	// volumes is nil on a node that reads and writes no blobs.
 	volumes        *blobclient.Client
 	adoptionOutage outageTimer

@@ -45,7 +45,8 @@ type leaderReply struct {
 }
 
 func newRoute(client *Client, partition wire.PartitionID) *route {
-	r := &route{client: client, partition: partition, queues: client.newAdmissionQueues()}
+	r := &route{client: client, partition: partition}
+	r.queues = r.newAdmissionQueues()
 	r.writes.limits, r.writes.send, r.writes.pacer = writeLimits, r.sendWrites, &client.pacer
 	r.deletions.limits, r.deletions.send, r.deletions.pacer = deletionLimits, r.sendDeletions, &client.pacer
 	r.reads.limits, r.reads.send, r.reads.pacer = readLimits, r.sendReads, &client.pacer

@@ -126,6 +126,8 @@ func (p *prober) run(ctx context.Context) {
 	defer p.endpoint.RemoveHandler(methodExchangeReports)
 	transport.HandleJSON(p.endpoint, storageapi.MethodRequestTakeover, wire.RoleGateway, p.handleTakeoverRequest)
 	defer p.endpoint.RemoveHandler(storageapi.MethodRequestTakeover)
+	p.endpoint.HandleInline(storageapi.MethodPing, wire.RoleGateway, func(request transport.Request) { request.Reply(nil, nil) })
+	defer p.endpoint.RemoveHandler(storageapi.MethodPing)
 	host := p.server.Host()
 	position, remainingCount := host.GetPosition(), 0
 	for probeNumber := 0; ctx.Err() == nil; {

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Promise (docs/gateway.md, "Admission"): only the excess of an overload gets 503.
 # Trigger: under a steady load, the delay of the storage nodes' responses to the gateway grows by 40 ms a second.
+# Only connections that exist at the start are delayed, so pings stay fast, as with a latency inside the storage nodes.
 # Expected: no write is refused.
 # CONTROL=1: the responses are not delayed.
 . "$(dirname "$0")/case.sh"
