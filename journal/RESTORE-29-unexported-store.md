@@ -11,5 +11,8 @@
 
 **Cost.** The controller cannot tell which partitions an unreadable store holds, so any such store fails the command.
 
-**Remainder.** An independent tester of the merge got exit code 0 while the node was down and the controller had restarted, since the count is only in the leader's memory.
-The store stays on that node, like a disk that has not returned. Naming every node without a heartbeat would fail the command whenever any node is down. A fix must commit the count.
+**Missed at first.** An independent tester of the merge got exit code 0 while the node was down and the controller had restarted, since the count was only in the leader's memory.
+From cluster version 4 the controller commits it with the node's returned replicas, at the cost of one entry for each change. `node remove` and `drained` had the same gap, and use the same count.
+Test: `TestKeptCopiesOfAStoppedNodeSurviveAControllerRestart`.
+
+**Rejected.** Naming every node without a heartbeat would fail the command whenever any node is down.

@@ -112,7 +112,7 @@ func (l *leader) checkStorageNodeRemoval(ctx context.Context, node topology.Node
 	if status := o.describeNode(node.ID()); status.IsUp && status.ReplicaCount+status.VolumeCount > 0 {
 		return fmt.Errorf("node %q is up and holds %d replicas; drain it first, or use --force: %w", node.Name, status.ReplicaCount+status.VolumeCount, wire.ErrConflict)
 	}
-	if reason := describeKeptCopies(o.Records.Nodes[node.ID()], l.contacts.getContact(node.ID()).KeptCopyCount); reason != "" {
+	if reason := describeKeptCopies(o.Records.Nodes[node.ID()], l.getKeptCopyCount(node)); reason != "" {
 		return fmt.Errorf("%s, or give them up with --force: %w", reason, wire.ErrConflict)
 	}
 	leaving := []wire.NodeID{node.ID()}

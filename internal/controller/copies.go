@@ -133,6 +133,11 @@ func canResume(partition *topology.Partition, node wire.NodeID, query placement.
 	return stored != 0 && (!partition.IsPlaced() || slices.Contains(partition.Lost, stored))
 }
 
+// getKeptCopyCount also counts the latest heartbeat, because the record of node has no count below wire.ClusterVersion4.
+func (l *leader) getKeptCopyCount(node topology.Node) int {
+	return max(node.KeptCopyCount, l.contacts.getContact(node.ID()).KeptCopyCount)
+}
+
 // describeKeptCopies returns what node holds besides its assigned replicas, or "".
 // keptCopyCount is from its last heartbeat.
 func describeKeptCopies(node topology.Node, keptCopyCount int) string {
@@ -150,7 +155,7 @@ func describeKeptCopies(node topology.Node, keptCopyCount int) string {
 func (l *leader) describeLoss(records *topology.Records, partition *topology.Partition) string {
 	var names []string
 	for id, node := range records.Nodes {
-		if !node.IsRemoved && l.contacts.getContact(id).KeptCopyCount > 0 && canResume(partition, id, placement.StoreQuery{}) {
+		if !node.IsRemoved && l.getKeptCopyCount(node) > 0 && canResume(partition, id, placement.StoreQuery{}) {
 			names = append(names, node.Name)
 		}
 	}
@@ -169,7 +174,7 @@ func (l *leader) describeLoss(records *topology.Records, partition *topology.Par
 func (l *leader) checkDrain(node topology.Node) error {
 	keptCopyCount := 0
 	if len(l.machine.takeSnapshot().Records.ListWithMissingReplicas()) > 0 {
-		keptCopyCount = l.contacts.getContact(node.ID()).KeptCopyCount
+		keptCopyCount = l.getKeptCopyCount(node)
 	}
 	if reason := cmp.Or(describeKeptCopies(node, keptCopyCount), l.volumes.Assess(time.Time{}).CheckDrain(node.ID())); reason != "" {
 		return fmt.Errorf("%s: %w", reason, wire.ErrConflict)

@@ -1,11 +1,16 @@
 package controller
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/diskprobe"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestCopyIsRedundantOnlyIfARunningMajorityHasItsEntries(t *testing.T) {
@@ -33,5 +38,27 @@ func TestCopyIsRedundantOnlyIfARunningMajorityHasItsEntries(t *testing.T) {
 		if actual := assessCopy(&topology.Records{Partitions: []*topology.Partition{partition}}, stored, states); actual != test.expected {
 			t.Errorf("%s: verdict = %d, expected %d", name, actual, test.expected)
 		}
+	}
+}
+
+func TestKeptCopiesOfAStoppedNodeSurviveAControllerRestart(t *testing.T) {
+	c := startTestCluster(t)
+	testutil.WaitUntil(t, testTimeout, "the cluster version is current", func() bool {
+		return wire.ClusterVersion(c.waitForPartitions(0).ClusterVersion) == wire.MaxClusterVersion
+	})
+	node := placement.Node{Name: "storage-4", Role: wire.RoleStorage}
+	controller := placement.NewClient(c.network.AddEndpoint(node.Name, node.Role))
+	_, err := controller.RegisterStore(c.ctx, placement.Registration{Node: node, Session: 1, Store: 1})
+	testutil.RequireNoError(t, err)
+	// The disk problem keeps the planner from placing replicas on the node.
+	_, err = controller.SendHeartbeat(c.ctx, placement.Heartbeat{Session: 1, KeptCopyCount: 1, Disk: diskprobe.Health{Problem: "read-only"}})
+	testutil.RequireNoError(t, err)
+	for _, name := range keyNodeNames {
+		c.stoppers[name]()
+	}
+	c.startControllers(false)
+	_, err = transport.CallJSON[adminapi.NodeStatus](c.ctx, c.admin, transport.LaneControl, placement.MethodRemoveNode, adminapi.RemoveRequest{Node: node.Name})
+	if err == nil || !strings.Contains(err.Error(), "keeps 1 retired stores") {
+		t.Fatalf("removal of %s = %v, expected a refusal because of its retired store", node.Name, err)
 	}
 }

@@ -165,7 +165,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, peer transport.Peer, hear
 	slices.Sort(heartbeat.Recovering)
 	l.usage.recordUsage(heartbeat.Usage, time.Now())
 	l.contacts.recordContact(peer.ID, heartbeat, time.Now())
-	return reply, l.recordReturned(ctx, peer.ID, heartbeat.Returned)
+	return reply, l.recordReturned(ctx, peer.ID, &heartbeat)
 }
 
 // answerHeartbeat also drops the heartbeat's outdated membership reports.

@@ -28,14 +28,19 @@ func (l *leader) checkSuperseded(ctx context.Context, _ transport.Peer, replica 
 	return isSuperseded, err
 }
 
-// recordReturned commits the returned replicas of a node if they differ from its record.
-func (l *leader) recordReturned(ctx context.Context, node wire.NodeID, replicas []placement.ReturnedReplica) error {
-	var isRecorded bool
-	l.machine.read(func() { isRecorded = slices.Equal(l.machine.topology.Nodes[node].Returned, replicas) })
-	if isRecorded || l.getClusterVersion() < wire.ClusterVersion3 {
+// recordReturned commits the Returned and KeptCopyCount of a node's heartbeat if they differ from its record.
+func (l *leader) recordReturned(ctx context.Context, node wire.NodeID, heartbeat *placement.Heartbeat) error {
+	var recorded topology.Node
+	l.machine.read(func() { recorded = l.machine.topology.Nodes[node] })
+	report := topology.ReturnedReport{Node: node, Replicas: heartbeat.Returned, KeptCopyCount: recorded.KeptCopyCount}
+	version := l.getClusterVersion()
+	if version >= wire.ClusterVersion4 {
+		report.KeptCopyCount = heartbeat.KeptCopyCount
+	}
+	if version < wire.ClusterVersion3 || slices.Equal(recorded.Returned, report.Replicas) && recorded.KeptCopyCount == report.KeptCopyCount {
 		return nil
 	}
-	return l.changeTopology(ctx, topology.Command{Returned: &topology.ReturnedReport{Node: node, Replicas: replicas}})
+	return l.changeTopology(ctx, topology.Command{Returned: &report})
 }
 
 // ListReturned implements backup.Cluster.
@@ -81,8 +86,8 @@ func (l *leader) listUnexportedNodes() (names []string) {
 	if len(records.ListWithMissingReplicas()) == 0 {
 		return nil
 	}
-	for id, node := range records.Nodes {
-		if !node.IsRemoved && l.contacts.getContact(id).KeptCopyCount > 0 {
+	for _, node := range records.Nodes {
+		if !node.IsRemoved && l.getKeptCopyCount(node) > 0 {
 			names = append(names, node.Name)
 		}
 	}

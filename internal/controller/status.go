@@ -168,7 +168,7 @@ func (o *observation) describeNode(id wire.NodeID) adminapi.NodeStatus {
 	switch {
 	case node.IsRemoved:
 		status.State = adminapi.NodeRemoved
-	case node.IsDraining && status.ReplicaCount+status.VolumeCount+len(node.Returned)+latest.KeptCopyCount == 0:
+	case node.IsDraining && status.ReplicaCount+status.VolumeCount+len(node.Returned)+node.KeptCopyCount+latest.KeptCopyCount == 0:
 		status.State = adminapi.NodeDrained
 	case node.IsDraining:
 		status.State = adminapi.NodeDraining

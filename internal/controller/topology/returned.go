@@ -11,6 +11,8 @@ import (
 type ReturnedReport struct {
 	Node     wire.NodeID                 `json:"node"`
 	Replicas []placement.ReturnedReplica `json:"replicas"`
+	// KeptCopyCount is as in placement.Heartbeat. It needs wire.ClusterVersion4.
+	KeptCopyCount int `json:"kept_copy_count,omitempty"`
 }
 
 // ListOverlapping returns the partitions that hold users of the range.
@@ -54,7 +56,7 @@ func (r *Records) ListWithMissingReplicas() []*Partition {
 
 func (s *State) recordReturned(report *ReturnedReport) {
 	if node, exists := s.Nodes[report.Node]; exists && !node.IsRemoved {
-		node.Returned = report.Replicas
+		node.Returned, node.KeptCopyCount = report.Replicas, report.KeptCopyCount
 		s.Nodes[report.Node] = node
 		s.markReturnedRanges()
 	}

@@ -29,6 +29,8 @@ type Node struct {
 	RetiredStores []Store `json:"retired_stores,omitempty"`
 	// Returned lists the returned replicas that the node keeps.
 	Returned []placement.ReturnedReplica `json:"returned,omitempty"`
+	// KeptCopyCount is as in placement.Heartbeat. It is zero below wire.ClusterVersion4.
+	KeptCopyCount int `json:"kept_copy_count,omitempty"`
 }
 
 // CanHoldReplicas reports whether partitions may be placed on the node.
