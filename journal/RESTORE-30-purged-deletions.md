@@ -16,5 +16,8 @@ that the restore has read. The restore records that limit in its report.
 **Cost.** After a purge or a split, and for a file of release 0.4.0: one scan of the index, a read of each changed object, and 16 bytes of memory for each returned object and 8 for each record.
 No limit is known after `partition recover`, or if the backup is inexact or has versions from before cluster version 4. New versions are then reported too, although all is merged.
 
-**Limit.** Checking the versions for every file of release 0.4.0 failed that release's fixture with a false report. They are now checked only if the file has a tombstone from after
-the backup, since a purge keeps the newer half. By the code, a version is still missed if a split, an erasure or new writes have removed all of that half. That was not run, and has no case.
+**Missed at first.** The versions of a file of release 0.4.0 were checked only if it had a tombstone from after the backup, since a purge keeps the newer half. But a split, an erasure or new writes
+can remove that half. They are now always checked, and `TestVersionWhoseDeletionMayBePurgedIsReported` runs each case without a horizon too.
+
+So with such a file, a write to a versioned bucket after the restore can make `recover` exit with 1 although all is merged. That release's fixture has one, and its test now expects the report.
+The version that became noncurrent cannot be matched with the returned one, whose ID is encrypted: the records would look the same if it were an older version that the replica has deleted.

@@ -105,7 +105,14 @@ func (f *fixture) waitForReturnedReplicas() {
 
 func (f *fixture) checkReturnedReplicas() {
 	f.waitForReturnedReplicas()
-	f.RunCLI("partition", "returned", "recover", "--yes")
+	expectedExitCode, expectedMessage := 0, ""
+	if hasTombstoneHorizon := filepath.Base(f.t.Name()) >= "0.5"; !hasTombstoneHorizon {
+		// The version of olga's note that became noncurrent after the restore cannot be matched with the returned one, whose ID is encrypted.
+		expectedExitCode, expectedMessage = 1, "recovered 1 object; did not recover 1 object that may have been changed or deleted later"
+	}
+	if result := f.TryCLI("partition", "returned", "recover", "--yes"); result.ExitCode != expectedExitCode || !strings.Contains(result.Stderr, expectedMessage) {
+		f.t.Fatalf("partition returned recover = %+v, expected exit code %d and %q", result, expectedExitCode, expectedMessage)
+	}
 	f.checkObject(f.expected.Version3.ReturnedObject)
 }
 

@@ -44,8 +44,6 @@ func (s *objectSet) contains(user wire.StorageID, objectID []byte) bool {
 // replicaContents holds the object IDs and the record keys of a returned replica, including those of tombstones.
 type replicaContents struct {
 	objects, keys objectSet
-	// lastDeletionIndex is the log index of the newest tombstone.
-	lastDeletionIndex uint64
 }
 
 // addObject also adds the noncurrent key of the current version among items.
@@ -53,9 +51,7 @@ func (c *replicaContents) addObject(items []*export.Item) {
 	c.objects.add(items[0].User, getObjectID(items[0]))
 	for _, item := range items {
 		c.keys.add(item.User, item.Record.Key)
-		if version := export.ParseVersion(item.Record); version.Deleted {
-			c.lastDeletionIndex = max(c.lastDeletionIndex, storageapi.GetEntryIndex(version.Revision))
-		} else if version.IsCurrent() {
+		if version := export.ParseVersion(item.Record); !version.Deleted && version.IsCurrent() {
 			c.keys.add(item.User, storageapi.NewNoncurrentKey(version.Key, version.Label.ID))
 		}
 	}
@@ -135,9 +131,6 @@ func (m *Merge) inferDeletions(entries []*export.Item, contents *replicaContents
 // that may be among the partition's first contents, and of which contents has neither a record nor a tombstone.
 func (m *Merge) checkUnmatchedVersions(ctx context.Context, entries []*export.Item, contents *replicaContents, readObject objectReader) error {
 	user, limit := entries[0].User, cmp.Or(m.PartitionBase.SequenceLimit, math.MaxUint64)
-	if source, _ := m.PartitionBase.FindSource(user); m.TombstoneHorizon == unknownHorizon && contents.lastDeletionIndex <= source.Position.Index {
-		return nil // A purge keeps the newer half of the tombstones.
-	}
 	filledIndex, err := m.Target.GetFilledIndex(user)
 	if err != nil {
 		return err

@@ -85,15 +85,17 @@ func TestVersionWhoseDeletionMayBePurgedIsReported(t *testing.T) {
 		"later versions without a limit":  {"o=2 o1", "=4 3 2 o1", 0, 1},
 	} {
 		target := entryTarget{entries: parseRecords(c.stored, 5, 20)}
-		m := Merge{History: History{PartitionBase: newBase("a", 2, 100), Replica: placement.ReturnedReplica{LastTerm: 2, LastIndex: 200}}, Target: target, TombstoneHorizon: 150}
-		m.PartitionBase.SequenceLimit = c.sequenceLimit << 56 // parseRecords puts a version's digit in the high byte.
 		var contents replicaContents
 		for _, record := range parseRecords(c.returned, 50, 120) {
 			contents.addObject([]*export.Item{{Record: record}})
 		}
-		err := m.visitPurgedDeletions(t.Context(), &contents, target.readObject, func([]*export.Item) { t.Errorf("%s: the object was deleted", name) })
-		if err != nil || m.summary.UnorderedObjects != c.expectedUnorderedCount {
-			t.Errorf("%s: summary = %+v, %v; expected %d unordered", name, m.summary, err, c.expectedUnorderedCount)
+		for _, horizon := range []uint64{150, unknownHorizon} {
+			m := Merge{History: History{PartitionBase: newBase("a", 2, 100), Replica: placement.ReturnedReplica{LastTerm: 2, LastIndex: 200}}, Target: target, TombstoneHorizon: horizon}
+			m.PartitionBase.SequenceLimit = c.sequenceLimit << 56 // parseRecords puts a version's digit in the high byte.
+			err := m.visitPurgedDeletions(t.Context(), &contents, target.readObject, func([]*export.Item) { t.Errorf("%s: the object was deleted", name) })
+			if err != nil || m.summary.UnorderedObjects != c.expectedUnorderedCount {
+				t.Errorf("%s, horizon %d: summary = %+v, %v; expected %d unordered", name, horizon, m.summary, err, c.expectedUnorderedCount)
+			}
 		}
 	}
 }
