@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/controller/volumes"
@@ -33,6 +34,8 @@ type command struct {
 	PolicyChanges  map[string]int64   `json:"policy,omitempty"`
 	SubmitJob      *backup.Submission `json:"submit_job,omitempty"`
 	FinishJob      *backup.Outcome    `json:"finish_job,omitempty"`
+	// ArchivedDamage may accompany Initialize. It needs wire.ClusterVersion4.
+	ArchivedDamage layers.DamageList `json:"archived_damage,omitempty"`
 	// SaveJobState and SetRepository need wire.ClusterVersion2.
 	SaveJobState  *backup.JobState `json:"save_job_state,omitempty"`
 	SetRepository string           `json:"set_repository,omitempty"`
@@ -110,6 +113,7 @@ func (m *machine) applyChange(logIndex uint64, c *command) any {
 		m.jobs.CreatedAt = c.Time
 	}
 	if c.Initialize != nil && c.Initialize.IsRebuilt && m.topology.Version.HistoryID == 0 {
+		m.jobs.Damage = c.ArchivedDamage
 		if c.ArchivedPolicy != nil {
 			m.policy = *c.ArchivedPolicy
 		} else {

@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -32,11 +33,13 @@ type recoveryState struct {
 	// Policy is nil if none was saved.
 	Policy       *adminapi.Policy `json:"policy"`
 	RemovedNodes []placement.Node `json:"removed_nodes,omitempty"`
+	// BackupDamage is backup.Queue.Damage. It is empty below wire.ClusterVersion4.
+	BackupDamage layers.DamageList `json:"backup_damage,omitempty"`
 }
 
 // isEqual compares the removed nodes by their count, since removals are permanent.
 func (s *recoveryState) isEqual(other *recoveryState) bool {
-	return reflect.DeepEqual(s.Policy, other.Policy) && len(s.RemovedNodes) == len(other.RemovedNodes)
+	return reflect.DeepEqual(s.Policy, other.Policy) && len(s.RemovedNodes) == len(other.RemovedNodes) && slices.Equal(s.BackupDamage, other.BackupDamage)
 }
 
 // indexedRecoveryState is the recoveryState after the entry at logIndex.
@@ -46,10 +49,14 @@ type indexedRecoveryState struct {
 }
 
 func (l *leader) getRecoveryState() (current *indexedRecoveryState) {
+	version := l.getClusterVersion()
 	l.machine.read(func() {
 		current = &indexedRecoveryState{
 			recoveryState: recoveryState{Policy: new(l.machine.policy), RemovedNodes: l.machine.topology.ListRemovedNodes()},
 			logIndex:      l.machine.appliedIndex,
+		}
+		if version >= wire.ClusterVersion4 {
+			current.BackupDamage = l.machine.jobs.Damage
 		}
 	})
 	return current
@@ -139,7 +146,7 @@ func (l *leader) addRecoveryState(ctx context.Context, first *command) error {
 	loaded, err := l.loadRecoveryState(ctx)
 	// The key archive may predate the removal of a key node that the recovery relies on.
 	voters := l.group.GetStatus().Membership.Voters
-	first.ArchivedPolicy = loaded.Policy
+	first.ArchivedPolicy, first.ArchivedDamage = loaded.Policy, loaded.BackupDamage
 	first.Initialize.RemovedNodes = slices.DeleteFunc(loaded.RemovedNodes, func(node placement.Node) bool {
 		return slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool { return voter.Node() == node.ID() })
 	})

@@ -161,3 +161,18 @@ func TestEarlierBackupFillsTheRangesThatDamageLeftOut(t *testing.T) {
 	d.checkObjects()
 	d.expectFailure("hexadecimal bounds", "restore", earlier.ID, "--range", "80-40", "--yes")
 }
+
+func TestBackupAfterKeyServiceRecoveryReplacesAKnownDamagedFile(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 1)
+	d.putPhotos(d.userIDs)
+	damaged := d.createBackup()
+	path := d.listFiles("blobs/*/*/*")[0]
+	harness.RequireNoError(t, harness.FlipBit(path, 100))
+	d.expectFailure(filepath.Base(path), "verify", damaged.ID)
+	// A change of the policy returns once the key archive has the controller's recovery state.
+	d.RunCLI("policy", "--max-moves-per-node", "7")
+	d.recoverKeyService()
+	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+	d.RunCLI("backup", "verify", d.createBackup().ID)
+}
