@@ -61,7 +61,7 @@ type Cluster interface {
 
 // KeyService is the part of keyclient.Client that a Coordinator uses.
 type KeyService interface {
-	WaitUntilArchived(ctx context.Context) error
+	WaitForArchivedUsers(ctx context.Context) (keyapi.ArchivedUsers, error)
 	ListErased(ctx context.Context, after keyapi.FeedPosition) (keyapi.ErasedPage, error)
 	ListUsers(ctx context.Context, cursor string, limit int) (keyapi.UserPage, error)
 	ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, error)

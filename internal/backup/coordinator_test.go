@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -20,7 +21,10 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
-const secondsPerDay = 24 * 3600
+const (
+	secondsPerDay         = 24 * 3600
+	testListingChunkCount = 5
+)
 
 // testCluster is a coordinator and a worker of one partition.
 type testCluster struct {
@@ -66,10 +70,13 @@ func (c *testCluster) GetClusterVersion() wire.ClusterVersion {
 }
 func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID { return []wire.NodeID{c.node} }
 func (c *testCluster) SaveJobState(context.Context, JobState) error { return nil }
-func (c *testCluster) WaitUntilArchived(context.Context) error      { return nil }
 func (c *testCluster) IsLeader(wire.PartitionID) bool               { return true }
 func (c *testCluster) GetRange() wire.Range                         { return wire.Range{} }
 func (c *testCluster) GetLostSpans() storageapi.SpanSet             { return nil }
+
+func (c *testCluster) WaitForArchivedUsers(context.Context) (keyapi.ArchivedUsers, error) {
+	return keyapi.ArchivedUsers{ListingChunkCount: new(uint64(testListingChunkCount))}, nil
+}
 
 func (c *testCluster) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
 

@@ -57,10 +57,11 @@ func (r *jobRun) completeBackup(ctx context.Context, manifest *Manifest) error {
 	}
 	keyContext, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	if err := r.Keys.WaitUntilArchived(keyContext); err != nil {
+	archived, err := r.Keys.WaitForArchivedUsers(keyContext)
+	if err != nil {
 		return fmt.Errorf("the key archive does not hold the keys of the backup's users: %w", err)
 	}
-	manifest.WrittenBytes = r.state.Result.WrittenBytes
+	manifest.WrittenBytes, manifest.ListingChunkCount = r.state.Result.WrittenBytes, archived.ListingChunkCount
 	return r.writeManifest(ctx, manifest)
 }
 
@@ -202,7 +203,7 @@ func (c *creation) buildManifest(isUnfinished bool) *Manifest {
 	defer c.mutex.Unlock()
 	manifest := &Manifest{
 		ID: c.job.ID, ClusterID: c.Settings.ClusterID, WrittenBytes: c.state.Result.WrittenBytes, LostObjects: c.state.Result.DamagedObjects,
-		StartedAt: c.job.SubmittedAt, FinishedAt: time.Now().UTC(), EarlierIDs: c.earlierIDs, Format1IDs: c.format1IDs,
+		StartedAt: c.job.SubmittedAt, EarlierIDs: c.earlierIDs, Format1IDs: c.format1IDs,
 	}
 	if isUnfinished {
 		manifest.IsUnfinished, manifest.Done = true, c.state.Done

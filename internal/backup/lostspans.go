@@ -32,7 +32,7 @@ func (r *jobRun) findUnusedSpans(ctx context.Context, manifest *Manifest) (stora
 		}
 		for _, user := range page.Users {
 			// A diverged user has the spans of another backup, which may be a later one.
-			isNew := r.state.Result.DivergedUsers == 0 && manifest.isFinishedBefore(user.CreatedAt)
+			isNew := r.state.Result.DivergedUsers == 0 && manifest.predatesUser(user)
 			if span := storageapi.NewPrefixSpan(user.StorageID, nil); !isNew && incomplete.Overlaps(span) {
 				used = append(used, span)
 			}

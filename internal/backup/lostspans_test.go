@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -25,16 +24,16 @@ func TestUserWhoIsNewerThanTheBackupGetsNoLostSpan(t *testing.T) {
 	manifest := testutil.RequireValue(c.coordinator.LocateBackup(t.Context(), c.createBackups(1))).Manifest
 	for name, test := range map[string]struct {
 		manifest          *Manifest
-		creationDelay     time.Duration
+		chunkIndex        uint64
 		divergedUserCount uint64
 		expectsSpan       bool
 	}{
-		"new user":                {manifest, time.Hour, 0, false},
-		"within the clock offset": {manifest, wire.MaxClockOffset, 0, true},
-		"diverged users":          {manifest, time.Hour, 1, true},
-		"no FinishedAt":           {&Manifest{}, time.Hour, 0, true},
+		"new user":                    {manifest, testListingChunkCount, 0, false},
+		"last user before the backup": {manifest, testListingChunkCount - 1, 0, true},
+		"diverged users":              {manifest, testListingChunkCount, 1, true},
+		"no ListingChunkCount":        {&Manifest{}, testListingChunkCount, 0, true},
 	} {
-		user := keyapi.ListedUser{StorageID: wire.StorageID{1}, CreatedAt: manifest.FinishedAt.Add(test.creationDelay)}
+		user := keyapi.ListedUser{StorageID: wire.StorageID{1}, ChunkIndex: test.chunkIndex}
 		c.coordinator.Keys = singleUserKeyService{user: user}
 		run := &jobRun{Coordinator: c.coordinator}
 		run.state.Result.IncompleteRanges, run.state.Result.DivergedUsers = appendRanges(nil, []wire.Range{{}}), test.divergedUserCount

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -40,8 +41,8 @@ type Manifest struct {
 	WrittenBytes int64          `json:"written_bytes"`
 	// StartedAt is the SubmittedAt of the backup's job.
 	StartedAt time.Time `json:"started_at,omitzero"`
-	// FinishedAt is when the manifest was built. Releases up to 0.4.0 wrote none.
-	FinishedAt time.Time `json:"finished_at,omitzero"`
+	// ListingChunkCount is that of keyapi.ArchivedUsers after the last user was copied. Releases up to 0.4.0 wrote none.
+	ListingChunkCount *uint64 `json:"listing_chunk_count,omitempty"`
 	// LostObjects counts the records of which no replica had an intact copy.
 	LostObjects uint64 `json:"lost_objects,omitempty"`
 	// Entries are sorted. Those of a finished backup cover every storage ID.
@@ -67,9 +68,9 @@ func (s storedBackup) getTime() time.Time {
 	return s.StartedAt
 }
 
-// isFinishedBefore reports whether the backup is known to have ended before eventTime, which is from another node's clock.
-func (m *Manifest) isFinishedBefore(eventTime time.Time) bool {
-	return !m.FinishedAt.IsZero() && eventTime.Sub(m.FinishedAt) > wire.MaxClockOffset
+// predatesUser reports whether the backup is known to have ended before user was created.
+func (m *Manifest) predatesUser(user keyapi.ListedUser) bool {
+	return m.ListingChunkCount != nil && user.ChunkIndex >= *m.ListingChunkCount
 }
 
 // IsFormat1 reports whether package chains reads the backup.

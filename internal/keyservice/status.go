@@ -18,12 +18,12 @@ const archiveBarrierTimeout = 5 * time.Second
 
 func (c leaderCall) getStatus(struct{}) (keyapi.Status, error) { return c.buildStatus(), nil }
 
-func (c leaderCall) waitUntilArchived(struct{}) (struct{}, error) {
+func (c leaderCall) waitUntilArchived(struct{}) (keyapi.ArchivedUsers, error) {
 	view := c.state.View()
 	if !c.archiver.waitForSequence(c.ctx, view.Mark.Sequence, archiveBarrierTimeout) {
-		return struct{}{}, fmt.Errorf("the key archive is %w: %+v", wire.ErrUnavailable, c.archiver.getStatus(view))
+		return keyapi.ArchivedUsers{}, fmt.Errorf("the key archive is %w: %+v", wire.ErrUnavailable, c.archiver.getStatus(view))
 	}
-	return struct{}{}, nil
+	return keyapi.ArchivedUsers{ListingChunkCount: new(view.ListingChunkCount)}, nil
 }
 
 // buildStatus reads only memory.

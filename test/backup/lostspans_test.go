@@ -192,3 +192,28 @@ func (d *dataset) deleteLostSpans(userIDs ...string) {
 		}
 	}
 }
+
+func TestUserCreatedImmediatelyAfterADamagedBackupIsServed(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 32)
+	damaged := d.createBackup()
+	laterIDs := make([]string, 16)
+	for index := range laterIDs {
+		laterIDs[index] = fmt.Sprint("later-user-", index)
+	}
+	d.CreateUsers(laterIDs...)
+	d.removeRecordFiles(damaged.ID)
+	d.fillFromDamagedBackup(damaged.ID)
+	for _, userID := range d.userIDs {
+		d.expectLostListing(userID)
+	}
+	for _, userID := range laterIDs {
+		harness.WaitUntil(t, userID+" is served", func() error {
+			_, err := d.s3.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: &userID}, disableRetries)
+			if err != nil && strings.Contains(err.Error(), "damaged part of a backup") {
+				t.Fatalf("the listing of %s = %v, expected no lost span", userID, err)
+			}
+			return err
+		})
+	}
+}

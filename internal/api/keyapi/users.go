@@ -61,6 +61,14 @@ type ListedUser struct {
 	ID        string         `json:"id"`
 	StorageID wire.StorageID `json:"storage_id"`
 	CreatedAt time.Time      `json:"created_at"`
+	// ChunkIndex is the position of the user's chunk in the listing, which is append-only.
+	ChunkIndex uint64 `json:"chunk_index,omitempty"`
+}
+
+// ArchivedUsers is the reply of MethodWaitUntilArchived.
+type ArchivedUsers struct {
+	// ListingChunkCount exceeds the ListedUser.ChunkIndex of each user who existed before the call. It is nil from releases up to 0.4.0.
+	ListingChunkCount *uint64 `json:"listing_chunk_count,omitempty"`
 }
 
 // ListUsersRequest is the payload of MethodListUsers.

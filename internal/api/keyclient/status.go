@@ -23,8 +23,13 @@ func (c *Client) GetTrust(ctx context.Context) (json.RawMessage, error) {
 // acknowledged before the call, which completes a data backup. It returns at
 // once if no archive is configured. Every role may call it.
 func (c *Client) WaitUntilArchived(ctx context.Context) error {
-	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneControl, keyapi.MethodWaitUntilArchived, struct{}{})
+	_, err := c.WaitForArchivedUsers(ctx)
 	return err
+}
+
+// WaitForArchivedUsers is WaitUntilArchived, and also returns the extent of the archived user listing.
+func (c *Client) WaitForArchivedUsers(ctx context.Context) (keyapi.ArchivedUsers, error) {
+	return transport.CallJSON[keyapi.ArchivedUsers](ctx, c.leader, transport.LaneControl, keyapi.MethodWaitUntilArchived, struct{}{})
 }
 
 // ConfirmNode passes an administrator's confirmation of a seal store to the leader.

@@ -46,7 +46,7 @@ func (u *Unlocked) readListingChunk(index uint64) (entries [][]byte, createdAt t
 }
 
 // appendListedUser appends the user of entry if she is live.
-func (u *Unlocked) appendListedUser(users []keyapi.ListedUser, entry []byte, createdAt time.Time) ([]keyapi.ListedUser, error) {
+func (u *Unlocked) appendListedUser(users []keyapi.ListedUser, entry []byte, chunkIndex uint64, createdAt time.Time) ([]keyapi.ListedUser, error) {
 	err := u.state.Tree().VisitSubjects(entry[:listingSubjectBytes], func(subject wire.Subject) error {
 		key, userState, err := u.LookupUser(subject)
 		if userState != keyapi.UserExists {
@@ -55,7 +55,7 @@ func (u *Unlocked) appendListedUser(users []keyapi.ListedUser, entry []byte, cre
 		defer key.Destroy()
 		userID := decodeListingEntry(entry, key)
 		if derived, _ := u.DeriveSubject(userID); derived == subject {
-			users = append(users, keyapi.ListedUser{ID: userID, StorageID: key.StorageID(), CreatedAt: createdAt})
+			users = append(users, keyapi.ListedUser{ID: userID, StorageID: key.StorageID(), CreatedAt: createdAt, ChunkIndex: chunkIndex})
 		}
 		return nil
 	})
@@ -78,7 +78,7 @@ func (u *Unlocked) ListUsers(request keyapi.ListUsersRequest) (page keyapi.UserP
 				page.NextCursor = strconv.FormatUint(chunkIndex*listingChunkEntryCount+entryIndex, 10)
 				return page, nil
 			}
-			page.Users, err = u.appendListedUser(page.Users, entries[entryIndex], createdAt)
+			page.Users, err = u.appendListedUser(page.Users, entries[entryIndex], chunkIndex, createdAt)
 		}
 		if err != nil {
 			return keyapi.UserPage{}, err
