@@ -292,6 +292,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-32: one unreadable file stopped every backup, or kept a restore from ending](RESTORE-32-unreadable-file.md)
 - [RESTORE-33: a deposed leader's late manifest could name pruned files](RESTORE-33-late-manifest.md)
 - [RESTORE-34: a prune deleted the last intact backup](RESTORE-34-prune-of-last-intact-backup.md)
+- [RESTORE-35: `restore --range` brings back a deleted version](RESTORE-35-range-revives-version.md)
+- [RESTORE-36: `key-service recover` forgot the damaged backup files](RESTORE-36-forgotten-damage.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

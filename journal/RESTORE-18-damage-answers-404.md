@@ -25,12 +25,14 @@ include the settings, even if there were none. A damaged restore lists all users
 
 - `restore EARLIER --range` removed the spans of a user whom EARLIER predates, so GET got 404 and versioning was off. An earlier backup now resolves only the users of whom it
   has an item; an empty user needs `damage delete`. Test: `TestBackupThatPredatesAUserKeepsItsLostSpan`.
-- Users who were created between the loss and the restore got spans, and could not write. A manifest now records when the backup ended, and later users get none. The two times
-  may be from different clocks, so users of the first 15 minutes still get 503 until `damage delete`. So do all if the backup is from 0.4.0, or if users have diverged.
-  Test: `TestUserWhoIsNewerThanTheBackupGetsNoLostSpan`.
+- Users who were created between the loss and the restore got spans, and could not write. A manifest now records the length of the key service's append-only user listing, and
+  later users get none. A first version compared the times of two clocks, and so left out the users of the first 15 minutes.
+  Tests: `TestUserWhoIsNewerThanTheBackupGetsNoLostSpan`, `TestUserCreatedImmediatelyAfterADamagedBackupIsServed`.
 - `restore EARLIER --range` no longer brings back the earlier content of an overwritten photo whose newer file is damaged, because the newer version exists. Replacing it would
-  destroy a version that may still be repaired, so that stays. The error now says to run `damage delete` first.
+  destroy a version that may still be repaired, so that stays. The error now says to run `damage delete` first, and in a run with damaged chunks the earlier content was then restored.
+- `--range` brought back a deleted version: [RESTORE-35](RESTORE-35-range-revives-version.md).
 
-**Lead.** That tester saw once that `--range` brought back a version whose deletion is in an intact later layer. It was not investigated.
+**Open.** A backup of release 0.4.0 or earlier records neither its users nor its end, and a diverged user may have the spans of a later backup. New users then still get spans, because
+a wrong guess would answer 404 for lost objects. Case: `user-newer-than-damaged-backup-gets-503.sh`.
 
 **Permission.** Key nodes may now call `MethodListUsers`, which a restore uses for its lost spans.

@@ -24,5 +24,6 @@ or if the later write sorts before a returned version.
   that was then tagged or that has no label, since its record looks the same.
 - Deleting the absent version `ff…f` wrote the marker of `restore --overwrite`, which hid all returned versions. That request now leaves no tombstone.
 
-**Remainder.** That tester also saw needless reports, for 6 of 720 objects: the replica has deleted a null version, or one tagged before the backup, and a client writes after the restore.
+**Open.** That tester also saw needless reports, for 6 of 720 objects: the replica has deleted a null version, or one tagged before the backup, and a client writes after the restore.
 That write rewrites the version as noncurrent, so its record no longer shows whether a client had replaced or tagged it since the restore. Repeating the deletion could lose that change.
+A fix needs the restored label in each rewritten record. Case: `returned-deletion-of-tagged-version-conflicts.sh`, which passes without the tags.

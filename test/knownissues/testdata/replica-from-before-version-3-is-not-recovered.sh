@@ -7,7 +7,6 @@
 . "$(dirname "$0")/case.sh"
 [ -x "${PREVIOUS_BINARY:-}" ] || fail_setup "set PREVIOUS_BINARY to a binary of release 0.3.0"
 start_storage_node() { start_node "storage-$1" storage $((BASE_PORT + 10 + $1)) --data-dir "$WORK_DIRECTORY/${2:-data}/storage-$1"; }
-is_at_version_4() { run_cli status | grep -q ', version 4,'; }
 has_returned_replica() { run_cli partition returned list | grep -q storage-1; }
 finish_upgrade() {
   stop_nodes TERM gateway-1 && start_gateway 1
