@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,8 @@ type archiver struct {
 	// writer is nil from a failure until the archive is open again.
 	writer    atomic.Pointer[archive.Writer]
 	creations pendingCreations
+	// inheritedUsers are those that earlier terms created. It is nil once the archive has them.
+	inheritedUsers atomic.Pointer[archive.UnarchivedUsers]
 
 	mutex sync.Mutex
 	// requestedSequence is the largest sequence that a caller waits for.
@@ -57,6 +60,21 @@ type archiver struct {
 	// The term serves while isServingRequested is set and conflict is empty.
 	isServingRequested bool
 	conflict           string
+}
+
+// start runs the archiver. The time that the term took to open the root does not count as the archive's lag.
+func (a *archiver) start() {
+	if a.term.archive != nil {
+		a.inheritedUsers.Store(a.term.machine.unarchived.FindUnarchivedUsers(a.term.state.View()))
+	}
+	a.updateStatus(func() { a.currentAt = time.Now() })
+	a.term.logic.Go(a.run)
+}
+
+// mayLackAnyUser reports whether the creation of one of userIDs, in this or an earlier term, may be unarchived.
+func (a *archiver) mayLackAnyUser(userIDs []string) bool {
+	inherited := a.inheritedUsers.Load()
+	return a.creations.containsAny(userIDs) || (inherited != nil && slices.ContainsFunc(a.term.unlocked.DeriveSubjects(userIDs), inherited.MayContain))
 }
 
 func (a *archiver) run() {
@@ -207,6 +225,9 @@ func (a *archiver) publishProgress(ctx context.Context, writer *archive.Writer) 
 		sequence = writer.GetArchivedSequence()
 		a.term.logic.SetArchivedSequence(sequence)
 		a.term.machine.unarchived.Trim(sequence)
+		if users := a.inheritedUsers.Load(); users != nil && sequence >= users.Sequence {
+			a.inheritedUsers.Store(nil)
+		}
 		if a.lastError = writer.CheckHealth(); sequence != 0 {
 			a.conflict = ""
 		}

@@ -125,3 +125,43 @@ func TestKeyOfNewUserIsServedOnlyAfterTheWaitForTheArchive(t *testing.T) {
 		t.Errorf("the unarchived key was served with the archive %s behind, expected at least %s", lag, maxCreationLag)
 	}
 }
+
+func TestNewLeaderWaitsForTheArchiveBeforeItServesAnUnarchivedKey(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 3
+	repositories := make(chan *blockingRepository, nodeCount)
+	c := startCluster(t, nodeCount, func(c *testCluster) {
+		c.instrumentNode = func(n *node) {
+			files := &blockingRepository{Repository: n.archive.Repository}
+			n.archive.Repository = files
+			repositories <- files
+		}
+	})
+	c.waitUntilHealthy(c.nodes...)
+	testutil.WaitUntil(t, testTimeout, "the archive is recoverable", func() bool { return c.getStatus().Archive.Recoverable })
+	blockedAt := time.Now()
+	for range nodeCount {
+		files := <-repositories
+		files.blocksSegments.Store(true)
+		files.blocksBases.Store(true)
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	var creation sync.WaitGroup
+	creation.Go(func() { _, _ = c.client.CreateUsers(ctx, []string{"marek"}) })
+	testutil.WaitUntil(t, testTimeout, "the creation is applied", func() bool {
+		users, err := c.client.CheckUsers(c.ctx, []string{"marek"})
+		return err == nil && users[0].State == keyapi.UserExists
+	})
+	// A retry of the creation would make the user pending on the new leader.
+	cancel()
+	creation.Wait()
+	c.stopNodes(c.findLeader())
+	testutil.WaitUntil(t, testTimeout, "the new leader serves the key", func() bool {
+		_, err := c.lookupStorageID("marek")
+		return err == nil
+	})
+	if delay := time.Since(blockedAt); delay < maxCreationLag {
+		t.Errorf("the unarchived key was served %s after the repository was blocked, expected at least %s", delay, maxCreationLag)
+	}
+}

@@ -27,7 +27,7 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	reply = wire.AppendUint64(reply, view.GetFeedPosition(view.RevocationCount))
 	results, err := c.wrapUserKeys(userIDs, cipher)
 	// A recovery that loses a key also loses every write that was acknowledged under it.
-	if err == nil && c.archiver.creations.containsAny(userIDs) {
+	if err == nil && c.archiver.mayLackAnyUser(userIDs) {
 		err = c.archiver.waitUnlessUnavailable(c.ctx, c.state.View().Mark.Sequence)
 	}
 	for index := range results {

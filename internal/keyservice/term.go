@@ -48,7 +48,7 @@ func (t *term) Start() bool {
 	if !t.retryUntilDone("store initial access key", t.storeInitialAccessKey) {
 		return false
 	}
-	t.logic.Go(t.archiver.run)
+	t.archiver.start()
 	if !t.archiver.startServing() {
 		return false
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -79,6 +80,49 @@ func (b *Buffer) dropOldest() {
 	b.sizeBytes -= len(b.commands[0].data)
 	b.commands[0] = bufferedCommand{}
 	b.commands = b.commands[1:]
+}
+
+// UnarchivedUsers are the users that a state has and the archive may lack, until that reaches Sequence.
+type UnarchivedUsers struct {
+	Sequence uint64
+	subjects map[wire.Subject]bool
+	// isPartial means that some commands have left the buffer, so any user may be unarchived.
+	isPartial bool
+}
+
+// MayContain reports whether the archive may lack subject.
+func (u *UnarchivedUsers) MayContain(subject wire.Subject) bool {
+	return u.isPartial || u.subjects[subject]
+}
+
+// FindUnarchivedUsers returns the users whose creation is not known to be archived, or nil if there
+// are none. view must be that of the last appended command.
+func (b *Buffer) FindUnarchivedUsers(view *state.View) *UnarchivedUsers {
+	b.mutex.Lock()
+	startSequence, commands := b.start.Sequence, slices.Clone(b.commands)
+	b.mutex.Unlock()
+	archivedSequence := b.getKnownSequence(view)
+	users := &UnarchivedUsers{Sequence: view.Mark.Sequence, subjects: map[wire.Subject]bool{}, isPartial: startSequence > archivedSequence}
+	for _, buffered := range commands {
+		if buffered.end.Sequence <= archivedSequence {
+			continue
+		}
+		command, _ := state.Decode(buffered.data) // An undecodable command has created no user.
+		if creation, isCreation := command.(*state.CreateUsers); isCreation {
+			for _, user := range creation.Update.Users {
+				users.subjects[user.Subject] = true
+			}
+		}
+	}
+	if !users.isPartial && len(users.subjects) == 0 {
+		return nil
+	}
+	return users
+}
+
+// getKnownSequence returns the largest sequence that b or view knows the archive to have held.
+func (b *Buffer) getKnownSequence(view *state.View) uint64 {
+	return max(view.Archive.Sequence, view.Archive.OriginSequence, b.GetArchivedSequence())
 }
 
 // countBytesAfter returns the size of the buffered commands after sequence.

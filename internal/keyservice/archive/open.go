@@ -62,8 +62,7 @@ type Source struct {
 // getExpectedSequence returns a sequence that the archive is known to have held. It
 // is zero only if the archive has yet to be created.
 func (s Source) getExpectedSequence() uint64 {
-	record := s.State.View().Archive
-	expected := max(record.Sequence, record.OriginSequence, s.Buffer.GetArchivedSequence())
+	expected := s.Buffer.getKnownSequence(s.State.View())
 	if s.HasArchive {
 		return max(expected, 1)
 	}
