@@ -5,10 +5,12 @@
 - **Cause:** both planners judged a destination by its heartbeats. No move of a partition was cancelled, and repairs waited for the destination's move slots.
 - **Fix:** if the controller's dial of a node fails, or the node reports stale replicas, up to three storage nodes in different zones dial it. It is unreachable once two of them fail in two successive checks.
   It then gets no replica, its moves are cancelled or redirected, and its open volumes are paused. It stays up, so no repair starts. A drain also cancels the moves of partitions to its node.
-  A volume with one dead and one unreachable member is repaired once the copy has the digest that the unreachable, complete member reports.
+  A volume with one dead and one unreachable member is repaired from the third. Unless the copy has the digest of that unreachable, complete member, the volume is
+  *possibly incomplete*, as after two dead members, until one of the two is merged. Neither node is safe to stop or removable meanwhile.
 - **Tests:** `TestUnreachableNodeBlocksNeitherRepairNorItsDrain`, `TestMovesToUnusableNodeAreCancelledWithoutCopies`, `TestRepairAvoidsUnreachableNode`, `TestUnreachableNodeGetsNoVolumesAndLosesNone`
-  and `TestRepairWithUnreachableMemberEndsOnlyIfDigestsMatch`.
+  and `TestRepairWithUnreachableMemberIsCompleteOnlyIfDigestsMatch`.
 - **Cost:** one RPC, sent only about suspected nodes; nothing replicated. Checks are 10 s apart, and each new controller leader needs two, so it uses the node until then. Nodes of 0.4.0 dial for nobody.
-- **Limits:** a volume whose one member is dead while another reaches no storage node in either direction waits for one of them, and so does that node's drain.
+- **Limits:** the drain of a node that reaches no other storage node does not end, because it cannot confirm that the members hold its chunks.
   A node that holds only blobs, and that the controller can dial, is never suspected; its moves end as stalled.
+- **Wrong guess:** the first fix waited for the matching digest. A member that is isolated in both directions never becomes complete, so its volumes were not repaired.
 - **Rejected:** planning on the controller's dials alone. A fault of its own links would have stopped every repair and paused every volume.

@@ -146,6 +146,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [DISK-24: compaction dropped values after an hour of read errors](DISK-24-long-read-outage.md)
 - [DISK-25: a blob replica loaded what a failed sync had left in the page cache](DISK-25-failed-sync-in-page-cache.md)
 - [DISK-27: a node that accepted no connection stopped the repair of every partition](DISK-27-unreachable-destination.md)
+- [DISK-28: `safe-to-stop` counted a replica that had just reported damage](DISK-28-damaged-replica-is-current.md)
+- [DISK-29: a drain counted dead and full nodes among those that remain](DISK-29-drain-beside-dead-or-full-nodes.md)
 - [DISK-30: a snapshot offer invalidated the child of a split on both followers](DISK-30-child-invalidated-by-snapshot.md)
 - [DISK-31: on slow disks a cluster that kept splitting was never reported as repaired](DISK-31-repair-on-slow-disks.md)
 - [ERASE-1: A paused gateway ran attempts that the client had abandoned](ERASE-1-late-copies.md)

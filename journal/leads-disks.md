@@ -9,5 +9,6 @@
 | No test shows that the sweep spares chunks after a key service recovery | Such a test passed with the partition's guard removed, so it was not kept. Why it passed is unknown. |
 | `TestHungOrFailedDisk` failed once | It has not failed again. |
 | A node whose disk is too full to keep a diverged replica closes its whole store | True by reading; not run, and not fixed. Nothing is deleted. |
-| `safe-to-stop` counts a volume replica with a damaged chunk as current, and a drain counts down or full nodes among those that remain | Not run. |
 | One 429 ends the example app's `process_closures` before it stores receipts | Fixed: [ERASE-26](ERASE-26-example-quota.md) |
+| `safe-to-stop` counts a volume replica with a damaged chunk as current | Fixed: [DISK-28](DISK-28-damaged-replica-is-current.md) |
+| A drain counts down or full nodes among those that remain | Fixed: [DISK-29](DISK-29-drain-beside-dead-or-full-nodes.md) |

@@ -237,29 +237,47 @@ func TestVolumesOpenIfMostNodesAreUnreachable(t *testing.T) {
 	}
 }
 
-func TestRepairWithUnreachableMemberEndsOnlyIfDigestsMatch(t *testing.T) {
-	c := newTestCluster(t, 5, 1)
-	c.fill(1 << 30)
-	c.runUntilIdle()
-	records := c.State.ListRecords()
-	record := records[slices.IndexFunc(records, func(record *Record) bool { return record.State == blobapi.VolumeOpen })]
-	dead, unreachable := c.disks[record.Members[0]], c.disks[record.Members[1]]
-	c.resizeVolume(record, 8<<20)
-	c.copyBytesPerSecond = 0
-	dead.node.isDown, dead.node.refusesListings, unreachable.node.refusesListings = true, true, true
-	c.setUnreachable(unreachable.node, true, true)
-	c.runSteps(80)
-	// The unreachable member has synchronized, and now reports a chunk that no other disk can copy.
-	matching := unreachable.replicas[record.ID]
-	differing := matching
-	differing.Digest++
-	unreachable.setReplica(differing)
-	c.copyBytesPerSecond, unreachable.copyProblem = 1<<40, "no further synchronization"
-	if c.runSteps(120); !c.State.GetRecord(record.ID).IsAssignedTo(dead.id) {
-		t.Fatal("the dead member was replaced by a replica that may lack an acknowledged chunk")
-	}
-	unreachable.setReplica(matching)
-	if c.runSteps(120); c.State.GetRecord(record.ID).IsAssignedTo(dead.id) {
-		t.Fatalf("volume = %+v, expected the dead member to be replaced", c.State.GetRecord(record.ID))
+func TestRepairWithUnreachableMemberIsCompleteOnlyIfDigestsMatch(t *testing.T) {
+	for name, isIsolated := range map[string]bool{"accepts no connection": false, "isolated in both directions": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 5, 1)
+			c.fill(1 << 30)
+			c.runUntilIdle()
+			records := c.State.ListRecords()
+			record := records[slices.IndexFunc(records, func(record *Record) bool { return record.State == blobapi.VolumeOpen })]
+			dead, unreachable := c.disks[record.Members[0]], c.disks[record.Members[1]]
+			c.resizeVolume(record, 8<<20)
+			c.copyBytesPerSecond = 0
+			dead.node.isDown, dead.node.refusesListings, unreachable.node.refusesListings = true, true, true
+			if isIsolated {
+				unreachable.copyProblem = "no route to the sources"
+			}
+			c.setUnreachable(unreachable.node, true, true)
+			c.runSteps(80)
+			// The unreachable member reports a chunk that no other disk can copy.
+			matching := unreachable.replicas[record.ID]
+			differing := matching
+			differing.Digest++
+			unreachable.setReplica(differing)
+			c.copyBytesPerSecond, unreachable.copyProblem = 1<<40, "no further synchronization"
+			c.runSteps(120)
+			repaired := c.State.GetRecord(record.ID)
+			if repaired.IsAssignedTo(dead.id) || !slices.Equal(repaired.Unmerged, []blobapi.DiskID{dead.id, unreachable.id}) {
+				t.Fatalf("volume = %+v, expected the dead member to be replaced, and both unlisted members to be unmerged", repaired)
+			}
+			for _, unreachable.node.isDown = range []bool{false, true} {
+				c.runSteps(10)
+				for _, disk := range []*testDisk{dead, unreachable} {
+					if reason := c.assess().CheckSafeToStop([]wire.NodeID{disk.node.id}); !strings.Contains(reason, "may lack chunks") {
+						t.Errorf("reason = %q, expected a refusal because node %s may have the only copy of a chunk", reason, disk.node.id)
+					}
+				}
+			}
+			unreachable.node.isDown = false
+			unreachable.setReplica(matching)
+			if c.runSteps(120); len(c.State.GetRecord(record.ID).Unmerged) > 0 {
+				t.Errorf("volume = %+v with matching digests, expected no unmerged disk", c.State.GetRecord(record.ID))
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package volumes
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -40,6 +41,55 @@ func TestDrainNeedsThreeOtherNodesWithDisks(t *testing.T) {
 	c.changeNodes(c.nodes[:1], func(node *Node) { node.IsDraining = true })
 	if c.assess().CheckDrain(c.nodes[1].id) == "" {
 		t.Error("a second drain is accepted, which leaves two nodes")
+	}
+}
+
+func TestDrainCountsNeitherDeadNorFullNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		downCount, fullCount, stepCount int
+		expectsRefusal                  bool
+	}{
+		"one node down within the repair delay":  {downCount: 1, stepCount: 10},
+		"two nodes down within the repair delay": {downCount: 2, stepCount: 10, expectsRefusal: true},
+		"one node dead":                          {downCount: 1, stepCount: 100, expectsRefusal: true},
+		"one node full":                          {fullCount: 1, stepCount: 10, expectsRefusal: true},
+	} {
+		c := newTestCluster(t, 4, 1)
+		c.fill(1 << 30)
+		for index, n := range []*testNode{c.nodes[3], c.nodes[2]} {
+			n.isDown, n.disks[0].isFull = index < test.downCount, index < test.fullCount
+		}
+		c.runSteps(test.stepCount)
+		if reason := c.assess().CheckDrain(c.nodes[0].id); (reason != "") != test.expectsRefusal {
+			t.Errorf("%s: reason = %q, expected a refusal = %t", name, reason, test.expectsRefusal)
+		}
+		if reason := c.assess().CheckDrain(c.nodes[3].id); reason != "" && test.downCount < 2 {
+			t.Errorf("%s: the drain of that node is refused: %s", name, reason)
+		}
+	}
+}
+
+func TestReplicaIsNotCurrentAfterItReportsADamagedChunk(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	c.fill(1 << 30)
+	c.runUntilIdle()
+	records := c.State.ListRecords()
+	volume := records[slices.IndexFunc(records, func(record *Record) bool { return c.sizes[record.ID] > 0 })].ID
+	reportDamage := func(n *testNode) {
+		report := n.disks[0].replicas[volume]
+		report.Digest, report.ChunkCount, report.DamagedCount = report.Digest+1, report.ChunkCount-1, 1
+		n.disks[0].setReplica(report)
+		c.sendHeartbeat(n)
+	}
+	stopping := []wire.NodeID{c.nodes[0].id}
+	for _, n := range c.nodes[1:] {
+		if reportDamage(n); c.assess().CheckSafeToStop(stopping) == "" {
+			t.Errorf("after damage on node %s, a stop is accepted that leaves fewer than two copies of the chunk", n.id)
+		}
+	}
+	reportDamage(c.nodes[0])
+	if reason := c.assess().CheckSafeToStop(stopping); reason != "" {
+		t.Errorf("a chunk without any intact copy prevents a stop: %s", reason)
 	}
 }
 

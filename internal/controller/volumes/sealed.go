@@ -48,6 +48,16 @@ func (v *volumeModel) matchesUnreachableMember(replica *holder) bool {
 	}) != 0
 }
 
+// getAbsentSlots returns the members for which a move that has copied sources does not wait. An
+// unreachable one counts only if the move replaces a dead member with the copy of a working one.
+func (v *volumeModel) getAbsentSlots(sources blobapi.MemberSet) blobapi.MemberSet {
+	dead := v.getDeadSlots()
+	if sources == 0 || !dead.Has(int(v.IncomingSlot)) {
+		return dead
+	}
+	return dead | v.selectSlots(func(member *diskModel, _ *holder) bool { return member.isUnreachable })
+}
+
 // isEmpty reports whether every chunk that the members have held is known to be deleted.
 func (v *volumeModel) isEmpty() bool {
 	occupied := v.GetOccupiedSlots()
@@ -93,13 +103,13 @@ func (p *planner) isMerged(v *volumeModel, disk blobapi.DiskID) bool {
 }
 
 // advanceMove makes the incoming replica a member once it holds every acknowledged chunk or, if the
-// members that it could not copy are all dead, as much as there is. It cancels a move that cannot finish
+// members that it could not copy are all absent, as much as there is. It cancels a move that cannot finish
 // or is no longer needed.
 func (p *planner) advanceMove(v *volumeModel, next *Record) {
 	disk, replica := p.disks[v.Incoming], v.track.getHolder(v.Incoming)
 	sources := replica.SyncedMembers
 	isComplete, unlisted := v.coversAcknowledgedChunks(sources) || v.matchesUnreachableMember(replica), v.GetOccupiedSlots()&^sources
-	if disk.isLive && replica.SyncedGeneration == v.Generation && (isComplete || unlisted&^v.getDeadSlots() == 0) {
+	if disk.isLive && replica.SyncedGeneration == v.Generation && (isComplete || unlisted&^v.getAbsentSlots(sources) == 0) {
 		next.Volume, next.Complete = v.FinishMove(), next.Complete&^blobapi.MemberSet(0).With(int(v.IncomingSlot))
 		// A listing omits damaged chunks, of which the outgoing member may have the only copy.
 		next.IsRecovered = next.IsRecovered || !v.IntersectsEveryMajority(sources) || v.getDamagedSlots() != 0

@@ -25,7 +25,7 @@ type Assessment struct {
 	model *model
 	// usable holds the disks that can store an upload.
 	usable []*diskModel
-	// unmerged lists, for each node, the volumes that lack something which only an unassigned replica there holds.
+	// unmerged lists, for each node, the volumes that lack something which only a replica there holds.
 	unmerged map[wire.NodeID][]blobapi.VolumeID
 }
 
@@ -102,9 +102,12 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 			a.Counts.DamagedChunks += replica.DamagedCount
 		}
 	}
-	// A live disk reports such a replica itself.
 	for _, id := range v.Unmerged {
-		if disk := m.getDisk(id); !disk.isLive && !disk.isGone(disk.node) && !v.IsAssignedTo(id) {
+		switch disk := m.getDisk(id); {
+		case disk.isGone(disk.node):
+		case v.IsAssignedTo(id):
+			a.unmerged[disk.Node] = append(a.unmerged[disk.Node], v.ID)
+		case !disk.isLive: // A live disk reports an unassigned replica itself.
 			a.unmerged[disk.Node] = append(a.unmerged[disk.Node], v.ID)
 			a.ReplicaCounts[disk.Node]++
 		}
@@ -178,8 +181,17 @@ func (a *Assessment) CheckSafeToStop(stopping []wire.NodeID) string {
 func (a *Assessment) CheckDrain(node wire.NodeID) string {
 	staying := a.model.listStayingDisks()
 	others := slices.DeleteFunc(slices.Clone(staying), func(disk *diskModel) bool { return disk.Node == node })
-	if nodeCount := countDomains(others, (*diskModel).sharesNodeWith); len(others) < len(staying) && nodeCount < blobapi.ReplicaCount {
-		return fmt.Sprintf("draining %q would leave %d nodes with blob disks for %d replicas; add a node first", a.model.Nodes[node].Name, nodeCount, blobapi.ReplicaCount)
+	if len(others) == len(staying) {
+		return ""
+	}
+	name := a.model.Nodes[node].Name
+	// A disk that is down within the repair delay, or has yet to report to this leader, is expected to return.
+	others = slices.DeleteFunc(others, func(disk *diskModel) bool { return disk.isDead || disk.isFull() })
+	if nodeCount := countDomains(others, (*diskModel).sharesNodeWith); nodeCount < blobapi.ReplicaCount {
+		return fmt.Sprintf("draining %q would leave %d nodes with blob disks that work and have space, for %d replicas; add a node first", name, nodeCount, blobapi.ReplicaCount)
+	}
+	if !a.model.canHoldUploads(slices.DeleteFunc(others, func(disk *diskModel) bool { return disk.isDown })) && a.CheckUploadSpace([]wire.NodeID{node}) != "" {
+		return fmt.Sprintf("draining %q would stop uploads, because too many of the other blob disks are full or down", name)
 	}
 	return ""
 }

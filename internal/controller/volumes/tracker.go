@@ -90,6 +90,14 @@ type holder struct {
 	confirmedAt time.Time
 }
 
+// expireConfirmation makes the replica not current until it agrees with the others, or has synchronized again.
+func (h *holder) expireConfirmation(now time.Time) {
+	h.syncedAt = time.Time{}
+	if limit := now.Add(-confirmationTimeout); h.confirmedAt.After(limit) {
+		h.confirmedAt = limit
+	}
+}
+
 func (h *holder) hasChunks() bool { return h.ChunkCount+h.DamagedCount > 0 }
 
 func (h *holder) mayHaveChunks() bool { return h.hasChunks() || h.IsLoading }
@@ -159,6 +167,9 @@ func (t *Tracker) recordReports(heartbeat queuedHeartbeat) {
 			replica.syncedAt = time.Time{}
 		} else if report.SyncCount != replica.SyncCount {
 			replica.syncedAt = now
+		}
+		if report.DamagedCount > replica.DamagedCount {
+			replica.expireConfirmation(now)
 		}
 		if replica.ReplicaReport, replica.fullReportCount = report, t.disks[report.Disk].fullReportCount; report.IsRemoved {
 			replica.fullReportCount = 0
