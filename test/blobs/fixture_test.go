@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -25,6 +26,8 @@ type fixture struct {
 	t       testing.TB
 	network *transporttest.Network
 	client  *blobclient.Client
+	// abandonedWrites has a chunk key for each volume that a write has tried and left. It may hold a copy.
+	abandonedWrites sync.Map
 }
 
 // chunk is an acknowledged chunk, whose data follows from its ID and length.
@@ -60,7 +63,12 @@ func (f *fixture) tryWrite(length int) (chunk, error) {
 	next, err := f.client.ChooseVolume(f.t.Context())
 	for deadline := time.Now().Add(10 * time.Second); ; next, err = f.client.SelectVolume(f.t.Context(), c.volume, true) {
 		if err == nil {
-			c.volume, err = next, f.client.WriteChunk(f.t.Context(), next, c.getHeader(), data)
+			if c.volume != 0 {
+				f.abandonedWrites.Store(c, true)
+			}
+			c.volume = next
+			f.abandonedWrites.Delete(c)
+			err = f.client.WriteChunk(f.t.Context(), next, c.getHeader(), data)
 		}
 		if !errors.Is(err, blobclient.ErrVolumeClosed) || time.Now().After(deadline) {
 			return c, err
@@ -108,10 +116,20 @@ func (f *fixture) waitUntil(description string, isSatisfied func() bool) {
 	testutil.WaitUntil(f.t, blobtest.Timeout, description, isSatisfied)
 }
 
+// deleteAbandonedWrites follows the contract of blobclient.Client.WriteChunk. It keeps those whose deletion fails.
+func (f *fixture) deleteAbandonedWrites() {
+	for key := range f.abandonedWrites.Range {
+		if c := key.(chunk); f.client.DeleteUploads(f.t.Context(), c.volume, blobapi.NewDeletions(c.Upload)) == nil {
+			f.abandonedWrites.Delete(c)
+		}
+	}
+}
+
 // waitForCopies returns once directories hold exactly three intact copies of each of chunks, and nothing else.
 func (f *fixture) waitForCopies(directories []string, chunks []chunk) {
 	f.t.Helper()
 	f.waitUntil("the disks hold three copies of each live chunk and no other", func() bool {
+		f.deleteAbandonedWrites()
 		counts := blobtest.CountCopies(f.t, directories)
 		for _, c := range chunks {
 			if counts[c.ChunkID] != blobapi.ReplicaCount {
