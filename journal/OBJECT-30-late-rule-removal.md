@@ -7,4 +7,10 @@
 - **Test:** `TestLateRuleChangeStartsItsGenerationAtTheProposal`.
 - **Cost:** the leader reads the stored configuration for each change of it.
 - **Still open:** an object comes back if its time falls between that proposal and its commit, and a read is served in between. The case in test/knownissues shows it in some runs,
-  by pausing both followers over midnight. A fix must make reads wait for a proposed change of the user's configuration, also on a new leader; it was not attempted.
+  by pausing both followers over midnight.
+- **Attempt:** a prototype made a leader's reads wait for its proposed changes of a configuration. It was not kept, because the object still came back in 3 of 3 runs without any pause:
+  the removing gateway and the storage nodes were 1 s behind, which the product tolerates, another gateway was asked just after midnight, and the removal followed 0.4 s later.
+  No change was in flight during the read, so no such wait can help. Whether it closes the pause's window is unknown: on the overloaded machine that case passed with and without it.
+- **What a fix needs:** a 404 leaves no trace, and the generation's start is chosen by other clocks before the commit. Either each first read and listing of an expired version commits its
+  deletion, and gets 503 without a writable majority; or a generation starts a clock tolerance after its proposal, the request waits that long, and reads, listings and the controller's
+  history of the defaults wait for its commit. Both change the path of every read, and neither was built.

@@ -33,4 +33,4 @@ old default's time with a newer change of the bucket.
 ## Limits
 
 An object that only a read has found expired comes back if the rule is removed before the sweep arrives. Until the sweep, a restore also counts it as existing.
-A history keeps 64 generations, and an expiry from an older one is evaluated afresh, so expired records are [deleted before that](OBJECT-31-dropped-generation.md).
+A history keeps 64 generations, and an expiry from an older one is evaluated afresh, so the times of expired records are [fixed before that](OBJECT-31-dropped-generation.md).

@@ -113,6 +113,9 @@ func (b *backend) handleSetDefaults(ctx context.Context, request *s3api.AdminReq
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	for isSwapped := false; err == nil && !isSwapped; {
 		if previous := b.parseStoredDefaults(&state); !reflect.DeepEqual(previous.Lifecycle, defaults.Lifecycle) {
+			if err := previous.replaced.checkCapacity(previous.history, previous.Lifecycle, defaults.Lifecycle); err != nil {
+				return 0, nil, err
+			}
 			if err := b.startDefaultsGeneration(&state, previous); err != nil {
 				return 0, nil, err
 			}

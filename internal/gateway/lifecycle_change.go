@@ -27,6 +27,9 @@ func (r *userRequest) startBucketGeneration(config *bucketConfig, previous s3api
 	if err := r.checkExpiryTime(r.getTime().Unix()); err != nil {
 		return err
 	}
+	if err := config.ReplacedSettings.checkCapacity(config.ruleHistory, previous.Lifecycle, config.Lifecycle); err != nil {
+		return err
+	}
 	config.ruleHistory = config.ruleHistory.AddGeneration(r.getTime())
 	if r.getClusterVersion() < wire.ClusterVersion4 {
 		return nil

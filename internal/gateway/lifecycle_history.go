@@ -34,6 +34,15 @@ func (s replacedSettings) addPrevious(history storageapi.RuleHistory, previous e
 	return added
 }
 
+// checkCapacity refuses a change from previous to next that would drop a generation of history which
+// records still need. The removal of all rules always has room, so that a wrong rule can be stopped.
+func (s replacedSettings) checkCapacity(history storageapi.RuleHistory, previous, next []s3api.LifecycleRule) error {
+	if isRemoval := len(previous) > 0 && len(next) == 0; isRemoval || history.CanAddGeneration(len(s)) {
+		return nil
+	}
+	return s3api.ErrTooManyRuleChanges
+}
+
 func (s replacedSettings) hasRules() bool {
 	for _, settings := range s {
 		if len(settings.Lifecycle) > 0 {

@@ -75,3 +75,17 @@ func TestVersioningSupersedesTimeOfUnknownDefault(t *testing.T) {
 		t.Errorf("expiry = %+v, expected only a marker at %d", expiry, stored.At)
 	}
 }
+
+func TestPassedExpiryOutlivesItsGeneration(t *testing.T) {
+	const changeCount = 100
+	rules := expiryRules{histories: storageapi.RuleHistories{Defaults: strictHistory}, defaults: new(Config)}
+	version := record{Record: *newNamedRecord("trash/note")}
+	version.setStoredExpiry(storageapi.Expiry{At: strictAt + 1, Source: storageapi.SourceDefaultRules, DefaultsGeneration: strictHistory[1]})
+	for index := range changeCount {
+		if rules.updateExpiry(&version, evaluatedAt) {
+			t.Fatalf("after %d changes the version is live, with the expiry %+v", index, version.expiry)
+		}
+		rules.fixPassedExpiry(&version, evaluatedAt)
+		rules.histories.Defaults = rules.histories.Defaults.AddGeneration(time.Unix(replacedAt, 0))
+	}
+}

@@ -36,8 +36,6 @@ type rescheduler struct {
 	beginLargeScan func() bool
 	// markerKeys are the current records that must be read again, after all other records.
 	markerKeys []envelope.RecordKey
-	// needsReclamation means that a record has expired by a generation that its history will soon drop.
-	needsReclamation bool
 }
 
 // rescheduleBucket stores the times that the rules in effect give, and their generation.
@@ -52,11 +50,7 @@ func (b *backend) rescheduleBucket(ctx context.Context, bucket string, beginLarg
 	for _, key := range s.markerKeys {
 		s.startRecord(key)
 	}
-	if err := s.workers.Wait(); err != nil || !s.needsReclamation {
-		return err
-	}
-	_, err := serveUser(ctx, b, bucket, (*userRequest).reclaimExpiredRecords)
-	return err
+	return s.workers.Wait()
 }
 
 func (s *rescheduler) scanBucket(r *userRequest) error {
@@ -98,7 +92,6 @@ func (s *rescheduler) reschedulePage(r *userRequest, page *storageapi.ScanResult
 		}
 		needsTags := version.isVersion() && rules.dependsOnTags(&version.Summary)
 		isLive := rules.updateExpiry(&version, r.getTime().Unix())
-		s.needsReclamation = s.needsReclamation || !isLive && rules.histories.AreNearlyFull()
 		older.addRecord(&version, needsTags)
 		needsScan := false
 		if isLive && version.hasMarker() {
@@ -107,6 +100,8 @@ func (s *rescheduler) reschedulePage(r *userRequest, page *storageapi.ScanResult
 		}
 		needsRead := needsTags || needsScan || !r.storage.StoresRuleGenerations()
 		switch {
+		case !isLive && rules.fixPassedExpiry(&version, r.getTime().Unix()):
+			versions = append(versions, version)
 		case !isLive, !needsTags && !needsScan && !rules.needsRewrite(&version, r.getTime().Unix()):
 		case needsRead && version.key.Kind == envelope.KindCurrent:
 			s.markerKeys = append(s.markerKeys, version.key)
@@ -184,6 +179,16 @@ func (e expiryRules) updateExpiry(stored *record, now int64) bool {
 	return true
 }
 
+// fixPassedExpiry makes the times of a record that has expired for good independent of their
+// generation, if the history may soon drop that. It reports whether the expiry must be stored.
+func (e expiryRules) fixPassedExpiry(expired *record, now int64) bool {
+	if !e.histories.AreNearlyFull() || !e.isSuperseded(&expired.expiry, now) {
+		return false
+	}
+	expired.expiry.Source = storageapi.SourceFixed
+	return true
+}
+
 // needsRewrite reports whether the stored expiry of version must be replaced. A superseded one
 // without times may stay, unless each listing would have to read the tags to evaluate it.
 func (e expiryRules) needsRewrite(version *record, now int64) bool {
@@ -215,11 +220,15 @@ func (r *userRequest) rescheduleRecord(key envelope.RecordKey) error {
 			return err
 		}
 		version, err := r.decryptRecord(&result.Record)
-		if err != nil || !rules.updateExpiry(&version, r.getTime().Unix()) {
+		if err != nil {
 			return err
 		}
-		if err := r.scheduleMarker(rules, &version, nil); err != nil || !rules.needsRewrite(&version, r.getTime().Unix()) {
-			return err
+		if rules.updateExpiry(&version, r.getTime().Unix()) {
+			if err := r.scheduleMarker(rules, &version, nil); err != nil || !rules.needsRewrite(&version, r.getTime().Unix()) {
+				return err
+			}
+		} else if !rules.fixPassedExpiry(&version, r.getTime().Unix()) {
+			return nil
 		}
 		_, version.ruleID = rules.getCurrentExpiry(&version.Record)
 		if isStored, err := r.commitExpiries(rules, version); isStored || err != nil {
@@ -254,7 +263,7 @@ func (r *userRequest) commitExpiries(rules expiryRules, versions ...record) (isS
 	var err error
 	now := r.getTime().Unix()
 	if index := slices.IndexFunc(versions, func(version record) bool {
-		return version.storedExpiry.Source == storageapi.SourceUnknown && version.findLastPassed(now) != 0
+		return (version.storedExpiry.Source == storageapi.SourceUnknown || version.expiry.Source == storageapi.SourceFixed) && version.findLastPassed(now) != 0
 	}); index >= 0 {
 		err = r.confirmImmediateExpiry(rules, &versions[index])
 	}

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -120,6 +121,31 @@ func (t *bucketTest) writeUnderRemovedDefault(key string) {
 			t.Errorf("a write after the removal of the rule has the expiration %s", *expiration)
 		}
 	}, t.cluster.Network.Heal, time.Second)
+}
+
+func TestChangesOfDefaultsAreRefusedBeforeAnUnsweptGenerationIsDropped(t *testing.T) {
+	t.Parallel()
+	// A sweep ends only 40 s after the last change. A stall of that length permits 30 more changes.
+	const minAcceptedCount, maxChangeCount = 60, 150
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
+	changeCount := 0
+	harness.WaitUntil(t, "a change is refused, or all are accepted", func() error {
+		for ; changeCount < maxChangeCount; changeCount++ {
+			document := fmt.Sprintf(`{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "%d/"}, "Expiration": {"Days": 1}}]}`, changeCount)
+			request := client.Request{Method: http.MethodPost, Path: "bucket-defaults", Body: json.RawMessage(document), AtMostOnce: true}
+			if err := cluster.Client.Call(t.Context(), request, nil); err != nil && strings.Contains(err.Error(), "Too many changes") {
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if changeCount < minAcceptedCount || changeCount == maxChangeCount {
+		t.Fatalf("the changes ended after %d, expected a refusal from %d on", changeCount, minAcceptedCount)
+	}
+	_, err := cluster.Client.SetBucketDefaults(t.Context(), []byte("{}"))
+	harness.RequireNoError(t, err)
 }
 
 func TestAnotherGatewayContinuesSweep(t *testing.T) {

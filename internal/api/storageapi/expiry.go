@@ -151,6 +151,14 @@ func (h RuleHistory) AddGeneration(now time.Time) RuleHistory {
 	return append(slices.Clone(kept), max(now.UnixMilli(), h.GetGeneration()+1))
 }
 
+// CanAddGeneration reports whether another generation, and then one more for the removal of all rules, would
+// drop only generations that no record names. No complete pass has followed the last unappliedCount changes.
+// If there are few enough of those, RuleHistories.AreNearlyFull was true for the last pass.
+func (h RuleHistory) CanAddGeneration(unappliedCount int) bool {
+	const addedCount = 2
+	return len(h)+addedCount <= maxGenerationCount || unappliedCount+addedCount < maxGenerationCount/2
+}
+
 // PostponeNewGeneration returns h, in which a generation after those of previous starts no earlier than the second of now.
 // That prolongs the previous rules, so it ignores a delay of over wire.MaxClockOffset, which suggests a wrong clock.
 func (h RuleHistory) PostponeNewGeneration(previous RuleHistory, now time.Time) RuleHistory {

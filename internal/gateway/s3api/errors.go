@@ -86,6 +86,9 @@ var (
 	errUserErased          = &Error{http.StatusGone, "UserErased", "The user has been erased."}
 )
 
+// ErrTooManyRuleChanges is a 503, because another copy of the request may still succeed later.
+var ErrTooManyRuleChanges = errSlowDown.WithMessage("Too many changes of the lifecycle rules are still being applied. Retry later, or remove all lifecycle rules.")
+
 // errorMappings gives the response for each error class, in order of priority.
 var errorMappings = []struct {
 	class    error
