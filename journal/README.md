@@ -260,6 +260,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-33: after the removal of the origin tag, `--sync` deleted the first prefix's objects](OBJECT-33-sync-after-tag-removal.md)
 - [OBJECT-34: the client stayed at a gateway with an expired certificate or a wrong clock](OBJECT-34-misconfigured-gateway.md)
 - [OBJECT-35: full disks refused the first deletion of a migrated user](OBJECT-35-deletion-ends-migration.md)
+- [OBJECT-36: `migrate --sync --file` undid writes to a user whom 0.4.0 had migrated (partly fixed)](OBJECT-36-write-after-earlier-migration.md)
+- [OBJECT-37: a late write of an interrupted `migrate` brought back a deleted object](OBJECT-37-late-migration-write.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)

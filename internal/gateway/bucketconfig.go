@@ -21,6 +21,8 @@ type bucketConfig struct {
 	s3api.BucketConfig
 	bucketClosures
 	Migration migrationState `json:"migration,omitempty"`
+	// MigrationRun is the only run of `shredstore migrate` that may write.
+	MigrationRun string `json:"migration_run,omitempty"`
 	ruleChange
 	// ruleHistory is stored beside the ciphertext, and policy is derived when the config is opened.
 	ruleHistory storageapi.RuleHistory
@@ -72,7 +74,7 @@ func newBucketPolicy(revision storageapi.Revision, config *bucketConfig) bucketP
 	if config.isClosed() {
 		policy.flags |= policyClosed
 	}
-	if config.Migration.isActive() {
+	if config.isMigrating() {
 		policy.flags |= policyMigrating
 	}
 	return policy

@@ -50,7 +50,7 @@ func (b *backend) ListBuckets(ctx context.Context, query s3api.BucketQuery) (s3a
 	}
 	restrictions, err := b.findRestrictions(ctx, mapSlice(result.Buckets, func(bucket s3api.BucketInfo) string { return bucket.Name }))
 	// A migration must know which users it cannot compare.
-	isMigration, _ := s3api.GetMigrationWrite(ctx)
+	_, isMigration := s3api.GetMigrationWrite(ctx)
 	result.Buckets = slices.DeleteFunc(result.Buckets, func(bucket s3api.BucketInfo) bool {
 		state := restrictions[bucket.Name]
 		return state == keyapi.UserErased || state.IsRestricted() && (!isMigration || state != keyapi.UserSuspended)

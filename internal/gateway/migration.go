@@ -29,42 +29,58 @@ const (
 	migrationEnded    migrationState = "ended"
 )
 
-func (s migrationState) isActive() bool { return s == migrationExclusive || s == migrationAdditive }
+func (c *bucketConfig) findOriginTag() int {
+	return slices.IndexFunc(c.Tags, func(tag s3api.Field) bool { return tag.Name == adminapi.MigrationTagKey })
+}
+
+// isMigrating includes a migration of an earlier release, which set only the tag.
+func (c *bucketConfig) isMigrating() bool {
+	return c.Migration != migrationEnded && (c.Migration != migrationNotStarted || c.findOriginTag() >= 0)
+}
 
 var errMigrationRefused = &s3api.Error{
 	Status: http.StatusConflict, Code: adminapi.CodeMigrationRefused,
 	Message: "Another client has written to this user, so the migration leaves the object as it is.",
 }
 
-// guardMigration refuses a migration's write that could undo a client's, and ends the migration
-// at a client's write. For a client it performs no I/O unless the cached policy has a migration.
+// guardMigration refuses a migration's write that could undo a client's or a later run's, and ends the
+// migration at a client's write. For a client it performs no I/O unless the cached policy has a migration.
 // The commit must be conditional on policy.
 func (r *userRequest) guardMigration(policy bucketPolicy) error {
-	isMigration, replaces := s3api.GetMigrationWrite(r.ctx)
-	if policy.hasFlag(policyMigrating) == isMigration && !replaces {
+	write, isMigration := s3api.GetMigrationWrite(r.ctx)
+	if !isMigration && !policy.hasFlag(policyMigrating) {
 		return nil
-	}
-	if !isMigration {
-		// policy is outdated afterwards, so the commit is refused and planned again.
-		// The write may be a deletion, which full disks must accept, and the config does not grow.
-		return r.transactConfig(storageapi.Commit{IsDeletion: true}, func(config *bucketConfig) error {
-			config.Migration = migrationEnded
-			return nil
-		})
 	}
 	config, err := r.loadConfig()
 	switch {
 	case err != nil:
 		return err
+	case !isMigration:
+		return r.endMigration(config)
 	case config.Migration == migrationNotStarted:
 		return errMigrationRefused.WithMessage("An earlier release began this user's migration. If the app does not use the user yet, continue it with --file.")
-	case config.Migration == migrationExclusive, config.Migration == migrationAdditive && !replaces:
-		return nil
+	case config.Migration == migrationEnded, config.Migration == migrationAdditive && write.Replaces:
+		return errMigrationRefused
+	case config.MigrationRun != write.Run:
+		return errMigrationRefused.WithMessage("Another run of the migration has visited this user since this one began.")
 	}
-	return errMigrationRefused
+	return nil
 }
 
-// handleStartMigration sets the origin tag, and the state unless the user's migration has started before.
+// endMigration makes the caller's policy outdated, so that its commit is refused and planned again.
+func (r *userRequest) endMigration(config *bucketConfig) error {
+	// During an upgrade the write may come from the command of an earlier release, which does not mark its requests.
+	if config.Migration == migrationNotStarted && r.getClusterVersion() < wire.ClusterVersion4 {
+		return nil
+	}
+	// The write may be a deletion, which full disks must accept.
+	return r.transactConfig(storageapi.Commit{IsDeletion: true}, func(config *bucketConfig) error {
+		config.Migration, config.MigrationRun = migrationEnded, ""
+		return nil
+	})
+}
+
+// handleStartMigration sets the origin tag and the run, and the state unless the user's migration has started before.
 func (b *backend) handleStartMigration(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 	var body adminapi.MigrationRequest
 	if err := request.DecodeJSON(&body); err != nil {
@@ -73,39 +89,39 @@ func (b *backend) handleStartMigration(ctx context.Context, request *s3api.Admin
 	if err := errors.Join(adminapi.ValidateUserID(request.PathValues["user"]), b.getClusterVersion().Require(wire.ClusterVersion4, "a migration")); err != nil {
 		return 0, nil, s3api.ErrInvalidArgument.WithMessage("%v", err)
 	}
-	if len(body.Origin) > maxOriginBytes {
-		return 0, nil, s3api.ErrInvalidArgument.WithMessage("origin exceeds %d bytes", maxOriginBytes)
+	if max(len(body.Origin), len(body.Run)) > maxOriginBytes {
+		return 0, nil, s3api.ErrInvalidArgument.WithMessage("origin or run exceeds %d bytes", maxOriginBytes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	return http.StatusOK, struct{}{}, b.runForUser(ctx, request.PathValues["user"], func(r *userRequest) error {
 		config, err := r.loadOpenConfig()
-		tag := s3api.Field{Name: adminapi.MigrationTagKey, Value: body.Origin}
-		if err != nil || config.Migration != migrationNotStarted && slices.Contains(config.Tags, tag) {
+		if err != nil || config.Migration == migrationEnded && config.findOriginTag() >= 0 {
 			return err
 		}
 		if body.Resume {
-			return r.startMigration(migrationExclusive, tag, true)
+			return r.startMigration(migrationExclusive, body)
 		}
-		if err = r.startMigration(migrationExclusive, tag, false, storageapi.Condition{Prefix: true}); errors.Is(err, storageapi.ErrConditionFailed) {
-			return r.startMigration(migrationAdditive, tag, false)
+		if err = r.startMigration(migrationExclusive, body, storageapi.Condition{Prefix: true}); errors.Is(err, storageapi.ErrConditionFailed) {
+			return r.startMigration(migrationAdditive, body)
 		}
 		return err
 	})
 }
 
-func (r *userRequest) startMigration(state migrationState, tag s3api.Field, isResumption bool, conditions ...storageapi.Condition) error {
+func (r *userRequest) startMigration(state migrationState, request adminapi.MigrationRequest, conditions ...storageapi.Condition) error {
+	tag := s3api.Field{Name: adminapi.MigrationTagKey, Value: request.Origin}
 	return r.transactConfig(storageapi.Commit{Conditions: conditions}, func(config *bucketConfig) error {
 		previousState := config.Migration
-		config.Migration = cmp.Or(previousState, state)
-		switch index := slices.IndexFunc(config.Tags, func(other s3api.Field) bool { return other.Name == tag.Name }); {
+		config.Migration, config.MigrationRun = cmp.Or(previousState, state), request.Run
+		switch index := config.findOriginTag(); {
 		case index < 0:
 			config.Tags = append(config.Tags, tag)
 			// The tag was removed, so the objects that exist are those of another origin.
-			if previousState == migrationExclusive && !isResumption {
+			if previousState == migrationExclusive && !request.Resume {
 				config.Migration = state
 			}
-		case isResumption && previousState == migrationNotStarted, // The tag of an earlier release names no server.
+		case request.Resume && previousState == migrationNotStarted, // The tag of an earlier release names no server.
 			config.Tags[index].Value+adminapi.MigrationListedSuffix == tag.Value:
 			config.Tags[index] = tag
 		case config.Tags[index] != tag && config.Tags[index].Value != tag.Value+adminapi.MigrationListedSuffix:

@@ -6,6 +6,7 @@ package migration
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -161,7 +162,7 @@ func (m *migration) connect() error {
 	m.source = location{source, parsed.Host, strings.TrimPrefix(strings.Trim(parsed.Path, "/")+"/", "/")}
 	m.target = &service{
 		signer: sigv4.NewSigner(cluster.AccessKeyID, cluster.SecretAccessKey, cluster.Region),
-		client: newHTTPClient(cluster.TLS, m.config.Concurrency), isTarget: true,
+		client: newHTTPClient(cluster.TLS, m.config.Concurrency), isTarget: true, run: rand.Text(),
 	}
 	if m.target.endpoints, err = cluster.ParseEndpoints(); err != nil {
 		return err

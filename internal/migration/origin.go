@@ -41,6 +41,8 @@ type tagging struct {
 // origin is what the tags of a user's bucket say about earlier runs.
 type origin struct {
 	isThisSource, isOtherPrefix, wasSelected bool
+	// isFromEarlierRelease implies isThisSource, as far as a tag without a server can show that.
+	isFromEarlierRelease bool
 }
 
 // hashOrigin identifies the user's prefix on the server with serverName. The tags of
@@ -64,24 +66,25 @@ func (m *migration) readOrigin(ctx context.Context, user sourceUser) (found orig
 	}
 	for _, current := range document.Tags {
 		if hash, hasSuffix := strings.CutSuffix(current.Value, selectedSuffix); current.Key == originTagKey {
-			found.isThisSource = hash == m.hashOrigin(m.serverName, user) || hash == m.hashOrigin("", user)
+			found.isFromEarlierRelease = hash == m.hashOrigin("", user)
+			found.isThisSource = found.isFromEarlierRelease || hash == m.hashOrigin(m.serverName, user)
 			found.isOtherPrefix, found.wasSelected = !found.isThisSource, hasSuffix
 		}
 	}
 	return found, nil
 }
 
-// recordOrigin starts the migration at the gateways, which also set the tag. So a tag without
-// a started migration comes from an earlier release, and only a run with a list resumes that.
+// recordOrigin starts this run at the gateways, which also set the tag. Only a run with a list
+// resumes a migration of an earlier release.
 func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous origin) error {
 	if previous.isOtherPrefix {
 		return errOtherPrefix
 	}
 	isSelected := m.config.SelectedUserIDs != nil
-	if m.config.Mode == ModeCheck || previous.isThisSource && !isSelected {
+	if m.config.Mode == ModeCheck || previous.isFromEarlierRelease && !isSelected {
 		return nil
 	}
-	body := adminapi.MigrationRequest{Origin: m.hashOrigin(m.serverName, user), Resume: previous.isThisSource}
+	body := adminapi.MigrationRequest{Origin: m.hashOrigin(m.serverName, user), Resume: previous.isThisSource, Run: m.target.run}
 	if isSelected {
 		body.Origin += selectedSuffix
 	}

@@ -43,6 +43,8 @@ type service struct {
 	client       *http.Client
 	// isTarget marks the cluster, as opposed to the source.
 	isTarget bool
+	// run identifies this run of the command to the target.
+	run string
 	// failedAt holds the time at which an endpoint last failed, by its index.
 	failedAt sync.Map
 }
@@ -137,6 +139,7 @@ func (l location) sendRequest(ctx context.Context, sent request) (*http.Response
 	}
 	if l.isTarget {
 		outgoing.Header.Set(adminapi.MigrationHeader, adminapi.MigrationAdd)
+		outgoing.Header.Set(adminapi.MigrationRunHeader, l.run)
 	}
 	if maps.Copy(outgoing.Header, sent.header); l.sessionToken != "" {
 		outgoing.Header.Set("X-Amz-Security-Token", l.sessionToken)

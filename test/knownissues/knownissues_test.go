@@ -83,7 +83,8 @@ func (c knownCase) expectFault(t *testing.T, basePort int) {
 	defer cancel()
 	command := exec.CommandContext(ctx, "bash", testutil.RequireValue(filepath.Abs("testdata/"+c.script+".sh")))
 	command.Env = slices.Concat(os.Environ(), c.environment, []string{
-		"BINARY=" + harness.GetExecutable(t), "PREVIOUS_BINARY=" + harness.GetPreviousExecutable(t), fmt.Sprint("BASE_PORT=", basePort),
+		"BINARY=" + harness.GetExecutable(t), fmt.Sprint("BASE_PORT=", basePort),
+		"PREVIOUS_BINARY=" + harness.GetPreviousExecutable(t), "VERSION3_BINARY=" + harness.Version3Release.GetExecutable(t),
 	})
 	// After SIGTERM a script stops its nodes.
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, time.Minute

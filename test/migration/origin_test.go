@@ -3,13 +3,16 @@ package migration_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/migration"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -28,12 +31,17 @@ func TestServersWithOneBucketNameAreDifferentSources(t *testing.T) {
 	f.expectNote("marek", "NoSuchKey")
 }
 
+// tagAsEarlierRelease creates the user as `migrate` of release 0.4.0 did.
+func (f *fixture) tagAsEarlierRelease(userID string) {
+	f.cluster.CreateUsers(userID)
+	earlierTag := types.Tag{Key: new(adminapi.MigrationTagKey), Value: new(fmt.Sprintf("%.16x", sha256.Sum256([]byte(sourceBucket+"/users/"+userID+"/"))))}
+	_, err := f.target.PutBucketTagging(f.Context(), &s3.PutBucketTaggingInput{Bucket: new(userID), Tagging: &types.Tagging{TagSet: []types.Tag{earlierTag}}})
+	harness.RequireNoError(f, err)
+}
+
 func TestResumedMigrationOfAnEarlierReleaseRecordsItsServer(t *testing.T) {
 	f := startWithNotes(t)
-	f.cluster.CreateUsers("marek")
-	earlierTag := types.Tag{Key: new(adminapi.MigrationTagKey), Value: new(fmt.Sprintf("%.16x", sha256.Sum256([]byte(sourceBucket+"/users/marek/"))))}
-	_, err := f.target.PutBucketTagging(t.Context(), &s3.PutBucketTaggingInput{Bucket: new("marek"), Tagging: &types.Tagging{TagSet: []types.Tag{earlierTag}}})
-	harness.RequireNoError(t, err)
+	f.tagAsEarlierRelease("marek")
 	list := f.writeList("marek\n")
 	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, list)
 	f.insertProxy()
@@ -50,4 +58,38 @@ func TestSyncAfterRemovalOfTheTagKeepsEarlierObjects(t *testing.T) {
 	f.expectRefusal("marek/note", "--sync", "--yes")
 	f.expectNote("marek", "")
 	f.expectContent("marek", "photo", "added")
+}
+
+func TestWriteEndsAMigrationOfAnEarlierRelease(t *testing.T) {
+	f := startWithNotes(t)
+	// Only a gateway that knows cluster version 4 accepts this run, and the test writes through that gateway.
+	f.cluster.ListNodes(wire.RoleGateway)[1].Kill()
+	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, f.writeList("halina\n"))
+	f.tagAsEarlierRelease("marek")
+	harness.RequireNoError(t, f.target.Put(t.Context(), "marek", "note", []byte("edited")))
+	f.expectRefusal("Another client has written", "--sync", "--yes", f.writeList("marek\n"))
+	f.expectContent("marek", "note", "edited")
+}
+
+func TestLateWriteOfAnEarlierRunIsRefused(t *testing.T) {
+	f := startWithNotes(t)
+	f.insertProxy()
+	list := f.writeList("marek\n")
+	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, list)
+	harness.RequireNoError(t, f.putSource("marek/photo", []byte("deleted later")))
+	arguments := f.listArguments("--sync", "--yes", list)
+	var isInterrupted atomic.Bool
+	f.alterResponse.Store(new(func(response *http.Response) {
+		if !isObjectRead(response, "marek/photo") || isInterrupted.Swap(true) {
+			return
+		}
+		_, err := f.source.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(sourceBucket), Key: new("users/marek/photo")})
+		if outcome := f.cluster.TryCLI(arguments...); err != nil || outcome.ExitCode != 0 {
+			t.Errorf("later run = %+v, error of the deletion = %v", outcome, err)
+		}
+	}))
+	f.expectRefusal("Another run", list)
+	if _, err := f.target.Get(t.Context(), "marek", "photo"); harness.GetErrorCode(err) != "NoSuchKey" {
+		t.Errorf("error = %v, expected NoSuchKey", err)
+	}
 }

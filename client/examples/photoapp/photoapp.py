@@ -135,5 +135,5 @@ class PhotoApp:
         request = AWSRequest(method, f"{self.endpoint}/_shredstore/v1/{path}", {"Content-Type": "application/json"}, body)
         S3SigV4Auth(self.session.get_credentials(), "s3", self.session.region_name).add_auth(request)
         context = ssl.create_default_context(cafile=os.environ.get("AWS_CA_BUNDLE"))
-        with urllib.request.urlopen(urllib.request.Request(request.url, body, dict(request.headers), method=method), context=context) as response:
+        with urllib.request.urlopen(urllib.request.Request(request.url, body, dict(request.headers), method=method), context=context, timeout=120) as response:
             return json.load(response)

@@ -8,6 +8,9 @@ const (
 	MigrationReplace = "replace"
 )
 
+// MigrationRunHeader repeats MigrationRequest.Run in each S3 request of that run.
+const MigrationRunHeader = "x-shredstore-migration-run"
+
 // MigrationTagKey is the bucket tag that identifies the user's prefix in the source. MigrationListedSuffix
 // follows its value once a run has named the user in a list.
 const (
@@ -24,4 +27,6 @@ type MigrationRequest struct {
 	Origin string `json:"origin"`
 	// Resume states that a migration of an earlier release wrote the user's objects.
 	Resume bool `json:"resume,omitempty"`
+	// Run identifies one run of the command. The writes of earlier runs are refused from now on.
+	Run string `json:"run,omitempty"`
 }

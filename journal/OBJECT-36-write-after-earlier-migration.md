@@ -1,0 +1,10 @@
+# OBJECT-36: `migrate --sync --file` undid writes to a user whom 0.4.0 had migrated (partly fixed)
+
+- **Found by** an independent tester of clients. It is the remainder of OBJECT-9.
+- **Cause:** such a bucket has the origin tag and no migration state, so a client's write recorded nothing, and a run with `--file` resumed the migration.
+- **Fix:** from cluster version 4 on, a client's write to such a bucket ends its migration.
+- **Test:** `TestWriteEndsAMigrationOfAnEarlierRelease` in test/migration.
+- **Cost:** one more commit at the first write to each such user. During the upgrade each write to one reads the config.
+
+## What remains
+Writes from before cluster version 4 are still undone if the operator lists that user again (test/knownissues). The command of 0.4.0 sends plain S3 requests, and a record does not name its writer, so its writes cannot be told from the app's. A deletion leaves nothing to compare. Refusing every such user would strand each migration that was under way.
