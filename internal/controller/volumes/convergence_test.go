@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -153,5 +154,21 @@ func TestRandomFaultsHideNoVolumeFromThePlanner(t *testing.T) {
 				t.Errorf("two repair delays after the last fault, counts = %+v", counts)
 			}
 		})
+	}
+}
+
+func TestHolderOfAVolumeWithoutMembersIsNotSafeToStop(t *testing.T) {
+	c := newTestCluster(t, 4, 1)
+	c.runUntilIdle()
+	id := c.returnReplica(c.nodes[0].disks[0], false)
+	c.runSteps(2)
+	if record := c.State.GetRecord(id); record != nil {
+		t.Fatalf("record = %+v, expected none yet", record)
+	}
+	if reason := c.assess().CheckSafeToStop([]wire.NodeID{c.nodes[0].id}); reason == "" {
+		t.Error("the only holder of a volume is safe to stop")
+	}
+	if reason := c.assess().CheckSafeToStop([]wire.NodeID{c.nodes[1].id}); reason != "" {
+		t.Errorf("reason for another node = %q, expected none", reason)
 	}
 }

@@ -40,6 +40,14 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 	for _, v := range m.volumes {
 		a.countVolume(m, v)
 	}
+	for _, track := range m.unassigned {
+		// Until the volume has members again, nothing shows which of its holders can be spared.
+		for _, replica := range m.pruneHolders(track, blobapi.Volume{}) {
+			if node := m.getDisk(replica.Disk).Node; replica.hasChunks() {
+				a.unmerged[node] = append(a.unmerged[node], track.id)
+			}
+		}
+	}
 	for _, disk := range m.sortedDisks {
 		if !disk.isGone(disk.node) {
 			a.ReplicaCounts[disk.Node] += disk.countVolumes() + disk.incomingCount + disk.unassignedCount
