@@ -298,6 +298,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-34: a prune deleted the last intact backup](RESTORE-34-prune-of-last-intact-backup.md)
 - [RESTORE-35: `restore --range` brings back a deleted version](RESTORE-35-range-revives-version.md)
 - [RESTORE-36: `key-service recover` forgot the damaged backup files](RESTORE-36-forgotten-damage.md)
+- [RESTORE-38: a node that was dead during `key-service recover` could not be removed](RESTORE-38-dead-node-unknown-after-key-recovery.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)
@@ -308,3 +309,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [STATUS-8: `safe-to-stop` counted a drained node as upload space](STATUS-8-drained-node-as-upload-space.md)
 - [STATUS-9: a retried `erasure cancel --access-key` said that nothing was cancelled](STATUS-9-retried-cancellation.md)
 - [STATUS-10: `partition recover` reported partitions as recovered that had no majority](STATUS-10-recovery-without-majority.md)
+- [STATUS-11: `safe-to-stop` ignored volumes just after `key-service recover`](STATUS-11-volumes-without-members.md)

@@ -61,6 +61,9 @@ func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest)
 	l.adminMutex.Lock()
 	defer l.adminMutex.Unlock()
 	node, err := l.findNode(request.Node)
+	if err != nil && l.getClusterVersion() >= wire.ClusterVersion4 {
+		l.machine.read(func() { node, err = l.machine.topology.FindRemovableNode(request.Node) })
+	}
 	switch {
 	case err != nil || node.IsRemoved:
 	case node.Role == wire.RoleKey:

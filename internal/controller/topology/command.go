@@ -178,8 +178,17 @@ func (s *State) drainNode(drain Drain) error {
 	return nil
 }
 
-func (s *State) removeNode(name string) error {
+// FindRemovableNode is FindNode, but also finds a storage node that a rebuilt state knows only as a voter.
+func (s *State) FindRemovableNode(name string) (Node, error) {
 	node, err := s.FindNode(name)
+	if err != nil && len(s.partitionsByNode[wire.NewNodeID(name)]) > 0 {
+		return Node{Node: placement.Node{Name: name, Role: wire.RoleStorage}}, nil
+	}
+	return node, err
+}
+
+func (s *State) removeNode(name string) error {
+	node, err := s.FindRemovableNode(name)
 	if err == nil && !node.IsRemoved {
 		node.IsRemoved, node.Returned = true, nil
 		s.publishNode(node)

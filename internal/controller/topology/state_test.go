@@ -207,3 +207,14 @@ func TestRestoredStateEqualsOriginal(t *testing.T) {
 		t.Fatal("the indexes of the restored state differ")
 	}
 }
+
+func TestVoterThatARebuiltStateHasNeverSeenCanBeRemoved(t *testing.T) {
+	lost := newPlacedCluster(t, 3, 3, 1)
+	c := newEmptyCluster(t, 1)
+	c.mustApply(Command{Register: lost.describeStore(0)})
+	c.mustApply(Command{Register: lost.describeStore(1)})
+	c.mustApply(Command{Memberships: []placement.MembershipReport{{Voters: lost.Partitions[0].Target}}})
+	c.expectError(Command{Remove: "misspelled"}, wire.ErrNotFound)
+	c.mustApply(Command{Remove: formatNodeName(2)})
+	c.expectError(Command{Register: lost.describeStore(2)}, wire.ErrDenied)
+}
