@@ -37,11 +37,15 @@ func TestAncestryOfABusyPartitionKeepsItsDeletions(t *testing.T) {
 			commit.Mutations = nil
 		}
 	}
-	testutil.RequireNoError(t, survivor.server.UseBackupView(t.Context(), 0, func(view export.View) error {
-		ancestries, err := view.DescribeAncestry(wire.Range{})
-		if len(ancestries) != 1 || !ancestries[0].OmitsWrites || len(ancestries[0].Changes) != 1 || len(ancestries[0].Changes[0].IDs) != 1 {
-			t.Errorf("ancestries = %.600s, expected one that omits writes and has one deletion", fmt.Sprint(ancestries))
-		}
-		return err
-	}))
+	var ancestries []export.Ancestry
+	// The command that pins the view can have an unknown outcome for the same reason.
+	testutil.WaitUntil(t, waitTimeout, "the view is opened", func() bool {
+		return survivor.server.UseBackupView(t.Context(), 0, func(view export.View) error {
+			ancestries = testutil.RequireValue(view.DescribeAncestry(wire.Range{}))
+			return nil
+		}) == nil
+	})
+	if len(ancestries) != 1 || !ancestries[0].OmitsWrites || len(ancestries[0].Changes) != 1 || len(ancestries[0].Changes[0].IDs) != 1 {
+		t.Errorf("ancestries = %.600s, expected one that omits writes and has one deletion", fmt.Sprint(ancestries))
+	}
 }
