@@ -62,6 +62,9 @@ type GroupConfig struct {
 	// IsFirstStart means that the replica is known never to have held an entry, so it
 	// compares logs with only a majority before it votes.
 	IsFirstStart bool
+	// SilentVoters is Entry.SilentVoters of the split that has created the group. The
+	// replica does not repeat its parent's wait for them.
+	SilentVoters []wire.ReplicaID
 	// PreferredLeader, if set, campaigns before the other replicas.
 	PreferredLeader wire.NodeID
 	StateMachine    StateMachine

@@ -24,6 +24,9 @@ type appliedEntry struct {
 // It flushes only on request, restores non-atomically and sends incremental
 // snapshots, which is the least that the StateMachine contract allows.
 type historyMachine struct {
+	// silentVoters is from the last entry that was applied while catching up.
+	silentVoters []wire.ReplicaID
+
 	// readAt, if not nil, lets Apply check each Entry.Location.
 	readAt                  func(id wal.SegmentID, offset int64, buffer []byte) error
 	isNotReady, isWarmingUp atomic.Bool
@@ -54,6 +57,9 @@ func (m *historyMachine) Apply(entries []Entry) error {
 			}
 		}
 		m.history = append(m.history, appliedEntry{entry.Term, string(entry.Data), fmt.Sprint(entry.Voters)})
+		if entry.IsCatchingUp {
+			m.silentVoters = entry.SilentVoters
+		}
 		entry.Result = entry.Index
 	}
 	return nil

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -99,7 +100,7 @@ func newReplica(config GroupConfig, log *groupLog, environment environment, logg
 		appliedIndex:    log.hardState.Commit,
 		recovery:        &recoveryState{isFirstStart: config.IsFirstStart, followsCrash: !config.IsFirstStart && !log.isClosed && log.hardState.Term > bootstrapPosition.Term},
 	}
-	r.recovery.startedAt = environment.getUptime()
+	r.recovery.startedAt, r.recovery.absentVoters = environment.getUptime(), slices.Clone(config.SilentVoters)
 	if !r.needsRestore() {
 		r.appliedIndex = max(r.machine.GetDurableIndex(), bootstrapPosition.Index)
 		if r.appliedIndex < log.base.Index || r.appliedIndex > log.getLastIndex() {

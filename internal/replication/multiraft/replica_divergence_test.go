@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // damageTail replaces the records of a crashed node from recordCount onward with one unreadable batch.
@@ -97,6 +99,35 @@ func TestRolledBackReplicaWaitsForSilentVoter(t *testing.T) {
 		others[0].boot()
 		if s.runFor(25 * time.Second); !isLeaderLost {
 			s.endFaults()
+		}
+		s.commitCommand(10 * time.Second)
+	})
+}
+
+// The last start stands for that of a child whose split was applied after the wait.
+func TestWaitForSilentVoterIsPassedOnAndNotRepeated(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		if !isPartition(s.group) {
+			return
+		}
+		silent, holders, others, _ := s.commitOnBareMajority(1)
+		s.isolateNode(silent)
+		majority := slices.Concat(holders, others)
+		for _, node := range majority {
+			node.boot()
+		}
+		s.commitCommand(40 * time.Second)
+		s.runFor(time.Second)
+		for _, node := range majority {
+			if node.silentVoters = node.machine.silentVoters; !slices.Equal(node.silentVoters, []wire.ReplicaID{silent.id}) {
+				t.Fatalf("SilentVoters of replica %s = %v, expected %s", node.id, node.silentVoters, silent.id)
+			}
+			node.crash()
+		}
+		s.runFor(time.Second)
+		for _, node := range majority {
+			node.boot()
 		}
 		s.commitCommand(10 * time.Second)
 	})

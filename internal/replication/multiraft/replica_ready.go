@@ -147,10 +147,10 @@ func (r *replica) applyEntries(entries []raftpb.Entry) {
 		r.appliedIndex = lastIndex
 		return
 	}
-	batch := r.applyBatch[:0]
+	batch, silentVoters := r.applyBatch[:0], r.listSilentVoters()
 	for index := range entries {
 		entry := &entries[index]
-		applied := Entry{Index: entry.Index, Term: entry.Term, IsCatchingUp: r.recovery != nil}
+		applied := Entry{Index: entry.Index, Term: entry.Term, IsCatchingUp: r.recovery != nil, SilentVoters: silentVoters}
 		if entry.Type == raftpb.EntryConfChange {
 			r.applyMembershipChange(entry)
 		} else if len(entry.Data) > 0 {

@@ -33,7 +33,7 @@ const (
 // show which candidates lack committed entries; the logs of its peers do.
 type recoveryState struct {
 	reports map[wire.ReplicaID]peerReport
-	// absentVoters run no replica, but their nodes have answered.
+	// absentVoters run no replica, but their nodes have answered, or they are GroupConfig.SilentVoters.
 	absentVoters []wire.ReplicaID
 	// committed is the newest entry that any peer has reported as committed.
 	committed entryID
@@ -149,6 +149,18 @@ func (r *replica) awaitsSilentVoter(voter wire.ReplicaID) bool {
 	state := r.recovery
 	return isPartition(r.log.group) && state.followsCrash && state.catchUpIndex == 0 &&
 		state.elapsedTicks < silentVoterTimeoutTicks && !slices.Contains(state.absentVoters, voter) && !r.environment.isStopped(voter.Node())
+}
+
+// listSilentVoters implements Entry.SilentVoters.
+func (r *replica) listSilentVoters() []wire.ReplicaID {
+	state := r.recovery
+	if state == nil || state.elapsedTicks < silentVoterTimeoutTicks {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.membership.Voters), func(voter wire.ReplicaID) bool {
+		_, hasReported := state.reports[voter]
+		return hasReported || voter == r.id || voter == r.getLeader()
+	})
 }
 
 // mayHideCommittedEntries reports whether a candidate whose log ends at position may lack

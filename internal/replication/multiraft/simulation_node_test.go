@@ -76,6 +76,8 @@ type simulatedNode struct {
 	isRestoring bool
 	// grantedVote is the last vote that left the node.
 	grantedVote raftpb.HardState
+	// silentVoters is GroupConfig.SilentVoters of the next start.
+	silentVoters []wire.ReplicaID
 }
 
 func (n *simulatedNode) replaceDisk() {
@@ -113,7 +115,7 @@ func (n *simulatedNode) boot() {
 }
 
 func (n *simulatedNode) startReplica(initialVoters []wire.ReplicaID) {
-	config := GroupConfig{ID: n.simulation.group, Replica: n.id, InitialVoters: initialVoters, StateMachine: n.machine}
+	config := GroupConfig{ID: n.simulation.group, Replica: n.id, InitialVoters: initialVoters, StateMachine: n.machine, SilentVoters: n.silentVoters}
 	log, err := n.logs.prepareLog(config, n.store, nil)
 	n.simulation.requireNoError(err)
 	n.replica, err = newReplica(config, log, n, raftLogger{slog.New(slog.DiscardHandler)})

@@ -25,6 +25,8 @@ type Entry struct {
 	// IsCatchingUp means that the replica has not caught up with a leader since it
 	// started, so a rolled-back disk may be applying the entry for the second time.
 	IsCatchingUp bool
+	// SilentVoters are the voters that such a replica has awaited in vain since its start.
+	SilentVoters []wire.ReplicaID
 	// IsLocal means that a Proposal on this node waits for the entry.
 	IsLocal bool
 	// Context is that Proposal's Context.

@@ -29,6 +29,7 @@ type ReplicaConfig struct {
 	// IsRestoring is the initial value of SetRestoring.
 	IsRestoring  bool
 	isFirstStart bool
+	silentVoters []wire.ReplicaID
 }
 
 // StartReplica starts a stored replica or creates one, unless it is running. It fails
@@ -65,7 +66,7 @@ func (s *Server) startReplica(config ReplicaConfig) (err error) {
 	}
 	group := multiraft.GroupConfig{
 		ID: config.Partition.Group(), Replica: config.Replica, InitialVoters: config.InitialVoters,
-		PreferredLeader: config.PreferredLeader, StateMachine: r, IsFirstStart: config.isFirstStart,
+		PreferredLeader: config.PreferredLeader, StateMachine: r, IsFirstStart: config.isFirstStart, SilentVoters: config.silentVoters,
 	}
 	if origin := r.getOrigin(); origin != nil {
 		r.hasStartedFromOrigin = true

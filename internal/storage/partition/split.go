@@ -82,7 +82,10 @@ func (r *replica) applySplit(entry *multiraft.Entry) error {
 	s.config.Logger.Info("split a partition", "partition", r.partition.ID(), "child", split.child, "duration", time.Since(startedAt))
 	s.metrics.splits.Inc()
 	// Stopping this replica waits for Apply while it holds lifecycleMutex.
-	go s.startChild(ReplicaConfig{Partition: split.child, Replica: r.id, PreferredLeader: wire.NodeID(r.leader.Load()), isFirstStart: !entry.IsCatchingUp})
+	go s.startChild(ReplicaConfig{
+		Partition: split.child, Replica: r.id, PreferredLeader: wire.NodeID(r.leader.Load()),
+		isFirstStart: !entry.IsCatchingUp, silentVoters: entry.SilentVoters,
+	})
 	return nil
 }
 
