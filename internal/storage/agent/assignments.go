@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -26,7 +27,7 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 	s.replicas = map[wire.PartitionID]*replica{}
 	for _, placed := range current.ListPartitions() {
 		id, assigned := placed.Partition, placed.FindReplica(s.self)
-		if assigned == 0 || (s.undecidedCount > 0 && cmp.Or(stored[id], assigned) != assigned) {
+		if assigned == 0 || (s.hasUnassignedReplicas() && cmp.Or(stored[id], assigned) != assigned) {
 			continue
 		}
 		if err := s.server.StartReplica(describeReplica(placed, assigned)); errors.Is(err, engine.ErrOverlap) || errors.Is(err, wire.ErrConflict) {
@@ -71,32 +72,42 @@ func (s *replicaSet) recoverReplicas(current *placement.Map) error {
 }
 
 // removeReplicas deletes the replicas that current does not assign, except those that a
-// split has created since the last report and those that releaseReplicas keeps. It reports whether none is left.
+// split has created since the last report and those that releaseReplicas keeps.
+// It stops after maxRemovalDuration, and reports whether none is left.
 func (s *replicaSet) removeReplicas(current *placement.Map) (isComplete bool, err error) {
 	stored, unreported := s.server.ListReplicas(), s.listUnreported()
 	isComplete = true
-	var unassigned []wire.PartitionID
+	var unassigned, released []wire.PartitionID
 	for id, replica := range stored {
 		switch {
 		case current.GetPartition(id).FindReplica(s.self) == replica:
 		case slices.ContainsFunc(unreported, func(split placement.StoredReplica) bool { return split.Partition == id }):
 			isComplete = false
+		case s.released[id] == replica:
+			released = append(released, id)
 		default:
 			unassigned = append(unassigned, id)
 		}
 	}
-	released, err := s.releaseReplicas(unassigned)
+	newlyReleased, err := s.releaseReplicas(unassigned)
 	if err != nil && !errors.Is(err, errSavePostponed) {
 		return false, err
 	}
-	for _, id := range released {
-		if err := s.server.RemoveReplica(id); err != nil {
+	s.released = map[wire.PartitionID]wire.ReplicaID{}
+	startedAt := time.Now()
+	for index, id := range append(released, newlyReleased...) {
+		// The controller takes a silent node for dead, and then unassigns its other replicas too.
+		if index > 0 && time.Since(startedAt) >= s.maxRemovalDuration {
+			s.released[id] = stored[id]
+		} else if err := s.server.RemoveReplica(id); err != nil {
 			return false, fmt.Errorf("remove replica %s of partition %d: %w", stored[id], id, err)
 		}
 	}
-	s.undecidedCount = len(unassigned) - len(released)
-	return isComplete && s.undecidedCount == 0, nil
+	s.undecidedCount = len(unassigned) - len(newlyReleased)
+	return isComplete && !s.hasUnassignedReplicas(), nil
 }
+
+func (s *replicaSet) hasUnassignedReplicas() bool { return s.undecidedCount+len(s.released) > 0 }
 
 // listUnreported returns the replicas that splits have changed since the last report.
 func (s *replicaSet) listUnreported() []placement.StoredReplica {

@@ -35,7 +35,11 @@ type replicaSet struct {
 	releaseReplicas func([]wire.PartitionID) ([]wire.PartitionID, error)
 	// keepDivergedReplica is copyKeeper.keepDivergedReplica.
 	keepDivergedReplica func(wire.PartitionID) error
-	// undecidedCount is the number of unassigned replicas that it has not released.
+	// released holds the replicas that releaseReplicas has returned, and that a later pass deletes.
+	released map[wire.PartitionID]wire.ReplicaID
+	// maxRemovalDuration ends the deletions of one pass, which delay the next heartbeat.
+	maxRemovalDuration time.Duration
+	// undecidedCount is the number of unassigned replicas that releaseReplicas has not released.
 	undecidedCount int
 	// needsMapAgain means that the map of version may not have been applied in full.
 	needsMapAgain bool
@@ -45,7 +49,7 @@ type replicaSet struct {
 func newReplicaSet(server *partition.Server, self wire.NodeID) *replicaSet {
 	return &replicaSet{
 		server: server, self: self, replicas: map[wire.PartitionID]*replica{},
-		reported: map[wire.PartitionID]placement.StoredReplica{},
+		reported: map[wire.PartitionID]placement.StoredReplica{}, maxRemovalDuration: maxHeartbeatInterval,
 	}
 }
 
