@@ -77,7 +77,7 @@ func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryR
 }
 
 // resolveRecord replaces the stored expiry of a record with the one in effect. The cached
-// policy must be as new as the record.
+// policy must be as new as the record. The request's transaction must commit before the record's next time.
 func (r *userRequest) resolveRecord(stored *record) error {
 	if stored.expiry == (storageapi.Expiry{}) && !r.getPolicy().hasFlag(policyApplyingRules) {
 		return nil
@@ -99,6 +99,7 @@ func (r *userRequest) resolveRecord(stored *record) error {
 		stored.expiry = stored.storedExpiry
 		return r.resolveRecord(stored)
 	}
+	r.transaction.limitDeadline(storageapi.FindNextTime(now, stored.expiry.At, stored.expiry.MarkerAt, stored.expiry.ValueAt))
 	stored.resolvedAt, stored.isExpired = now, storageapi.HasPassed(stored.expiry.At, now)
 	_, stored.ruleID = rules.getCurrentExpiry(&stored.Record)
 	return err

@@ -55,6 +55,11 @@ func (t *transaction) requireRevision(key envelope.RecordKey, revision storageap
 	t.commit.Conditions = append(t.commit.Conditions, storageapi.Condition{Key: t.encodeKey(key), Revision: revision})
 }
 
+// limitDeadline makes the commit fail from the Unix time deadline on, unless that is zero.
+func (t *transaction) limitDeadline(deadline int64) {
+	t.commit.Deadline = storageapi.FindNextTime(0, t.commit.Deadline, deadline)
+}
+
 func (t *transaction) addMutation(mutation storageapi.Mutation) {
 	t.commit.Mutations = append(t.commit.Mutations, mutation)
 }
@@ -86,7 +91,7 @@ func (r *userRequest) putRecord(written *record) error {
 }
 
 // transact calls plan to fill the request's transaction, and commits it. It
-// starts again if one of the transaction's conditions fails or the bucket's
+// starts again if one of the transaction's conditions fails, its deadline has passed or the bucket's
 // configuration has changed. After wire.ErrUnavailable the outcome is unknown.
 func (r *userRequest) transact(object envelope.ObjectID, plan func(*transaction) error) error {
 	err := r.attemptCommit(plan)

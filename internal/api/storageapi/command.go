@@ -72,6 +72,7 @@ func (c *Command) Append(buffer []byte) []byte {
 const (
 	commitIgnoreConfigFlag byte = 1 << iota
 	commitInternalFlag
+	commitDeadlineFlag
 	// commitFlagLimit exceeds every valid set of flags.
 	commitFlagLimit
 )
@@ -83,11 +84,17 @@ func (c *Commit) encodeFlags() (flags byte) {
 	if c.IsInternal {
 		flags |= commitInternalFlag
 	}
+	if c.Deadline != 0 {
+		flags |= commitDeadlineFlag
+	}
 	return flags
 }
 
 func (c *Command) appendCommit(buffer []byte) []byte {
-	buffer = wire.AppendUvarint(append(buffer, c.encodeFlags()), c.ConfigRevision)
+	if buffer = append(buffer, c.encodeFlags()); c.Deadline != 0 {
+		buffer = wire.AppendUvarint(buffer, uint64(c.Deadline))
+	}
+	buffer = wire.AppendUvarint(buffer, c.ConfigRevision)
 	buffer = wire.AppendUvarint(wire.AppendBytes(buffer, c.NewConfig), uint64(len(c.Conditions)))
 	for _, condition := range c.Conditions {
 		buffer = wire.AppendUvarint(wire.AppendBytes(buffer, condition.Key), condition.Revision)
@@ -198,6 +205,9 @@ func (c *Command) decode(decoder *wire.Decoder) error {
 func (c *Command) decodeCommit(decoder *wire.Decoder, flags byte) {
 	const minConditionBytes, minUploadBytes = 3, 2
 	c.IgnoreConfig, c.IsInternal = flags&commitIgnoreConfigFlag != 0, flags&commitInternalFlag != 0
+	if flags&commitDeadlineFlag != 0 {
+		c.Deadline = int64(decoder.Uvarint())
+	}
 	c.ConfigRevision, c.NewConfig = decoder.Uvarint(), decoder.Bytes()
 	for range decoder.Count(minConditionBytes) {
 		c.Conditions = append(c.Conditions, Condition{Key: decoder.Bytes(), Revision: decoder.Uvarint(), Prefix: decoder.Bool()})

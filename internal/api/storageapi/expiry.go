@@ -55,6 +55,16 @@ func (e *Expiry) HasTimes() bool { return e.At != 0 || e.MarkerAt != 0 || e.Valu
 // HasPassed reports whether expiresAt, which is zero for never, is at or before now.
 func HasPassed(expiresAt, now int64) bool { return expiresAt != 0 && expiresAt <= now }
 
+// FindNextTime returns the earliest of times that is after now, or zero.
+func FindNextTime(now int64, times ...int64) (next int64) {
+	for _, candidate := range times {
+		if candidate > now && (next == 0 || candidate < next) {
+			next = candidate
+		}
+	}
+	return next
+}
+
 // ClearTimesAfter removes the times that had not passed at limit.
 func (e *Expiry) ClearTimesAfter(limit int64) {
 	if e.At > limit {

@@ -128,7 +128,9 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (_ stora
 	c.pacer.pendingCount.Add(1)
 	defer c.pacer.pendingCount.Add(-1)
 	command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
-	command.IsInternal = commit.IsInternal && c.TracksChanges()
+	if !c.TracksChanges() {
+		command.IsInternal, command.Deadline = false, 0
+	}
 	for _, upload := range commit.Uploads {
 		command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
 	}

@@ -23,16 +23,21 @@ const (
 // storesDueDefault reports whether command stores a time from the default rules that may have
 // passed. Such a time would stand even if those rules have been replaced meanwhile.
 func storesDueDefault(command *storageapi.Command) bool {
-	return command.Kind == storageapi.CommandCommit && command.IsInternal && slices.ContainsFunc(command.Mutations, isDueDefault)
+	return storesDefaultTime(command, func(*storageapi.Expiry) int64 { return time.Now().Add(wire.MaxClockOffset).Unix() })
 }
 
-func isDueDefault(mutation storageapi.Mutation) bool {
-	expiry := &mutation.Expiry
-	if mutation.Operation != storageapi.OperationSetExpiry || expiry.Source != storageapi.SourceDefaultRules || expiry.DefaultsGeneration == 0 {
-		return false
+// storesDefaultTime reports whether command stores a time from the default rules that is not after the result of getLimit.
+func storesDefaultTime(command *storageapi.Command, getLimit func(*storageapi.Expiry) int64) bool {
+	for index := range command.Mutations {
+		mutation := &command.Mutations[index]
+		// A client's OperationSetExpiry only repeats stored times.
+		isEvaluated := mutation.Operation == storageapi.OperationPut || mutation.Operation == storageapi.OperationSetExpiry && command.IsInternal
+		if expiry := &mutation.Expiry; isEvaluated && expiry.Source == storageapi.SourceDefaultRules && expiry.DefaultsGeneration != 0 &&
+			storageapi.HasPassed(storageapi.FindNextTime(0, expiry.At, expiry.MarkerAt, expiry.ValueAt), getLimit(expiry)) {
+			return true
+		}
 	}
-	expiry.ClearTimesAfter(time.Now().Add(wire.MaxClockOffset).Unix())
-	return expiry.HasTimes()
+	return false
 }
 
 func isClientConfigChange(command *storageapi.Command) bool {
@@ -41,24 +46,26 @@ func isClientConfigChange(command *storageapi.Command) bool {
 
 // lifecycleState is what the leader knows just before it proposes a batch.
 type lifecycleState struct {
-	// defaultsGeneration is math.MaxInt64 if the controller has not confirmed it.
-	defaultsGeneration int64
-	// now is zero if the cluster time is unknown.
-	now       time.Time
-	getConfig func(wire.StorageID) ([]byte, storageapi.Revision, error)
+	// defaults is the history of the default rules, if isConfirmed.
+	defaults    storageapi.RuleHistory
+	isConfirmed bool
+	// clusterTime, and now, which is no later, are zero if the cluster time is unknown.
+	clusterTime, now time.Time
+	getConfig        func(wire.StorageID) ([]byte, storageapi.Revision, error)
 }
 
-func (r *replica) fetchLifecycleState(needsDefaults bool) lifecycleState {
-	client, state := r.server.config.Client, lifecycleState{defaultsGeneration: math.MaxInt64, getConfig: r.partition.GetConfig}
-	if needsDefaults {
+// fetchLifecycleState asks the controller for the defaults and the cluster time if needsUpdate is set.
+func (r *replica) fetchLifecycleState(needsUpdate bool) lifecycleState {
+	client, state := r.server.config.Client, lifecycleState{getConfig: r.partition.GetConfig}
+	if needsUpdate {
 		ctx, cancel := context.WithTimeout(r.ctx, defaultsFetchTimeout)
 		defer cancel()
-		if history, err := client.FetchDefaultRuleHistory(ctx, time.Now()); err == nil {
-			state.defaultsGeneration = history.GetGeneration()
-		}
+		history, err := client.FetchDefaultRuleHistory(ctx, time.Now())
+		state.defaults, state.isConfirmed = history, err == nil
 	}
 	// With the earlier time, no single wrong clock prolongs a removed rule.
 	if clusterTime, err := client.GetClusterTime(); err == nil {
+		state.clusterTime = clusterTime
 		state.now = slices.MinFunc([]time.Time{clusterTime, time.Now()}, time.Time.Compare)
 	}
 	return state
@@ -73,8 +80,8 @@ func (s lifecycleState) amendBatch(payload []byte) []byte {
 		command := &decoder.Command
 		if isClientConfigChange(command) {
 			s.postponeNewGeneration(command)
-		} else if storesDueDefault(command) && slices.ContainsFunc(command.Mutations, s.hasReplacedDefaults) {
-			// The gateway then evaluates the records again.
+		} else if s.isTooLate(command) {
+			// The gateway then reads and evaluates the records again.
 			command.Conditions = []storageapi.Condition{{Key: command.Mutations[0].Key, Revision: unusedRevision}}
 		}
 		amended = command.Append(amended)
@@ -82,8 +89,22 @@ func (s lifecycleState) amendBatch(payload []byte) []byte {
 	return amended
 }
 
-func (s lifecycleState) hasReplacedDefaults(mutation storageapi.Mutation) bool {
-	return isDueDefault(mutation) && mutation.Expiry.DefaultsGeneration < s.defaultsGeneration
+// isTooLate reports whether command would undo an expiry, or apply default rules that have been replaced.
+func (s lifecycleState) isTooLate(command *storageapi.Command) bool {
+	isPastDeadline := len(command.Mutations) > 0 && storageapi.HasPassed(command.Deadline, s.clusterTime.Unix())
+	return isPastDeadline || storesDueDefault(command) && storesDefaultTime(command, s.getReplacementTime)
+}
+
+// getReplacementTime returns the Unix time at which the default rules of expiry were replaced, or zero.
+// Later times are harmless, because gateways evaluate them again. Unconfirmed rules may have been replaced just now.
+func (s lifecycleState) getReplacementTime(expiry *storageapi.Expiry) int64 {
+	if !s.isConfirmed {
+		return max(s.clusterTime.Unix(), time.Now().Unix()) + 1
+	}
+	if index, _ := slices.BinarySearch(s.defaults, expiry.DefaultsGeneration+1); index < len(s.defaults) {
+		return storageapi.GetGenerationTime(s.defaults[index])
+	}
+	return 0
 }
 
 // postponeNewGeneration lets a generation that command adds start now, because the previous rules have applied until now.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -23,6 +24,8 @@ type batchSummary struct {
 	lastUser            wire.StorageID
 	// A batch with either of these needs lifecycleState.amendBatch.
 	storesDueDefault, changesConfig bool
+	// deadline is the earliest Commit.Deadline, or zero. Once it has passed, the batch needs amendBatch too.
+	deadline int64
 }
 
 func summarizeBatch(payload []byte) (batchSummary, error) {
@@ -37,6 +40,7 @@ func summarizeBatch(payload []byte) (batchSummary, error) {
 		summary.hasPut = summary.hasPut || decoder.Command.HasPut()
 		summary.storesDueDefault = summary.storesDueDefault || storesDueDefault(&decoder.Command)
 		summary.changesConfig = summary.changesConfig || isClientConfigChange(&decoder.Command)
+		summary.deadline = storageapi.FindNextTime(0, summary.deadline, decoder.Command.Deadline)
 	}
 	return summary, decoder.Err()
 }
@@ -63,11 +67,24 @@ func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 	switch {
 	case err != nil:
 		request.Reply(nil, err)
-	case (batch.storesDueDefault || batch.changesConfig) && request.Peer.Role == wire.RoleGateway && s.config.Client != nil:
+	case request.Peer.Role == wire.RoleGateway && s.config.Client != nil && s.needsAmendment(&batch):
 		go s.proposeAmendedBatch(request, batch)
 	default:
 		r.proposeRequest(request, request.Payload)
 	}
+}
+
+func (s *Server) needsAmendment(batch *batchSummary) bool {
+	return batch.storesDueDefault || batch.changesConfig || s.mayHavePassed(batch.deadline)
+}
+
+// mayHavePassed asks both clocks, because the last reading of the cluster time can precede a step. A deadline of zero never passes.
+func (s *Server) mayHavePassed(deadline int64) bool {
+	if deadline == 0 {
+		return false
+	}
+	clusterTime, _ := s.config.Client.GetClusterTime() // It is zero after an error.
+	return deadline <= max(clusterTime.Unix(), time.Now().Unix())
 }
 
 func (s *Server) proposeAmendedBatch(request transport.Request, batch batchSummary) {
@@ -77,7 +94,8 @@ func (s *Server) proposeAmendedBatch(request transport.Request, batch batchSumma
 		return
 	}
 	defer s.calls.Done()
-	r.proposeRequest(request, r.fetchLifecycleState(batch.storesDueDefault).amendBatch(request.Payload))
+	needsUpdate := batch.storesDueDefault || s.mayHavePassed(batch.deadline)
+	r.proposeRequest(request, r.fetchLifecycleState(needsUpdate).amendBatch(request.Payload))
 }
 
 func (r *replica) proposeRequest(request transport.Request, payload []byte) {
