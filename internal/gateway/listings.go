@@ -98,13 +98,13 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 		return listing.Page{}, err
 	}
 	source := &listingSource{request: r, view: view}
-	if query.Now, err = r.getListingTime(view); err != nil {
-		return listing.Page{}, err
-	}
-	if view != listing.ViewVersions {
-		return r.listIndexPage(index, source, query)
-	}
-	return r.listVersionPage(index, source, query)
+	getTime := func() (int64, error) { return r.getListingTime(view) }
+	return listing.ListAtCurrentTime(query, getTime, func(query listing.Query) (listing.Page, error) {
+		if view != listing.ViewVersions {
+			return r.listIndexPage(index, source, query)
+		}
+		return r.listVersionPage(index, source, query)
+	})
 }
 
 // listIndexPage is index.List, repeated if outdated defaults have expired an entry.

@@ -163,6 +163,32 @@ func checkPage(page Page, query Query, expected []string) error {
 	return nil
 }
 
+// The clock passes the expiry time of an entry during the first scan.
+func TestListingIsRepeatedIfAnEntryExpiresDuringItsScan(t *testing.T) {
+	for name, test := range map[string]struct {
+		entry             Entry
+		delimiter         string
+		expectedListCount int
+		expectedItemCount int
+	}{
+		"entry":           {Entry{ExpiresAt: testNow + 1}, "", 2, 0},
+		"common prefix":   {Entry{ExpiresAt: testNow + 1}, "/", 2, 0},
+		"implicit marker": {Entry{MarkerAt: testNow + 1}, "", 2, 1},
+		"later expiry":    {Entry{ExpiresAt: testNow + 2}, "", 1, 1},
+	} {
+		store, index, now, listCount := newModelStore(10), NewCache(1<<20).GetIndex(wire.StorageID{}, ViewVersions), int64(testNow), 0
+		test.entry.Name = "notes/a"
+		store.setRecord("key", &test.entry)
+		page, err := ListAtCurrentTime(Query{MaxCount: 10, Delimiter: test.delimiter}, func() (int64, error) { return now, nil }, func(query Query) (Page, error) {
+			now, listCount = testNow+1, listCount+1
+			return index.List(t.Context(), store.scanPages, query)
+		})
+		if err != nil || listCount != test.expectedListCount || page.getCount() != test.expectedItemCount {
+			t.Errorf("%s: %d items after %d attempts, error = %v, expected %d after %d", name, page.getCount(), listCount, err, test.expectedItemCount, test.expectedListCount)
+		}
+	}
+}
+
 // TestListMatchesModel changes records between the pages of each scan, fails
 // scans and expires their history, with caches too small and large enough.
 func TestListMatchesModel(t *testing.T) {

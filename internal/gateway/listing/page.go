@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
@@ -32,6 +33,8 @@ type Page struct {
 	// RuleGenerations are those of the Batch that gave the times.
 	LastExpiredAt   int64
 	RuleGenerations [2]int64
+	// NextExpiresAt is the first time after Query.Now at which the page would differ, or zero.
+	NextExpiresAt int64
 
 	memory *pageMemory
 }
@@ -49,6 +52,23 @@ func (p *Page) addEntry() *Entry {
 	p.Entries = append(p.Entries, &p.memory.entries[len(p.memory.entries)-1])
 	p.memory.pointers = p.Entries
 	return p.Entries[len(p.Entries)-1]
+}
+
+// ListAtCurrentTime sets query.Now from getTime, and returns a result of list that is the same at every
+// time during that call of list. Neither the time before a scan nor the time after it is that of its snapshot.
+func ListAtCurrentTime(query Query, getTime func() (int64, error), list func(Query) (Page, error)) (_ Page, err error) {
+	query.Now, err = getTime()
+	for err == nil {
+		var page Page
+		if page, err = list(query); err != nil || page.NextExpiresAt == 0 {
+			return page, err
+		}
+		if query.Now, err = getTime(); err == nil && query.Now < page.NextExpiresAt {
+			return page, nil
+		}
+		page.Release()
+	}
+	return Page{}, err
 }
 
 // Release lets another page reuse the entries. Their strings stay valid. Calling it
@@ -141,10 +161,12 @@ func (w *window) collectRun(query Query, start Cursor, page *Page) *Cursor {
 		if !strings.HasPrefix(name, query.Prefix) {
 			break
 		}
-		if expiresAt := w.arena.getExpiresAt(at); isExpired(expiresAt, query.Now) {
+		expiresAt := w.arena.getExpiresAt(at)
+		if isExpired(expiresAt, query.Now) {
 			page.LastExpiredAt = max(page.LastExpiredAt, expiresAt)
 			continue
 		}
+		page.NextExpiresAt = storageapi.FindNextTime(query.Now, page.NextExpiresAt, expiresAt)
 		if page.getCount() == query.MaxCount {
 			page.Truncated = true
 			break
@@ -153,7 +175,9 @@ func (w *window) collectRun(query Query, start Cursor, page *Page) *Cursor {
 			page.CommonPrefixes = append(page.CommonPrefixes, commonPrefix)
 			return new(getCursorAfterPrefix(commonPrefix))
 		}
-		w.arena.decodeEntry(at, page.addEntry())
+		entry := page.addEntry()
+		w.arena.decodeEntry(at, entry)
+		page.NextExpiresAt = storageapi.FindNextTime(query.Now, page.NextExpiresAt, entry.MarkerAt, entry.ValueExpiresAt)
 	}
 	return nil
 }
