@@ -80,13 +80,16 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 	return errors.Join(r.getRepairError(), r.getDivergenceError(), r.getUnorderedError())
 }
 
-// getUnorderedError returns an error if the restore has skipped objects without knowing that a client changed them.
+// getUnorderedError returns an error if the restore has skipped objects without knowing that they exist, or that a client changed them.
 func (r *jobRun) getUnorderedError() error {
-	if count := r.state.Result.UnorderedObjects; count > 0 {
-		return fmt.Errorf("%d objects were not restored, because they may have been deleted during the restore; run the command again, "+
-			"which with --overwrite also replaces what clients have written since: %w", count, wire.ErrConflict)
+	count, reason := r.state.Result.UnorderedObjects, "they may have been deleted during the restore; run the command again"
+	if count == 0 {
+		return nil
+	} else if r.job.HasUnsweptUsers {
+		reason = "they may have been deleted during the restore, or expired by default rules that are still being applied; " +
+			"after that, or for fewer users, run the command again"
 	}
-	return nil
+	return fmt.Errorf("%d objects were not restored, because %s, which with --overwrite also replaces what clients have written since: %w", count, reason, wire.ErrConflict)
 }
 
 // waitForImports returns once no task of a failed or canceled restore can write any more.
@@ -190,7 +193,7 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 	request := r.job.Request
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
 		r.setCopyTimes(task, manifest)
-		task.BackupID, task.ObjectIDs = manifest.ID, r.job.ObjectIDs
+		task.BackupID, task.ObjectIDs, task.HasUnsweptUsers = manifest.ID, r.job.ObjectIDs, r.job.HasUnsweptUsers
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
 		if users, index := findByUser(r.state.StartIndexes, task.Range.Start); index != 0 {
 			task.Range, task.StartIndex = task.Range.Intersect(users), index

@@ -25,6 +25,8 @@ type Selection struct {
 	Users []wire.StorageID `json:"users,omitempty"`
 	// ObjectIDs, unless empty, is the concatenation of the sorted IDs of the objects to restore.
 	ObjectIDs []byte `json:"object_ids,omitempty"`
+	// HasUnsweptUsers is as in export.ImportOptions. It needs wire.ClusterVersion4.
+	HasUnsweptUsers bool `json:"has_unswept_users,omitempty"`
 }
 
 // selectObjects returns the records of source that belong to objectIDs.

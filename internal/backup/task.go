@@ -77,6 +77,8 @@ type Task struct {
 	User      wire.StorageID `json:"user,omitzero"`
 	Overwrite bool           `json:"overwrite,omitempty"`
 	DryRun    bool           `json:"dry_run,omitempty"`
+	// HasUnsweptUsers is as in export.ImportOptions.
+	HasUnsweptUsers bool `json:"has_unswept_users,omitempty"`
 	// ObjectIDs is as in Selection.
 	ObjectIDs []byte `json:"object_ids,omitempty"`
 	// RepairedUsers, unless nil, limits a repair to those users. They are sorted.
@@ -304,7 +306,7 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 		return countObjects(source)
 	}
 	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{
-		Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime,
+		Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime, HasUnsweptUsers: task.HasUnsweptUsers,
 		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
 		Target: task.target, StartIndex: task.StartIndex, LocateBlobs: task.locateBlobs, LostSpans: task.lostSpans, ReportIncomplete: task.reportIncomplete,
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -15,6 +16,9 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
+
+// restoredUsersSweepTimeout leaves most of adminTimeout to the submission itself.
+const restoredUsersSweepTimeout = adminTimeout / 3
 
 // buildSubmission replaces the user IDs and the prefix of a restore with storage IDs and
 // object IDs, because the controller logs the submission.
@@ -27,6 +31,7 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 	if request.Operation != adminapi.BackupRestore {
 		return submission, submission.Validate()
 	}
+	userIDs := request.Users
 	if len(request.Users) > 0 {
 		if submission.Users, err = b.findRestoredUsers(ctx, request.Users); err != nil {
 			return nil, err
@@ -39,7 +44,7 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 		if err != nil {
 			return nil, err
 		}
-		request.User, request.Prefix, submission.User = "", "", users[0]
+		request.User, request.Prefix, submission.User, userIDs = "", "", users[0], []string{userID}
 	}
 	if err = submission.Validate(); err == nil && prefix != "" {
 		err = b.runForUser(ctx, userID, func(r *userRequest) (err error) {
@@ -47,10 +52,35 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 			return err
 		})
 	}
-	if err != nil || request.DryRun {
-		return submission, err
+	if err != nil {
+		return nil, err
+	}
+	if !request.Overwrite && !request.LostOnly && !request.FromReturned {
+		submission.HasUnsweptUsers = !b.sweepRestoredUsers(ctx, userIDs, request.DryRun) && b.getClusterVersion() >= wire.ClusterVersion4
+	}
+	if request.DryRun {
+		return submission, nil
 	}
 	return submission, b.scheduleRestoreSweep(ctx)
+}
+
+// sweepRestoredUsers does a running sweep's work for userIDs, or for all users if there are none, since an import
+// cannot evaluate rules. It reports whether the stored times of those users are now those of the current defaults.
+func (b *backend) sweepRestoredUsers(ctx context.Context, userIDs []string, isDryRun bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, restoredUsersSweepTimeout)
+	defer cancel()
+	switch _, err := b.storage.FetchDefaultRuleHistory(ctx, time.Now()); {
+	case err != nil:
+		return false
+	case b.config.Placement.GetBucketDefaults().Sweep == adminapi.LifecycleSweep{}:
+		return true
+	case isDryRun:
+		return false
+	case len(userIDs) > 0:
+		return b.sweepUsers(ctx, userIDs) == nil
+	}
+	page, err := b.keyService.ListUsers(ctx, "", sweepPageUserCount)
+	return err == nil && page.NextCursor == "" && b.sweepUsers(ctx, listUserIDs(page.Users)) == nil
 }
 
 // findRestoredUsers returns the storage IDs of those of userIDs who are not erased.

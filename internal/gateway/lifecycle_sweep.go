@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -128,13 +129,8 @@ func (b *backend) sweepPage(ctx context.Context, sweep *adminapi.LifecycleSweep)
 	if err != nil {
 		return false, err
 	}
-	var workers errgroup.Group
-	workers.SetLimit(sweepConcurrency)
-	for _, user := range page.Users {
-		workers.Go(func() error { return b.sweepUser(keycache.MarkBackground(ctx), user.ID) })
-	}
 	// An unavailable partition must not keep old rules in force for all later users.
-	if err := workers.Wait(); err != nil {
+	if err := b.sweepUsers(ctx, listUserIDs(page.Users)); err != nil {
 		b.config.Logger.Warn("applying the default lifecycle rules failed for a user; the sweep will be repeated", "error", err)
 		sweep.HasFailures = true
 	}
@@ -149,6 +145,20 @@ func (b *backend) sweepPage(ctx context.Context, sweep *adminapi.LifecycleSweep)
 	// Nobody claims the next pass before its time. Without one, the sweep is now zero.
 	*sweep = adminapi.LifecycleSweep{RestartAt: sweep.RestartAt, ClaimedUntil: sweep.RestartAt}
 	return true, ctx.Err()
+}
+
+func listUserIDs(users []keyapi.ListedUser) []string {
+	return mapSlice(users, func(user keyapi.ListedUser) string { return user.ID })
+}
+
+// sweepUsers continues after a failure, and returns the first.
+func (b *backend) sweepUsers(ctx context.Context, userIDs []string) error {
+	var workers errgroup.Group
+	workers.SetLimit(sweepConcurrency)
+	for _, userID := range userIDs {
+		workers.Go(func() error { return b.sweepUser(keycache.MarkBackground(ctx), userID) })
+	}
+	return workers.Wait()
 }
 
 func (b *backend) sweepUser(ctx context.Context, userID string) error {

@@ -3,6 +3,7 @@ package system
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -102,7 +103,16 @@ func (o restoreOptions) formatCommand(b backup) string {
 // restoreUsers restores into intact partitions.
 func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, selection ...string) {
 	r.logf("%s %s", options.formatCommand(b), strings.Join(selection, " "))
-	r.compareRestore(b, users, options, r.tryCLI(options.formatCommand(b), selection...))
+	var result harness.Result
+	harness.WaitUntil(r.t, "the defaults have been applied to the restored users", func() error {
+		// A gateway has only seconds to apply them ahead of the sweep. The model expects the result of the last restore.
+		if result = r.tryCLI(options.formatCommand(b), selection...); strings.Contains(result.Stderr, "default rules that are still being applied") {
+			r.eventCounts["restore_requested"]++
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	r.compareRestore(b, users, options, result)
 }
 
 // compareRestore applies a finished restore to the model. It must have failed if one of the users' blobs stays unreadable.

@@ -86,7 +86,7 @@ type BackupResult struct {
 	DivergedUsers  uint64   `json:"diverged_users,omitempty"`
 	DivergedRanges []string `json:"diverged_ranges,omitempty"`
 	// UnorderedObjects counts the objects that were not restored or recovered, because
-	// the cluster cannot tell whether they were changed or deleted later.
+	// the cluster cannot tell whether they were changed or deleted later, or have expired.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
 	// ComparisonDigest identifies the returned replicas and partitions that a dry run has compared.
 	ComparisonDigest string `json:"comparison_digest,omitempty"`

@@ -39,6 +39,8 @@ type ImportOptions struct {
 	BackupTime time.Time
 	// StartTime is when the restore began: the time of the call by default.
 	StartTime time.Time
+	// HasUnsweptUsers means that gateways may treat a superseded record as expired by default rules whose times are not stored yet.
+	HasUnsweptUsers bool
 	// DryRun counts without writing.
 	DryRun bool
 	// FillRevision, unless zero, writes only for the users whom that storageapi.Fill awaits.
@@ -67,7 +69,7 @@ type ImportSummary struct {
 	// ErasedObjects were skipped because their user is fenced.
 	ErasedObjects uint64 `json:"erased_objects"`
 	Fences        uint64 `json:"fences"`
-	// UnorderedObjects were skipped because they may have been changed.
+	// UnorderedObjects were skipped because they may have been changed, or may have expired.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
 	// SequenceLimit exceeds the sequence of each version that a fill has read. It is zero for another import.
 	SequenceLimit uint64 `json:"sequence_limit,omitempty"`

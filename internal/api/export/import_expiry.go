@@ -128,7 +128,8 @@ func (im *importer) retainExpiredRecord(ctx context.Context, user wire.StorageID
 }
 
 // deleteExpiredObject reports whether all records that the cluster has of object have expired,
-// and then deletes them, so that the object no longer counts as existing.
+// and then deletes them, so that the object no longer counts as existing. It fails with ErrUnordered
+// if that depends on rules whose times have not been stored yet, which only a gateway can evaluate.
 func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObject) (isExpired bool, _ error) {
 	clusterTime, err := im.getClusterTime(ctx)
 	if err != nil {
@@ -139,7 +140,7 @@ func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObj
 	var records []storageapi.Record
 	for hasMore := true; hasMore; hasMore = stored.page.More {
 		err := stored.fetchPage(ctx)
-		if err != nil || slices.ContainsFunc(stored.page.Records, func(record storageapi.Record) bool { return !storageapi.HasPassed(record.Expiry.At, now) }) {
+		if err != nil || slices.ContainsFunc(stored.page.Records, func(record storageapi.Record) bool { return !im.mayHaveExpired(&record.Expiry, now) }) {
 			return false, err
 		}
 		records = append(records, stored.page.Records...)
@@ -148,11 +149,8 @@ func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObj
 	if err != nil {
 		return false, err
 	}
-	for index := range records {
-		expiry := &records[index].Expiry
-		if expiry.At > histories.GetSupersededAt(expiry, now) {
-			return false, nil
-		}
+	if isExpired, err := im.areRecordsExpired(records, histories, now); !isExpired {
+		return false, err
 	}
 	if im.options.DryRun {
 		return true, nil
@@ -169,6 +167,26 @@ func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObj
 		}
 	}
 	return true, nil
+}
+
+// mayHaveExpired reports whether any rules can have expired a record with the stored expiry by now.
+func (im *importer) mayHaveExpired(expiry *storageapi.Expiry, now int64) bool {
+	return storageapi.HasPassed(expiry.At, now) || im.options.HasUnsweptUsers && *expiry != storageapi.Expiry{} && expiry.NotBefore <= now
+}
+
+// areRecordsExpired fails with ErrUnordered if each of records that has not expired for good awaits its evaluation by newer rules.
+func (im *importer) areRecordsExpired(records []storageapi.Record, histories storageapi.RuleHistories, now int64) (isExpired bool, err error) {
+	for index := range records {
+		expiry := &records[index].Expiry
+		switch supersededAt := histories.GetSupersededAt(expiry, now); {
+		case storageapi.HasPassed(expiry.At, min(now, supersededAt)):
+		case supersededAt == storageapi.NotSuperseded, !im.options.HasUnsweptUsers:
+			return false, nil
+		default:
+			err = ErrUnordered
+		}
+	}
+	return err == nil, err
 }
 
 // commitOverExpired commits object, also if the cluster still has expired records of it.

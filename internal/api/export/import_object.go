@@ -33,7 +33,7 @@ type importedObject struct {
 	stored *storedRecords
 	// partial is set if the commit only adds versions to an existing object.
 	partial *partialObject
-	// refusal is wire.ErrConflict or wire.ErrErased once the object is skipped.
+	// refusal is wire.ErrConflict, wire.ErrErased or ErrUnordered once the object is skipped.
 	refusal error
 }
 
@@ -59,7 +59,7 @@ func (o *importedObject) dependsOn(key []byte) bool {
 // recordRefusal records err if it means that the object must be skipped, and
 // returns any other error.
 func (o *importedObject) recordRefusal(err error) error {
-	if errors.Is(err, wire.ErrErased) || errors.Is(err, storageapi.ErrConditionFailed) {
+	if errors.Is(err, wire.ErrErased) || errors.Is(err, storageapi.ErrConditionFailed) || errors.Is(err, ErrUnordered) {
 		o.refusal = err
 		return nil
 	}
@@ -150,7 +150,7 @@ func (im *importer) checkObject(ctx context.Context, object *importedObject) err
 	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() || !object.mustBeAbsent {
 		return err
 	}
-	if !object.isRetained && stored.page.Records[0].Expiry.At != 0 {
+	if !object.isRetained && (stored.page.Records[0].Expiry.At != 0 || im.options.HasUnsweptUsers) {
 		if isExpired, err := im.deleteExpiredObject(ctx, object); isExpired || err != nil {
 			return err
 		}

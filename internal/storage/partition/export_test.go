@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -68,6 +69,28 @@ func (c *testCluster) expectImport(options export.ImportOptions, expected export
 	testutil.RequireNoError(c.t, err)
 	if summary, err := export.Import(c.t.Context(), c.keyClient, source, options); err != nil || summary != expected {
 		c.t.Fatalf("summary = %+v, error = %v, expected %+v", summary, err, expected)
+	}
+}
+
+func TestImportReportsObjectsThatNewerRulesMayHaveExpired(t *testing.T) {
+	t.Parallel()
+	const replaced, current = 1000, 2000
+	c, user, tomorrow := newTestCluster(t, 1, newSmallConfig()), newUser(1), time.Now().Unix()+86400
+	commit := storageapi.Commit{User: user, NewConfig: storageapi.JoinConfig(storageapi.RuleHistory{0, replaced, current}, []byte("config"))}
+	for index, expiry := range []storageapi.Expiry{
+		{At: tomorrow, BucketGeneration: replaced},
+		{BucketGeneration: replaced, NotBefore: 1},
+		{At: tomorrow, BucketGeneration: current},
+		{At: tomorrow, BucketGeneration: replaced, NotBefore: tomorrow},
+	} {
+		expiry.Source = storageapi.SourceBucketRules
+		commit.Mutations = append(commit.Mutations, storageapi.Mutation{Key: newKey(index), Value: []byte("value"), Expiry: expiry})
+	}
+	c.commit(commit)
+	stream, _ := c.exportPartition(0)
+	for _, isDryRun := range []bool{true, false} {
+		c.expectImport(export.ImportOptions{DryRun: isDryRun, HasUnsweptUsers: true}, export.ImportSummary{UnorderedObjects: 2, ExistingObjects: 2}, stream)
+		c.expectImport(export.ImportOptions{DryRun: isDryRun}, export.ImportSummary{ExistingObjects: 4}, stream)
 	}
 }
 
