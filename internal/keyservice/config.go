@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 )
 
 // Storage is the part of *storageclient.Client that the key service uses.
@@ -54,6 +55,8 @@ type Config struct {
 	// Address is where peers reach Endpoint.
 	Address       string
 	DataDirectory string
+	// Disk, which may be nil, probes DataDirectory.
+	Disk *diskprobe.Monitor
 	// Endpoint must know this node and at least one other key node. Run adds the
 	// other members.
 	Endpoint *transport.Endpoint

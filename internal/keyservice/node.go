@@ -44,6 +44,8 @@ type node struct {
 	// archive is nil if the cluster has no backup repository.
 	archive         *archive.Archive
 	signArchiveFile archive.FileSigner
+	// storeTimeout is defaultStoreTimeout, except in tests.
+	storeTimeout time.Duration
 
 	// current is nil unless a replica runs.
 	current     atomic.Pointer[replica]
@@ -84,6 +86,7 @@ func Run(ctx context.Context, config Config, store *seal.Store) error {
 	defer background.Wait()
 	background.Go(func() { n.saveWatermarks(ctx) })
 	background.Go(func() { owner.watchStore(ctx) })
+	background.Go(func() { owner.reportStoreTimeouts(ctx) })
 	owner.logic.Run(ctx, owner.runReplica)
 	return nil
 }
@@ -101,7 +104,7 @@ func newNode(config Config) (n *node, err error) {
 	if config.SetReady == nil {
 		config.SetReady = func(bool) {}
 	}
-	n = &node{Config: config, leader: transport.NewLeaderClient(config.Endpoint), problemLogTimes: map[string]time.Time{}}
+	n = &node{Config: config, leader: transport.NewLeaderClient(config.Endpoint), problemLogTimes: map[string]time.Time{}, storeTimeout: defaultStoreTimeout}
 	if config.Settings.GetKeyArchive() != "" {
 		if n.archive, err = openArchive(config.Settings); err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/controller"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice"
+	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -68,7 +69,7 @@ func (o *KeyOptions) OpenSealStoreReadOnly() (*seal.Store, error) {
 	return seal.OpenFileReadOnly(o.SealDirectory)
 }
 
-func (n *instance) runKeyNode(ctx context.Context) error {
+func (n *instance) runKeyNode(ctx context.Context, disk *diskprobe.Monitor) error {
 	initialAccessKey, err := n.getInitialAccessKey()
 	if err != nil {
 		return err
@@ -102,7 +103,7 @@ func (n *instance) runKeyNode(ctx context.Context) error {
 	storage := storageclient.New(n.endpoint, n.watcher)
 	storage.SetVolumes(n.blobs)
 	return keyservice.Run(ctx, keyservice.Config{
-		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.pinnedDataDirectory, Endpoint: n.endpoint,
+		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.pinnedDataDirectory, Disk: disk, Endpoint: n.endpoint,
 		Settings: n.Token.Settings, InitialAccessKey: initialAccessKey, Token: n.Token, AdmitNode: n.admitNode,
 		GetClusterVersion: n.watcher.GetClusterVersion, Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval,
 		RetainedLogBytes: n.Key.RetainedLogBytes, CachedUserCount: n.Key.CachedUserCount, Storage: storage,

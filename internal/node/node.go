@@ -260,7 +260,7 @@ func (n *instance) runRole(ctx context.Context) error {
 	n.startVolumeWatcher(backgroundCtx)
 	switch n.self.Role {
 	case wire.RoleKey:
-		return cmp.Or(n.runKeyNode(ctx), context.Cause(ctx))
+		return cmp.Or(n.runKeyNode(ctx, disk), context.Cause(ctx))
 	case wire.RoleStorage:
 		return n.runStorageNode(ctx)
 	default:

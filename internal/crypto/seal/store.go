@@ -73,7 +73,7 @@ type Store struct {
 
 	// mutex is held during I/O. A change of records also needs recordMutex, which alone
 	// suffices to read them, so a medium that hangs delays no share or statement.
-	mutex       sync.Mutex
+	mutex       operationMutex
 	recordMutex sync.RWMutex
 	device      Device
 	// formerDevices are replaced devices that are not yet overwritten.

@@ -56,6 +56,24 @@ func (n *Node) ReleaseShare(replica *Replica, leader wire.NodeID, term, epoch ui
 	return erasure.ReleaseShare(n.Store, view, status.Leader, status.Term, request)
 }
 
+// ReportStoreTimeout tells the leader that the seal store has failed with timeout. It ignores
+// the reply, on which only the member's task may act, and that task is blocked in the store.
+func (n *Node) ReportStoreTimeout(ctx context.Context, replica *Replica, timeout error) {
+	n.ReportProblem(ctx, "access the seal store", timeout)
+	member := erasure.Member{Replica: n.Record.Get().Replica, Store: n.Store, Clock: n}
+	report := member.BuildFailureReport(timeout)
+	replica.describeHistory(&report, replica.Group.GetState().View())
+	_, err := n.Network.SendReport(ctx, report)
+	n.ReportProblem(ctx, "report to the leader", err)
+}
+
+func (r *Replica) describeHistory(report *erasure.Report, view *state.View) {
+	report.IsHistoryRestricted = r.isHistoryRestricted()
+	if r.IsHistoryVerified.Load() {
+		report.VerifiedMark = view.Mark
+	}
+}
+
 func (l *memberLoop) runStep(ctx context.Context) error {
 	changed, view := l.replica.ControlChanged.Subscribe(), l.replica.Group.GetState().View()
 	l.ReportProblem(ctx, "record peers", l.recordPeers(view))
@@ -63,10 +81,7 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 	if view.Incarnation == l.Record.Get().Incarnation {
 		report.ExpiredPosition = l.feed.ObservePosition(view.GetFeedPosition(view.RevocationCount), l.GetMonotonicTime())
 	}
-	report.IsHistoryRestricted = l.replica.isHistoryRestricted()
-	if l.replica.IsHistoryVerified.Load() {
-		report.VerifiedMark = view.Mark
-	}
+	l.replica.describeHistory(&report, view)
 	if report.Problem != "" {
 		l.ReportProblem(ctx, "seal round", errors.New(report.Problem))
 	}

@@ -30,7 +30,7 @@ type Report struct {
 	AwaitedSequence uint64                `json:"awaited_sequence,omitempty"`
 	Publish         *state.PublishSealKey `json:"publish,omitempty"`
 	Cosign          *state.Cosign         `json:"cosign,omitempty"`
-	// HasStoreFailure means that the last read-back of the seal store failed, so the
+	// HasStoreFailure means that the last read-back of the seal store failed or timed out, so the
 	// keys of KeyIDs may be only in memory.
 	HasStoreFailure bool `json:"has_store_failure,omitempty"`
 	// HasFormerCopy is the result of seal.Store.HasFormerCopy.
@@ -93,15 +93,25 @@ func (m *Member) verifyStore() error {
 // reflects must be committed and synced locally; an outdated view is safe.
 // releasedSequence is the largest Leader.GetReleasedSequence seen by this replica.
 func (m *Member) Step(view *state.View, releasedSequence uint64) Report {
-	report := Report{Replica: m.Replica, SigningKey: GetSigningKey(m.Store), StoreType: m.Store.Type()}
+	report := Report{SigningKey: GetSigningKey(m.Store)}
 	step := memberStep{Member: m, view: view, self: view.FindParticipant(report.SigningKey), releasedSequence: releasedSequence, report: &report}
 	if err := step.run(); err != nil {
 		report.Problem = err.Error()
 	}
+	report.HasStoreFailure = !m.isVerified
+	return m.completeReport(report)
+}
+
+// BuildFailureReport returns a report of failure without waiting for the store's medium.
+func (m *Member) BuildFailureReport(failure error) Report {
+	return m.completeReport(Report{SigningKey: GetSigningKey(m.Store), HasStoreFailure: true, Problem: failure.Error()})
+}
+
+func (m *Member) completeReport(report Report) Report {
 	if report.HasFormerCopy = m.Store.HasFormerCopy(); report.HasFormerCopy {
 		report.Problem = cmp.Or(report.Problem, formerCopyProblem)
 	}
-	report.KeyIDs, report.HasStoreFailure = ListKeyIDs(m.Store), !m.isVerified
+	report.Replica, report.StoreType, report.KeyIDs = m.Replica, m.Store.Type(), ListKeyIDs(m.Store)
 	report.WriteCount = m.Store.WriteCount()
 	report.WallTimeMillis = m.Clock.GetWallTime().UnixMilli()
 	return report

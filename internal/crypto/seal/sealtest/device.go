@@ -60,6 +60,12 @@ func (d *Device) SetDetached(isDetached bool) {
 	d.isDetached = isDetached
 }
 
+// BlockOperations makes every operation of the device wait until unblock is first called.
+func (d *Device) BlockOperations() (unblock func()) {
+	d.mutex.Lock()
+	return sync.OnceFunc(d.mutex.Unlock)
+}
+
 // Locate implements seal.Device. A change of medium attaches the device again.
 func (d *Device) Locate(mayChangeMedium bool) (seal.Device, error) {
 	d.mutex.Lock()
