@@ -214,6 +214,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-33: a repeated DeleteBucket got 404 before the key archive had the request](KEY-33-repeated-delete-bucket.md)
 - [KEY-34: a user's key was served before the key archive had it](KEY-34-write-before-archived-creation.md)
 - [KEY-35: a restart undid `node confirm --destroyed`](KEY-35-destruction-forgotten-at-restart.md)
+- [KEY-36: writes were acknowledged while most seal stores hung](KEY-36-hung-seal-stores.md)
 - [LOAD-1: requests with a wrong signature starved a gateway](LOAD-1-quadratic-authentication.md)
 - [LOAD-2: one user's idle connections made a gateway refuse other users](LOAD-2-stalled-empty-uploads.md)
 - [LOAD-3: temporary credentials drove a gateway past its memory limit](LOAD-3-unreserved-memory.md)
@@ -303,6 +304,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-34: a prune deleted the last intact backup](RESTORE-34-prune-of-last-intact-backup.md)
 - [RESTORE-35: `restore --range` brings back a deleted version](RESTORE-35-range-revives-version.md)
 - [RESTORE-36: `key-service recover` forgot the damaged backup files](RESTORE-36-forgotten-damage.md)
+- [RESTORE-37: after `key-service recover`, replicas from before a restore replaced the current ones](RESTORE-37-earlier-incarnation-after-key-recovery.md)
 - [RESTORE-38: a node that was dead during `key-service recover` could not be removed](RESTORE-38-dead-node-unknown-after-key-recovery.md)
 - [RESTORE-39: a restore skipped objects that a wrong default rule had expired](RESTORE-39-unswept-expiry.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -145,8 +146,14 @@ func (l *leader) registerStore(ctx context.Context, peer transport.Peer, registr
 	if err := validateDescription(peer, registration.Node); err != nil {
 		return version, err
 	}
+	superseded, err := l.findSupersededReplicas(ctx, peer.ID, registration.Incarnations)
+	if err != nil {
+		return version, err
+	}
+	registration.Incarnations = nil
+	maps.DeleteFunc(registration.Replicas, func(id wire.PartitionID, _ wire.ReplicaID) bool { return superseded[id] })
 	latestWatermark := l.contacts.getContact(peer.ID).getWatermark(peer.ID)
-	err := l.changeTopology(ctx, topology.Command{
+	err = l.changeTopology(ctx, topology.Command{
 		Watermarks: []topology.Watermark{latestWatermark}, Register: &registration, AcceptsUnseenStore: l.getClusterVersion() >= wire.ClusterVersion4,
 	})
 	l.machine.read(func() { version = l.machine.topology.GetViewVersion(peer.ID) })

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -47,6 +48,8 @@ type leader struct {
 	// recoveryStateLock guards savedRecoveryState, which the key service is known to have.
 	recoveryStateLock  chan struct{}
 	savedRecoveryState recoveryState
+	// minIncarnations is nil until getMinIncarnations has succeeded.
+	minIncarnations atomic.Pointer[versionedIncarnations]
 	// publishedRemovalCount is the number of removed nodes that the key service is known to have.
 	publishedRemovalCount int
 	// mirroredAt is when the node's key replica was last current.

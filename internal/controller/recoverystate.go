@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -35,11 +36,14 @@ type recoveryState struct {
 	RemovedNodes []placement.Node `json:"removed_nodes,omitempty"`
 	// BackupDamage is backup.Queue.Damage. It is empty below wire.ClusterVersion4.
 	BackupDamage layers.DamageList `json:"backup_damage,omitempty"`
+	// MinIncarnations keeps the replicas from before a restore or recovery from running. Release 0.4.0 omits it.
+	MinIncarnations topology.MinIncarnations `json:"min_incarnations,omitempty"`
 }
 
 // isEqual compares the removed nodes by their count, since removals are permanent.
 func (s *recoveryState) isEqual(other *recoveryState) bool {
-	return reflect.DeepEqual(s.Policy, other.Policy) && len(s.RemovedNodes) == len(other.RemovedNodes) && slices.Equal(s.BackupDamage, other.BackupDamage)
+	return reflect.DeepEqual(s.Policy, other.Policy) && len(s.RemovedNodes) == len(other.RemovedNodes) &&
+		slices.Equal(s.BackupDamage, other.BackupDamage) && slices.Equal(s.MinIncarnations, other.MinIncarnations)
 }
 
 // indexedRecoveryState is the recoveryState after the entry at logIndex.
@@ -74,8 +78,12 @@ func (l *leader) saveRecoveryState(ctx context.Context) error {
 	case <-ctx.Done():
 		return fmt.Errorf("%w: %w", wire.ErrUnavailable, ctx.Err())
 	}
+	minIncarnations, err := l.getMinIncarnations(ctx)
+	if err != nil {
+		return err
+	}
 	current := l.getRecoveryState()
-	if current.isEqual(&l.savedRecoveryState) {
+	if current.MinIncarnations = minIncarnations; current.isEqual(&l.savedRecoveryState) {
 		return nil
 	}
 	document, err := json.Marshal(current.recoveryState)
@@ -116,14 +124,19 @@ func (l *leader) followRecoveryState(ctx context.Context) (err error) {
 	return nil
 }
 
+// fetchRecoveryState returns what the key service has stored. It needs wire.ClusterVersion3.
+func (l *leader) fetchRecoveryState(ctx context.Context) (fetched recoveryState, exists bool, _ error) {
+	saved, err := l.keys.GetControllerState(ctx)
+	if saved.Document != nil {
+		err = json.Unmarshal(saved.Document, &fetched)
+	}
+	return fetched, saved.Document != nil, err
+}
+
 func (l *leader) loadRecoveryState(ctx context.Context) (loaded recoveryState, _ error) {
 	if l.getClusterVersion() >= wire.ClusterVersion3 {
-		saved, err := l.keys.GetControllerState(ctx)
-		if saved.Document != nil {
-			err = json.Unmarshal(saved.Document, &loaded)
-		}
-		if err != nil || saved.Document != nil {
-			return loaded, err
+		if saved, exists, err := l.fetchRecoveryState(ctx); err != nil || exists {
+			return saved, err
 		}
 	}
 	if l.config.Settings.BackupRepository == "" {

@@ -1,6 +1,10 @@
 package placement
 
-import "time"
+import (
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
 
 // IncarnationIndexGap is the least distance between the first log indexes of two incarnations.
 const IncarnationIndexGap = 1 << 32
@@ -35,6 +39,16 @@ func GetIncarnationOrder(incarnation uint64) uint64 {
 
 // GetIncarnationOrder returns the order of a.Incarnation, which the group also stores.
 func (a *Assignment) GetIncarnationOrder() uint64 { return GetIncarnationOrder(a.Incarnation) }
+
+// RangeIncarnation is the order of an incarnation that holds the users of Range.
+type RangeIncarnation struct {
+	Range wire.Range `json:"range"`
+	Order uint64     `json:"order,omitempty"`
+}
+
+// StoredIncarnations describes those replicas of a store that hold data. Release 0.4.0 omits
+// it, and the controller does not log it.
+type StoredIncarnations map[wire.PartitionID]RangeIncarnation
 
 // IsIncomplete reports whether a restore or a recovery of the partition is unfinished.
 func (a *Assignment) IsIncomplete() bool { return a.IsRestoring || a.IsFilling || a.IsRecovering }

@@ -90,8 +90,9 @@ type Registration struct {
 	// Session is random, and new each time that the store is opened.
 	Session uint64 `json:"session"`
 	// Position is compared with what the controller has recorded.
-	Position wal.Position                        `json:"position"`
-	Replicas map[wire.PartitionID]wire.ReplicaID `json:"replicas,omitempty"`
+	Position     wal.Position                        `json:"position"`
+	Replicas     map[wire.PartitionID]wire.ReplicaID `json:"replicas,omitempty"`
+	Incarnations StoredIncarnations                  `json:"incarnations,omitempty"`
 }
 
 // Heartbeat is a storage node's periodic report. The controller answers

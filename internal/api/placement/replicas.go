@@ -64,7 +64,8 @@ type ReplicaReport struct {
 	Node    wire.NodeID `json:"node"`
 	Session uint64      `json:"session"`
 	// Replicas is in the order of the ranges, so a parent precedes its children.
-	Replicas []StoredReplica `json:"replicas"`
+	Replicas     []StoredReplica    `json:"replicas"`
+	Incarnations StoredIncarnations `json:"incarnations,omitempty"`
 }
 
 // ReplicaState describes a replica in detail.

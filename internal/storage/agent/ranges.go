@@ -17,7 +17,7 @@ func (s *session) reportSplits(ctx context.Context) error {
 		return nil
 	}
 	var err error
-	s.minVersion, err = s.controller.ReportReplicas(ctx, placement.ReplicaReport{Session: s.id, Replicas: unreported})
+	s.minVersion, err = s.controller.ReportReplicas(ctx, placement.ReplicaReport{Session: s.id, Replicas: unreported, Incarnations: s.server.ListIncarnations()})
 	for _, stored := range unreported {
 		s.replicas.reported[stored.Partition] = stored
 	}

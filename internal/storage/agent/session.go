@@ -115,7 +115,7 @@ func (s *session) registerStore(ctx context.Context, current *store) (placement.
 	s.replicas.keepDivergedReplica = keeper.keepDivergedReplica
 	registered, err := s.controller.RegisterStore(ctx, placement.Registration{
 		Node: s.Placement.GetSelf(), Store: current.id, Session: s.id,
-		Position: s.server.Host().GetPositionAtOpen(), Replicas: s.server.ListReplicas(),
+		Position: s.server.Host().GetPositionAtOpen(), Replicas: s.server.ListReplicas(), Incarnations: s.server.ListIncarnations(),
 	})
 	if errors.Is(err, wire.ErrStale) {
 		return registered, fmt.Errorf("%w: %w", errStoreRefused, err)

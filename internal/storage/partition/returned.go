@@ -10,6 +10,23 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
+// ListIncarnations omits a replica that is empty or is receiving a snapshot, because its index does not name its group's incarnation.
+func (s *Server) ListIncarnations() placement.StoredIncarnations {
+	incarnations := placement.StoredIncarnations{}
+	for id := range s.ListReplicas() {
+		partition, stored := s.engine.OpenPartition(id), s.host.DescribeStoredGroup(id.Group())
+		descriptor, hasData := partition.GetDescriptor()
+		if !hasData && stored.LastIndex > 0 {
+			// The index is empty, and bootstrapRange will apply the log of the first incarnation from its start.
+			descriptor, hasData = s.engine.GetInitialDescriptor(id), true
+		}
+		if hasData && !stored.IsRestoring {
+			incarnations[id] = placement.RangeIncarnation{Range: descriptor.Range, Order: partition.GetGroupState().IncarnationOrder}
+		}
+	}
+	return incarnations
+}
+
 // StopReturnedReplica stops a stored replica that the controller does not assign, and
 // describes it unless it is empty.
 func (s *Server) StopReturnedReplica(id wire.PartitionID) (returned placement.ReturnedReplica, hasData bool, _ error) {

@@ -1,0 +1,13 @@
+# RESTORE-37: after `key-service recover`, replicas from before a restore replaced the current ones
+
+- **Found by** an independent tester of the operator's tools. Three nodes with disks from before a restore started 3 s before the others. All 48 objects had their earlier content, and the current replicas became returned ones that could not be merged.
+- **Cause:** a rebuilt controller ran every replica that registered, and adopted the first group that elected a leader. Nothing that survives a recovery recorded the incarnations.
+- **Fix:** the controller keeps the latest incarnation of each range in the key archive, beside the policy. A recovery of a partition counts once it is finished, since its survivor may hold the previous incarnation until then. Nodes name the incarnation of each replica when they register or report a split, and the leader of a rebuilt controller removes the earlier ones from the command. Those never run, and become returned replicas once their partition is placed.
+- **Tests:** `TestReplicasFromBeforeARestoreDoNotRunAfterKeyServiceRecovery` in test/backup; `TestMinIncarnationsOnlyRise` in internal/controller/topology. The tester's script passes.
+- **Cost:** a range of which only earlier replicas survive gets 503 until a restore, as it does without a recovery. Each controller leader reads its stored state from the key service once. No logged command changes; release 0.4.0 ignores the new fields and is not protected.
+
+## Open
+
+If the key archive lacks the restore or `partition recover`, because the repository was down or release 0.4.0 wrote the archive, the first group to elect a leader still wins. Start the nodes with the current replicas first.
+A takeover by the later group was designed and not built: it must withdraw the splits of the adopted group, which no map can express, and that group may meanwhile have freed the later one's chunks.
+The case is `outdated-archive-revives-replaced-replicas` in test/knownissues.
