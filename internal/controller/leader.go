@@ -162,6 +162,9 @@ func (l *leader) propose(ctx context.Context, c command) (any, error) {
 }
 
 func (l *leader) changeTopology(ctx context.Context, change topology.Command) error {
+	if (change.Splits != nil || change.FillGaps) && l.getClusterVersion() >= wire.ClusterVersion4 {
+		change.MinNewPartition = topology.GetMinNewPartition(l.config.KeyIncarnation)
+	}
 	_, err := l.propose(ctx, command{Command: change})
 	return err
 }

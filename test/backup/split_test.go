@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -55,4 +57,31 @@ func TestPartitionsSplitBetweenAndDuringJobs(t *testing.T) {
 	d.deleteAllObjects()
 	d.wipeStorageNodes(3)
 	d.restoreAndCheck(afterSplits, "--lost-only")
+}
+
+func TestPartitionIDOfALostChildIsNotReused(t *testing.T) {
+	t.Parallel()
+	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 1, DiskCount: 1}), 4)
+	splitAndListIDs := func() (ids []uint32) {
+		harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+		d.SplitPartition(0)
+		harness.WaitUntil(t, "the partitions are listed", func() error {
+			response, err := d.Client.ListPartitions(t.Context())
+			for _, partition := range response.Partitions {
+				ids = append(ids, partition.ID)
+			}
+			return err
+		})
+		return ids
+	}
+	backup := d.createBackup()
+	d.recoverKeyService()
+	lostChild := slices.Max(splitAndListIDs())
+	d.unmountDataDirectories(d.ListNodes(wire.RoleStorage)...)
+	d.recoverKeyService()
+	d.restoreLostPartitions(backup)
+	if ids := splitAndListIDs(); slices.Contains(ids, lostChild) {
+		t.Errorf("partition IDs = %v, expected none to be %d", ids, lostChild)
+	}
+	d.checkObjects()
 }

@@ -33,6 +33,8 @@ type Command struct {
 	// AcceptsUnseenStore modifies Register: rebuilt records accept a store from before their
 	// loss even after another store of the node. It needs wire.ClusterVersion4.
 	AcceptsUnseenStore bool `json:"accepts_unseen_store,omitempty"`
+	// MinNewPartition modifies Splits and FillGaps: they allocate no lower ID. It needs wire.ClusterVersion4.
+	MinNewPartition wire.PartitionID `json:"min_new_partition,omitempty"`
 }
 
 // Initialization is the first command. Later ones are ignored.
@@ -73,6 +75,7 @@ type Creation struct {
 func (s *State) Apply(logIndex uint64, command *Command) error {
 	s.logIndex = logIndex
 	s.recordWatermarks(command.Watermarks)
+	s.NextPartition = max(s.NextPartition, command.MinNewPartition)
 	switch {
 	case command.Initialize != nil && s.Version.HistoryID == 0:
 		s.Version = placement.Version{HistoryID: command.Initialize.HistoryID, Index: logIndex}

@@ -13,6 +13,13 @@ import (
 // pending splits are unknown. It exceeds MaxPendingSplitCount.
 const partitionIDMargin = 1024
 
+// GetMinNewPartition returns an ID above all that the controllers of earlier incarnations of the key
+// service have allocated. Such a partition may be lost, and still have left a removed log on a node.
+func GetMinNewPartition(keyIncarnation uint64) wire.PartitionID {
+	const idsPerIncarnation, maxIncarnation = 1_000_000, 4000
+	return wire.PartitionID(min(max(keyIncarnation, 1), maxIncarnation)-1) * idsPerIncarnation
+}
+
 // MaxPendingSplitCount bounds the splits that are pending at a time.
 const MaxPendingSplitCount = 64
 
