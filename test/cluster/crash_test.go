@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -102,9 +104,12 @@ func (w *workload) stop() {
 func (w *workload) assertAcknowledgedSurvived() {
 	w.t.Helper()
 	client := w.cluster.NewS3Client(0)
+	var checks errgroup.Group
+	checks.SetLimit(writerCount)
 	for _, written := range w.objects {
-		harness.RequireNoError(w.t, written.check(w.t, client))
+		checks.Go(func() error { return written.check(w.t, client) })
 	}
+	harness.RequireNoError(w.t, checks.Wait())
 	w.cluster.WaitForReceipts(w.erasures...)
 	w.t.Logf("checked %d writes and %d erasures; %d requests failed", len(w.objects), len(w.erasures), len(w.failures))
 }
