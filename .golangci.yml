@@ -87,6 +87,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/harbornote/shredstore/internal/api/adminapi
+            - github.com/harbornote/shredstore/internal/api/liveness
             - github.com/harbornote/shredstore/internal/api/sigv4
             - github.com/harbornote/shredstore/internal/sys/wait
           deny:

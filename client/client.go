@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/liveness"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -184,7 +185,7 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 		var cancelAttempt context.CancelCauseFunc
 		ctx, cancelAttempt = context.WithCancelCause(ctx)
 		defer cancelAttempt(nil)
-		go c.watchGateway(ctx, target, cancelAttempt)
+		go liveness.WatchGateway(ctx, c.config.HTTPClient, target, c.config.AttemptTimeout, cancelAttempt)
 	}
 	target.Path, target.RawQuery = PathPrefix+request.Path, request.Query.Encode()
 	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, target.String(), bytes.NewReader(requestBody))

@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -102,5 +104,20 @@ func TestClientLeavesAMisconfiguredGateway(t *testing.T) {
 		if _, err := besideOverloaded.RequestErasures(t.Context(), "halina"); !errors.Is(err, client.ErrUnavailable) {
 			t.Errorf("error of %s beside a 503 = %v, expected an unknown outcome", misconfigured, err)
 		}
+	}
+}
+
+func TestHeldContentMayTakeLongerThanTheAttemptTimeout(t *testing.T) {
+	const attemptTimeout = 2 * time.Second
+	slow := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/healthz" {
+			time.Sleep(attemptTimeout + attemptTimeout/4)
+			_ = json.NewEncoder(w).Encode(client.HeldContentResponse{Content: []byte("note")})
+		}
+	})
+	var content strings.Builder
+	cluster := newTestClient(t, client.Config{AttemptTimeout: attemptTimeout, RetryTimeout: 20 * time.Second}, slow)
+	if err := cluster.WriteHeldVersion(t.Context(), "halina", client.HeldVersion{ID: "1", SizeBytes: 4}, &content); err != nil || content.String() != "note" {
+		t.Errorf("content = %q, error = %v", &content, err)
 	}
 }

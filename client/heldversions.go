@@ -8,7 +8,11 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 )
+
+// heldContentWait lets a response with 4 MiB of content pass a link of 100 kbit/s.
+const heldContentWait = 10 * time.Minute
 
 // ListHeldVersions yields the held versions of a user in no useful order, and ends after
 // an error. It needs both the hold and the read permission.
@@ -40,7 +44,7 @@ func (c *Client) WriteHeldVersion(ctx context.Context, userID string, version He
 	for offset := int64(0); offset < version.SizeBytes; {
 		var part HeldContentResponse
 		query := url.Values{"offset": {strconv.FormatInt(offset, 10)}}
-		if err := c.Call(ctx, Request{Method: http.MethodGet, Path: "held-versions/" + userID + "/" + version.ID, Query: query}, &part); err != nil {
+		if err := c.Call(ctx, Request{Method: http.MethodGet, Path: "held-versions/" + userID + "/" + version.ID, Query: query, Wait: heldContentWait}, &part); err != nil {
 			return err
 		}
 		if len(part.Content) == 0 {

@@ -6,5 +6,7 @@
 - **Test:** `TestWriteEndsAMigrationOfAnEarlierRelease` in test/migration.
 - **Cost:** one more commit at the first write to each such user. During the upgrade each write to one reads the config.
 
+The tester also ran the new command, without `--file`, against gateways of 0.4.0. It skipped the request that checks the cluster version, and those gateways accepted its writes. The command now refuses such a user itself (`TestResumedMigrationOfAnEarlierReleaseRecordsItsServer`).
+
 ## What remains
 Writes from before cluster version 4 are still undone if the operator lists that user again (test/knownissues). The command of 0.4.0 sends plain S3 requests, and a record does not name its writer, so its writes cannot be told from the app's. A deletion leaves nothing to compare. Refusing every such user would strand each migration that was under way.

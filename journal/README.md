@@ -266,8 +266,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-36: `migrate --sync --file` undid writes to a user whom 0.4.0 had migrated (partly fixed)](OBJECT-36-write-after-earlier-migration.md)
 - [OBJECT-37: a late write of an interrupted `migrate` brought back a deleted object](OBJECT-37-late-migration-write.md)
 - [OBJECT-38: a late tag change or PUT applied a removed default rule](OBJECT-38-late-put-of-removed-default.md)
-- [OBJECT-39: a late tag change brought back an expired object (partly fixed)](OBJECT-39-late-tag-change.md)
+- [OBJECT-39: a late tag change brought back an expired object](OBJECT-39-late-tag-change.md)
 - [OBJECT-40: a listing showed an object after its expiry](OBJECT-40-listing-with-old-time.md)
+- [OBJECT-41: `migrate` waited at a paused gateway for as long as its largest object allowed](OBJECT-41-migrate-at-paused-gateway.md)
+- [OBJECT-42: `hold export` could not save a large version over a slow link](OBJECT-42-hold-export-on-slow-link.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)
@@ -307,6 +309,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-37: after `key-service recover`, replicas from before a restore replaced the current ones](RESTORE-37-earlier-incarnation-after-key-recovery.md)
 - [RESTORE-38: a node that was dead during `key-service recover` could not be removed](RESTORE-38-dead-node-unknown-after-key-recovery.md)
 - [RESTORE-39: a restore skipped objects that a wrong default rule had expired](RESTORE-39-unswept-expiry.md)
+- [RESTORE-40: a split with a reused partition ID deleted its child on all replicas](RESTORE-40-reused-partition-id.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

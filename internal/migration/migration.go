@@ -162,7 +162,7 @@ func (m *migration) connect() error {
 	m.source = location{source, parsed.Host, strings.TrimPrefix(strings.Trim(parsed.Path, "/")+"/", "/")}
 	m.target = &service{
 		signer: sigv4.NewSigner(cluster.AccessKeyID, cluster.SecretAccessKey, cluster.Region),
-		client: newHTTPClient(cluster.TLS, m.config.Concurrency), isTarget: true, run: rand.Text(),
+		client: newHTTPClient(cluster.TLS, m.config.Concurrency), isTarget: true, probeTimeout: gatewayProbeTimeout, run: rand.Text(),
 	}
 	if m.target.endpoints, err = cluster.ParseEndpoints(); err != nil {
 		return err

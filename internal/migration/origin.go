@@ -27,6 +27,7 @@ var (
 	errOtherPrefix = errors.New("an earlier run copied another prefix or server to this user, so erasing either owner would erase both; " +
 		"if only the endpoint has changed, add &server=HOST[:PORT] of the earlier one to the source; " +
 		"if they are one person, remove the bucket's tag " + originTagKey)
+	errEarlierRelease  = errors.New("an earlier release began this user's migration; if the app does not use the user yet, continue it with --file")
 	errSelectedEarlier = errors.New("the user has objects and the source has none, but a run with --file may have switched the user " +
 		"to this cluster; only --sync --file deletes them")
 )
@@ -81,8 +82,12 @@ func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous 
 		return errOtherPrefix
 	}
 	isSelected := m.config.SelectedUserIDs != nil
-	if m.config.Mode == ModeCheck || previous.isFromEarlierRelease && !isSelected {
+	if m.config.Mode == ModeCheck {
 		return nil
+	}
+	// A gateway of an earlier release would accept this run's writes, but refuses the request below.
+	if previous.isFromEarlierRelease && !isSelected {
+		return errEarlierRelease
 	}
 	body := adminapi.MigrationRequest{Origin: m.hashOrigin(m.serverName, user), Resume: previous.isThisSource, Run: m.target.run}
 	if isSelected {

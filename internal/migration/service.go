@@ -17,6 +17,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/liveness"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -27,7 +28,9 @@ const (
 	minAttemptTimeout = 2 * time.Minute
 	minBytesPerSecond = 64 << 10
 	maxDocumentBytes  = 16 << 20
-	// avoidanceDuration exceeds minAttemptTimeout, which each request to a paused endpoint takes.
+	// gatewayProbeTimeout ends an attempt at a paused gateway, whatever its size.
+	gatewayProbeTimeout = 30 * time.Second
+	// avoidanceDuration exceeds minAttemptTimeout, which each request to a paused endpoint can take.
 	avoidanceDuration = 10 * time.Minute
 	abortTimeout      = 5 * time.Second
 )
@@ -43,6 +46,8 @@ type service struct {
 	client       *http.Client
 	// isTarget marks the cluster, as opposed to the source.
 	isTarget bool
+	// probeTimeout is as in liveness.WatchGateway, or zero for a service without health checks.
+	probeTimeout time.Duration
 	// run identifies this run of the command to the target.
 	run string
 	// failedAt holds the time at which an endpoint last failed, by its index.
@@ -123,6 +128,11 @@ func (s *service) selectEndpoint() (selected int) {
 func (l location) sendRequest(ctx context.Context, sent request) (*http.Response, error) {
 	endpointIndex := l.selectEndpoint()
 	target := l.endpoints[endpointIndex]
+	if l.probeTimeout > 0 {
+		var cancelAttempt context.CancelCauseFunc
+		ctx, cancelAttempt = context.WithCancelCause(ctx) // The caller's ctx ends with the attempt.
+		go liveness.WatchGateway(ctx, l.client, target, l.probeTimeout, cancelAttempt)
+	}
 	target.Path = "/" + strings.TrimPrefix(l.bucket+"/"+l.key, "/")
 	target.RawPath = string(sigv4.AppendEscapedPath(nil, target.Path))
 	var query []sigv4.Field

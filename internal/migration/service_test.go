@@ -1,10 +1,12 @@
 package migration
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 )
@@ -26,5 +28,20 @@ func TestRequestsAvoidAFailedEndpoint(t *testing.T) {
 	}
 	if failureCount != 1 {
 		t.Errorf("%d of 100 requests failed, expected only the first to the failing endpoint", failureCount)
+	}
+}
+
+func TestAttemptAtAPausedGatewayEndsBeforeItsTimeout(t *testing.T) {
+	paused := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	defer paused.Close()
+	target := location{bucket: "halina", service: &service{
+		endpoints: []url.URL{{Scheme: "http", Host: paused.Listener.Addr().String()}},
+		signer:    sigv4.NewSigner("id", "secret", "region"), client: paused.Client(), probeTimeout: 30 * time.Millisecond,
+	}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := target.call(ctx, request{method: http.MethodGet}, nil)
+	if _, isAvoided := target.failedAt.Load(0); err == nil || ctx.Err() != nil || !isAvoided {
+		t.Errorf("error = %v, error of the context = %v, endpoint avoided = %t", err, ctx.Err(), isAvoided)
 	}
 }

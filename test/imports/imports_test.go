@@ -48,7 +48,7 @@ func TestForbiddenPackagesAreUnreachable(t *testing.T) {
 func TestPublicPackagesReachNoServerPackage(t *testing.T) {
 	for importer, allowed := range map[string][]string{
 		"receipt": nil,
-		"client":  {"api/adminapi", "api/sigv4", "sys/wait", "sys/wipe"},
+		"client":  {"api/adminapi", "api/liveness", "api/sigv4", "sys/wait", "sys/wipe"},
 	} {
 		for _, dependency := range listDependencies(t, importer) {
 			if name, isInternal := strings.CutPrefix(dependency, "internal/"); isInternal && !slices.Contains(allowed, name) {

@@ -42,6 +42,7 @@ func (f *fixture) tagAsEarlierRelease(userID string) {
 func TestResumedMigrationOfAnEarlierReleaseRecordsItsServer(t *testing.T) {
 	f := startWithNotes(t)
 	f.tagAsEarlierRelease("marek")
+	f.expectRefusal("an earlier release began", "--sync", "--yes") // A gateway's own refusal has a capital letter.
 	list := f.writeList("marek\n")
 	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, list)
 	f.insertProxy()
