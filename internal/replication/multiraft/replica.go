@@ -83,6 +83,8 @@ type replica struct {
 	// declinesUntil is the uptime until which the replica avoids leadership.
 	declinesUntil time.Duration
 	stalls        stallHistory
+	// ignoresSyncTimeout implements Config.HasStableLeadership.
+	ignoresSyncTimeout bool
 
 	// outgoing and applyBatch are scratch space.
 	outgoing   message

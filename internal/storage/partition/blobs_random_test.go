@@ -121,7 +121,7 @@ func TestRandomChangesDuringFaultsLoseAndLeakNoChunk(t *testing.T) {
 	config, seed := newSmallConfig(), rand.Uint64()
 	config.UploadTimeout = 300 * time.Millisecond
 	t.Logf("seed = %d", seed)
-	c := newStoppedCluster(t, 1, config)
+	c := newStoppedCluster(t, 1, config).useProductionFailover()
 	for _, node := range c.nodes {
 		node.config.FS, node.config.Directory = vfs.NewCrashableMem(), "/data"
 	}

@@ -43,7 +43,7 @@ func TestRepairAndExpiryNeitherAreNorHideChanges(t *testing.T) {
 	// A snapshot carries the revisions.
 	added := f.startNewNode()
 	f.changeVoters(f.nodes[0], f.nodes[1], added)
-	f.selectLeader(added)
+	f.transferLeadership(added)
 	for number, expected := range []bool{false, false, true} {
 		if isChanged := f.isChangedSinceFill(user, newKey(number)); isChanged != expected {
 			t.Errorf("record %d: changed = %v, expected %v", number, isChanged, expected)

@@ -143,8 +143,10 @@ func (m *migrator) moveBlob(ctx context.Context, r *replica, stored *storedBlob)
 	var chunk []byte
 	for id := range storageapi.EnumerateChunks(stored.user, stored.blob) {
 		if chunk, err = r.appendChunkFileInBulk(ctx, iosched.Repair, chunk[:0], id); err != nil {
-			m.skipBlob(r, stored, err)
-			return nil
+			if ctx.Err() == nil {
+				m.skipBlob(r, stored, err)
+			}
+			return ctx.Err()
 		}
 		if err := upload.PutChunk(ctx, id.Index, chunk); err != nil {
 			return ignoreErasure(err)

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -26,6 +27,34 @@ func (c *testCluster) waitUntilMigrated() {
 		testutil.WaitUntil(c.t, waitTimeout, node.name+" has no chunk files", func() bool {
 			return node.getReplica().partition.GetChunkFilePhase() == engine.ChunkFilesMigrated && node.countChunkFiles() == 0
 		})
+	}
+}
+
+// listUnmigratedBlobs returns the blobs that the leader has in chunk files.
+func (c *testCluster) listUnmigratedBlobs() []storedBlob {
+	leader, _ := c.findLeader()
+	blobs, _, err := newMigrator(leader.server).listBlobs(leader.getReplica())
+	testutil.RequireNoError(c.t, err)
+	return blobs
+}
+
+// The failure of one move cancels the others of its round.
+func TestCanceledMoveDoesNotPostponeItsBlob(t *testing.T) {
+	t.Parallel()
+	config := newSmallConfig()
+	config.FS = vfs.NewMem() // Each node then has a scheduler that no other test uses.
+	c := newChunkFileCluster(t, config)
+	c.commit(newBlobPut(newUser(1), newKey(1), c.uploadChunks(newUser(1), []byte("photo"))))
+	blobs := c.listUnmigratedBlobs()
+	leader, _ := c.findLeader()
+	blockRepairClass(t, leader.server.scheduler)
+	c.addVolumes()
+	m := newMigrator(&Server{config: Config{Client: c.client}})
+	testutil.WaitUntil(t, waitTimeout, "the client has an open volume", c.client.GetVolumes().HasOpenVolume)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := m.moveBlob(ctx, leader.getReplica(), &blobs[0]); err == nil || len(m.unreadable) > 0 {
+		t.Fatalf("error = %v, unreadable = %v, expected an error and no unreadable blob", err, m.unreadable)
 	}
 }
 
@@ -64,12 +93,13 @@ func TestMigrationMovesEveryKindOfBlob(t *testing.T) {
 }
 
 // The disks report no spare space, so the migration holds one blob twice at a time.
+// Each move waits for several syncs, so the timeout applies to each step.
 func TestMigrationSurvivesPowerLossesWithoutLeakingChunks(t *testing.T) {
 	t.Parallel()
 	const blobCount = 40
 	config := newSmallConfig()
 	config.UploadTimeout = 3 * time.Second
-	c, user := newStoppedChunkFileCluster(t, 1, config), newUser(1)
+	c, user := newStoppedChunkFileCluster(t, 1, config).useProductionFailover(), newUser(1)
 	for _, node := range c.nodes {
 		node.config.FS, node.config.Directory = vfs.NewCrashableMem(), "/data"
 	}
@@ -83,9 +113,14 @@ func TestMigrationSurvivesPowerLossesWithoutLeakingChunks(t *testing.T) {
 	}
 	for copiedCount := 1; copiedCount < 2*blobCount; copiedCount += 1 + rand.IntN(blobCount/2) {
 		c.cutPowerAndRestart()
-		testutil.WaitUntil(t, waitTimeout, "the migration advances", func() bool { return c.volumes.CountChunks() >= copiedCount })
+		for count := min(c.volumes.CountChunks(), copiedCount); count <= copiedCount; count++ {
+			testutil.WaitUntil(t, waitTimeout, "the next chunk is copied", func() bool { return c.volumes.CountChunks() >= count })
+		}
 	}
 	c.cutPowerAndRestart()
+	for remainingCount := blobCount - 1; remainingCount >= 0; remainingCount-- {
+		testutil.WaitUntil(t, waitTimeout, "the next blob is moved", func() bool { return len(c.listUnmigratedBlobs()) <= remainingCount })
+	}
 	for _, node := range c.nodes {
 		testutil.WaitUntil(t, waitTimeout, node.name+" has no chunk files", func() bool {
 			names, _ := node.config.FS.List("/data/chunks/0")

@@ -97,7 +97,7 @@ func (c *testCluster) newClient(endpoint *transport.Endpoint) *storageclient.Cli
 }
 
 func newStoppedChunkFileCluster(t testing.TB, partitionCount int, template Config) *testCluster {
-	template.InitialPartitionCount = partitionCount
+	template.InitialPartitionCount, template.hasStableLeadership = partitionCount, true
 	c := &testCluster{t: t, network: transporttest.NewNetwork(t), template: template, watcher: placement.NewStaticWatcher(partitionCount)}
 	for range 3 {
 		c.voters = append(c.voters, c.addNode().replica)
@@ -105,6 +105,15 @@ func newStoppedChunkFileCluster(t testing.TB, partitionCount int, template Confi
 	c.publishReplicas(c.voters)
 	c.client = storageclient.New(c.network.AddEndpoint("gateway", wire.RoleGateway), c.watcher)
 	c.keyClient = storageclient.New(c.network.AddEndpoint("key", wire.RoleKey), c.watcher)
+	return c
+}
+
+// useProductionFailover lets slow syncs and scheduling delays cause elections, from each node's next start.
+func (c *testCluster) useProductionFailover() *testCluster {
+	c.template.hasStableLeadership = false
+	for _, node := range c.nodes {
+		node.config.hasStableLeadership = false
+	}
 	return c
 }
 

@@ -38,7 +38,7 @@ func (c *testCluster) failLeaders(acknowledgedCount *atomic.Int64) {
 
 func TestIncrementsApplyExactlyOnceAcrossLeaderFailures(t *testing.T) {
 	t.Parallel()
-	c, user, key := newTestCluster(t, 1, newSmallConfig()), newUser(1), newKey(1)
+	c, user, key := newStoppedCluster(t, 1, newSmallConfig()).useProductionFailover().startNodes(), newUser(1), newKey(1)
 	var acknowledgedCount atomic.Int64
 	var isStopped atomic.Bool
 	var writers sync.WaitGroup
@@ -174,7 +174,7 @@ func TestStaleReplicaLeadsWithTheFencesAndDeletionsItMissed(t *testing.T) {
 func TestAcknowledgedWritesSurvivePowerLossOfAllNodes(t *testing.T) {
 	t.Parallel()
 	const writerCount, keysPerWriter = 8, 40
-	c := newStoppedCluster(t, 2, newSmallConfig())
+	c := newStoppedCluster(t, 2, newSmallConfig()).useProductionFailover()
 	for _, node := range c.nodes {
 		node.config.FS, node.config.Directory = vfs.NewCrashableMem(), "/data"
 		c.startNode(node)

@@ -11,33 +11,38 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
-// fillFixture is a re-created partition and its leader.
-type fillFixture struct {
-	*testCluster
-	target restoreTarget
-}
+// fillFixture is a re-created partition.
+type fillFixture struct{ *testCluster }
 
 func newFillFixture(t *testing.T) *fillFixture {
 	c := newStoppedCluster(t, 1, newSmallConfig())
 	c.incarnation = placement.NewIncarnation(1, 1)
-	f := &fillFixture{testCluster: c.startNodes()}
-	f.selectLeader(c.nodes[0])
-	return f
+	return &fillFixture{c.startNodes()}
 }
 
-func (f *fillFixture) selectLeader(node *testNode) {
-	f.transferLeadership(node)
-	f.target = restoreTarget{node.getReplica()}
+// findTarget returns the current leader.
+func (f *fillFixture) findTarget() restoreTarget {
+	leader, _ := f.findLeader()
+	return restoreTarget{leader.getReplica()}
+}
+
+// proposeFillCommand repeats a command that was refused with wire.ErrNotLeader, and so was not applied.
+func (f *fillFixture) proposeFillCommand(kind storageapi.CommandKind, user wire.StorageID, change storageapi.Fill) (err error) {
+	testutil.WaitUntil(f.t, waitTimeout, "a leader accepts the command", func() bool {
+		err = f.findTarget().ChangeFill(f.t.Context(), kind, user, change)
+		return !errors.Is(err, wire.ErrNotLeader)
+	})
+	return err
 }
 
 // beginFill returns the fill's revision.
 func (f *fillFixture) beginFill(backupID string) storageapi.Revision {
-	testutil.RequireNoError(f.t, f.target.ChangeFill(f.t.Context(), storageapi.CommandBeginFill, newUser(0), storageapi.Fill{BackupID: backupID}))
-	return testutil.RequireValue(f.target.GetFill(f.t.Context())).Revision
+	testutil.RequireNoError(f.t, f.proposeFillCommand(storageapi.CommandBeginFill, newUser(0), storageapi.Fill{BackupID: backupID}))
+	return f.findTarget().partition.GetFill().Revision
 }
 
 func (f *fillFixture) changeFill(kind storageapi.CommandKind, user wire.StorageID, fillRevision storageapi.Revision) error {
-	return f.target.ChangeFill(f.t.Context(), kind, user, storageapi.Fill{Revision: fillRevision, Done: []wire.Range{{}}})
+	return f.proposeFillCommand(kind, user, storageapi.Fill{Revision: fillRevision, Done: []wire.Range{{}}})
 }
 
 func (f *fillFixture) importCommit(commit storageapi.Commit, fillRevision storageapi.Revision) error {
@@ -58,7 +63,8 @@ func (f *fillFixture) expectAwaited(user wire.StorageID) {
 }
 
 func (f *fillFixture) isChangedSinceFill(user wire.StorageID, objectID []byte) bool {
-	filledIndex, state := testutil.RequireValue(f.target.GetFilledIndex(user)), testutil.RequireValue(f.target.ReadObjectState(user, objectID))
+	target := f.findTarget()
+	filledIndex, state := testutil.RequireValue(target.GetFilledIndex(user)), testutil.RequireValue(target.ReadObjectState(user, objectID))
 	return slices.ContainsFunc(state.Records, func(record storageapi.Record) bool { return record.IsChangedAfter(filledIndex) })
 }
 
@@ -73,10 +79,10 @@ func TestFillRefusesEarlyRequestsAndLateImports(t *testing.T) {
 	// A snapshot carries the fill.
 	added := f.startNewNode()
 	f.changeVoters(f.nodes[0], f.nodes[1], added)
-	f.selectLeader(added)
+	f.transferLeadership(added)
 	testutil.RequireValue(f.keyClient.Scan(t.Context(), storageapi.Scan{User: newUser(2), IsForRestore: true}))
 	f.expectAwaited(user)
-	if requested := <-f.target.RequestedUsers(); requested != user {
+	if requested := <-f.findTarget().RequestedUsers(); requested != user {
 		t.Fatalf("requested user = %x, expected %x", requested, user)
 	}
 	testutil.RequireNoError(t, f.changeFill(storageapi.CommandMarkFilled, user, revision))

@@ -42,7 +42,7 @@ func TestLostIndexOfRestoredPartitionIsCorruption(t *testing.T) {
 				c.voters[index] = node.replica
 			}
 			f := &fillFixture{testCluster: c.startNodes()}
-			f.selectLeader(c.nodes[0])
+			f.transferLeadership(c.nodes[0])
 			if index := storageapi.GetEntryIndex(f.beginFill("backup")); index <= originIndex {
 				t.Fatalf("the fill begins at index %d, expected one above %d", index, originIndex)
 			}

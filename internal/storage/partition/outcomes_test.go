@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -59,7 +61,9 @@ func (w *tokenWriter) checkOutcomes(value []byte) {
 
 func TestOnlyTimedOutCommitsHaveAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 1, newSmallConfig())
+	config := newSmallConfig()
+	config.FS = vfs.NewMem() // On a slow disk, hardly any commit is acknowledged within the timeout of appendToken.
+	c := newStoppedCluster(t, 1, config).useProductionFailover().startNodes()
 	ctx, cancel := context.WithCancel(t.Context())
 	var acknowledgedCount atomic.Int64
 	var running sync.WaitGroup

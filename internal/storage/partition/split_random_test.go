@@ -106,7 +106,7 @@ func TestSplitsDuringPowerLossesLoseAndRepeatNothing(t *testing.T) {
 	const writerCount, countersPerWriter, splitCount = 8, 8, 10
 	seed := uint64(rand.Uint32())
 	t.Logf("seed = %d", seed)
-	random, c := rand.New(rand.NewPCG(seed, 0)), newStoppedCluster(t, 1, newSmallConfig())
+	random, c := rand.New(rand.NewPCG(seed, 0)), newStoppedCluster(t, 1, newSmallConfig()).useProductionFailover()
 	for _, node := range c.nodes {
 		node.config.FS, node.config.Directory = vfs.NewCrashableMem(), "/data"
 		c.startNode(node)
