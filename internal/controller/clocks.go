@@ -29,9 +29,10 @@ func (c *Controller) followClusterTime(ctx context.Context) {
 func (c *Controller) fetchClusterTime(ctx context.Context) (keyapi.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, keyStatusTimeout)
 	defer cancel()
+	requestedAt := time.Now()
 	status, err := c.keys.GetStatus(ctx)
 	if err == nil {
-		c.clusterClock.SetTime(status.ClusterTime)
+		c.clusterClock.SetTime(status.ClusterTime, requestedAt)
 	}
 	return status, err
 }

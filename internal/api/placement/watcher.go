@@ -177,7 +177,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		return err
 	}
 	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
-	w.clusterClock.SetTime(update.ClusterTime)
+	w.clusterClock.SetTime(update.ClusterTime, requestedAt)
 	if update.BucketDefaults != nil {
 		w.bucketDefaults.Store(update.BucketDefaults)
 	}

@@ -24,9 +24,15 @@ type RemoteClock struct{ reading atomic.Pointer[clockReading] }
 
 type clockReading struct{ reported, receivedAt time.Time }
 
-// SetTime records a time that was just received. It ignores the zero time.
-func (c *RemoteClock) SetTime(reported time.Time) {
-	if !reported.IsZero() {
+// maxAccurateRoundTrip is the longest round trip whose reading always replaces the previous one.
+const maxAccurateRoundTrip = 100 * time.Millisecond
+
+// SetTime records a time that was just received in reply to a request from requestedAt. It ignores the zero
+// time, and a slow reply whose lag behind the previous reading is within its round trip.
+func (c *RemoteClock) SetTime(reported, requestedAt time.Time) {
+	lag, roundTrip := c.GetTime().Sub(reported), time.Since(requestedAt)
+	isDelayed := roundTrip > maxAccurateRoundTrip && lag > 0 && lag <= roundTrip
+	if !reported.IsZero() && !isDelayed {
 		c.reading.Store(&clockReading{reported: reported, receivedAt: time.Now()})
 	}
 }
