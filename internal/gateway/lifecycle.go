@@ -76,6 +76,18 @@ func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryR
 	return r.loadExpiryRules()
 }
 
+// readWithMatchingRules calls read, which returns the config revision that storage had with its records. It repeats the call
+// if read has cached a newer policy, which may report the rules as applied although those records lack their times.
+func (r *userRequest) readWithMatchingRules(read func() (storageapi.Revision, error)) error {
+	for previous := storageapi.AnyRevision; ; {
+		revision, err := read()
+		if policy := r.getPolicy(); err != nil || !policy.hasFlag(policyHasLifecycle) || policy.configRevision <= revision || revision == previous {
+			return err
+		}
+		previous = revision
+	}
+}
+
 // resolveRecord replaces the stored expiry of a record with the one in effect. The cached
 // policy must be as new as the record. The request's transaction must commit before the record's next time.
 func (r *userRequest) resolveRecord(stored *record) error {

@@ -67,13 +67,16 @@ func (s *listingSource) scanBatches(ctx context.Context, since storageapi.Partit
 
 // scanFirstBatch returns the first page of scan, and advances scan.After.
 func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, error) {
-	page, err := s.request.storage.Scan(s.ctx, *scan)
-	if err == nil {
-		err = s.request.checkExists(page.ConfigRevision)
-	}
-	if err == nil {
-		s.rules, err = s.request.loadExpiryRules()
-	}
+	var page storageapi.ScanResult
+	err := s.request.readWithMatchingRules(func() (_ storageapi.Revision, err error) {
+		if page, err = s.request.storage.Scan(s.ctx, *scan); err == nil {
+			err = s.request.checkExists(page.ConfigRevision)
+		}
+		if err == nil {
+			s.rules, err = s.request.loadExpiryRules()
+		}
+		return page.ConfigRevision, err
+	})
 	if err != nil {
 		return decryptedBatch{}, err
 	}

@@ -127,18 +127,19 @@ func (r *record) isVersion() bool {
 }
 
 // loadRecord reads and decrypts the record at key, which need not exist.
-func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
-	result, err := r.storage.Get(r.ctx, r.keyHandle.StorageID(), key.Append(nil))
-	if err != nil {
-		return record{}, err
-	}
-	if err := r.checkExists(result.ConfigRevision); err != nil {
-		return record{}, err
-	}
-	if !result.Found {
-		return record{key: key}, nil
-	}
-	return r.decryptLiveRecord(&result.Record)
+func (r *userRequest) loadRecord(key envelope.RecordKey) (loaded record, err error) {
+	err = r.readWithMatchingRules(func() (storageapi.Revision, error) {
+		loaded = record{key: key}
+		result, err := r.storage.Get(r.ctx, r.keyHandle.StorageID(), key.Append(nil))
+		if err == nil {
+			err = r.checkExists(result.ConfigRevision)
+		}
+		if err == nil && result.Found {
+			loaded, err = r.decryptLiveRecord(&result.Record)
+		}
+		return result.ConfigRevision, err
+	})
+	return loaded, err
 }
 
 // decryptLiveRecord is decryptRecord with the expiry in effect. An expired record has no content.
