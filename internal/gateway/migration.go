@@ -43,6 +43,11 @@ var errMigrationRefused = &s3api.Error{
 	Message: "Another client has written to this user, so the migration leaves the object as it is.",
 }
 
+// errReplicasMayReturn refuses a migration whose end may be recorded only in the lost replicas of the user's
+// partition. Their merge would take the migration's writes for later ones than the client's.
+var errReplicasMayReturn = errMigrationRefused.WithMessage("This user's partition was restored or recovered, and its earlier replicas may hold the app's writes. " +
+	"Run 'shredstore partition returned recover' if any have returned, and then 'shredstore partition returned discard --missing'.")
+
 // guardMigration refuses a migration's write that could undo a client's or a later run's, and ends the
 // migration at a client's write. For a client it performs no I/O unless the cached policy has a migration.
 // The commit must be conditional on policy.
@@ -57,6 +62,8 @@ func (r *userRequest) guardMigration(policy bucketPolicy) error {
 		return err
 	case !isMigration:
 		return r.endMigration(config)
+	case r.storage.HasEarlierReplicas(r.keyHandle.StorageID()):
+		return errReplicasMayReturn
 	case config.Migration == migrationNotStarted:
 		return errMigrationRefused.WithMessage("An earlier release began this user's migration. If the app does not use the user yet, continue it with --file.")
 	case config.Migration == migrationEnded, config.Migration == migrationAdditive && write.Replaces:
@@ -98,6 +105,9 @@ func (b *backend) handleStartMigration(ctx context.Context, request *s3api.Admin
 		config, err := r.loadOpenConfig()
 		if err != nil || config.Migration == migrationEnded && config.findOriginTag() >= 0 {
 			return err
+		}
+		if r.storage.HasEarlierReplicas(r.keyHandle.StorageID()) {
+			return errReplicasMayReturn
 		}
 		if body.Resume {
 			return r.startMigration(migrationExclusive, body)

@@ -394,6 +394,10 @@ func migrateUser(r *run) {
 	for _, u := range users {
 		r.server.putFile(prefix+"/"+u.id+"/"+v.key, generateBody(v.content))
 	}
+	if r.incarnation.number > 0 {
+		migrateAfterLoss(r, source, users, v)
+		return
+	}
 	r.runCLI(0, "migrate", source)
 	for _, u := range users {
 		r.recordWrite(u, v)
@@ -405,4 +409,25 @@ func migrateUser(r *run) {
 	r.runCLI(0, "migrate --sync --yes", source)
 	r.recordWrite(users[0], version{key: v.key})
 	r.runCLI(0, "migrate --check", source)
+}
+
+// migrateAfterLoss gives users the same buckets with plain requests. A migration may be refused, because
+// the model does not know whether a partition still waits for its lost replicas, and must change no object.
+func migrateAfterLoss(r *run, source string, users []*user, v version) {
+	for _, u := range users {
+		r.runCLI(0, "user create", u.id)
+		r.changeObject(u, func(ctx context.Context, gateway harness.S3Client) error {
+			return gateway.Put(ctx, u.id, v.key, generateBody(v.content))
+		})
+		r.recordWrite(u, v)
+		r.changeSettings(u, func(ctx context.Context, gateway harness.S3Client) error {
+			return getError(gateway.PutBucketTagging(ctx, &s3.PutBucketTaggingInput{Bucket: &u.id, Tagging: &types.Tagging{TagSet: []types.Tag{expiryTag}}}))
+		})
+	}
+	r.requireOutcome("migrate --sync", r.tryCLI("migrate --sync --yes", source), mayFail)
+	r.changeObject(users[0], func(ctx context.Context, gateway harness.S3Client) error {
+		return getError(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &users[0].id, Key: &v.key}))
+	})
+	r.recordWrite(users[0], version{key: v.key})
+	r.runCLI(1, "migrate --check", source)
 }
