@@ -271,6 +271,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-40: a listing showed an object after its expiry](OBJECT-40-listing-with-old-time.md)
 - [OBJECT-41: `migrate` waited at a paused gateway for as long as its largest object allowed](OBJECT-41-migrate-at-paused-gateway.md)
 - [OBJECT-42: `hold export` could not save a large version over a slow link](OBJECT-42-hold-export-on-slow-link.md)
+- [OBJECT-43: a GET returned an object that a new bucket rule had expired](OBJECT-43-read-with-newer-config.md)
+- [OBJECT-44: a delayed reply set a gateway's time back](OBJECT-44-delayed-cluster-time.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)
@@ -311,6 +313,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-38: a node that was dead during `key-service recover` could not be removed](RESTORE-38-dead-node-unknown-after-key-recovery.md)
 - [RESTORE-39: a restore skipped objects that a wrong default rule had expired](RESTORE-39-unswept-expiry.md)
 - [RESTORE-40: a split with a reused partition ID deleted its child on all replicas](RESTORE-40-reused-partition-id.md)
+- [RESTORE-41: `migrate --sync` after a restore superseded the app's returned write](RESTORE-41-migration-before-returned-recover.md)
+- [RESTORE-42: a restore brings back objects that an unswept default rule had expired](RESTORE-42-backup-before-sweep.md)
+- [RESTORE-43: the end of a migration counts as a change of settings in `returned recover`](RESTORE-43-migration-state-in-settings.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

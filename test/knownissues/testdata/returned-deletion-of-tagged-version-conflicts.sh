@@ -3,9 +3,7 @@
 # Trigger: a version is tagged before a backup and deleted after it. After the restore, a client writes another version.
 # Expected: recover deletes the tagged version and exits with 0. CONTROL=1 sets no tags.
 . "$(dirname "$0")/case.sh"
-has_returned_replica() { run_cli partition returned list | grep -q storage-1; }
 restore_backup() { CLI_TIMEOUT=90 run_cli backup restore "$backup_id" --all --lost-only --yes && wait_until 20 is_cluster_ready; }
-is_recovery_decided() { CLI_TIMEOUT=90 run_cli partition returned recover --yes >recover.out 2>&1 || grep -q 'may have been changed or deleted later' recover.out; }
 
 PARTITION_COUNT=1 start_cluster_with_blob_disks
 create_versioned_bucket halina
@@ -24,13 +22,7 @@ lose_data_directories 1 2 3
 wait_until 180 restore_backup || fail_setup "restore the lost partitions"
 put_version halina/note second
 
-wait_until 180 run_cli node safe-to-stop storage-1 || fail_setup "storage-1 is not safe to stop"
-stop_nodes TERM storage-1
-mv data/storage-1 restored-storage-1 && mv old-storage-1 data/storage-1
-start_storage_node 1
-wait_until 180 has_returned_replica || fail_setup "storage-1 has no returned replica"
-wait_until 180 is_cluster_ready || fail_setup "the cluster is not ready with the original disk"
-wait_until 180 is_recovery_decided || fail_setup "recover: $(tail -n 1 recover.out)"
+recover_first_data_directory
 grep -q 'may have been changed or deleted later' recover.out && report_fault "recover says: $(tail -n 1 recover.out)"
 wait_until 180 is_answered "halina/note?versionId=$first_version_id" || fail_setup "GET of the first version gets no answer"
 grep -q NoSuchVersion response || fail_setup "recover has succeeded, but GET of the first version returns: $(cat response)"
