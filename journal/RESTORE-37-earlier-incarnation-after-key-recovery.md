@@ -11,3 +11,5 @@
 If the key archive lacks the restore or `partition recover`, because the repository was down or release 0.4.0 wrote the archive, the first group to elect a leader still wins. Start the nodes with the current replicas first.
 A takeover by the later group was designed and not built: it must withdraw the splits of the adopted group, which no map can express, and that group may meanwhile have freed the later one's chunks.
 The case is `outdated-archive-revives-replaced-replicas` in test/knownissues.
+
+The same tester showed a second trigger: one old disk made the rebuilt controller cut a range as it had been before the restore. Its script passes with this fix.

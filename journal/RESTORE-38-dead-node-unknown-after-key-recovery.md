@@ -6,4 +6,6 @@
 - **Test:** `TestVoterThatARebuiltStateHasNeverSeenCanBeRemoved` in internal/controller/topology. In the tester's script both commands now exit with 0.
 - **Cost:** none.
 
-The script also expects `status` to list the node, and still fails on that. The partitions store only a hash of the name. `status` counts them as under-replicated, and `partition list` shows the hash.
+A tester of the fix found that it also removed such a node without `--force`, although the node kept the only copy of returned writes. That is now refused (`TestNodeThatHasNotRegisteredSinceARebuildIsRemovedOnlyByForce` in internal/controller). A `--blobs-only` node still gets 404: no record names it, so its name cannot be told from a typing error.
+
+The first script also expects `status` to list the node, and still fails on that. The partitions store only a hash of the name. `status` counts them as under-replicated, and `partition list` shows the hash.

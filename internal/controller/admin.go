@@ -63,6 +63,10 @@ func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest)
 	node, err := l.findNode(request.Node)
 	if err != nil && l.getClusterVersion() >= wire.ClusterVersion4 {
 		l.machine.read(func() { node, err = l.machine.topology.FindRemovableNode(request.Node) })
+		if err == nil && !request.Force {
+			err = fmt.Errorf("node %q has not registered since the key service was recovered, so nothing shows which copies it keeps; "+
+				"start it, or use --force if it is lost: %w", node.Name, wire.ErrConflict)
+		}
 	}
 	switch {
 	case err != nil || node.IsRemoved:

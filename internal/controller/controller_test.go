@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -182,6 +183,21 @@ func TestStateIsRebuiltFromStorageNodes(t *testing.T) {
 	c.waitForPartitions(0)
 	c.wipeNodes("storage-1")
 	c.checkRecords()
+}
+
+func TestNodeThatHasNotRegisteredSinceARebuildIsRemovedOnlyByForce(t *testing.T) {
+	c := startTestCluster(t)
+	c.wipeNodes("storage-3")
+	c.wipeNodes(keyNodeNames...)
+	c.startControllers(true)
+	c.waitForPartitions(testPartitionCount)
+	testutil.WaitUntil(t, testTimeout, "the removal is refused", func() bool {
+		_, err := transport.CallJSON[any](c.ctx, c.admin, transport.LaneControl, placement.MethodRemoveNode, adminapi.RemoveRequest{Node: "storage-3"})
+		if err == nil {
+			t.Fatal("the node was removed without force")
+		}
+		return strings.Contains(err.Error(), "has not registered since")
+	})
 }
 
 func TestStateSurvivesRestart(t *testing.T) {
