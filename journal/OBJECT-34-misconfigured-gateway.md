@@ -5,3 +5,5 @@
 - **Fix:** it skips such an endpoint. It returns the error at once only if every endpoint gives one, and reports an unknown outcome if any attempt had one.
 - **Test:** `TestClientLeavesAMisconfiguredGateway` in client.
 - **Cost:** a client with a wrong clock or trust store tries each endpoint once before it fails.
+
+A tester of the fix found the same mistake in the S3 requests of `migrate` (`TestRetryAvoidsAnEndpointWithAWrongClock` in internal/migration).

@@ -6,4 +6,6 @@
 - **Test:** `TestLateWriteOfAnEarlierRunIsRefused` in test/migration.
 - **Cost:** each run except `--check` commits one config for each user, and each of its writes reads the config. The times in the manual were measured before. Of two concurrent runs for one user, the earlier fails.
 
-The same tester noted that a write which gets 412 also ends a migration. That is kept, and now documented: such a request shows that the app has switched.
+A tester of the fix delayed the request that stores the ID, which made the earlier run current again. The request now names the run that it replaces (`TestLateStartOfAnEarlierRunChangesNothing`), and a run sends it before it lists the user's objects.
+
+The first tester noted that a write which gets 412 also ends a migration. That is kept, and now documented: such a request shows that the app has switched.

@@ -163,7 +163,12 @@ func (r *userRequest) transactConfig(commit storageapi.Commit, update func(*buck
 	for {
 		config, err := r.loadConfig()
 		if err == nil {
+			wasMigrating := config.isMigrating()
 			err = update(config)
+			// Only its tag shows a migration of an earlier release, and a client's write must still end it.
+			if wasMigrating && config.Migration == migrationNotStarted && !config.isMigrating() && r.getClusterVersion() >= wire.ClusterVersion4 {
+				config.Migration = migrationAdditive
+			}
 		}
 		if err == nil {
 			err = r.commitConfig(config, commit)

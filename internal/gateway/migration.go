@@ -101,7 +101,7 @@ func (b *backend) handleStartMigration(ctx context.Context, request *s3api.Admin
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	return http.StatusOK, struct{}{}, b.runForUser(ctx, request.PathValues["user"], func(r *userRequest) error {
+	err := b.runForUser(ctx, request.PathValues["user"], func(r *userRequest) error {
 		config, err := r.loadOpenConfig()
 		if err != nil || config.Migration == migrationEnded && config.findOriginTag() >= 0 {
 			return err
@@ -117,11 +117,23 @@ func (b *backend) handleStartMigration(ctx context.Context, request *s3api.Admin
 		}
 		return err
 	})
+	if other, isOtherRun := errors.AsType[otherRunError](err); isOtherRun {
+		return http.StatusOK, adminapi.MigrationResponse{OtherRun: string(other)}, nil
+	}
+	return http.StatusOK, adminapi.MigrationResponse{}, err
 }
+
+// otherRunError holds the user's current run, which a MigrationRequest did not name.
+type otherRunError string
+
+func (e otherRunError) Error() string { return "the user's current migration run is " + string(e) }
 
 func (r *userRequest) startMigration(state migrationState, request adminapi.MigrationRequest, conditions ...storageapi.Condition) error {
 	tag := s3api.Field{Name: adminapi.MigrationTagKey, Value: request.Origin}
 	return r.transactConfig(storageapi.Commit{Conditions: conditions}, func(config *bucketConfig) error {
+		if run := config.MigrationRun; run != "" && run != request.Run && run != request.PreviousRun {
+			return otherRunError(run)
+		}
 		previousState := config.Migration
 		config.Migration, config.MigrationRun = cmp.Or(previousState, state), request.Run
 		switch index := config.findOriginTag(); {

@@ -212,21 +212,23 @@ func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err err
 // migrateUser starts a task for each of the user's objects. It holds the user's listing
 // in memory, so that it does not rely on the order of the source's.
 func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
+	previousOrigin, err := m.readOrigin(ctx, user)
+	// The tag precedes the first object, and a source without objects for the user sets none.
+	recordOrigin := sync.OnceValue(func() error { return m.recordOrigin(ctx, user, previousOrigin) })
+	if err == nil && previousOrigin.isThisSource {
+		_ = recordOrigin() // No write of an earlier run may follow the listing. A later call returns the error.
+	}
 	stored := map[string]listedObject{}
-	_, err := location{service: m.target, bucket: user.id}.listObjects(ctx, "", func(object listedObject) { stored[object.Key] = object })
+	if err == nil {
+		_, err = location{service: m.target, bucket: user.id}.listObjects(ctx, "", func(object listedObject) { stored[object.Key] = object })
+	}
 	if hasStatus(err, http.StatusGone) {
 		m.updateResult(func(result *Result) { result.ErasedUsers++ })
 	}
 	if err != nil && (m.config.Mode != ModeCheck || !hasStatus(err, http.StatusNotFound)) {
 		return err
 	}
-	previousOrigin, err := m.readOrigin(ctx, user)
-	if err != nil {
-		return err
-	}
 	m.updateResult(func(result *Result) { result.Users++ })
-	// The tag precedes the first object, and a source without objects for the user sets none.
-	recordOrigin := sync.OnceValue(func() error { return m.recordOrigin(ctx, user, previousOrigin) })
 	// The markers of subdirectories are copied, but they too outlast the deletion of all files.
 	hasSourceObjects, hasSourceFiles := false, false
 	startTask := func(name string, run func(source, target location) error) {

@@ -93,7 +93,14 @@ func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous 
 	if isSelected {
 		body.Origin += selectedSuffix
 	}
-	return m.cluster.Call(ctx, client.Request{Method: http.MethodPost, Path: "migrations/" + user.id, Body: body}, &struct{}{})
+	for {
+		var response adminapi.MigrationResponse
+		err := m.cluster.Call(ctx, client.Request{Method: http.MethodPost, Path: "migrations/" + user.id, Body: body}, &response)
+		if err != nil || response.OtherRun == "" {
+			return err
+		}
+		body.PreviousRun = response.OtherRun
+	}
 }
 
 // checkSourceHasFile fails if the source has only directory markers, as after the deletion of its files.

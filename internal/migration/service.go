@@ -35,6 +35,9 @@ const (
 	abortTimeout      = 5 * time.Second
 )
 
+// codeClockSkew may concern only one of a service's endpoints.
+const codeClockSkew = "RequestTimeTooSkewed"
+
 var retryBackoff = wait.Backoff{MinDelay: 250 * time.Millisecond, MaxDelay: 16 * time.Second, Jitter: wait.FullJitter}
 
 // service is an S3 endpoint, addressed in path style. It passes headers through
@@ -165,6 +168,9 @@ func (l location) sendRequest(ctx context.Context, sent request) (*http.Response
 	defer response.Body.Close()
 	failure := &statusError{status: response.StatusCode, isFromTarget: l.isTarget}
 	_ = xml.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(failure) // The status suffices.
+	if failure.Code == codeClockSkew {
+		l.failedAt.Store(endpointIndex, time.Now())
+	}
 	return nil, fmt.Errorf("%s at %s: %w", sent.method, target.Host, failure)
 }
 
@@ -191,7 +197,7 @@ func retryAttempts(ctx context.Context, sizeBytes int64, attempt func(context.Co
 		cancel()
 		failure, isStatus := errors.AsType[*statusError](err)
 		isPermanent := isStatus && failure.status < http.StatusInternalServerError && failure.status != http.StatusTooManyRequests &&
-			failure.Code != "RequestTimeout" && failure.Code != "BadDigest" || hasStatus(err, http.StatusNotImplemented)
+			failure.Code != "RequestTimeout" && failure.Code != "BadDigest" && failure.Code != codeClockSkew || hasStatus(err, http.StatusNotImplemented)
 		isResult := err == nil || errors.Is(err, errDiffers) || errors.Is(err, errIncomplete) || errors.Is(err, errDiffersFromListing)
 		if isResult || isPermanent || attemptIndex+1 == maxAttemptCount || retryBackoff.Sleep(ctx, attemptIndex) != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,5 +44,29 @@ func TestAttemptAtAPausedGatewayEndsBeforeItsTimeout(t *testing.T) {
 	_, err := target.call(ctx, request{method: http.MethodGet}, nil)
 	if _, isAvoided := target.failedAt.Load(0); err == nil || ctx.Err() != nil || !isAvoided {
 		t.Errorf("error = %v, error of the context = %v, endpoint avoided = %t", err, ctx.Err(), isAvoided)
+	}
+}
+
+func TestRetryAvoidsAnEndpointWithAWrongClock(t *testing.T) {
+	var skewedHost atomic.Value
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if skewedHost.CompareAndSwap(nil, r.Host); skewedHost.Load() == r.Host {
+			http.Error(w, "<Error><Code>RequestTimeTooSkewed</Code></Error>", http.StatusForbidden)
+		}
+	})
+	target := location{bucket: "halina", service: &service{signer: sigv4.NewSigner("id", "secret", "region"), client: http.DefaultClient}}
+	for range 2 {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		target.endpoints = append(target.endpoints, url.URL{Scheme: "http", Host: server.Listener.Addr().String()})
+	}
+	attemptCount := 0
+	err := retryAttempts(t.Context(), 0, func(ctx context.Context) error {
+		attemptCount++
+		_, err := target.call(ctx, request{method: http.MethodGet}, nil)
+		return err
+	})
+	if err != nil || attemptCount != 2 {
+		t.Errorf("error = %v after %d attempts, expected success at the second", err, attemptCount)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/migration"
@@ -70,6 +71,30 @@ func TestWriteEndsAMigrationOfAnEarlierRelease(t *testing.T) {
 	harness.RequireNoError(t, f.target.Put(t.Context(), "marek", "note", []byte("edited")))
 	f.expectRefusal("Another client has written", "--sync", "--yes", f.writeList("marek\n"))
 	f.expectContent("marek", "note", "edited")
+
+	f.tagAsEarlierRelease("olga")
+	_, err := f.target.DeleteBucketTagging(t.Context(), &s3.DeleteBucketTaggingInput{Bucket: new("olga")})
+	harness.RequireNoError(t, err)
+	_, err = f.target.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("olga"), Key: new("note")})
+	harness.RequireNoError(t, err)
+	f.expectRefusal("Another client has written", f.writeList("olga\n"))
+	f.expectNote("olga", "NoSuchKey")
+}
+
+func TestLateStartOfAnEarlierRunChangesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3})
+	cluster.CreateUsers("marek")
+	for _, step := range []struct{ run, previousRun, expectedOtherRun string }{
+		{"first", "", ""}, {"second", "", "first"}, {"second", "first", ""}, {"first", "", "second"}, {"third", "", "second"},
+	} {
+		var response adminapi.MigrationResponse
+		body := adminapi.MigrationRequest{Origin: "test", Run: step.run, PreviousRun: step.previousRun}
+		err := cluster.Client.Call(t.Context(), client.Request{Method: http.MethodPost, Path: "migrations/marek", Body: body}, &response)
+		if err != nil || response.OtherRun != step.expectedOtherRun {
+			t.Fatalf("step %+v: response = %+v, error = %v", step, response, err)
+		}
+	}
 }
 
 func TestLateWriteOfAnEarlierRunIsRefused(t *testing.T) {

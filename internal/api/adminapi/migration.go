@@ -29,4 +29,12 @@ type MigrationRequest struct {
 	Resume bool `json:"resume,omitempty"`
 	// Run identifies one run of the command. The writes of earlier runs are refused from now on.
 	Run string `json:"run,omitempty"`
+	// PreviousRun must be the user's current run, so that a late copy of the request changes nothing.
+	PreviousRun string `json:"previous_run,omitempty"`
+}
+
+// MigrationResponse answers a MigrationRequest.
+type MigrationResponse struct {
+	// OtherRun is the user's current run if that is neither Run nor PreviousRun. Nothing has changed then.
+	OtherRun string `json:"other_run,omitempty"`
 }
