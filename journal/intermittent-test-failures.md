@@ -10,7 +10,7 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 - **`TestNodesThatMissedReplacementFindTheNewMember` lost its majority.** It killed two nodes while the group had six voters and one was paused. It now waits for the end of the replacement.
 - **`TestAncestryOfABusyPartitionKeepsItsDeletions` got an expired session** after its recovery, which is a permitted answer. It now repeats the commit.
 - **`TestRecordsSpreadOnlyAsTheirLoadGrows` timed out twice** on an overloaded machine, with 12 and 19 of 24 partitions. It needs about 120 requests/s, which its four writers probably did not reach. It now has readers too; its limit and checks are the same. A lower limit is not allowed.
-- **`TestCheckerCatchesMutatedBinary` failed in CI,** whose output was cut off. On a busy machine `lose-writes` timed out in 1 of 3 runs, with 38 of 40 uses: the bug hit one write in 20, so 40 uses needed about 25,000 requests within 2 minutes. `ignore-conditions` needed about 20,000. Each bug now stays planted until `history.CheckSnapshot` finds its violation, but for no more uses than before, and the timeout applies to each use. `lose-writes` now hits every unconditional write of one record.
+- **`TestCheckerCatchesMutatedBinary` failed in CI,** whose output was cut off. On a busy machine `lose-writes` timed out in 1 of 3 runs, with 38 of 40 uses: the bug hit one write in 20, so 40 uses needed about 25,000 requests within 2 minutes. `ignore-conditions` needed about 20,000. Each bug now stays planted until `history.CheckSnapshot` finds its violation, but for no more uses than before, and the timeout applies to each use.
 - **`TestCheckerCatchesConfirmationsWithoutQuorum` could miss its stale read,** if the isolated node led none of the partitions of its 32 users or their reads timed out. It now adds users until the violation is recorded. This was found by reading the test.
 - **`TestAnotherBackupResetsOnlyUsersWhoHaveNotWritten` and `TestRepairAndExpiryNeitherAreNorHideChanges` got "not the leader".** A sync of one second, or 350 ms of silence, rightly moves leadership, and dozens of tests in internal/storage/partition address one replica as the leader. The fill helpers now follow the leader. That package's clusters also set `HasStableLeadership`, except in the six tests of repeated faults, which keep the production timers.
 - **`TestMigrationSurvivesPowerLossesWithoutLeakingChunks` timed out.** It moves 40 blobs one at a time: 7 s in all on an idle disk, and 29 to 61 s with 50 to 250 ms added to the mean sync. The timeout now applies to each step. The failure did not recur, and [DISK-34](DISK-34-canceled-move.md) is another possible cause.

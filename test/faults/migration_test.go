@@ -24,8 +24,7 @@ func TestFullDisksAcceptTheDeletionThatEndsAMigration(t *testing.T) {
 	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 1})
 	storageNodes := cluster.ListNodes(wire.RoleStorage)
 	harness.ApplyToNodes(storageNodes, (*harness.Node).MountMemoryDisk)
-	cluster.StartNodes(cluster.ListNodes(wire.AllRoles)...)
-	harness.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+	startCluster(t, cluster)
 	cluster.CreateUsers("writer")
 	var userIDs []string
 	for index := range userCount {

@@ -44,25 +44,34 @@ func (r *run) splitContinuously() (stop func()) {
 	}
 }
 
-// waitDuringSplits is harness.WaitUntil for a check of all partitions at one instant. On a slow
-// disk each split begins before the previous child is healthy, so no such instant occurs.
-// It therefore pauses splitContinuously from splitPauseDelay until check succeeds.
+// waitDuringSplits is harness.WaitUntil for a check of all partitions at one instant. On a slow disk
+// each split begins before the previous child is healthy, so no such instant occurs. It therefore pauses
+// splitContinuously after splitPauseDelay, once each partition that existed then has been seen healthy.
 func (r *run) waitDuringSplits(condition string, check func() error) {
 	r.t.Helper()
 	defer r.areSplitsPaused.Store(false)
 	startedAt := time.Now()
+	var unrepaired map[uint32]bool
 	harness.WaitUntil(r.t, condition, func() error {
 		err := check()
 		if err == nil || time.Since(startedAt) < splitPauseDelay {
 			return err
 		}
-		r.areSplitsPaused.Store(true)
-		listed, _ := r.Client.ListPartitions(r.t.Context()) // The list only adds detail to err.
+		listed, listErr := r.Client.ListPartitions(r.t.Context())
+		if listErr != nil {
+			return err
+		}
+		stillUnrepaired := map[uint32]bool{}
 		for _, partition := range listed.Partitions {
 			if partition.State != client.PartitionHealthy {
 				err = fmt.Errorf("%w; partition %d on %v is %s", err, partition.ID, partition.Nodes, partition.State)
+				if unrepaired == nil || unrepaired[partition.ID] {
+					stillUnrepaired[partition.ID] = true
+				}
 			}
 		}
+		unrepaired = stillUnrepaired
+		r.areSplitsPaused.Store(len(unrepaired) == 0)
 		return err
 	})
 }

@@ -128,19 +128,20 @@ func TestChangesOfDefaultsAreRefusedBeforeAnUnsweptGenerationIsDropped(t *testin
 	// A sweep ends only 40 s after the last change. A stall of that length permits 30 more changes.
 	const minAcceptedCount, maxChangeCount = 60, 150
 	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
-	changeCount := 0
-	harness.WaitUntil(t, "a change is refused, or all are accepted", func() error {
-		for ; changeCount < maxChangeCount; changeCount++ {
+	changeCount, isRefused := 0, false
+	for !isRefused && changeCount < maxChangeCount {
+		harness.WaitUntil(t, "the change is accepted or refused", func() error {
 			document := fmt.Sprintf(`{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "%d/"}, "Expiration": {"Days": 1}}]}`, changeCount)
 			request := client.Request{Method: http.MethodPost, Path: "bucket-defaults", Body: json.RawMessage(document), AtMostOnce: true}
-			if err := cluster.Client.Call(t.Context(), request, nil); err != nil && strings.Contains(err.Error(), "Too many changes") {
-				break
-			} else if err != nil {
-				return err
+			err := cluster.Client.Call(t.Context(), request, nil)
+			if isRefused = err != nil && strings.Contains(err.Error(), "Too many changes"); isRefused {
+				return nil
+			} else if err == nil {
+				changeCount++
 			}
-		}
-		return nil
-	})
+			return err
+		})
+	}
 	if changeCount < minAcceptedCount || changeCount == maxChangeCount {
 		t.Fatalf("the changes ended after %d, expected a refusal from %d on", changeCount, minAcceptedCount)
 	}

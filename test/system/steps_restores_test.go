@@ -105,8 +105,11 @@ func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, sele
 	r.logf("%s %s", options.formatCommand(b), strings.Join(selection, " "))
 	var result harness.Result
 	harness.WaitUntil(r.t, "the defaults have been applied to the restored users", func() error {
-		// A gateway has only seconds to apply them ahead of the sweep. The model expects the result of the last restore.
-		if result = r.tryCLI(options.formatCommand(b), selection...); strings.Contains(result.Stderr, "default rules that are still being applied") {
+		// A gateway has only this long to apply them ahead of the sweep. The model expects the result of the last restore.
+		const sweepTimeout = 5 * time.Second
+		startedAt := time.Now()
+		result = r.tryCLI(options.formatCommand(b), selection...)
+		if time.Since(startedAt) >= sweepTimeout && strings.Contains(result.Stderr, "default rules that are still being applied") {
 			r.eventCounts["restore_requested"]++
 			return errors.New(result.Stderr)
 		}

@@ -4,7 +4,6 @@
 # `--sync --file` runs again. Expected: the app's note stays. CONTROL=1 writes the note after the upgrade.
 . "$(dirname "$0")/case.sh"
 [ -x "${VERSION3_BINARY:-}" ] || fail_setup "set VERSION3_BINARY to a binary of release 0.4.0"
-is_at_version_4() { run_cli status | grep -q ', version 4,'; }
 write_note() { wait_until 180 send_request PUT halina/note -f --data-binary edited || fail_setup "write as the app"; }
 read_note() { send_request GET halina/note -f >note; }
 # The run ends with a refusal or with success. Any other error, such as a 503, decides nothing.

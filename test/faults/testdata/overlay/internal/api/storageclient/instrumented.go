@@ -2,6 +2,7 @@ package storageclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -9,7 +10,7 @@ import (
 )
 
 func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storageapi.Revision, error) {
-	if len(commit.Conditions) == 0 && len(commit.Mutations) == 1 && faultswitch.IsEnabled("lose-writes") {
+	if len(commit.Conditions) == 0 && len(commit.Mutations) == 1 && rand.N(20) == 0 && faultswitch.IsEnabled("lose-writes") {
 		return 1, nil
 	}
 	if len(commit.Conditions) > 0 && faultswitch.IsEnabled("ignore-conditions") {
