@@ -15,5 +15,7 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 - **`TestAnotherBackupResetsOnlyUsersWhoHaveNotWritten` and `TestRepairAndExpiryNeitherAreNorHideChanges` got "not the leader".** A sync of one second, or 350 ms of silence, rightly moves leadership, and dozens of tests in internal/storage/partition address one replica as the leader. The fill helpers now follow the leader. That package's clusters also set `HasStableLeadership`, except in the six tests of repeated faults, which keep the production timers.
 - **`TestMigrationSurvivesPowerLossesWithoutLeakingChunks` timed out.** It moves 40 blobs one at a time: 7 s in all on an idle disk, and 29 to 61 s with 50 to 250 ms added to the mean sync. The timeout now applies to each step. The failure did not recur, and [DISK-34](DISK-34-canceled-move.md) is another possible cause.
 - **`TestOnlyTimedOutCommitsHaveAnUnknownOutcome` saw too few writes** with 150 ms added to the mean sync, because its eight competing writers time out within 500 ms. Its partition is now in memory.
+- **`TestCrashAtEveryOperationKeepsWholeWritesAndConfirmedFlushes` hung for good.** In Pebble's in-memory filesystem, `Link`, `ReuseForWrite` and `Lock` take a read lock twice, and deadlock with a concurrent `CrashClone`. Every test that clones the disk of a running Pebble now uses `testutil.CrashableFS` (`TestCrashCloneDoesNotDeadlockWithConcurrentChanges`). The product does not use that filesystem.
+- **`TestRandomChangesDuringFaultsLoseAndLeakNoChunk` and `TestImportRenewsUploadsOfEarlierParts` failed** with 200 ms added to the mean sync, which made uploads exceed their shortened timeouts of 300 ms and 5 s. In a test with such a timeout, the disks that lose no power now skip their syncs.
 
 Two other failures were bugs: [KEY-35](KEY-35-destruction-forgotten-at-restart.md) and [LOAD-13](LOAD-13-lost-timeout-response.md).

@@ -54,10 +54,10 @@ func writeGeneration(t *testing.T, opened *Database, generation uint64) {
 // crashRecorder keeps what a power loss and a kill would leave before each change
 // to a filesystem, with the last generation whose flush was confirmed.
 type crashRecorder struct {
-	filesystem *vfs.MemFS
+	filesystem *testutil.CrashableFS
 	mutex      sync.Mutex
 	confirmed  uint64
-	crashes    map[*vfs.MemFS]uint64
+	crashes    map[*testutil.CrashableFS]uint64
 }
 
 func (r *crashRecorder) recordCrashes(operation errorfs.Op) error {
@@ -75,7 +75,7 @@ func (r *crashRecorder) recordCrashes(operation errorfs.Op) error {
 
 func TestCrashAtEveryOperationKeepsWholeWritesAndConfirmedFlushes(t *testing.T) {
 	const restartCount, lastGeneration = 3, 5
-	recorder := &crashRecorder{filesystem: vfs.NewCrashableMem(), crashes: map[*vfs.MemFS]uint64{}}
+	recorder := &crashRecorder{filesystem: testutil.NewCrashableFS(), crashes: map[*testutil.CrashableFS]uint64{}}
 	recorded := errorfs.Wrap(recorder.filesystem, errorfs.InjectorFunc(recorder.recordCrashes))
 	for range restartCount { // Each start replaces the manifest.
 		testutil.RequireNoError(t, openOnFilesystem(t, recorded).Close())
@@ -155,7 +155,7 @@ func (f killedFile) Sync() error {
 
 // The Raft log is truncated up to the index that an opened database shows.
 func TestContentsAtOpenSurviveAPowerLoss(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := testutil.NewCrashableFS()
 	filesystem := &killedFS{FS: disk}
 	killed := openOnFilesystem(t, filesystem)
 	for generation := uint64(1); generation <= 2; generation++ {

@@ -69,12 +69,12 @@ func runCrashWorkload(f *fixture) map[uint64][crashKeyCount][]byte {
 }
 
 type crashImage struct {
-	disk *vfs.MemFS
+	disk *testutil.CrashableFS
 	log  *memoryLog
 }
 
 // recordCrashImages returns what a power loss before each write of workload would leave.
-func recordCrashImages(t *testing.T, disk *vfs.MemFS, log *memoryLog, workload func(*fixture)) (images []crashImage) {
+func recordCrashImages(t *testing.T, disk *testutil.CrashableFS, log *memoryLog, workload func(*fixture)) (images []crashImage) {
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(1, 0))
 	recordImage := errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -92,7 +92,7 @@ func recordCrashImages(t *testing.T, disk *vfs.MemFS, log *memoryLog, workload f
 
 func TestCrashAtEveryFilesystemOperationLeavesAConsistentReplica(t *testing.T) {
 	var history map[uint64][crashKeyCount][]byte
-	images := recordCrashImages(t, vfs.NewCrashableMem(), newMemoryLog(), func(f *fixture) { history = runCrashWorkload(f) })
+	images := recordCrashImages(t, testutil.NewCrashableFS(), newMemoryLog(), func(f *fixture) { history = runCrashWorkload(f) })
 	for imageIndex, image := range images {
 		t.Run(strconv.Itoa(imageIndex), func(t *testing.T) {
 			f := openFixture(t, image.disk, image.log)

@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
@@ -80,7 +78,7 @@ func TestDroppedValueStaysForItsRetainedRecord(t *testing.T) {
 }
 
 func TestMigrationOfMetasSurvivesACrashAtEveryOperation(t *testing.T) {
-	disk, log := vfs.NewCrashableMem(), newMemoryLog()
+	disk, log := testutil.NewCrashableFS(), newMemoryLog()
 	t.Run("setup", func(t *testing.T) {
 		f := openFixture(t, disk, log)
 		f.update(func(transaction Transaction, revision uint64) {

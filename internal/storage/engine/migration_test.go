@@ -34,7 +34,7 @@ func writeVersion1Index(t *testing.T, disk vfs.FS, log *memoryLog, users map[wir
 func TestMigrationOfIndexKeysSurvivesACrashAtEveryOperation(t *testing.T) {
 	const partitionCount = 16
 	users := map[wire.PartitionID]wire.StorageID{7: {0x7f}, 8: {0x80}}
-	disk, log := vfs.NewCrashableMem(), newMemoryLog()
+	disk, log := testutil.NewCrashableFS(), newMemoryLog()
 	t.Run("setup", func(t *testing.T) { writeVersion1Index(t, disk, log, users) })
 	images := recordCrashImages(t, disk, log, func(*fixture) {})
 	for imageIndex, image := range append(images, crashImage{disk: disk, log: log}) {

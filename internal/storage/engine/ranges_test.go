@@ -5,8 +5,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -52,7 +50,7 @@ func (f *fixture) expectRecords(partition *Partition, user wire.StorageID, first
 }
 
 func TestSplitIsAtomicAcrossACrashAtEveryOperation(t *testing.T) {
-	images := recordCrashImages(t, vfs.NewCrashableMem(), newMemoryLog(), func(f *fixture) {
+	images := recordCrashImages(t, testutil.NewCrashableFS(), newMemoryLog(), func(f *fixture) {
 		f.fillBothHalves()
 		f.split()
 		f.reclaim()

@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
@@ -123,7 +121,7 @@ func TestRandomChangesDuringFaultsLoseAndLeakNoChunk(t *testing.T) {
 	t.Logf("seed = %d", seed)
 	c := newStoppedCluster(t, 1, config).useProductionFailover()
 	for _, node := range c.nodes {
-		node.config.FS, node.config.Directory = vfs.NewCrashableMem(), "/data"
+		node.config.FS, node.config.Directory = testutil.NewCrashableFS(), "/data"
 	}
 	c.startNodes().waitUntilMigrated()
 	ctx, stop := context.WithCancel(t.Context())

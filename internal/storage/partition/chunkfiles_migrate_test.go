@@ -101,7 +101,7 @@ func TestMigrationSurvivesPowerLossesWithoutLeakingChunks(t *testing.T) {
 	config.UploadTimeout = 3 * time.Second
 	c, user := newStoppedChunkFileCluster(t, 1, config).useProductionFailover(), newUser(1)
 	for _, node := range c.nodes {
-		node.config.FS, node.config.Directory = vfs.NewCrashableMem(), "/data"
+		node.config.FS, node.config.Directory = testutil.NewCrashableFS(), "/data"
 	}
 	c.startNodes()
 	for number := range blobCount {

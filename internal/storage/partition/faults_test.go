@@ -176,7 +176,7 @@ func TestAcknowledgedWritesSurvivePowerLossOfAllNodes(t *testing.T) {
 	const writerCount, keysPerWriter = 8, 40
 	c := newStoppedCluster(t, 2, newSmallConfig()).useProductionFailover()
 	for _, node := range c.nodes {
-		node.config.FS, node.config.Directory = vfs.NewCrashableMem(), "/data"
+		node.config.FS, node.config.Directory = testutil.NewCrashableFS(), "/data"
 		c.startNode(node)
 	}
 	var versions [writerCount][keysPerWriter]int
@@ -214,7 +214,7 @@ func (c *testCluster) cutPowerAndRestart() {
 		node.config.Endpoint.Close()
 	}
 	for _, node := range c.nodes {
-		node.config.FS = node.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		node.config.FS = node.config.FS.(*testutil.CrashableFS).CrashClone(vfs.CrashCloneCfg{})
 		c.stopNode(node)
 	}
 	for _, node := range c.nodes {

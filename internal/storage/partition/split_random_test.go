@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // counter is a record that one writer increments conditionally. A lost or repeated
@@ -57,7 +58,7 @@ func (c *testCluster) checkCounter(count *counter) {
 // cutPower drops the unsynced writes of one node.
 func (c *testCluster) cutPower(node *testNode) {
 	node.config.Endpoint.Close()
-	node.config.FS = node.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	node.config.FS = node.config.FS.(*testutil.CrashableFS).CrashClone(vfs.CrashCloneCfg{})
 	c.stopNode(node)
 }
 
@@ -108,7 +109,7 @@ func TestSplitsDuringPowerLossesLoseAndRepeatNothing(t *testing.T) {
 	t.Logf("seed = %d", seed)
 	random, c := rand.New(rand.NewPCG(seed, 0)), newStoppedCluster(t, 1, newSmallConfig()).useProductionFailover()
 	for _, node := range c.nodes {
-		node.config.FS, node.config.Directory = vfs.NewCrashableMem(), "/data"
+		node.config.FS, node.config.Directory = testutil.NewCrashableFS(), "/data"
 		c.startNode(node)
 	}
 	var counters [writerCount * countersPerWriter]counter

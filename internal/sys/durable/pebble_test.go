@@ -22,7 +22,7 @@ func openPebble(t *testing.T, filesystem vfs.FS) *pebble.DB {
 
 // crashAfterOperation returns the synced part of disk with a creation or a removal as
 // the only unsynced change.
-func crashAfterOperation(disk *vfs.MemFS, operation errorfs.Op) *vfs.MemFS {
+func crashAfterOperation(disk *testutil.CrashableFS, operation errorfs.Op) *testutil.CrashableFS {
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 	if operation.Kind == errorfs.OpRemove {
 		_ = crashed.Remove(operation.Path) // Its creation may be unsynced too.
@@ -33,13 +33,13 @@ func crashAfterOperation(disk *vfs.MemFS, operation errorfs.Op) *vfs.MemFS {
 }
 
 func TestPebbleSurvivesReorderedDirectoryChanges(t *testing.T) {
-	disk, key := vfs.NewCrashableMem(), []byte("key")
+	disk, key := testutil.NewCrashableFS(), []byte("key")
 	database := openPebble(t, disk)
 	testutil.RequireNoError(t, database.Set(key, nil, pebble.NoSync))
 	testutil.RequireNoError(t, database.Flush())
 	testutil.RequireNoError(t, database.Close())
 	var mutex sync.Mutex
-	crashes := map[*vfs.MemFS]string{}
+	crashes := map[*testutil.CrashableFS]string{}
 	recordCrash := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpRemove}, operation.Kind) {
 			mutex.Lock()
