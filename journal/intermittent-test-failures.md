@@ -17,5 +17,7 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 - **`TestOnlyTimedOutCommitsHaveAnUnknownOutcome` saw too few writes** with 150 ms added to the mean sync, because its eight competing writers time out within 500 ms. Its partition is now in memory.
 - **`TestCrashAtEveryOperationKeepsWholeWritesAndConfirmedFlushes` hung for good.** In Pebble's in-memory filesystem, `Link`, `ReuseForWrite` and `Lock` take a read lock twice, and deadlock with a concurrent `CrashClone`. Every test that clones the disk of a running Pebble now uses `testutil.CrashableFS` (`TestCrashCloneDoesNotDeadlockWithConcurrentChanges`). The product does not use that filesystem.
 - **`TestRandomChangesDuringFaultsLoseAndLeakNoChunk` and `TestImportRenewsUploadsOfEarlierParts` failed** with 200 ms added to the mean sync, which made uploads exceed their shortened timeouts of 300 ms and 5 s. In a test with such a timeout, the disks that lose no power now skip their syncs.
+- **`TestLeadershipLeavesSlowNodeAndReturns` timed out** with 200 ms added to the mean sync. A node's latency includes its syncs, so the injected delay then stays below the ratio that moves leadership. The test's storage nodes now skip their syncs.
+- **`TestAcceptedRollbackReusesNoPosition` and `TestRecoveryRequestsFencedErasuresAgain` exceeded their two minutes** on the same disk. The deadline of a whole test in internal/keyservice now also includes the measured time of 1,200 syncs. The timeout of each wait is the same.
 
 Two other failures were bugs: [KEY-35](KEY-35-destruction-forgotten-at-restart.md) and [LOAD-13](LOAD-13-lost-timeout-response.md).

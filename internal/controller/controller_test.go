@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -39,6 +40,7 @@ type testCluster struct {
 	ctx       context.Context
 	network   *transporttest.Network
 	directory string
+	storageFS vfs.FS
 	settings  wire.ClusterSettings
 	stoppers  map[string]func()
 	metrics   map[string]*prometheus.Registry
@@ -46,12 +48,14 @@ type testCluster struct {
 	storage   *storageclient.Client
 }
 
-func startTestCluster(t *testing.T) *testCluster {
+func startTestCluster(t *testing.T) *testCluster { return startTestClusterOnFS(t, vfs.Default) }
+
+func startTestClusterOnFS(t *testing.T, storageFS vfs.FS) *testCluster {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{
-		t: t, ctx: ctx, network: transporttest.NewNetwork(t), directory: t.TempDir(),
+		t: t, ctx: ctx, network: transporttest.NewNetwork(t), directory: t.TempDir(), storageFS: storageFS,
 		settings: wire.ClusterSettings{PartitionCount: testPartitionCount, InitialStorageNodes: 3},
 		stoppers: map[string]func(){}, metrics: map[string]*prometheus.Registry{},
 	}
@@ -139,6 +143,7 @@ func (c *testCluster) startStorageNode(name string) {
 	c.startNode(name, wire.RoleStorage, func(ctx context.Context, endpoint *transport.Endpoint, watcher *placement.Watcher) error {
 		return agent.Run(ctx, agent.Config{
 			DataDirectory: filepath.Join(c.directory, name), Endpoint: endpoint, Placement: watcher, Settings: c.settings, Metrics: prometheus.NewRegistry(),
+			FS: c.storageFS,
 		})
 	})
 }

@@ -9,12 +9,14 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 func TestLeadershipLeavesSlowNodeAndReturns(t *testing.T) {
 	const slowName = "storage-1"
-	c := startTestCluster(t)
+	// A node's latency includes its syncs. Behind slow ones, the delay below would rightly move no leadership.
+	c := startTestClusterOnFS(t, testutil.NewUnsyncedFS())
 	var writer sync.WaitGroup
 	t.Cleanup(writer.Wait)
 	writer.Go(func() {

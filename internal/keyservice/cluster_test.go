@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -23,6 +24,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -123,8 +125,7 @@ func enableControllers(c *testCluster) { c.hasControllers = true }
 func startCluster(t testing.TB, nodeCount int, options ...func(*testCluster)) *testCluster {
 	clusterSemaphore <- struct{}{}
 	t.Cleanup(func() { <-clusterSemaphore })
-	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
-	t.Cleanup(cancel)
+	ctx := newTestContext(t)
 	c := &testCluster{
 		t: t, ctx: ctx, network: transporttest.NewNetwork(t), storage: &fakeStorage{},
 		settings:  wire.ClusterSettings{ClusterID: wire.ClusterID{1}, InitialVersion: wire.MaxClusterVersion, PartitionCount: testPartitionCount, BackupRepository: t.TempDir()},
@@ -301,4 +302,25 @@ func (c *testCluster) eraseUser(userID string) receipt.Result {
 
 func newSubmission(accessKeyID string, userIDs []string) keyapi.ErasureSubmission {
 	return keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: accessKeyID}, Users: userIDs}}
+}
+
+// newTestContext returns a context that ends after 2*testTimeout, plus the time that the
+// disk takes meanwhile for serialSyncCount syncs, which the longest tests run one after another.
+func newTestContext(t testing.TB) context.Context {
+	const serialSyncCount, sampleCount = 1200, 120
+	ctx, cancel := context.WithCancel(t.Context())
+	file := testutil.RequireValue(os.Create(filepath.Join(t.TempDir(), "sync-probe")))
+	go func() {
+		defer cancel()
+		defer file.Close()
+		for range sampleCount {
+			startedAt := time.Now()
+			_, _ = file.Write([]byte{0}) // Only the duration matters.
+			_ = file.Sync()
+			if wait.Sleep(ctx, (2*testTimeout+serialSyncCount*time.Since(startedAt))/sampleCount) != nil {
+				return
+			}
+		}
+	}()
+	return ctx
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/blobclient"
@@ -37,6 +38,8 @@ type Config struct {
 	Metrics      prometheus.Registerer
 	// SetReady is told whether the node is registered and runs its replicas.
 	SetReady func(bool)
+	// FS is partition.Config.FS. Only tests set it, to a wrapper of the operating system's filesystem.
+	FS vfs.FS
 }
 
 // refusalError is an answer of the controller that only an operator can resolve.

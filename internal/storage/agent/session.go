@@ -50,7 +50,7 @@ type session struct {
 func (a *agent) openStore(opened *store, metrics prometheus.Registerer) (*partition.Server, error) {
 	return partition.Open(partition.Config{
 		Directory: a.stores.getPinnedPath(opened), Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
-		InitialPartitionCount: a.Settings.PartitionCount,
+		InitialPartitionCount: a.Settings.PartitionCount, FS: a.FS,
 	})
 }
 
