@@ -6,6 +6,14 @@
 - **Tests:** `TestReplicasFromBeforeARestoreDoNotRunAfterKeyServiceRecovery` in test/backup; `TestMinIncarnationsOnlyRise` in internal/controller/topology. The tester's script passes.
 - **Cost:** a range of which only earlier replicas survive gets 503 until a restore, as it does without a recovery. Each controller leader reads its stored state from the key service once. No logged command changes; release 0.4.0 ignores the new fields and is not protected.
 
+## A regression of the fix
+
+- **Found by** an independent tester of this fix. With only superseded replicas of generation 1024 present, the advised restore stayed at 0%, and the nodes retired their intact stores as corrupt.
+- **Cause:** the records no longer learned the generations of those replicas, so the restore issued their IDs again.
+- **Fix:** each incarnation of the key service, up to the 127th, starts a range of 65,536 generations for re-created partitions. This also covers disks that register after the restore.
+- **Test:** `TestRestoreAfterKeyServiceRecoveryReusesNoReplicaID` in internal/controller/topology. The tester's script passes.
+- **Cost:** it needs cluster version 4. The two generations in a Raft message of such a partition take up to four bytes each, instead of two.
+
 ## Open
 
 If the key archive lacks the restore or `partition recover`, because the repository was down or release 0.4.0 wrote the archive, the first group to elect a leader still wins. Start the nodes with the current replicas first.

@@ -28,6 +28,11 @@ func NewIncarnation(keyIncarnation, logIndex uint64) uint64 {
 	return keyIncarnation<<controllerIndexBits | logIndex<<1
 }
 
+// GetKeyIncarnation returns the keyIncarnation passed to NewIncarnation, or 0 for an incarnation without an order.
+func GetKeyIncarnation(incarnation uint64) uint64 {
+	return GetIncarnationOrder(incarnation) >> controllerIndexBits
+}
+
 // GetIncarnationOrder returns a number that is higher for a later incarnation. Below
 // wire.ClusterVersion3 incarnations are random and odd. Those all count as the first.
 func GetIncarnationOrder(incarnation uint64) uint64 {

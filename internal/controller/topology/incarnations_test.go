@@ -39,3 +39,25 @@ func TestMinIncarnationsOnlyRise(t *testing.T) {
 		}
 	}
 }
+
+// Rebuilt records learn of no superseded replica, so each restore here starts from an empty record.
+func TestRestoreAfterKeyServiceRecoveryReusesNoReplicaID(t *testing.T) {
+	restorePartition := func(keyIncarnation, originIndex uint64) (generation uint32) {
+		c := newEmptyCluster(t, 1)
+		c.addNodes(3, 3)
+		moves := PlanCreation(&c.Records, c.health, c.Partitions, 1)
+		c.mustApply(Command{Create: &Creation{Incarnation: placement.NewIncarnation(keyIncarnation, c.nextIndex), OriginIndex: originIndex, Partitions: moves}})
+		return c.Partitions[0].Target[0].Generation()
+	}
+	var previous uint32
+	for _, keyIncarnation := range []uint64{1, 2, 3, 1 << 19} {
+		generation := restorePartition(keyIncarnation, 1<<40)
+		if generation <= previous || generation > wire.MaxGeneration/2 {
+			t.Errorf("key incarnation %d: generation = %d, expected %d to %d", keyIncarnation, generation, previous+1, wire.MaxGeneration/2)
+		}
+		previous = generation
+	}
+	if generation := restorePartition(3, 0); generation != generationMargin {
+		t.Errorf("generation = %d without an origin index, expected %d as in release 0.4.0", generation, generationMargin)
+	}
+}

@@ -44,6 +44,14 @@ func (p *Partition) findUnusedVersion() uint32 {
 	return version + generationMargin
 }
 
+// getMinVersion returns the least version of a partition that is re-created as incarnation. Each incarnation of the key
+// service starts a higher range, because rebuilt records lack the generations of lost and superseded replicas.
+func getMinVersion(incarnation uint64) uint32 {
+	const versionsPerKeyIncarnation = 64 * generationMargin
+	const maxKeyIncarnation = wire.MaxGeneration / 2 / versionsPerKeyIncarnation
+	return uint32(min(max(placement.GetKeyIncarnation(incarnation), 1), maxKeyIncarnation)-1) * versionsPerKeyIncarnation
+}
+
 // getNextDescriptor returns the descriptor for a new incarnation. It supersedes those
 // of a pending split, which the old incarnation may have applied.
 func (p *Partition) getNextDescriptor() placement.Descriptor {
@@ -69,6 +77,9 @@ func (p *Partition) create(move Move, creation *Creation, logIndex uint64) {
 	}
 	if creation.Incarnation != 0 {
 		assignment.Incarnation, assignment.Version = creation.Incarnation, p.findUnusedVersion()
+		if creation.OriginIndex != 0 { // The entry is of wire.ClusterVersion4.
+			assignment.Version = max(assignment.Version, getMinVersion(creation.Incarnation))
+		}
 		assignment.IsFilling = assignment.GetIncarnationOrder() != 0
 		assignment.IsRestoring, assignment.HasMissingReplicas = !assignment.IsFilling, assignment.IsFilling
 	}
