@@ -116,7 +116,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Dropping release 0.2.0 from mixed clusters](old-releases.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)
 - [Intermittent test failures](intermittent-test-failures.md), and [those of the key service](key-service-tests.md)
-- Leads about [backups](leads-backups.md), [disks](leads-disks.md), [the gateway](leads-gateway.md), [the key service](leads-key-service.md), [the repository](leads-repository.md) and [returned replicas](leads-returned-replicas.md)
+- Leads about [backups](leads-backups.md), [disks](leads-disks.md), [the gateway](leads-gateway.md), [the key service](leads-key-service.md), [expiry and recoveries](leads-lifecycle-and-recovery.md), [the repository](leads-repository.md) and [returned replicas](leads-returned-replicas.md)
 
 ## Bugs
 
