@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,19 @@ func runConfig(t *testing.T, config Config) *report.Report {
 	return result
 }
 
+// runUntil doubles config.Duration until isConclusive, at most four times.
+// A process that gets no CPU during a short run sends few requests or none.
+func runUntil(t *testing.T, config Config, isConclusive func(*report.Report) bool) *report.Report {
+	t.Helper()
+	result := runConfig(t, config)
+	for retryCount := 0; retryCount < 4 && !isConclusive(result); retryCount++ {
+		config.Duration *= 2
+		config.ErasureRate /= 2 // The number of erased users stays the same.
+		result = runConfig(t, config)
+	}
+	return result
+}
+
 func TestCorrectServerPassesEveryVariation(t *testing.T) {
 	for name, test := range map[string]struct {
 		usesTLS       bool
@@ -50,7 +64,8 @@ func TestCorrectServerPassesEveryVariation(t *testing.T) {
 		expectedKinds []report.Kind
 	}{
 		"standard": {false, func(*Config) {}, []report.Kind{report.Write, report.Erasure, report.Receipt}},
-		"https":    {true, func(c *Config) { c.ReadFraction = 0.5 }, []report.Kind{report.Write, report.Read}},
+		// After a stall, hundreds of concurrent handshakes would exceed the dial timeout.
+		"https": {true, func(c *Config) { c.ReadFraction, c.MaxConnections = 0.5, 4 }, []report.Kind{report.Write, report.Read}},
 		"all streams": {false, func(c *Config) {
 			c.NoteSizes, c.PhotoSizes = model.Sizes{MinBytes: 16, MaxBytes: 64 << 10}, model.Sizes{MinBytes: 100 << 10, MaxBytes: 100 << 10}
 			c.ReadFraction, c.RangeFraction = 0.5, 0.5
@@ -76,14 +91,20 @@ func TestCorrectServerPassesEveryVariation(t *testing.T) {
 		}, []report.Kind{report.Write, report.List}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			// The variations run in sequence, since together they can delay a dial past its timeout.
 			newServer := httptest.NewServer
 			if test.usesTLS {
 				newServer = httptest.NewTLSServer
 			}
 			config := newTestConfig(t, newServer(benchtest.NewServer()))
 			test.configure(&config)
-			result := runConfig(t, config)
+			result := runUntil(t, config, func(result *report.Report) bool {
+				isMissing := func(kind report.Kind) bool { return result.Total.GetStatistics(kind).Succeeded == 0 }
+				hasFailed := func(kind report.Kind) bool { return result.Total.GetStatistics(kind).Failed > 0 }
+				return result.Checks.Err() != nil || len(result.Checks.Errors) > 0 ||
+					slices.ContainsFunc(test.expectedKinds, hasFailed) ||
+					!slices.ContainsFunc(test.expectedKinds, isMissing) && (result.Checks.ErasuresRequested > 0 || config.ErasureRate == 0)
+			})
 			if result.Checks.Err() != nil || len(result.Checks.Errors) > 0 || (result.Checks.ReceiptsVerified > 0) != (config.ErasureRate > 0) {
 				t.Errorf("checks = %+v, expected no failure", result.Checks)
 			}
@@ -197,9 +218,11 @@ func TestChecksDetectWrongAnswers(t *testing.T) {
 			if test.configure != nil {
 				test.configure(&config)
 			}
-			checks := runConfig(t, config).Checks
-			if checks.Err() == nil || !strings.Contains(strings.Join(checks.WrongAnswers, "\n"), test.expectedMessage) {
-				t.Errorf("checks = %+v, expected a wrong answer containing %q", checks, test.expectedMessage)
+			isDetected := func(result *report.Report) bool {
+				return result.Checks.Err() != nil && strings.Contains(strings.Join(result.Checks.WrongAnswers, "\n"), test.expectedMessage)
+			}
+			if result := runUntil(t, config, isDetected); !isDetected(result) {
+				t.Errorf("checks = %+v, expected a wrong answer containing %q", result.Checks, test.expectedMessage)
 			}
 		})
 	}
@@ -236,7 +259,7 @@ func TestRejectionIsMissButNotWrongAnswer(t *testing.T) {
 		}
 	})))
 	config.LatencyLimit = config.Timeout / 2
-	result := runConfig(t, config)
+	result := runUntil(t, config, func(result *report.Report) bool { return result.Total.GetStatistics(report.Write).Rejected > 0 })
 	writes := result.Total.GetStatistics(report.Write)
 	if result.Checks.Err() != nil || result.MeetsLimit || writes.Rejected == 0 || writes.P99 < float64(config.Timeout.Milliseconds()) {
 		t.Errorf("checks = %+v, MeetsLimit = %t, writes = %+v", result.Checks, result.MeetsLimit, writes)
