@@ -6,3 +6,6 @@
 - **Test:** `TestListingIsRepeatedIfAnEntryExpiresDuringItsScan`, and the tester's script.
 - **Cost:** one more scan of the changes, only if an entry of the page expires during the listing.
 - **Rejected:** reading the clock only after the scan. That hides an object whose tag was removed between the scan and its expiry.
+- **Regression,** found by an independent tester of the fix: for a user above the listing cache, another listing replaced the window between the attempts. Each was then a full scan that
+  crossed the next expiry, without a bound. A repeat now keeps the index's lock, and ends as soon as its scan finds no change. If the user's records change and an entry
+  of the page expires during each of 8 repeats, the listing gets 503. Test: `TestRepeatsOfAListingAreBounded`.

@@ -87,7 +87,7 @@ func listView[Entry any](
 	})
 }
 
-// listPage sets query.Now.
+// listPage sets query.Now and query.GetTime.
 func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.Page, error) {
 	var index *listing.Index
 	err := r.keyHandle.UseKey(func(keymem.UserKey) error {
@@ -98,13 +98,14 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 		return listing.Page{}, err
 	}
 	source := &listingSource{request: r, view: view}
-	getTime := func() (int64, error) { return r.getListingTime(view) }
-	return listing.ListAtCurrentTime(query, getTime, func(query listing.Query) (listing.Page, error) {
-		if view != listing.ViewVersions {
-			return r.listIndexPage(index, source, query)
-		}
-		return r.listVersionPage(index, source, query)
-	})
+	query.GetTime = func() (int64, error) { return r.getListingTime(view) }
+	if query.Now, err = query.GetTime(); err != nil {
+		return listing.Page{}, err
+	}
+	if view != listing.ViewVersions {
+		return r.listIndexPage(index, source, query)
+	}
+	return r.listVersionPage(index, source, query)
 }
 
 // listIndexPage is index.List, repeated if outdated defaults have expired an entry.
@@ -116,7 +117,7 @@ func (r *userRequest) listIndexPage(index *listing.Index, source *listingSource,
 		}
 		passedAt := page.LastExpiredAt
 		for _, entry := range page.Entries {
-			passedAt = max(passedAt, findLastPassed(query.Now, entry.MarkerAt, entry.ValueExpiresAt))
+			passedAt = max(passedAt, findLastPassed(page.Now, entry.MarkerAt, entry.ValueExpiresAt))
 		}
 		if err := r.confirmDefaultsAt(page.RuleGenerations[1], passedAt); !errors.Is(err, errDefaultsChanged) {
 			return page, err
@@ -135,6 +136,7 @@ func (r *userRequest) listVersionPage(index *listing.Index, source *listingSourc
 			return page, err
 		}
 		stored := page.Entries
+		query.Now = page.Now
 		if addImplicitMarkers(&page, query); !page.Truncated || len(page.Entries)+len(page.CommonPrefixes) > 0 {
 			return page, nil
 		}

@@ -179,12 +179,43 @@ func TestListingIsRepeatedIfAnEntryExpiresDuringItsScan(t *testing.T) {
 		store, index, now, listCount := newModelStore(10), NewCache(1<<20).GetIndex(wire.StorageID{}, ViewVersions), int64(testNow), 0
 		test.entry.Name = "notes/a"
 		store.setRecord("key", &test.entry)
-		page, err := ListAtCurrentTime(Query{MaxCount: 10, Delimiter: test.delimiter}, func() (int64, error) { return now, nil }, func(query Query) (Page, error) {
+		store.beforeScan = func() error {
 			now, listCount = testNow+1, listCount+1
-			return index.List(t.Context(), store.scanPages, query)
-		})
+			return nil
+		}
+		query := Query{MaxCount: 10, Delimiter: test.delimiter, Now: now, GetTime: func() (int64, error) { return now, nil }}
+		page, err := index.List(t.Context(), store.scanPages, query)
 		if err != nil || listCount != test.expectedListCount || page.getCount() != test.expectedItemCount {
 			t.Errorf("%s: %d items after %d attempts, error = %v, expected %d after %d", name, page.getCount(), listCount, err, test.expectedItemCount, test.expectedListCount)
+		}
+	}
+}
+
+// Each scan takes one second, and one entry expires in each second.
+func TestRepeatsOfAListingAreBounded(t *testing.T) {
+	const entryCount = 50
+	for name, test := range map[string]struct {
+		writeCount, expectedScanCount, expectedItemCount int
+		expectedError                                    error
+	}{
+		"no writes":         {0, 2, entryCount - 1, nil},
+		"three writes":      {3, 4, entryCount - 3, nil},
+		"continuous writes": {entryCount, 1 + maxRepeatCount, 0, wire.ErrUnavailable},
+	} {
+		store, index, scanCount := newModelStore(2*entryCount), NewCache(1<<20).GetIndex(wire.StorageID{}, ViewVersions), 0
+		for second := range int64(entryCount) {
+			store.setRecord(fmt.Sprint(second), &Entry{Summary: envelope.Summary{Name: fmt.Sprint("notes/", second)}, ExpiresAt: testNow + 1 + second})
+		}
+		store.beforeScan = func() error {
+			if scanCount++; scanCount <= test.writeCount {
+				store.setRecord("other", &Entry{Summary: envelope.Summary{Name: "other"}})
+			}
+			return nil
+		}
+		query := Query{Prefix: "notes/", MaxCount: entryCount, Now: testNow, GetTime: func() (int64, error) { return testNow + int64(scanCount), nil }}
+		page, err := index.List(t.Context(), store.scanPages, query)
+		if !errors.Is(err, test.expectedError) || scanCount != test.expectedScanCount || page.getCount() != test.expectedItemCount {
+			t.Errorf("%s: %d items after %d scans, error = %v, expected %+v", name, page.getCount(), scanCount, err, test)
 		}
 	}
 }

@@ -21,6 +21,8 @@ type Query struct {
 	MaxCount int
 	// Now is the Unix time that Entry.ExpiresAt is compared with.
 	Now int64
+	// GetTime, unless nil, reads the clock from which Now was read before the call of Index.List.
+	GetTime func() (int64, error)
 }
 
 // Page is the answer to a Query.
@@ -33,8 +35,9 @@ type Page struct {
 	// RuleGenerations are those of the Batch that gave the times.
 	LastExpiredAt   int64
 	RuleGenerations [2]int64
-	// NextExpiresAt is the first time after Query.Now at which the page would differ, or zero.
-	NextExpiresAt int64
+	// Now is Query.Now or a later result of Query.GetTime, and NextExpiresAt is the first
+	// time after it at which the page would differ, or zero.
+	Now, NextExpiresAt int64
 
 	memory *pageMemory
 }
@@ -52,23 +55,6 @@ func (p *Page) addEntry() *Entry {
 	p.Entries = append(p.Entries, &p.memory.entries[len(p.memory.entries)-1])
 	p.memory.pointers = p.Entries
 	return p.Entries[len(p.Entries)-1]
-}
-
-// ListAtCurrentTime sets query.Now from getTime, and returns a result of list that is the same at every
-// time during that call of list. Neither the time before a scan nor the time after it is that of its snapshot.
-func ListAtCurrentTime(query Query, getTime func() (int64, error), list func(Query) (Page, error)) (_ Page, err error) {
-	query.Now, err = getTime()
-	for err == nil {
-		var page Page
-		if page, err = list(query); err != nil || page.NextExpiresAt == 0 {
-			return page, err
-		}
-		if query.Now, err = getTime(); err == nil && query.Now < page.NextExpiresAt {
-			return page, nil
-		}
-		page.Release()
-	}
-	return Page{}, err
 }
 
 // Release lets another page reuse the entries. Their strings stay valid. Calling it
@@ -140,7 +126,7 @@ func incrementBytes(number []byte) []byte {
 // collectPage answers query. If the window ends before the query's prefix
 // does, the page is truncated there, and may be empty.
 func (w *window) collectPage(query Query) Page {
-	page := Page{LastExpiredAt: w.lastExpiredAt, memory: pageMemoryPool.Get().(*pageMemory)}
+	page := Page{Now: query.Now, LastExpiredAt: w.lastExpiredAt, memory: pageMemoryPool.Get().(*pageMemory)}
 	// Growing entries later would invalidate the pointers to them.
 	page.memory.entries = slices.Grow(page.memory.entries[:0], min(query.MaxCount, len(w.byName)))
 	page.Entries = page.memory.pointers[:0]
