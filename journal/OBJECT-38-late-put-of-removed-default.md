@@ -9,3 +9,6 @@
 - **Cost:** a write whose default time has passed or is within 15 minutes, and the others in its batch, wait for one poll of the controller, and at most 1 s. A write that a default
   expires at once gets 503 while its partition's leader cannot reach the controller.
 - **Rejected:** refusing every time within 15 minutes, as the sweep's check did. Without a controller, that would refuse ordinary writes before each midnight.
+- **Regression,** found by an independent tester of the fix: without a controller, each repeat of such a write held its batch for 1 s. That occupied the gateway's batch slots, and
+  other users' writes got 503. After one failed fetch, a storage node now treats the rules as unconfirmed without waiting, until the controller answers again.
+  Test: `TestOnlyOneBatchWaitsForAnUnreachableController`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -54,13 +55,38 @@ type lifecycleState struct {
 	getConfig        func(wire.StorageID) ([]byte, storageapi.Revision, error)
 }
 
+// defaultsFetcher is a circuit breaker. Batches that each waited for an unreachable controller
+// would occupy all of a gateway's batch slots, and so delay the writes of other users.
+type defaultsFetcher struct {
+	// failedAt is the start of the last fetch that failed, or nil.
+	failedAt atomic.Pointer[time.Time]
+}
+
+// fetchHistory calls fetch, which is storageclient.Client.FetchDefaultRuleHistory, for the current history.
+// After a failure it fails without waiting, until the controller has answered a later poll.
+func (f *defaultsFetcher) fetchHistory(ctx context.Context, fetch func(context.Context, time.Time) (storageapi.RuleHistory, error)) (storageapi.RuleHistory, error) {
+	if failedAt := f.failedAt.Load(); failedAt != nil {
+		canceled, cancel := context.WithCancel(ctx)
+		cancel()
+		if _, err := fetch(canceled, *failedAt); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, defaultsFetchTimeout)
+	defer cancel()
+	startedAt := time.Now()
+	history, err := fetch(ctx, startedAt)
+	if err != nil {
+		f.failedAt.Store(&startedAt)
+	}
+	return history, err
+}
+
 // fetchLifecycleState asks the controller for the defaults and the cluster time if needsUpdate is set.
 func (r *replica) fetchLifecycleState(needsUpdate bool) lifecycleState {
 	client, state := r.server.config.Client, lifecycleState{getConfig: r.partition.GetConfig}
 	if needsUpdate {
-		ctx, cancel := context.WithTimeout(r.ctx, defaultsFetchTimeout)
-		defer cancel()
-		history, err := client.FetchDefaultRuleHistory(ctx, time.Now())
+		history, err := r.server.defaults.fetchHistory(r.ctx, client.FetchDefaultRuleHistory)
 		state.defaults, state.isConfirmed = history, err == nil
 	}
 	// With the earlier time, no single wrong clock prolongs a removed rule.

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -46,6 +47,29 @@ func TestDueTimeOfReplacedDefaultsIsNotStored(t *testing.T) {
 				t.Errorf("commit of operation %d with %+v = %v, expected %v", operation, test, err, test.expected)
 			}
 		}
+	}
+}
+
+func TestOnlyOneBatchWaitsForAnUnreachableController(t *testing.T) {
+	var fetcher defaultsFetcher
+	var isReachable bool
+	var waitCount int
+	fetch := func(ctx context.Context, _ time.Time) (storageapi.RuleHistory, error) {
+		if isReachable {
+			return storageapi.RuleHistory{0}, nil
+		}
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			waitCount++
+		}
+		return nil, wire.ErrUnavailable
+	}
+	for _, isReachable = range []bool{true, false, false, false, true} {
+		if _, err := fetcher.fetchHistory(t.Context(), fetch); (err == nil) != isReachable {
+			t.Fatalf("error = %v with isReachable = %t", err, isReachable)
+		}
+	}
+	if waitCount != 1 {
+		t.Errorf("%d fetches waited for the controller, expected 1", waitCount)
 	}
 }
 

@@ -106,6 +106,7 @@ type Server struct {
 	scheduler *iosched.Scheduler
 	metrics   *metrics
 	limits    callLimits
+	defaults  defaultsFetcher
 
 	// ctx ends at Close. failure ends, with a cause, when the server has failed.
 	ctx        context.Context
