@@ -8,3 +8,5 @@
 - **Test:** `TestImportReportsObjectsThatNewerRulesMayHaveExpired`, and the tester's script.
 - **Cost:** during a sweep, the submission takes up to 5 s more, and a larger restore or a dry run can exit with 1 although its objects exist. The mark needs cluster version 4.
 - **Rejected:** reporting every superseded record. One without times stays superseded after the sweep, so that restore would never succeed.
+- **Regression,** found by an independent tester of the fix: the restore ran the whole pass, so a wrong default that was still in force expired objects that had no time and that no
+  backup had. It now stores only the times that reads apply already. Test: `TestPassOfARestoreSkipsRecordsWithoutAnExpiry`.

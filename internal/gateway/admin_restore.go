@@ -64,8 +64,8 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 	return submission, b.scheduleRestoreSweep(ctx)
 }
 
-// sweepRestoredUsers does a running sweep's work for userIDs, or for all users if there are none, since an import
-// cannot evaluate rules. It reports whether the stored times of those users are now those of the current defaults.
+// sweepRestoredUsers stores the times that a running sweep has left to reads, for userIDs or for all users if there are none,
+// since an import cannot evaluate rules. It reports whether the stored times of those users are now those that reads apply.
 func (b *backend) sweepRestoredUsers(ctx context.Context, userIDs []string, isDryRun bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, restoredUsersSweepTimeout)
 	defer cancel()
@@ -77,10 +77,10 @@ func (b *backend) sweepRestoredUsers(ctx context.Context, userIDs []string, isDr
 	case isDryRun:
 		return false
 	case len(userIDs) > 0:
-		return b.sweepUsers(ctx, userIDs) == nil
+		return b.sweepUsers(ctx, userIDs, b.storeEffectiveExpiries) == nil
 	}
 	page, err := b.keyService.ListUsers(ctx, "", sweepPageUserCount)
-	return err == nil && page.NextCursor == "" && b.sweepUsers(ctx, listUserIDs(page.Users)) == nil
+	return err == nil && page.NextCursor == "" && b.sweepUsers(ctx, listUserIDs(page.Users), b.storeEffectiveExpiries) == nil
 }
 
 // findRestoredUsers returns the storage IDs of those of userIDs who are not erased.

@@ -34,6 +34,8 @@ type rescheduler struct {
 	workers errgroup.Group
 	// beginLargeScan reserves the memory for a bucket that is not small. Until it succeeds, the pages stay small.
 	beginLargeScan func() bool
+	// skipsUnaffected leaves out the records that reads do not evaluate again, so that the pass changes no answer.
+	skipsUnaffected bool
 	// markerKeys are the current records that must be read again, after all other records.
 	markerKeys []envelope.RecordKey
 }
@@ -42,9 +44,18 @@ type rescheduler struct {
 //  1. It scans the summaries, and changes each record whose expiry is out of date.
 //  2. It does the same for current delete markers, which stay as long as older versions do.
 func (b *backend) rescheduleBucket(ctx context.Context, bucket string, beginLargeScan func() bool) error {
-	s := &rescheduler{backend: b, bucket: bucket, ctx: ctx, beginLargeScan: beginLargeScan}
+	return (&rescheduler{backend: b, bucket: bucket, ctx: ctx, beginLargeScan: beginLargeScan}).runPass()
+}
+
+// storeEffectiveExpiries is rescheduleBucket for only the times that reads apply already. A record without a
+// time gets none from a new default rule, which the operator may still correct.
+func (b *backend) storeEffectiveExpiries(ctx context.Context, bucket string, beginLargeScan func() bool) error {
+	return (&rescheduler{backend: b, bucket: bucket, ctx: ctx, beginLargeScan: beginLargeScan, skipsUnaffected: true}).runPass()
+}
+
+func (s *rescheduler) runPass() error {
 	s.workers.SetLimit(smallBucketWorkerCount)
-	if err := cmp.Or(b.runForUser(ctx, bucket, s.scanBucket), s.workers.Wait()); err != nil {
+	if err := cmp.Or(s.backend.runForUser(s.ctx, s.bucket, s.scanBucket), s.workers.Wait()); err != nil {
 		return err
 	}
 	for _, key := range s.markerKeys {
@@ -89,6 +100,10 @@ func (s *rescheduler) reschedulePage(r *userRequest, page *storageapi.ScanResult
 		}
 		if index < len(page.Records)-1 && version.key.Object != older.object {
 			older = olderVersions{expiresAt: 1}
+		}
+		if s.skipsUnaffected && !rules.needsEvaluation(&version.expiry, r.getTime().Unix()) {
+			older.addRecord(&version, false)
+			continue
 		}
 		needsTags := version.isVersion() && rules.dependsOnTags(&version.Summary)
 		isLive := rules.updateExpiry(&version, r.getTime().Unix())

@@ -130,7 +130,7 @@ func (b *backend) sweepPage(ctx context.Context, sweep *adminapi.LifecycleSweep)
 		return false, err
 	}
 	// An unavailable partition must not keep old rules in force for all later users.
-	if err := b.sweepUsers(ctx, listUserIDs(page.Users)); err != nil {
+	if err := b.sweepUsers(ctx, listUserIDs(page.Users), b.finishRuleChange); err != nil {
 		b.config.Logger.Warn("applying the default lifecycle rules failed for a user; the sweep will be repeated", "error", err)
 		sweep.HasFailures = true
 	}
@@ -151,17 +151,20 @@ func listUserIDs(users []keyapi.ListedUser) []string {
 	return mapSlice(users, func(user keyapi.ListedUser) string { return user.ID })
 }
 
+// bucketPass is backend.finishRuleChange or backend.storeEffectiveExpiries.
+type bucketPass func(ctx context.Context, bucket string, beginLargeScan func() bool) error
+
 // sweepUsers continues after a failure, and returns the first.
-func (b *backend) sweepUsers(ctx context.Context, userIDs []string) error {
+func (b *backend) sweepUsers(ctx context.Context, userIDs []string, runPass bucketPass) error {
 	var workers errgroup.Group
 	workers.SetLimit(sweepConcurrency)
 	for _, userID := range userIDs {
-		workers.Go(func() error { return b.sweepUser(keycache.MarkBackground(ctx), userID) })
+		workers.Go(func() error { return b.sweepUser(keycache.MarkBackground(ctx), userID, runPass) })
 	}
 	return workers.Wait()
 }
 
-func (b *backend) sweepUser(ctx context.Context, userID string) error {
+func (b *backend) sweepUser(ctx context.Context, userID string, runPass bucketPass) error {
 	if err := b.config.Placement.CheckClock(); err != nil {
 		return err
 	}
@@ -169,7 +172,7 @@ func (b *backend) sweepUser(ctx context.Context, userID string) error {
 	defer cancel()
 	_, err := serveUser(probeContext, b, userID, (*userRequest).loadConfig)
 	if err == nil {
-		err = b.finishRuleChange(ctx, userID, admitBackgroundScan)
+		err = runPass(ctx, userID, admitBackgroundScan)
 	}
 	if errors.Is(err, wire.ErrErased) || errors.Is(err, s3api.ErrNoSuchBucket) {
 		return nil
