@@ -274,6 +274,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-42: `hold export` could not save a large version over a slow link](OBJECT-42-hold-export-on-slow-link.md)
 - [OBJECT-43: a GET returned an object that a new bucket rule had expired](OBJECT-43-read-with-newer-config.md)
 - [OBJECT-44: a delayed reply set a gateway's time back](OBJECT-44-delayed-cluster-time.md)
+- [OBJECT-45: a write just after a gateway's start ignored the default rules](OBJECT-45-write-before-first-update.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
@@ -39,6 +40,12 @@ type bucketRules struct {
 // loadExpiryRules returns rules at least as new as the cached policy. If they are newer than
 // the policy of the request's transaction, storage refuses the commit.
 func (r *userRequest) loadExpiryRules() (expiryRules, error) {
+	// The key lease can precede the first placement update, which carries the defaults.
+	if r.config.Placement.GetMap().Version == (placement.Version{}) {
+		if _, err := r.storage.FetchDefaultRuleHistory(r.ctx, time.Time{}); err != nil {
+			return expiryRules{}, err
+		}
+	}
 	defaults := r.getParsedDefaults()
 	rules := expiryRules{rules: defaults.Lifecycle, source: storageapi.SourceDefaultRules, policy: r.getPolicy(), defaults: &r.config}
 	rules.histories.Defaults, rules.defaultRules, rules.replacedDefaults = defaults.history, defaults.Lifecycle, defaults.replaced

@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -30,4 +34,17 @@ func TestReadIsRepeatedIfTheRulesAreNewerThanItsRecords(t *testing.T) {
 			t.Errorf("%s: %d reads, error = %v, expected %d reads", name, readCount, err, len(test.revisions))
 		}
 	}
+}
+
+func TestRulesAreUnavailableBeforeTheFirstPlacementUpdate(t *testing.T) {
+	b := newLeasedBackend(t)
+	b.config.Placement = placement.NewWatcher(placement.WatcherConfig{PartitionCount: 1})
+	b.storage = storageclient.New(nil, b.config.Placement)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	request := testutil.RequireValue(b.openRequest(ctx, "halina"))
+	defer request.close()
+	cancel()
+	_, err := request.loadExpiryRules()
+	testutil.RequireError(t, err, wire.ErrUnavailable)
 }
