@@ -69,7 +69,8 @@ func TestRunningReplicaIsKeptWhenARestoreReplacesIt(t *testing.T) {
 
 func TestStoreStaysOpenWhenAnExportHasNoSpace(t *testing.T) {
 	t.Parallel()
-	d := startDatasetWithBlobDisks(t)
+	// The export of a partition without users would remove the link below, and write nothing.
+	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2, DiskCount: 1}), 16)
 	backup, nodes := d.createBackup(), d.ListNodes(wire.RoleStorage)
 	// The first export fails with ENOSPC and removes the link.
 	directory := filepath.Join(nodes[0].DataDirectory, "returned")
