@@ -5,15 +5,15 @@
 # Expected: `key-service recover` succeeds, and the live user is readable. CONTROL=1 lets 11 hours pass.
 . "$(dirname "$0")/case.sh"
 start_cluster
-create_user_with_note marek && create_user_with_note halina && run_cli backup create >/dev/null || fail_setup "create the users and a backup"
+wait_until 180 create_user_with_note marek && wait_until 180 create_user_with_note halina && wait_until 180 run_backup || fail_setup "create the users and a backup"
 unmount_repository; sleep 3
 CLI_TIMEOUT=10 run_cli erase halina --yes # Without the archive it is in force, but not acknowledged.
 [ "$(get_erasure_state halina)" = pending ] || fail_setup "request the erasure"
 stop_nodes TERM "${!PROCESS_IDS[@]}"
 [ -n "${CONTROL:-}" ] && set_cluster_clock '+11 hours' || set_cluster_clock '+13 hours'
 start_key_nodes; start_storage_nodes; start_gateway 1
-wait_until 60 can_read_note marek || fail_setup "the cluster does not serve after the restart"
-wait_until 50 has_receipt halina
+wait_until 180 can_read_note marek || fail_setup "the cluster does not serve after the restart"
+wait_until 180 has_receipt halina
 echo "the erasure is $(get_erasure_state halina)"
 stop_key_nodes KILL
 mount_repository

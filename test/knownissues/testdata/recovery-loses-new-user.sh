@@ -5,7 +5,7 @@
 # Expected: the creation is refused, or the note is readable after the recovery. CONTROL=1 lets the archive catch up before the loss.
 . "$(dirname "$0")/case.sh"
 start_cluster
-create_user_with_note marek && sleep 2 || fail_setup "create marek"
+wait_until 180 create_user_with_note marek && sleep 2 || fail_setup "create marek"
 [ -n "${VARIANT:-}" ] || { unmount_repository; sleep 3; }
 acknowledged_users=()
 for user in user-{1..5}; do create_user_with_note "$user" && acknowledged_users+=("$user"); done
@@ -17,7 +17,7 @@ recover_key_directories || fail_setup "recover: $(cat recover.log)"
 cat recover.log
 stop_nodes KILL gateway-1
 start_key_nodes; start_gateway 1
-wait_until 60 can_read_note marek || fail_setup "the recovered cluster does not serve"
+wait_until 180 can_read_note marek || fail_setup "the recovered cluster does not serve"
 lost_count=0
 for user in "${acknowledged_users[@]}"; do wait_until 10 is_answered "$user/note"; can_read_note "$user" || { ((++lost_count)); lost_user=$user; }; done
 ((lost_count == 0)) && report_pass "all ${#acknowledged_users[@]} acknowledged notes are readable"

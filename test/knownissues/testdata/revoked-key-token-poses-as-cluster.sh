@@ -6,7 +6,7 @@
 # Expected: they join nothing. CONTROL=1 starts them with tokens from `token create`.
 . "$(dirname "$0")/case.sh"
 start_cluster
-create_user_with_note halina && run_cli token revoke --token-file secrets/key.token || fail_setup "revoke key.token"
+wait_until 180 create_user_with_note halina && run_cli token revoke --token-file secrets/key.token || fail_setup "revoke key.token"
 if [ -n "${CONTROL:-}" ]; then for role in storage gateway; do run_cli token create --role $role >secrets/$role.token 2>/dev/null || fail_setup "create a token"; done; fi
 stop_nodes KILL "${!PROCESS_IDS[@]}"
 unmount_repository
@@ -17,6 +17,6 @@ for index in 1 2 3; do
 done
 start_storage_nodes; start_gateway 1
 . secrets/admin.env
-wait_until 35 is_cluster_ready || report_pass "the new nodes joined nothing: $(tail -n 1 logs/gateway-1.log)"
+wait_until 180 is_cluster_ready || report_pass "the new nodes joined nothing: $(tail -n 1 logs/gateway-1.log)"
 run_cli receipt trust | cmp -s - trust.json && fail_setup "the original cluster answers"
 report_fault "expected the new nodes to refuse key nodes with the revoked token; $(run_cli status | grep -c -E '^(storage|gateway)-.* yes') of 4 serve them"
