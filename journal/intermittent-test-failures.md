@@ -21,5 +21,6 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 - **`TestAcceptedRollbackReusesNoPosition` and `TestRecoveryRequestsFencedErasuresAgain` exceeded their two minutes** on the same disk. The deadline of a whole test in internal/keyservice now also includes the measured time of 1,200 syncs. The timeout of each wait is the same.
 - **`TestChecksDetectWrongAnswers` and `TestCorrectServerPassesEveryVariation/https` failed in internal/bench** with 32 packages on four cores. The first did not find its wrong answer within a run of one second, and now repeats the run with twice the duration, at most four times. The second exceeded the dial timeout, and now opens at most four connections for its load, with no other variation running.
 - **`TestStoreStaysOpenWhenAnExportHasNoSpace` saw no ENOSPC.** By the code, the export of an empty partition removes the link to `/dev/full` and writes nothing. Four users leave a given partition of two empty in one run of 16. The test now has 16 users.
+- **`TestClientRefusesGroupBehindSeenPosition` got an answer** with 150 ms added to the mean sync. Its empty group repeated background proposals every 20 ms, which raises its index towards the one that the client had seen. The test now uses the default interval.
 
 Two other failures were bugs: [KEY-35](KEY-35-destruction-forgotten-at-restart.md) and [LOAD-13](LOAD-13-lost-timeout-response.md).

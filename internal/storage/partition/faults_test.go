@@ -120,7 +120,8 @@ func TestDelayedRetryNeverAppliesAgain(t *testing.T) {
 
 func TestClientRefusesGroupBehindSeenPosition(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 1, newSmallConfig())
+	// With a short ReclaimInterval, proposals that are repeated during slow syncs would let the second group catch up.
+	c := newTestCluster(t, 1, Config{})
 	for number := range 50 {
 		c.commit(newPut(newUser(1), newKey(number), []byte("value")))
 	}
