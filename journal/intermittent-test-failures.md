@@ -13,14 +13,17 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 - **`TestCheckerCatchesMutatedBinary` failed in CI,** whose output was cut off. On a busy machine `lose-writes` timed out in 1 of 3 runs, with 38 of 40 uses: the bug hit one write in 20, so 40 uses needed about 25,000 requests within 2 minutes. `ignore-conditions` needed about 20,000. Each bug now stays planted until `history.CheckSnapshot` finds its violation, but for no more uses than before, and the timeout applies to each use.
 - **`TestCheckerCatchesConfirmationsWithoutQuorum` could miss its stale read,** if the isolated node led none of the partitions of its 32 users or their reads timed out. It now adds users until the violation is recorded. This was found by reading the test.
 - **`TestAnotherBackupResetsOnlyUsersWhoHaveNotWritten` and `TestRepairAndExpiryNeitherAreNorHideChanges` got "not the leader".** A sync of one second, or 350 ms of silence, rightly moves leadership, and dozens of tests in internal/storage/partition address one replica as the leader. The fill helpers now follow the leader. That package's clusters also set `HasStableLeadership`, except in the six tests of repeated faults, which keep the production timers.
-- **`TestMigrationSurvivesPowerLossesWithoutLeakingChunks` timed out.** It moves 40 blobs one at a time: 7 s in all on an idle disk, and 29 to 61 s with 50 to 250 ms added to the mean sync. The timeout now applies to each step. The failure did not recur, and [DISK-34](DISK-34-canceled-move.md) is another possible cause.
+- **`TestMigrationSurvivesPowerLossesWithoutLeakingChunks` timed out.** It moves 40 blobs one at a time: 7 s in all on an idle disk, and 29 to 61 s with 50 to 250 ms added to the mean sync. Its disks now skip the syncs that no power loss needs, and its timeout is unchanged. The failure did not recur, and [DISK-34](DISK-34-canceled-move.md) is another possible cause.
 - **`TestOnlyTimedOutCommitsHaveAnUnknownOutcome` saw too few writes** with 150 ms added to the mean sync, because its eight competing writers time out within 500 ms. Its partition is now in memory.
 - **`TestCrashAtEveryOperationKeepsWholeWritesAndConfirmedFlushes` hung for good.** In Pebble's in-memory filesystem, `Link`, `ReuseForWrite` and `Lock` take a read lock twice, and deadlock with a concurrent `CrashClone`. Every test that clones the disk of a running Pebble now uses `testutil.CrashableFS` (`TestCrashCloneDoesNotDeadlockWithConcurrentChanges`). The product does not use that filesystem.
 - **`TestRandomChangesDuringFaultsLoseAndLeakNoChunk` and `TestImportRenewsUploadsOfEarlierParts` failed** with 200 ms added to the mean sync, which made uploads exceed their shortened timeouts of 300 ms and 5 s. In a test with such a timeout, the disks that lose no power now skip their syncs.
 - **`TestLeadershipLeavesSlowNodeAndReturns` timed out** with 200 ms added to the mean sync. A node's latency includes its syncs, so the injected delay then stays below the ratio that moves leadership. The test's storage nodes now skip their syncs.
 - **`TestAcceptedRollbackReusesNoPosition` and `TestRecoveryRequestsFencedErasuresAgain` exceeded their two minutes** on the same disk. The deadline of a whole test in internal/keyservice now also includes the measured time of 1,200 syncs. The timeout of each wait is the same.
-- **`TestChecksDetectWrongAnswers` and `TestCorrectServerPassesEveryVariation/https` failed in internal/bench** with 32 packages on four cores. The first did not find its wrong answer within a run of one second, and now repeats the run with twice the duration, at most four times. The second exceeded the dial timeout, and now opens at most four connections for its load, with no other variation running.
+- **`TestChecksDetectWrongAnswers` and `TestCorrectServerPassesEveryVariation/https` failed in internal/bench** with 32 packages on four cores. The first did not find its wrong answer within a run of one second, and now repeats a run that missed its rate with twice the duration, at most four times. The second exceeded the dial timeout, and now opens at most four connections for its load, with no other variation running.
 - **`TestStoreStaysOpenWhenAnExportHasNoSpace` saw no ENOSPC.** By the code, the export of an empty partition removes the link to `/dev/full` and writes nothing. Four users leave a given partition of two empty in one run of 16. The test now has 16 users.
 - **`TestClientRefusesGroupBehindSeenPosition` got an answer** with 150 ms added to the mean sync. Its empty group repeated background proposals every 20 ms, which raises its index towards the one that the client had seen. The test now uses the default interval.
+- **`TestChangesOfDefaultsAreRefusedBeforeAnUnsweptGenerationIsDropped`** shared one timeout among over 60 changes. A second reader noticed that, and each change now has its own.
+
+Second readers found three tests that check less than before. `TestNearlyFullNodeIsNamedAndNotReliedOn` accepts a wrong reason for a refusal until its timeout. The model's `migrateUser` accepts any refusal after a partition was lost. The `https` variation in internal/bench uses at most four connections.
 
 Two other failures were bugs: [KEY-35](KEY-35-destruction-forgotten-at-restart.md) and [LOAD-13](LOAD-13-lost-timeout-response.md).

@@ -44,12 +44,20 @@ func runConfig(t *testing.T, config Config) *report.Report {
 	return result
 }
 
-// runUntil doubles config.Duration until isConclusive, at most four times.
+// runUntil doubles config.Duration until isConclusive or a run reaches its rate, at most four times.
 // A process that gets no CPU during a short run sends few requests or none.
 func runUntil(t *testing.T, config Config, isConclusive func(*report.Report) bool) *report.Report {
 	t.Helper()
+	wasStarved := func(result *report.Report) bool {
+		const minFraction = 0.95
+		var completedCount int64
+		for _, kind := range []report.Kind{report.Write, report.Read} {
+			completedCount += result.Total.GetStatistics(kind).Completed
+		}
+		return config.Rate == 0 || float64(completedCount) < minFraction*config.Rate*config.Duration.Seconds()
+	}
 	result := runConfig(t, config)
-	for retryCount := 0; retryCount < 4 && !isConclusive(result); retryCount++ {
+	for retryCount := 0; retryCount < 4 && !isConclusive(result) && wasStarved(result); retryCount++ {
 		config.Duration *= 2
 		config.ErasureRate /= 2 // The number of erased users stays the same.
 		result = runConfig(t, config)

@@ -93,7 +93,6 @@ func TestMigrationMovesEveryKindOfBlob(t *testing.T) {
 }
 
 // The disks report no spare space, so the migration holds one blob twice at a time.
-// Each move waits for several syncs, so the timeout applies to each step.
 func TestMigrationSurvivesPowerLossesWithoutLeakingChunks(t *testing.T) {
 	t.Parallel()
 	const blobCount = 40
@@ -113,14 +112,9 @@ func TestMigrationSurvivesPowerLossesWithoutLeakingChunks(t *testing.T) {
 	}
 	for copiedCount := 1; copiedCount < 2*blobCount; copiedCount += 1 + rand.IntN(blobCount/2) {
 		c.cutPowerAndRestart()
-		for count := min(c.volumes.CountChunks(), copiedCount); count <= copiedCount; count++ {
-			testutil.WaitUntil(t, waitTimeout, "the next chunk is copied", func() bool { return c.volumes.CountChunks() >= count })
-		}
+		testutil.WaitUntil(t, waitTimeout, "the migration advances", func() bool { return c.volumes.CountChunks() >= copiedCount })
 	}
 	c.cutPowerAndRestart()
-	for remainingCount := blobCount - 1; remainingCount >= 0; remainingCount-- {
-		testutil.WaitUntil(t, waitTimeout, "the next blob is moved", func() bool { return len(c.listUnmigratedBlobs()) <= remainingCount })
-	}
 	for _, node := range c.nodes {
 		testutil.WaitUntil(t, waitTimeout, node.name+" has no chunk files", func() bool {
 			names, _ := node.config.FS.List("/data/chunks/0")

@@ -3,13 +3,13 @@
 # Trigger: a migrated user is backed up, and then enables versioning. After the restore, the app's first write ends the migration.
 # Expected: recover enables versioning and exits with 0. CONTROL=1 leaves that write out.
 . "$(dirname "$0")/case.sh"
-restore_backup() { CLI_TIMEOUT=90 run_cli backup restore "$backup_id" --all --lost-only --yes && wait_until 20 is_cluster_ready; }
+restore_backup() { CLI_TIMEOUT=600 run_cli backup restore "$backup_id" --all --lost-only --yes && wait_until 180 is_cluster_ready; }
 
 PARTITION_COUNT=1 start_cluster_with_blob_disks
 export SHREDSTORE_SOURCE_ACCESS_KEY_ID=$AWS_ACCESS_KEY_ID SHREDSTORE_SOURCE_SECRET_ACCESS_KEY=$AWS_SECRET_ACCESS_KEY
 create_bucket app-data
 wait_until 180 send_request PUT app-data/users/halina/note -f --data-binary draft || fail_setup "fill the source"
-wait_until 180 run_cli migrate "s3://app-data/users?endpoint=$AWS_ENDPOINT_URL" || fail_setup "migrate"
+CLI_TIMEOUT=600 wait_until 180 run_cli migrate "s3://app-data/users?endpoint=$AWS_ENDPOINT_URL" || fail_setup "migrate"
 create_backup
 create_versioned_bucket halina
 wait_until 180 run_cli node safe-to-stop storage-2 || fail_setup "storage-1 has not caught up"

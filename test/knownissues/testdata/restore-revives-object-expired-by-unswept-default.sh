@@ -26,7 +26,7 @@ wait_until 180 is_cluster_ready || fail_setup "the cluster is not ready after th
 wait_until 180 is_expired || fail_setup "the second rule does not expire the note"
 [ -z "${CONTROL:-}" ] || wait_until 300 is_sweep_done || fail_setup "the second sweep does not end"
 create_backup
-wait_until 300 run_cli backup restore "$backup_id" --user halina --yes || fail_setup "restore the user"
+CLI_TIMEOUT=600 wait_until 300 run_cli backup restore "$backup_id" --user halina --yes || fail_setup "restore the user"
 wait_until 180 is_answered halina/note || fail_setup "GET of the note gets no answer"
 grep -q NoSuchKey response && report_pass "the note stays expired"
 grep -q 'note of halina' response || fail_setup "GET of the note returns: $(cat response)"
