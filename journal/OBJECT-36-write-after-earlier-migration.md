@@ -10,5 +10,7 @@ The tester also ran the new command, without `--file`, against gateways of 0.4.0
 
 A tester of the fix showed that PutBucketTagging removed the only sign of such a migration. That now starts the state `additive`, which the next write ends (`TestWriteEndsAMigrationOfAnEarlierRelease`). It also showed a cost: after the upgrade, a write by the command of 0.4.0 counts as the app's, and ends that user's migration. The changelog has the upgrade step.
 
+Another tester found that 100 such refusals in a row stopped the run as if the cluster were down. They no longer count (`TestRefusedUsersDoNotStopARun` in internal/migration).
+
 ## What remains
 Writes from before cluster version 4 are still undone if the operator lists that user again (test/knownissues). The command of 0.4.0 sends plain S3 requests, and a record does not name its writer, so its writes cannot be told from the app's. A deletion leaves nothing to compare. Refusing every such user would strand each migration that was under way.

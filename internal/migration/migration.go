@@ -203,7 +203,7 @@ func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err err
 	})
 	isDifference := errors.Is(err, errDiffers) || errors.Is(err, errMissing) || errors.Is(err, errExtra) ||
 		errors.Is(err, errIncomplete) || errors.Is(err, errOtherOrigin) || errors.Is(err, errOtherPrefix) ||
-		errors.Is(err, errSelectedEarlier) || hasCode(err, adminapi.CodeMigrationRefused) || hasCode(err, "UserSuspended")
+		errors.Is(err, errSelectedEarlier) || errors.Is(err, errEarlierRelease) || hasCode(err, adminapi.CodeMigrationRefused) || hasCode(err, "UserSuspended")
 	if !isDifference && m.consecutiveFailureCount.Add(1) == maxConsecutiveFailureCount {
 		m.stop(fmt.Errorf("stopped after %d failures in a row (rerunning is safe): %w", maxConsecutiveFailureCount, err))
 	}

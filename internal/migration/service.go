@@ -103,7 +103,8 @@ func isUserErased(err error) bool {
 
 func hasCode(err error, code string) bool {
 	failure, isStatus := errors.AsType[*statusError](err)
-	return isStatus && failure.Code == code
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	return isStatus && failure.Code == code || isRefusal && refusal.Code == code
 }
 
 // isUnsupported reports whether err is how a server refuses an optional part of S3.
