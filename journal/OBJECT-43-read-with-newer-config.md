@@ -5,3 +5,5 @@
 - **Fix:** in a bucket that has or had rules, the read of a record and the first page of a listing are repeated if the config is newer than the read.
 - **Test:** `TestReadIsRepeatedIfTheRulesAreNewerThanItsRecords`, and the tester's script.
 - **Cost:** one more read, only if such a bucket's config changes during the request.
+
+A tester of the fix made reads time out with 14 changes of the bucket's tags a second. A repeated read now stands if the rules, and whether they are being applied, did not change during it.

@@ -86,12 +86,27 @@ func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryR
 // readWithMatchingRules calls read, which returns the config revision that storage had with its records. It repeats the call
 // if read has cached a newer policy, which may report the rules as applied although those records lack their times.
 func (r *userRequest) readWithMatchingRules(read func() (storageapi.Revision, error)) error {
-	for previous := storageapi.AnyRevision; ; {
+	return r.repeatOutdatedRead(read, r.loadExpiryRules)
+}
+
+// repeatOutdatedRead also accepts a read if loadRules shows that only other settings changed during it.
+func (r *userRequest) repeatOutdatedRead(read func() (storageapi.Revision, error), loadRules func() (expiryRules, error)) error {
+	type ruleState struct {
+		isKnown, isApplying bool
+		generation          int64
+	}
+	var previous ruleState
+	for {
 		revision, err := read()
-		if policy := r.getPolicy(); err != nil || !policy.hasFlag(policyHasLifecycle) || policy.configRevision <= revision || revision == previous {
+		if policy := r.getPolicy(); err != nil || !policy.hasFlag(policyHasLifecycle) || policy.configRevision <= revision {
 			return err
 		}
-		previous = revision
+		rules, err := loadRules()
+		current := ruleState{true, rules.policy.hasFlag(policyApplyingRules), rules.histories.Bucket.GetGeneration()}
+		if err != nil || current == previous {
+			return err
+		}
+		previous = current
 	}
 }
 

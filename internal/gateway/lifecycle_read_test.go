@@ -18,17 +18,23 @@ func TestReadIsRepeatedIfTheRulesAreNewerThanItsRecords(t *testing.T) {
 		flags uint64
 		// revisions are the results of the expected reads. Each read caches a policy of revision 9.
 		revisions []storageapi.Revision
+		// generations are those of the bucket's rules after each read.
+		generations []int64
 	}{
-		"same config":        {policyHasLifecycle, []storageapi.Revision{9}},
-		"newer config":       {policyHasLifecycle, []storageapi.Revision{7, 8, 9}},
-		"no rules":           {0, []storageapi.Revision{8}},
-		"unchanged revision": {policyHasLifecycle, []storageapi.Revision{8, 8}},
+		"same config":        {policyHasLifecycle, []storageapi.Revision{9}, nil},
+		"newer config":       {policyHasLifecycle, []storageapi.Revision{7, 8, 9}, []int64{1, 2}},
+		"no rules":           {0, []storageapi.Revision{8}, nil},
+		"unchanged revision": {policyHasLifecycle, []storageapi.Revision{8, 8}, []int64{1, 1}},
+		"unchanged rules":    {policyHasLifecycle, []storageapi.Revision{6, 7}, []int64{1, 1}},
 	} {
 		readCount := 0
-		err := request.readWithMatchingRules(func() (storageapi.Revision, error) {
+		err := request.repeatOutdatedRead(func() (storageapi.Revision, error) {
 			request.cachePolicy(bucketPolicy{configRevision: 9, flags: test.flags})
 			readCount++
 			return test.revisions[readCount-1], nil
+		}, func() (rules expiryRules, _ error) {
+			rules.histories.Bucket = storageapi.RuleHistory{test.generations[readCount-1]}
+			return rules, nil
 		})
 		if err != nil || readCount != len(test.revisions) {
 			t.Errorf("%s: %d reads, error = %v, expected %d reads", name, readCount, err, len(test.revisions))
