@@ -12,3 +12,5 @@
 - **Regression,** found by an independent tester of the fix: without a controller, each repeat of such a write held its batch for 1 s. That occupied the gateway's batch slots, and
   other users' writes got 503. After one failed fetch, a storage node now treats the rules as unconfirmed without waiting, until the controller answers again.
   Test: `TestOnlyOneBatchWaitsForAnUnreachableController`.
+
+A tester of that change saw 64 refused writes add 637 MB to a log, because the gateway then repeated them at once. It now waits between such attempts (`TestRefusedCommitOfAPassedDefaultIsRepeatedWithBackoff` in internal/gateway).

@@ -3,15 +3,22 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 var errUploadLost = fmt.Errorf("uploaded chunks expired before their commit: %w", wire.ErrUnavailable)
+
+// unconfirmedDefaultsBackoff spaces the commits that a leader refuses while it cannot reach the controller.
+// Each of them enters the partition's log with its values.
+var unconfirmedDefaultsBackoff = wait.Backoff{MinDelay: 100 * time.Millisecond, MaxDelay: 2 * time.Second, Jitter: wait.FullJitter}
 
 // transaction accumulates one commit. Its buffers are reused by later requests.
 type transaction struct {
@@ -104,12 +111,23 @@ func (r *userRequest) transact(object envelope.ObjectID, plan func(*transaction)
 		return err
 	}
 	defer unlock()
-	for r.ctx.Err() == nil {
+	for attemptIndex := 0; r.ctx.Err() == nil; attemptIndex++ {
 		if err := r.attemptCommit(plan); !errors.Is(err, wire.ErrConflict) {
 			return err
 		}
+		if r.transaction.storesPassedDefault(r.getTime().Unix()) {
+			_ = unconfirmedDefaultsBackoff.Sleep(r.ctx, attemptIndex) // The loop ends with r.ctx.
+		}
 	}
 	return r.ctx.Err()
+}
+
+// storesPassedDefault reports whether the commit stores a time from the default rules that is not after now.
+func (t *transaction) storesPassedDefault(now int64) bool {
+	return slices.ContainsFunc(t.commit.Mutations, func(mutation storageapi.Mutation) bool {
+		expiry := mutation.Expiry
+		return expiry.Source == storageapi.SourceDefaultRules && storageapi.HasPassed(storageapi.FindNextTime(0, expiry.At, expiry.MarkerAt, expiry.ValueAt), now)
+	})
 }
 
 func (r *userRequest) attemptCommit(plan func(*transaction) error) error {
