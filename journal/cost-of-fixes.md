@@ -22,3 +22,13 @@ A second comparison, of 4b68b8d, ran on a busier host, which overloaded both bui
 | Erasure request p50, ms | 28 (19 to 52) | 68 (37 to 72) |
 
 The spread is too large to show a cost in latency. The CPU time was 5% higher.
+
+A third comparison, of 92e8202, used `--rate 60000` on a quiet host. All checks passed.
+
+| Median (range) | 0.4.0 | 92e8202 |
+|---|---|---|
+| CPU seconds of a run | 498 (497 to 548) | 495 (493 to 503) |
+| Write p99, ms | 10.4 (10.0 to 15.4) | 9.8 (9.8 to 10.3) |
+| Erasure request p50, ms | 5.3 (5.3 to 5.8) | 18.9 (18.7 to 19.7) |
+| Erasure request p99, ms | 9.0 (7.8 to 9.1) | 30.9 (30.6 to 31.4) |
+| Request to receipt p99, ms | 733 (733 to 750) | 737 (737 to 741) |
