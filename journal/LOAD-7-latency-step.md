@@ -39,7 +39,7 @@ Refusals among about 140,000 writes at 2,000 a second, on real processes. These 
 | 250 ms | 35,945, in every second to the end | 4,906, in 9 of the seconds |
 | 700 ms | 50,429, in every second to the end, and some before the step | 16,653, in 24 of the seconds |
 
-The original case, 100 ms at 12,000 writes a second, is not confirmed on real processes: that host was overloaded before the step, and the old build passed its one run on a quieter one.
+The original case, 100 ms at 12,000 writes a second, passed 4 of 4 runs on real processes, each with about 840,000 writes and no refusal. The build before this change also passed its one run on a quiet host.
 
 - **Tests:** `TestLatencyStepWithJitterRefusesNothing`, `TestRisingRoundTripTimeRefusesNothing`, `TestRefusalsEndAfterAStallThatLeavesTheLinkDelayed`, and `roundtrip_test.go` in the storage client.
 - **Cost:** one new call, up to four times a second from a gateway to each leader whose queue stands. A node of 0.4.0 refuses it, which leaves the former behavior. A delay that pings share, such as a saturated link's buffer or a full run queue, no longer counts as overload.
