@@ -50,11 +50,12 @@ func runUntil(t *testing.T, config Config, isConclusive func(*report.Report) boo
 	t.Helper()
 	wasStarved := func(result *report.Report) bool {
 		const minFraction = 0.95
-		var completedCount int64
+		var answeredCount int64
 		for _, kind := range []report.Kind{report.Write, report.Read} {
-			completedCount += result.Total.GetStatistics(kind).Completed
+			s := result.Total.GetStatistics(kind)
+			answeredCount += s.Completed + s.Erased + s.Rejected + s.Failed
 		}
-		return config.Rate == 0 || float64(completedCount) < minFraction*config.Rate*config.Duration.Seconds()
+		return config.Rate == 0 || float64(answeredCount) < minFraction*config.Rate*config.Duration.Seconds()
 	}
 	result := runConfig(t, config)
 	for retryCount := 0; retryCount < 4 && !isConclusive(result) && wasStarved(result); retryCount++ {
