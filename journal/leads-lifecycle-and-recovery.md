@@ -5,7 +5,6 @@ Testers and developers noted these. None was reproduced with a control.
 | Lead | Evidence |
 |---|---|
 | Listings near a change of rules may not be linearizable | A tester's checker rejected four histories. It did not rule out the checker. [OBJECT-43](OBJECT-43-read-with-newer-config.md) came later. |
-| A paused GET may answer 404 for an object whose tag was removed in time | By reading: it reads the clock after the record. |
 | `damage list` says "could not be checked" after the loss of all blob disks and of the blob's backup file | Seen once, for a minute |
 | One user with 100 objects that always fail stops every run of `migrate` | By reading |
 | After a key service recovery, the command says that a restore continues although its job gets 404 | Seen once |

@@ -85,12 +85,8 @@ func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryR
 
 // readWithMatchingRules calls read, which returns the config revision that storage had with its records. It repeats the call
 // if read has cached a newer policy, which may report the rules as applied although those records lack their times.
+// A repeated read stands if only other settings changed during it.
 func (r *userRequest) readWithMatchingRules(read func() (storageapi.Revision, error)) error {
-	return r.repeatOutdatedRead(read, r.loadExpiryRules)
-}
-
-// repeatOutdatedRead also accepts a read if loadRules shows that only other settings changed during it.
-func (r *userRequest) repeatOutdatedRead(read func() (storageapi.Revision, error), loadRules func() (expiryRules, error)) error {
 	type ruleState struct {
 		isKnown, isApplying bool
 		generation          int64
@@ -101,7 +97,7 @@ func (r *userRequest) repeatOutdatedRead(read func() (storageapi.Revision, error
 		if policy := r.getPolicy(); err != nil || !policy.hasFlag(policyHasLifecycle) || policy.configRevision <= revision {
 			return err
 		}
-		rules, err := loadRules()
+		rules, err := r.loadExpiryRules()
 		current := ruleState{true, rules.policy.hasFlag(policyApplyingRules), rules.histories.Bucket.GetGeneration()}
 		if err != nil || current == previous {
 			return err
@@ -123,10 +119,10 @@ func (r *userRequest) resolveRecord(stored *record) error {
 	}
 	now := r.getTime().Unix()
 	rules.resolveExpiry(stored, now)
-	if passedAt := stored.findLastPassed(now); passedAt != 0 {
+	if stored.lastPassedAt = stored.findLastPassed(now); stored.lastPassedAt != 0 {
 		_, generation := rules.getGenerations()
 		if err = r.checkExpiryTime(now); err == nil {
-			err = r.confirmDefaultsAt(generation, passedAt)
+			err = r.confirmDefaultsAt(generation, stored.lastPassedAt)
 		}
 	}
 	if errors.Is(err, errDefaultsChanged) {

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -11,34 +13,66 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
+// openRuleRequest returns a request that has a placement but no storage nodes.
+func openRuleRequest(t *testing.T) *userRequest {
+	b := newLeasedBackend(t)
+	b.config.Placement = placement.NewStaticWatcher(1)
+	b.storage = storageclient.New(nil, b.config.Placement)
+	request := testutil.RequireValue(b.openRequest(t.Context(), "halina"))
+	t.Cleanup(request.close)
+	return request
+}
+
 func TestReadIsRepeatedIfTheRulesAreNewerThanItsRecords(t *testing.T) {
-	request := testutil.RequireValue(newLeasedBackend(t).openRequest(t.Context(), "halina"))
-	defer request.close()
-	for name, test := range map[string]struct {
-		flags uint64
-		// revisions are the results of the expected reads. Each read caches a policy of revision 9.
-		revisions []storageapi.Revision
-		// generations are those of the bucket's rules after each read.
-		generations []int64
-	}{
-		"same config":        {policyHasLifecycle, []storageapi.Revision{9}, nil},
-		"newer config":       {policyHasLifecycle, []storageapi.Revision{7, 8, 9}, []int64{1, 2}},
-		"no rules":           {0, []storageapi.Revision{8}, nil},
-		"unchanged revision": {policyHasLifecycle, []storageapi.Revision{8, 8}, []int64{1, 1}},
-		"unchanged rules":    {policyHasLifecycle, []storageapi.Revision{6, 7}, []int64{1, 1}},
+	const applied, applying = policyHasLifecycle, policyHasLifecycle | policyApplyingRules
+	// Each read returns revision, and then caches a config of revision 9 with flags and the rules' generation.
+	type read struct {
+		revision   storageapi.Revision
+		flags      uint64
+		generation int64
+	}
+	for name, expectedReads := range map[string][]read{
+		"same config":        {{9, applied, 1}},
+		"newer config":       {{7, applied, 1}, {8, applied, 2}, {9, applied, 2}},
+		"no rules":           {{8, 0, 0}},
+		"unchanged revision": {{8, applied, 1}, {8, applied, 1}},
+		"unchanged rules":    {{6, applied, 1}, {7, applied, 1}},
+		"finished change":    {{6, applying, 1}, {7, applied, 1}, {8, applied, 1}},
 	} {
-		readCount := 0
-		err := request.repeatOutdatedRead(func() (storageapi.Revision, error) {
-			request.cachePolicy(bucketPolicy{configRevision: 9, flags: test.flags})
-			readCount++
-			return test.revisions[readCount-1], nil
-		}, func() (rules expiryRules, _ error) {
-			rules.histories.Bucket = storageapi.RuleHistory{test.generations[readCount-1]}
-			return rules, nil
+		t.Run(name, func(t *testing.T) {
+			request, readCount := openRuleRequest(t), 0
+			user := request.keyHandle.StorageID()
+			err := request.readWithMatchingRules(func() (storageapi.Revision, error) {
+				if readCount++; readCount > len(expectedReads) {
+					return 0, errors.New("unexpected read")
+				}
+				current := expectedReads[readCount-1]
+				request.cachePolicy(bucketPolicy{configRevision: 9, flags: current.flags})
+				rules := &bucketRules{user: user, policy: request.getPolicy(), history: storageapi.RuleHistory{current.generation}}
+				request.rules[binary.BigEndian.Uint16(user[:])].Store(rules)
+				return current.revision, nil
+			})
+			if err != nil || readCount != len(expectedReads) {
+				t.Errorf("%d reads, error = %v, expected %d reads", readCount, err, len(expectedReads))
+			}
 		})
-		if err != nil || readCount != len(test.revisions) {
-			t.Errorf("%s: %d reads, error = %v, expected %d reads", name, readCount, err, len(test.revisions))
+	}
+}
+
+func TestCommitDeadlineIsTheEarliestExpiryOfTheResolvedRecords(t *testing.T) {
+	const earliest = 1 << 40
+	request := openRuleRequest(t)
+	request.transaction.begin(request.keyHandle.StorageID(), request.getPolicy())
+	for _, expiry := range []storageapi.Expiry{{At: earliest + 2}, {At: earliest + 3, MarkerAt: earliest}, {At: earliest + 1}, {}} {
+		if expiry.HasTimes() {
+			expiry.Source = storageapi.SourceFixed
 		}
+		if err := request.resolveRecord(&record{expiry: expiry}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if deadline := request.transaction.commit.Deadline; deadline != earliest {
+		t.Errorf("deadline = %d, expected %d", deadline, earliest)
 	}
 }
 

@@ -112,8 +112,9 @@ type record struct {
 	hasSummaryExpiration bool
 	// needsGeneration marks an expiry that is stored even without times, so that no earlier rules apply to the record.
 	needsGeneration bool
-	// resolvedAt is the Unix time with which resolveRecord compared the expiry.
-	resolvedAt int64
+	// resolvedAt is the Unix time with which resolveRecord compared the expiry, and
+	// lastPassedAt the latest time of the expiry that had passed by then, or zero.
+	resolvedAt, lastPassedAt int64
 	// isExpired marks a record that storage still has, and that counts as absent.
 	isExpired bool
 	// isImplicit marks the two versions of a current record with an implicit marker.
@@ -126,8 +127,18 @@ func (r *record) isVersion() bool {
 	return r.key.Kind == envelope.KindCurrent || r.key.Kind == envelope.KindNoncurrent
 }
 
-// loadRecord reads and decrypts the record at key, which need not exist.
-func (r *userRequest) loadRecord(key envelope.RecordKey) (loaded record, err error) {
+// loadRecord reads and decrypts the record at key, which need not exist. It repeats the read if a time of the
+// record passed during it, since the record or its rules may have changed between the read and that time.
+func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
+	for {
+		startedAt := r.getTime().Unix()
+		if loaded, err := r.readRecord(key); err != nil || loaded.lastPassedAt <= startedAt {
+			return loaded, err
+		}
+	}
+}
+
+func (r *userRequest) readRecord(key envelope.RecordKey) (loaded record, err error) {
 	err = r.readWithMatchingRules(func() (storageapi.Revision, error) {
 		loaded = record{key: key}
 		result, err := r.storage.Get(r.ctx, r.keyHandle.StorageID(), key.Append(nil))
@@ -149,7 +160,7 @@ func (r *userRequest) decryptLiveRecord(stored *storageapi.Record) (record, erro
 		err = r.resolveRecord(&opened)
 	}
 	if opened.isExpired {
-		return record{key: opened.key, revision: opened.revision, isExpired: true}, err
+		return record{key: opened.key, revision: opened.revision, lastPassedAt: opened.lastPassedAt, isExpired: true}, err
 	}
 	return opened, err
 }

@@ -202,6 +202,7 @@ func (r *userRequest) planAbsentVersionDeletion(object envelope.ObjectID, versio
 func (r *userRequest) findNewestNoncurrent(object envelope.ObjectID) (newest record, err error) {
 	const pageRecordCount = 4
 	prefix := getNoncurrentKey(object, envelope.ID{}).AppendPrefix(nil)
+	startedAt := r.getTime().Unix()
 	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: prefix, Limit: pageRecordCount, IncludeValues: true}) {
 		if err != nil {
 			return record{}, err
@@ -209,6 +210,9 @@ func (r *userRequest) findNewestNoncurrent(object envelope.ObjectID) (newest rec
 		candidate, err := r.decryptLiveRecord(stored)
 		if err != nil {
 			return record{}, err
+		}
+		if candidate.lastPassedAt > startedAt {
+			return record{}, storageapi.ErrConditionFailed // Its tags may have changed between the scan and that time.
 		}
 		if candidate.isExpired {
 			continue

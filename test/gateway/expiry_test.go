@@ -91,11 +91,11 @@ func (c *clockTest) SignHTTP(
 	return v4.NewSigner().SignHTTP(ctx, key, request, payloadHash, service, region, c.clusterClock.GetTime(), options...)
 }
 
-func startClockTest(t *testing.T) *clockTest {
+func startClockTest(t *testing.T, isPartitionable bool) *clockTest {
 	executable := filepath.Join(t.TempDir(), "shredstore")
 	harness.BuildWithWallClock(t, "../..", executable)
 	c := &clockTest{clusterClock: harness.NewWallClock(t), gatewayClock: harness.NewWallClock(t)}
-	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, PartitionCount: 4})
+	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, PartitionCount: 4, Partitionable: isPartitionable})
 	for _, node := range cluster.ListNodes(wire.AllRoles) {
 		clock := c.clusterClock
 		if node == cluster.ListNodes(wire.RoleGateway)[1] {
@@ -138,7 +138,7 @@ func (c *clockTest) setTime(now time.Time, gatewayOffset time.Duration) {
 func TestExpiryOverDays(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
-	c, midnight := startClockTest(t), time.Now().UTC().Truncate(day).Add(2*day)
+	c, midnight := startClockTest(t, false), time.Now().UTC().Truncate(day).Add(2*day)
 	c.setRules(newPrefixRule("note", &types.LifecycleExpiration{Days: new(int32(1))}))
 	c.setTime(midnight.Add(2*time.Minute), -10*time.Minute)
 	c.putBody("note-kept", nil)
@@ -182,4 +182,39 @@ func TestExpiryOverDays(t *testing.T) {
 		c.setRules(newPrefixRule(fmt.Sprint("other-", index), expiresNow))
 	}
 	c.requireTexts("keys after many changes", c.listKeys(), "probe")
+}
+
+// The object is live throughout: it has the tag only before midnight.
+func TestDelayedReadDoesNotExpireAnUntaggedObject(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	c, midnight := startClockTest(t, true), time.Now().UTC().Truncate(day).Add(2*day)
+	tag, key := types.Tag{Key: new("state"), Value: new("trash")}, new("note")
+	c.setRules(types.LifecycleRule{Filter: &types.LifecycleRuleFilter{Tag: &tag}, Expiration: &types.LifecycleExpiration{Date: &midnight}})
+	c.putBody(*key, nil)
+	c.setTags(*key, tag)
+	c.setTime(midnight.Add(-10*time.Minute), 0)
+	c.requireBody(0, s3.GetObjectInput{Key: key}, nil)
+
+	// The replies of storage reach the first gateway while it is paused.
+	const readCount = 32
+	gateway, readErrors := c.cluster.ListNodes(wire.RoleGateway)[0], make(chan error, readCount)
+	c.cluster.Network.Block(c.cluster.ListNodes(wire.RoleStorage), []*harness.Node{gateway})
+	for range readCount {
+		go func() {
+			_, err := c.gateways[0].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: c.bucket, Key: key})
+			readErrors <- err
+		}()
+	}
+	time.Sleep(100 * time.Millisecond) // A read that storage serves later sees no tag.
+	gateway.Pause()
+	c.cluster.Network.Heal()
+	c.requireSuccess(c.gateways[1].DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: c.bucket, Key: key}))
+	c.setTime(midnight, 0)
+	gateway.Resume()
+	for range readCount {
+		if err := <-readErrors; err != nil && harness.GetErrorCode(err) != "ServiceUnavailable" {
+			t.Errorf("a delayed read failed with %v, expected success or 503", err)
+		}
+	}
 }
