@@ -330,3 +330,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [STATUS-9: a retried `erasure cancel --access-key` said that nothing was cancelled](STATUS-9-retried-cancellation.md)
 - [STATUS-10: `partition recover` reported partitions as recovered that had no majority](STATUS-10-recovery-without-majority.md)
 - [STATUS-11: `safe-to-stop` ignored volumes just after `key-service recover`](STATUS-11-volumes-without-members.md)
+- [STATUS-12: a command said that a forgotten restore continued](STATUS-12-forgotten-job.md)

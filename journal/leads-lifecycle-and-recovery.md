@@ -6,9 +6,8 @@ Testers and developers noted these. None was reproduced with a control.
 |---|---|
 | Listings near a change of rules may not be linearizable | A tester's checker rejected four histories. It did not rule out the checker. [OBJECT-43](OBJECT-43-read-with-newer-config.md) came later. |
 | `damage list` says "could not be checked" after the loss of all blob disks and of the blob's backup file | Seen once, for a minute |
-| One user with 100 objects that always fail stops every run of `migrate` | By reading |
-| After a key service recovery, the command says that a restore continues although its job gets 404 | Seen once |
-| `audit` may skip the files of returned replicas | By reading |
+| One user with 100 objects that always fail stops every run of `migrate` | True by reading, and unchanged. The run cannot tell that from an outage of the source. It names each object, exits with 1 and loses nothing, and `--file` leaves the user out. |
+| `audit` may skip the files of returned replicas | No fault: `visitStoredPath` reads them. |
 | A kill during the read of a TPM's endorsement key may leak its handles | By reading |
 | With 16 gateways, the latency of a lasting overload rises to about 2 s | In a model of the admission code |
 | The model test does not count the end of a migration as a change of settings | Other seeds may meet RESTORE-43 |

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -34,7 +35,11 @@ func runBackupJob(command *cobra.Command, cluster *client.Client, request client
 	progress := console.NewProgressLine(command)
 	defer progress.Clear()
 	job, err := cluster.RunBackupJob(command.Context(), request, func(job client.BackupJob) { progress.Update("%s", describeBackupJob(job)) })
-	if err != nil && job.ID != "" && !job.IsFinished {
+	switch {
+	case err == nil || job.ID == "" || job.IsFinished:
+	case errors.Is(err, client.ErrNotFound):
+		err = fmt.Errorf("%w; the cluster no longer knows job %s, as after `key-service recover`; run the command again", err, job.ID)
+	default:
 		err = fmt.Errorf("%w; job %s continues in the cluster; `shredstore status` shows it, and `shredstore backup cancel` ends it", err, job.ID)
 	}
 	if files := job.Result.DamagedFiles; err == nil && len(files) > 0 {
