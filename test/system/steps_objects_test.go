@@ -53,7 +53,12 @@ var objectSteps = []step{
 	}},
 	{name: "compare usage", weight: 2, commands: []string{"user usage"}, conditions: canWrite, execute: compareUsage},
 	{name: "migrate a user", weight: 0.5, commands: []string{"migrate --sync", "migrate --check"}, execute: migrateUser,
-		conditions: []condition{hasRecords, func(r *run) bool { return !r.defaults.rule.hasPastDate }}},
+		conditions: []condition{hasRecords, hasNoSuspendedUser, func(r *run) bool { return !r.defaults.rule.hasPastDate }}},
+}
+
+// hasNoSuspendedUser is a condition of `migrate --sync` and `--check`, which report each suspended user of the cluster.
+func hasNoSuspendedUser(r *run) bool {
+	return !slices.ContainsFunc(r.users, func(u *user) bool { return u.getErrorCode() == "UserSuspended" })
 }
 
 func listReadableKeys(u *user) []string {
@@ -394,28 +399,59 @@ func migrateUser(r *run) {
 	for _, u := range users {
 		r.server.putFile(prefix+"/"+u.id+"/"+v.key, generateBody(v.content))
 	}
-	if r.incarnation.number > 0 {
-		migrateAfterLoss(r, source, users, v)
-		return
+	refusedUsers := tryMigration(r, "migrate", source, users)
+	if len(refusedUsers) > 0 {
+		refusedAgain := tryMigration(r, "migrate --sync --yes", source, users)
+		refusedUsers = slices.DeleteFunc(refusedUsers, func(u *user) bool { return !slices.Contains(refusedAgain, u) })
 	}
-	r.runCLI(0, "migrate", source)
 	for _, u := range users {
-		r.recordWrite(u, v)
-		u.hasSettings = true // The bucket has a tag.
-		u.recordChange(settingsKey)
+		if !slices.Contains(refusedUsers, u) {
+			r.recordWrite(u, v)
+			u.hasSettings = true // The bucket has a tag.
+			u.recordChange(settingsKey)
+		}
+	}
+	if len(refusedUsers) > 0 {
+		migrateAfterLoss(r, source, refusedUsers, v)
+		deleteAsClient(r, users[0], v.key)
+		r.runCLI(1, "migrate --check", source)
+		return
 	}
 	r.server.deleteFile(prefix + "/" + users[0].id + "/" + v.key)
 	r.runCLI(1, "migrate --check", source)
-	r.runCLI(0, "migrate --sync --yes", source)
-	r.recordWrite(users[0], version{key: v.key})
+	if slices.Contains(tryMigration(r, "migrate --sync --yes", source, users), users[0]) {
+		deleteAsClient(r, users[0], v.key)
+	} else {
+		r.recordWrite(users[0], version{key: v.key})
+	}
 	r.runCLI(0, "migrate --check", source)
 }
 
-// migrateAfterLoss gives users the same buckets with plain requests. A migration may be refused, because
-// the model does not know whether a partition still waits for its lost replicas, and must change no object.
-func migrateAfterLoss(r *run, source string, users []*user, v version) {
-	for _, u := range users {
-		r.runCLI(0, "user create", u.id)
+// tryMigration returns the users who were refused because their partition's earlier replicas may return,
+// which the model cannot predict after a loss. Any other problem, or a refusal without a loss, fails the test.
+func tryMigration(r *run, commandLine, source string, users []*user) (refusedUsers []*user) {
+	r.logf("%s %s", commandLine, source)
+	result := r.tryCLI(commandLine, source)
+	refusalCount := 0
+	for line := range strings.Lines(result.Stderr) {
+		index := slices.IndexFunc(users, func(u *user) bool { return strings.Contains(line, "/"+u.id+"/") })
+		if index >= 0 && r.incarnation.number > 0 && strings.Contains(line, "its earlier replicas may hold the app's writes") {
+			refusedUsers, refusalCount = append(refusedUsers, users[index]), refusalCount+1
+		}
+	}
+	r.requireExitCode(commandLine, result, getExitCode(refusalCount > 0))
+	if refusalCount > 0 && !strings.Contains(result.Stderr, fmt.Sprintf("shredstore: %d objects or users failed or differ", refusalCount)) {
+		r.t.Fatalf("%s: expected no problem besides %d refusals for earlier replicas\n%s%s", commandLine, refusalCount, result.Stdout, result.Stderr)
+	}
+	r.logf("%d of %d users were refused", refusalCount, len(users))
+	// The order of the lines varies between runs.
+	return slices.DeleteFunc(slices.Clone(users), func(u *user) bool { return !slices.Contains(refusedUsers, u) })
+}
+
+// migrateAfterLoss gives refusedUsers, with plain requests, the buckets that the migration would have written.
+func migrateAfterLoss(r *run, source string, refusedUsers []*user, v version) {
+	r.runCLI(1, "migrate --check", source)
+	for _, u := range refusedUsers {
 		r.changeObject(u, func(ctx context.Context, gateway harness.S3Client) error {
 			return gateway.Put(ctx, u.id, v.key, generateBody(v.content))
 		})
@@ -424,10 +460,11 @@ func migrateAfterLoss(r *run, source string, users []*user, v version) {
 			return getError(gateway.PutBucketTagging(ctx, &s3.PutBucketTaggingInput{Bucket: &u.id, Tagging: &types.Tagging{TagSet: []types.Tag{expiryTag}}}))
 		})
 	}
-	r.requireOutcome("migrate --sync", r.tryCLI("migrate --sync --yes", source), mayFail)
-	r.changeObject(users[0], func(ctx context.Context, gateway harness.S3Client) error {
-		return getError(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &users[0].id, Key: &v.key}))
+}
+
+func deleteAsClient(r *run, u *user, key string) {
+	r.changeObject(u, func(ctx context.Context, gateway harness.S3Client) error {
+		return getError(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: &key}))
 	})
-	r.recordWrite(users[0], version{key: v.key})
-	r.runCLI(1, "migrate --check", source)
+	r.recordWrite(u, version{key: key})
 }
