@@ -13,9 +13,24 @@ A later run repeated this with a separate key archive and no backup directory: 5
 ## What remains
 A node that cannot read the repository, as most gateways cannot, still joins the second cluster, after a warning in its log. So does any such node if the token's holder can also delete the file.
 
-That node knows only its token. The real cluster was created from `key.token` and nothing else, so a second one from the same file can prove everything that the first can. These ways out were considered, and not built:
+## Why no fix keeps the documented deployment
 
-- Refusing to start without the repository stops every gateway of the documented deployment, and so does an expiry of the tokens.
-- Saving the authority beside the token file protects only hosts that have joined before, and the shipped systemd unit makes that directory read-only.
-- A separate file for the creation of the cluster moves the same power to that file.
-- `init` could issue no storage or gateway token. That closes the gap, but changes the procedure of every deployment. [Replacing the tokens from `init`](../docs/credentials.md#the-tokens-from-init) has the same effect today.
+The deployment guide of 0.4.0 copies the three tokens from `init` to their hosts before any node has run. Nodes start in any order, a gateway may first start at any later time, and it needs no repository. Compare two histories of a new gateway:
+
+1. Key nodes create the cluster from `key.token`. The gateway must join them.
+2. That has happened elsewhere, and the token was revoked. Other key nodes create a cluster from a copy of it, on the same addresses. The gateway must refuse them.
+
+The gateway has the same token and clock in both, and no state. The key nodes that it reaches run the same program on the same file and empty disks, so they send the same messages. The revocation has changed only the real cluster and its repository, which the gateway does not reach. Whatever rule it follows gives one answer for both, so either history 1 or history 2 goes wrong. The case in test/knownissues shows this: its second cluster is an ordinary first start.
+
+A fix must therefore bring the gateway something that was made after the real cluster, which is a further step of the deployment.
+
+| Design | Result |
+|---|---|
+| `init` issues no storage or gateway token | Tried: `Tokens.WriteFiles` in internal/node/create.go wrote only `key.token`. A script that starts a cluster as the guide of 0.4.0 says then got no ready cluster. `token create` needs a gateway, so the first one would need a new procedure too. Existing tokens would keep the weakness. |
+| A node refuses to start without the repository, or its token expires | Refuses history 1 |
+| `token revoke` rewrites the token files beside `key.token` | Misses the copies on other hosts |
+| A node saves the authority beside its token file | Protects only hosts that have joined before, and the shipped systemd unit makes that directory read-only |
+| A separate file creates the cluster | Moves the same power to that file |
+| The first node signs the cluster's key with its token, and later ones require that signature | A node cannot know that it is not the first. Requiring the signature after 7 days refuses a first gateway on day 8, and leaves those days open. |
+
+[Replacing the tokens from `init`](../docs/credentials.md#the-tokens-from-init) is that further step, and closes the gap today.
