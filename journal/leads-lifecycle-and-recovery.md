@@ -10,4 +10,3 @@ Testers and developers noted these. None was reproduced with a control.
 | `audit` may skip the files of returned replicas | No fault: `visitStoredPath` reads them. |
 | A kill during the read of a TPM's endorsement key may leak its handles | By reading |
 | With 16 gateways, the latency of a lasting overload rises to about 2 s | In a model of the admission code |
-| The model test does not count the end of a migration as a change of settings | Other seeds may meet RESTORE-43 |

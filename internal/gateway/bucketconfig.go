@@ -21,14 +21,17 @@ type bucketConfig struct {
 	s3api.BucketConfig
 	bucketClosures
 	Migration migrationState `json:"migration,omitempty"`
-	// MigrationRun is the only run of `shredstore migrate` that may write.
+	// MigrationRun is the only run of `shredstore migrate` that may write. It is stored as
+	// export.MigrationProgress, and is in the JSON only of configs that precede that type.
 	MigrationRun string `json:"migration_run,omitempty"`
 	ruleChange
 	// ruleHistory is stored beside the ciphertext, and policy is derived when the config is opened.
 	ruleHistory storageapi.RuleHistory
 	policy      bucketPolicy
-	// markerKey is export.NewConfigMarkerKey of the stored config, or nil if the user has none.
-	markerKey []byte
+	// stored is the value that the config was loaded from. It has no settings if the user has no config.
+	stored export.ConfigValue
+	// isProgressUpdate makes commitConfig keep the stored settings, and write only the export.MigrationProgress.
+	isProgressUpdate bool
 }
 
 // bucketPolicy is the part of a bucketConfig that every write needs. It is cached
@@ -139,12 +142,18 @@ func decodeConfig(userKey keymem.UserKey, stored storageapi.UserConfig, config *
 		return nil
 	}
 	defer clear(stored.Value)
-	config.markerKey = export.NewConfigMarkerKey(stored.Value)
-	history, ciphertext, splitErr := storageapi.SplitConfig(stored.Value)
+	config.stored = export.ParseConfigValue(stored.Value)
+	// The decryption works in place, so it gets a copy in the buffer that is zeroed.
+	history, ciphertext, splitErr := storageapi.SplitConfig(stored.Value[:copy(stored.Value, config.stored.Settings)])
 	config.ruleHistory = history
 	plaintext, err := envelope.DecryptConfig(userKey, ciphertext)
 	if splitErr != nil || err != nil || json.Unmarshal(plaintext, config) != nil {
 		return fmt.Errorf("open bucket config at revision %d: %w", stored.Revision, wire.ErrCorrupt)
+	}
+	if progress := config.stored.Progress; progress.IsEnded {
+		config.Migration, config.MigrationRun = migrationEnded, ""
+	} else if progress.Run != "" {
+		config.MigrationRun = progress.Run
 	}
 	return nil
 }
@@ -182,16 +191,9 @@ func (r *userRequest) transactConfig(commit storageapi.Commit, update func(*buck
 // commitConfig completes commit so that it replaces the revision that config was loaded from.
 func (r *userRequest) commitConfig(config *bucketConfig, commit storageapi.Commit) error {
 	commit.User, commit.ConfigRevision = r.keyHandle.StorageID(), config.policy.configRevision
-	if config.markerKey != nil {
-		// A returned replica that has the replaced config then counts as older.
-		commit.Mutations = append(slices.Clip(commit.Mutations), storageapi.Mutation{Operation: storageapi.OperationDelete, Key: config.markerKey})
-	}
-	err := r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
-		plaintext, err := json.Marshal(config)
-		commit.NewConfig = storageapi.JoinConfig(config.ruleHistory, envelope.EncryptConfig(userKey, plaintext))
-		return err
-	})
-	if err != nil {
+	if config.isProgressUpdate {
+		config.stored.AddProgress(&commit, config.getMigrationProgress())
+	} else if err := r.addEncryptedConfig(&commit, *config); err != nil {
 		return err
 	}
 	revision, err := r.storage.Commit(r.ctx, &commit)
@@ -199,6 +201,22 @@ func (r *userRequest) commitConfig(config *bucketConfig, commit storageapi.Commi
 		r.cachePolicy(newBucketPolicy(revision, config))
 	}
 	return err
+}
+
+// addEncryptedConfig makes commit replace the settings and the migration's progress with those of config.
+func (r *userRequest) addEncryptedConfig(commit *storageapi.Commit, config bucketConfig) error {
+	if len(config.stored.Settings) > 0 {
+		// A returned replica that has the replaced config then counts as older.
+		commit.Mutations = append(slices.Clip(commit.Mutations), storageapi.Mutation{Operation: storageapi.OperationDelete, Key: config.stored.GetMarkerKey()})
+	}
+	value := export.ConfigValue{Progress: config.getMigrationProgress()}
+	config.MigrationRun = ""
+	return r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
+		plaintext, err := json.Marshal(&config)
+		value.Settings = storageapi.JoinConfig(config.ruleHistory, envelope.EncryptConfig(userKey, plaintext))
+		commit.NewConfig = value.Encode()
+		return err
+	})
 }
 
 func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, error) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -36,6 +37,13 @@ func (c *bucketConfig) findOriginTag() int {
 // isMigrating includes a migration of an earlier release, which set only the tag.
 func (c *bucketConfig) isMigrating() bool {
 	return c.Migration != migrationEnded && (c.Migration != migrationNotStarted || c.findOriginTag() >= 0)
+}
+
+func (c *bucketConfig) getMigrationProgress() export.MigrationProgress {
+	if c.Migration == migrationEnded {
+		return export.MigrationProgress{IsEnded: true}
+	}
+	return export.MigrationProgress{Run: c.MigrationRun}
 }
 
 var errMigrationRefused = &s3api.Error{
@@ -74,6 +82,9 @@ func (r *userRequest) guardMigration(policy bucketPolicy) error {
 	return nil
 }
 
+// errNotMigrating means that the config has changed since the caller's policy, and needs no further commit.
+var errNotMigrating = errors.New("the config has no migration to end")
+
 // endMigration makes the caller's policy outdated, so that its commit is refused and planned again.
 func (r *userRequest) endMigration(config *bucketConfig) error {
 	// During an upgrade the write may come from the command of an earlier release, which does not mark its requests.
@@ -81,10 +92,17 @@ func (r *userRequest) endMigration(config *bucketConfig) error {
 		return nil
 	}
 	// The write may be a deletion, which full disks must accept.
-	return r.transactConfig(storageapi.Commit{IsDeletion: true}, func(config *bucketConfig) error {
-		config.Migration, config.MigrationRun = migrationEnded, ""
+	err := r.transactConfig(storageapi.Commit{IsDeletion: true}, func(config *bucketConfig) error {
+		if !config.isMigrating() {
+			return errNotMigrating
+		}
+		config.Migration, config.isProgressUpdate = migrationEnded, true
 		return nil
 	})
+	if errors.Is(err, errNotMigrating) {
+		return nil
+	}
+	return err
 }
 
 // handleStartMigration sets the origin tag and the run, and the state unless the user's migration has started before.
@@ -148,6 +166,9 @@ func (r *userRequest) startMigration(state migrationState, request adminapi.Migr
 			config.Tags[index] = tag
 		case config.Tags[index] != tag && config.Tags[index].Value != tag.Value+adminapi.MigrationListedSuffix:
 			return errMigrationRefused.WithMessage("Another run has copied another prefix to this user.")
+		default:
+			// A config without a stored run may have one in its ciphertext, which a merge could not clear.
+			config.isProgressUpdate = config.stored.Progress.Run != ""
 		}
 		return nil
 	})

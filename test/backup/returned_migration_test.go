@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -43,13 +46,54 @@ func TestMigrationAfterARestoreSupersedesNoReturnedWrite(t *testing.T) {
 	})
 	d.remountInTurn(remount, nodes[:2]...)
 	d.recoverAndDiscardReturned()
+	d.checkSyncChangesNoObject(sourceBucket)
+}
+
+// checkSyncChangesNoObject migrates a further user, which shows that the gateway accepts migrations again.
+func (d *dataset) checkSyncChangesNoObject(sourceBucket string) {
 	d.putObject(sourceBucket, "users/olga/note", noteBytes)
-	harness.WaitUntil(t, "another user is migrated", func() error {
-		syncErr := runSync() // It always reports marek, whose migration has ended.
-		if _, err := d.s3.Get(t.Context(), "olga", "note"); err != nil {
+	harness.WaitUntil(d.t, "another user is migrated", func() error {
+		syncErr := d.runMigrationSync(sourceBucket) // It always reports the users whose migration has ended.
+		if _, err := d.s3.Get(d.t.Context(), "olga", "note"); err != nil {
 			return fmt.Errorf("%w; migrate: %w", err, syncErr)
 		}
 		return nil
 	})
 	d.checkObjects()
+}
+
+func TestMigrationProgressConflictsWithNoReturnedSettings(t *testing.T) {
+	t.Parallel()
+	const endedAfterRestore, endedBeforeLoss, endedOnBothSides, notEnded = "marek", "halina", "piotr", "zofia"
+	d := startReturningDataset(t, 1)
+	sourceBucket, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
+	runSync := func() error { return d.runMigrationSync(sourceBucket) }
+	for _, userID := range []string{endedAfterRestore, endedBeforeLoss, endedOnBothSides, notEnded} {
+		d.putObject(sourceBucket, "users/"+userID+"/note", noteBytes)
+	}
+	harness.WaitUntil(t, "the notes are migrated", runSync)
+	backup := d.createBackup()
+	harness.WaitUntil(t, "another run visits the users", runSync)
+	d.enableVersioning(endedAfterRestore)
+	d.putObject(endedBeforeLoss, "note", noteBytes)
+	d.putObject(endedOnBothSides, "note", noteBytes)
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+
+	d.putObject(endedAfterRestore, "photo", noteBytes)
+	d.enableVersioning(endedBeforeLoss)
+	d.putObject(endedOnBothSides, "photo", noteBytes)
+	d.enableVersioning(notEnded)
+	d.remountInTurn(remount, nodes[:2]...)
+	d.recoverAndDiscardReturned()
+	for _, userID := range []string{endedAfterRestore, endedBeforeLoss, notEnded} {
+		harness.WaitUntil(t, "the versioning of "+userID+" is read", func() error {
+			versioning, err := d.s3.GetBucketVersioning(t.Context(), &s3.GetBucketVersioningInput{Bucket: &userID})
+			if err == nil && versioning.Status != types.BucketVersioningStatusEnabled {
+				t.Errorf("versioning of %s = %q, expected Enabled", userID, versioning.Status)
+			}
+			return err
+		})
+	}
+	d.checkSyncChangesNoObject(sourceBucket)
 }

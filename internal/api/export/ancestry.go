@@ -41,9 +41,6 @@ func NewMarkerKey(parts ...[]byte) []byte {
 	return digest[:storageapi.ObjectIDBytes]
 }
 
-// NewConfigMarkerKey returns the key of the tombstone which records that a user's config derives from the config value.
-func NewConfigMarkerKey(value []byte) []byte { return NewMarkerKey(value) }
-
 // NewChangeMarkerKey returns the key of the tombstone with which a fill from backupID records changeID.
 func NewChangeMarkerKey(backupID string, changeID []byte) []byte {
 	return NewMarkerKey([]byte(backupID), changeID)

@@ -10,38 +10,61 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// mergeConfig cannot decrypt a config. If both copies have changed, the changes may concern
-// different settings, so neither supersedes the other.
+// mergeConfig merges the settings, and then the migration's progress unless it was written with them.
 func (m *Merge) mergeConfig(ctx context.Context, item *export.Item) error {
-	current, err := m.Storage.GetConfig(ctx, item.User)
+	stored, err := m.Storage.GetConfig(ctx, item.User)
 	if err != nil && !errors.Is(err, wire.ErrLostInBackup) {
 		return err
 	}
-	currentIndex := storageapi.GetEntryIndex(current.Revision)
-	if isIdentical := bytes.Equal(current.Value, item.Record.Value); isIdentical && m.StartIndex != 0 && currentIndex > m.StartIndex {
+	current, returned := export.ParseConfigValue(stored.Value), export.ParseConfigValue(item.Record.Value)
+	progress := returned.Progress
+	if len(stored.Value) > 0 {
+		progress = progress.Merge(current.Progress)
+	}
+	commit := &storageapi.Commit{User: item.User, ConfigRevision: stored.Revision}
+	outcome := m.compareSettings(item, returned, current, stored.Revision)
+	keepsSettings := errors.Is(outcome, errIdentical) || errors.Is(outcome, errRecovered) || errors.Is(outcome, errChanged) || errors.Is(outcome, export.ErrUnordered)
+	switch {
+	case outcome == nil:
+		commit.NewConfig = export.ConfigValue{Settings: returned.Settings, Progress: progress}.Encode()
+		commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: returned.GetMarkerKey()}}
+	case !keepsSettings || len(stored.Value) == 0 || progress == current.Progress:
+		return outcome
+	default:
+		current.AddProgress(commit, progress)
+	}
+	if !m.IsDryRun {
+		if err := m.commit(ctx, commit); err != nil {
+			return err
+		}
+	}
+	return requireProof(!errors.Is(outcome, export.ErrUnordered), nil)
+}
+
+// compareSettings returns nil if the settings of returned replace those of current, the config at storedRevision. It cannot
+// decrypt them. If both copies have changed, the changes may concern different settings, so neither supersedes the other.
+func (m *Merge) compareSettings(item *export.Item, returned, current export.ConfigValue, storedRevision storageapi.Revision) error {
+	if isIdentical := bytes.Equal(current.Settings, returned.Settings); isIdentical && m.StartIndex != 0 && storageapi.GetEntryIndex(storedRevision) > m.StartIndex {
 		return errRecovered
 	} else if isIdentical {
 		return errIdentical
 	}
-	markerKey := export.NewConfigMarkerKey(item.Record.Value)
-	marker, markerErr := m.Target.ReadObjectState(item.User, markerKey)
+	marker, markerErr := m.Target.ReadObjectState(item.User, returned.GetMarkerKey())
 	filledIndex, err := m.getBaseIndex(item.User)
+	if err == nil && storageapi.GetEntryIndex(storedRevision) > filledIndex {
+		storedRevision, err = current.FindSettingsRevision(m.Target, item.User, storedRevision)
+	}
 	if err := errors.Join(markerErr, err); err != nil {
 		return err
 	} else if len(marker.Records) > 0 {
 		return errChanged
 	}
 	d := difference{
-		user: item.User, returned: getReturnedRevision(&item.Record), stored: current.Revision,
-		isChanged: currentIndex > filledIndex, existsInPartition: len(current.Value) > 0,
+		user: item.User, returned: getReturnedRevision(&item.Record), stored: storedRevision,
+		isChanged: storageapi.GetEntryIndex(storedRevision) > filledIndex, existsInPartition: len(current.Settings) > 0,
 	}
 	if err := m.checkNewer(&d); err != nil {
 		return err
-	} else if d.isChanged || m.IsDryRun {
-		return requireProof(!d.isChanged, nil)
 	}
-	return m.commit(ctx, &storageapi.Commit{
-		User: item.User, ConfigRevision: current.Revision, NewConfig: item.Record.Value,
-		Mutations: []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: markerKey}},
-	})
+	return requireProof(!d.isChanged, nil)
 }
