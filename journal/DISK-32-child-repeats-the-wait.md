@@ -5,4 +5,6 @@
 - **Cause:** a child that is created during its parent's recovery may have lost entries too, so it waits for silent voters. Its timer started only when the parent had a leader and applied the split.
 - **Fix:** the entry names the voters that the parent has awaited for the whole timeout, and the child does not wait for those again.
 - **Test:** `TestWaitForSilentVoterIsPassedOnAndNotRepeated` in internal/replication/multiraft.
-- **Cost:** none. No format or message changes. A child that the controller's map starts first, between the split and its own start, still waits.
+- **Cost:** none. No format or message changes.
+- **Second cause:** the agent could start the child from the controller's map between the split and the split's own start of it. The child then counted as restarted after a crash, and waited 30 s even if no node had crashed.
+  The server now records the child's configuration before it stores the split, and whichever start comes first uses it (`TestChildThatTheMapStartsFirstDoesNotWaitForSilentVoter` in internal/storage/partition).

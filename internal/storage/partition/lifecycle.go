@@ -71,6 +71,10 @@ func (s *Server) startReplica(config ReplicaConfig) (err error) {
 	if origin := r.getOrigin(); origin != nil {
 		r.hasStartedFromOrigin = true
 		group.Origin = &multiraft.Origin{Term: origin.Term, Index: r.partition.GetAppliedIndex(), Voters: origin.Voters}
+		pending, _ := s.pendingChildren.LoadAndDelete(config.Partition)
+		if child, exists := pending.(ReplicaConfig); exists && child.Replica == config.Replica {
+			group.IsFirstStart, group.SilentVoters = child.isFirstStart, child.silentVoters
+		}
 	}
 	if r.group, err = s.host.StartGroup(group); err != nil {
 		r.cancel()

@@ -130,6 +130,8 @@ type Server struct {
 	// lifecycleMutex orders the starting and removal of replicas, and Close.
 	lifecycleMutex sync.Mutex
 	isMaintaining  bool
+	// pendingChildren maps the child of a split to its ReplicaConfig, from before it is stored until its first start.
+	pendingChildren sync.Map
 
 	mutex    sync.RWMutex
 	replicas map[wire.PartitionID]*replica

@@ -71,21 +71,23 @@ func (r *replica) applySplit(entry *multiraft.Entry) error {
 	if descriptor, _ := r.partition.GetDescriptor(); !split.appliesTo(descriptor) {
 		return r.partition.Update(entry.Index, func(engine.Transaction) error { return nil })
 	}
-	startedAt := time.Now()
+	s, startedAt := r.server, time.Now()
+	child := ReplicaConfig{
+		Partition: split.child, Replica: r.id, PreferredLeader: wire.NodeID(r.leader.Load()),
+		isFirstStart: !entry.IsCatchingUp, silentVoters: entry.SilentVoters,
+	}
+	// StartReplica may start the child before startChild does.
+	s.pendingChildren.Store(split.child, child)
 	err = r.partition.Split(engine.Split{
 		Entry: engine.EntryID{Term: entry.Term, Index: entry.Index}, Key: split.key, Child: split.child, Replica: r.id, Voters: entry.Voters,
 	})
 	if err != nil {
 		return fmt.Errorf("split partition %d at index %d: %w", r.partition.ID(), entry.Index, err)
 	}
-	s := r.server
 	s.config.Logger.Info("split a partition", "partition", r.partition.ID(), "child", split.child, "duration", time.Since(startedAt))
 	s.metrics.splits.Inc()
 	// Stopping this replica waits for Apply while it holds lifecycleMutex.
-	go s.startChild(ReplicaConfig{
-		Partition: split.child, Replica: r.id, PreferredLeader: wire.NodeID(r.leader.Load()),
-		isFirstStart: !entry.IsCatchingUp, silentVoters: entry.SilentVoters,
-	})
+	go s.startChild(child)
 	return nil
 }
 
@@ -94,6 +96,7 @@ func (r *replica) applySplit(entry *multiraft.Entry) error {
 func (s *Server) startChild(config ReplicaConfig) {
 	s.lifecycleMutex.Lock()
 	defer s.lifecycleMutex.Unlock()
+	s.pendingChildren.Delete(config.Partition)
 	if s.ctx.Err() != nil {
 		return
 	}

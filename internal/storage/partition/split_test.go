@@ -66,6 +66,37 @@ func (c *testCluster) waitUntilReplicasMatchMap(node *testNode) {
 	})
 }
 
+func TestChildThatTheMapStartsFirstDoesNotWaitForSilentVoter(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, Config{FS: testutil.NewUnsyncedFS()})
+	for _, node := range c.nodes {
+		c.waitUntilReplicasMatchMap(node)
+	}
+	leader, followers := c.findLeader()
+	running := []*testNode{leader, followers[0]}
+	c.network.Isolate(followers[1].replica.Node())
+	pending := c.beginSplit(0, 1, middleKey)
+	func() {
+		// startChild waits for these mutexes.
+		for _, node := range running {
+			node.server.lifecycleMutex.Lock()
+			defer node.server.lifecycleMutex.Unlock()
+		}
+		for _, node := range running {
+			testutil.WaitUntil(t, waitTimeout, node.name+" has applied the split", func() bool {
+				for _, proposer := range running {
+					proposer.server.ProposeSplit(0, pending.Generation, *pending.Split)
+				}
+				_, exists := node.server.engine.OpenPartition(1).GetDescriptor()
+				return exists
+			})
+			testutil.RequireNoError(t, node.server.startReplica(ReplicaConfig{Partition: 1, Replica: node.replica}))
+		}
+	}()
+	// The wait for a silent voter takes at least 30 s.
+	testutil.WaitUntil(t, 25*time.Second, "the child has a leader", func() bool { return running[0].server.GetGroup(1).GetStatus().Leader != 0 })
+}
+
 func TestBatchThatStraddlesASplitAppliesEachCommandOnce(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, newSmallConfig())
