@@ -24,6 +24,6 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 - **`TestClientRefusesGroupBehindSeenPosition` got an answer** with 150 ms added to the mean sync. Its empty group repeated background proposals every 20 ms, which raises its index towards the one that the client had seen. The test now uses the default interval.
 - **`TestChangesOfDefaultsAreRefusedBeforeAnUnsweptGenerationIsDropped`** shared one timeout among over 60 changes. A second reader noticed that, and each change now has its own.
 
-Second readers found three tests that check less than before. `TestNearlyFullNodeIsNamedAndNotReliedOn` accepts a wrong reason for a refusal until its timeout. The model's `migrateUser` accepts any refusal after a partition was lost. The `https` variation in internal/bench uses at most four connections.
+Second readers found three tests that checked less than before. `TestNearlyFullNodeIsNamedAndNotReliedOn` accepted a wrong reason for a refusal until its timeout. It now fails at once on any answer that lag or a missed probe cannot explain. The model's `migrateUser` accepts any refusal after a partition was lost. The `https` variation in internal/bench uses at most four connections.
 
 Two other failures were bugs: [KEY-35](KEY-35-destruction-forgotten-at-restart.md) and [LOAD-13](LOAD-13-lost-timeout-response.md).
