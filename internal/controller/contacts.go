@@ -54,6 +54,7 @@ type contactTable struct {
 	// listeningSince is the earliest time from which a node's silence counts.
 	listeningSince time.Time
 	lastReceivedAt time.Time
+	stateQueries   stateQueryTable
 }
 
 func newContactTable(now time.Time) *contactTable {

@@ -52,14 +52,22 @@ func (l *leader) describeVoters(ctx context.Context, partitions []*topology.Part
 	var calls sync.WaitGroup
 	for node, ids := range requests {
 		calls.Go(func() {
-			// A node that fails contributes no state.
-			described, _ := transport.CallJSON[[]placement.ReplicaState](ctx, l.config.Endpoint.To(node), transport.LaneControl, placement.MethodDescribeReplicas, ids)
+			described := l.fetchReplicaStates(ctx, node, ids)
 			mutex.Lock()
 			defer mutex.Unlock()
 			states = append(states, described...)
 		})
 	}
 	calls.Wait()
+	return states
+}
+
+// fetchReplicaStates returns states that node has read during the call, or none if it fails.
+func (l *leader) fetchReplicaStates(ctx context.Context, node wire.NodeID, partitions []wire.PartitionID) []placement.ReplicaState {
+	if l.reachability.getEntry(node).controllerFailureCount > 0 && l.contacts.getContact(node).Build.Supports(wire.ClusterVersion4) {
+		return l.contacts.stateQueries.queryNode(ctx, node, partitions)
+	}
+	states, _ := transport.CallJSON[[]placement.ReplicaState](ctx, l.config.Endpoint.To(node), transport.LaneControl, placement.MethodDescribeReplicas, partitions)
 	return states
 }
 

@@ -1,14 +1,21 @@
 package controller
 
 import (
+	"context"
+	"net"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/storage/agent"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -38,6 +45,60 @@ func TestCopyIsRedundantOnlyIfARunningMajorityHasItsEntries(t *testing.T) {
 		if actual := assessCopy(&topology.Records{Partitions: []*topology.Partition{partition}}, stored, states); actual != test.expected {
 			t.Errorf("%s: verdict = %d, expected %d", name, actual, test.expected)
 		}
+	}
+}
+
+func TestVoterThatAcceptsNoConnectionProvesCopyRedundant(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitForPartitions(0)
+	c.stoppers["storage-1"]()
+	c.stoppers["storage-2"]()
+	idleListener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	defer idleListener.Close()
+	self := placement.Node{Name: "storage-1", Role: wire.RoleStorage, Address: idleListener.Addr().String()}
+	endpoint := c.network.AddEndpoint(self.Name, self.Role)
+	watcher := placement.NewWatcher(placement.WatcherConfig{Endpoint: endpoint, Self: self, PartitionCount: testPartitionCount})
+	ctx, cancel := context.WithCancel(c.ctx)
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer cancel()
+	goroutines.Go(func() { watcher.Run(ctx) })
+	goroutines.Go(func() {
+		config := agent.Config{DataDirectory: filepath.Join(c.directory, self.Name), Endpoint: endpoint, Placement: watcher, Settings: c.settings, Metrics: prometheus.NewRegistry()}
+		if err := agent.Run(ctx, config); err != nil {
+			t.Errorf("%s: %v", self.Name, err)
+		}
+	})
+	// A node that is down is not asked, so afterwards the majority needs storage-1.
+	testutil.WaitUntil(t, testTimeout, "storage-2 is down", func() bool {
+		status, err := transport.CallJSON[adminapi.NodeStatus](ctx, c.admin, transport.LaneControl, placement.MethodGetNode, "storage-2")
+		return err == nil && !status.IsUp
+	})
+	controller := placement.NewClient(c.network.AddEndpoint("storage-4", wire.RoleStorage))
+	testutil.WaitUntil(t, testTimeout, "the copy is redundant", func() bool {
+		older := placement.ReplicaCopy{ReturnedReplica: placement.ReturnedReplica{LastTerm: 1, LastIndex: 1}, Replica: wire.NewReplicaID(9, 1)}
+		newer := older
+		newer.LastTerm = 1 << 60
+		verdicts, err := controller.AssessCopies(ctx, []placement.ReplicaCopy{older, newer})
+		if err == nil && verdicts[1] != placement.CopyUndecided {
+			t.Fatalf("verdict = %d for a copy with entries that the voters lack", verdicts[1])
+		}
+		return err == nil && verdicts[0] == placement.CopyRedundant
+	})
+}
+
+func TestStateQueryAcceptsOnlyItsOwnAnswer(t *testing.T) {
+	var table stateQueryTable
+	results := make(chan []placement.ReplicaState, 1)
+	go func() { results <- table.queryNode(t.Context(), 1, []wire.PartitionID{7}) }()
+	testutil.WaitUntil(t, testTimeout, "the query is pending", func() bool { return len(table.exchangeQueries(1, nil)) == 1 })
+	for id := range table.exchangeQueries(1, nil) {
+		table.exchangeQueries(2, map[uint64][]placement.ReplicaState{id: {{LastIndex: 1}}})
+		table.exchangeQueries(1, map[uint64][]placement.ReplicaState{id + 1: {{LastIndex: 2}}})
+		table.exchangeQueries(1, map[uint64][]placement.ReplicaState{id: {{LastIndex: 3}}})
+	}
+	if states := <-results; len(states) != 1 || states[0].LastIndex != 3 {
+		t.Errorf("states = %+v, expected one with LastIndex 3", states)
 	}
 }
 

@@ -169,6 +169,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, peer transport.Peer, hear
 		}
 		return l.answerHeartbeat(peer.ID, &heartbeat)
 	}
+	reply.StateQueries = l.contacts.stateQueries.exchangeQueries(peer.ID, heartbeat.StateAnswers)
 	slices.Sort(heartbeat.Recovering)
 	l.usage.recordUsage(heartbeat.Usage, time.Now())
 	l.contacts.recordContact(peer.ID, heartbeat, time.Now())

@@ -132,6 +132,8 @@ type Heartbeat struct {
 	SlowMoves []MoveReport `json:"slow_moves,omitempty"`
 	// ClockOffsetSeconds is as in adminapi.NodeStatus.
 	ClockOffsetSeconds int64 `json:"clock_offset_seconds,omitempty"`
+	// StateAnswers holds the result of each of the previous reply's StateQueries, by the query's ID.
+	StateAnswers map[uint64][]ReplicaState `json:"state_answers,omitempty"`
 }
 
 // PartitionReplica identifies one replica in the cluster.
@@ -184,4 +186,6 @@ type HeartbeatReply struct {
 	// IsRejoined means that no group still counts on a replica of one of the
 	// node's earlier stores.
 	IsRejoined bool `json:"rejoined"`
+	// StateQueries replaces calls of MethodDescribeReplicas to a node that the controller cannot dial. It maps random IDs to arguments.
+	StateQueries map[uint64][]wire.PartitionID `json:"state_queries,omitempty"`
 }

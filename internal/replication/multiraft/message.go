@@ -51,6 +51,8 @@ const (
 
 	// flagRequestsTakeover, on a probe, implements Group.RequestTakeover.
 	flagRequestsTakeover = flagAsksReadiness
+	// flagUrgentTakeover, with flagRequestsTakeover, implements Group.RequestUrgentTakeover.
+	flagUrgentTakeover = flagMembershipSynced
 	// flagMayLackEntries, on a probe or report, is the sender's groupLog.mayLackEntries.
 	flagMayLackEntries = flagNeedsSnapshot
 	// flagReplaced, on kindAbsent, says that the node runs another generation of the sender.

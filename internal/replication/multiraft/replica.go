@@ -83,6 +83,8 @@ type replica struct {
 	// declinesUntil is the uptime until which the replica avoids leadership.
 	declinesUntil time.Duration
 	stalls        stallHistory
+	// urgentTakeoverIndex is membership.Index as of the last requestUrgentTakeover, or nil.
+	urgentTakeoverIndex *uint64
 	// ignoresSyncTimeout implements Config.HasStableLeadership.
 	ignoresSyncTimeout bool
 

@@ -215,7 +215,7 @@ func (r *replica) receiveReportAsLeader(m *message) {
 	case m.kind == kindAbsent:
 		follower.isConfirmed = false
 	case m.kind == kindProbe && m.hasFlag(flagRequestsTakeover):
-		if m.Term == r.raftStatus.Term && !r.leading.hasRecentTarget() {
+		if m.Term == r.raftStatus.Term && r.acceptsTakeover(m) {
 			r.transferLeadership(func(candidate *followerState) bool { return candidate == follower })
 		}
 	case m.kind == kindProbe && (!m.hasFlag(flagPeriodicProbe) || m.Term != r.raftStatus.Term):

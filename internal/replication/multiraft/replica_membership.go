@@ -19,11 +19,25 @@ func (r *replica) setTarget(target Membership) {
 	r.leading.target, r.leading.targetTickCount = &target, r.leading.tickCount
 }
 
-func (r *replica) requestTakeover() {
+func (r *replica) requestTakeover() { r.sendTakeoverRequest(flagRequestsTakeover) }
+
+func (r *replica) requestUrgentTakeover() {
+	r.urgentTakeoverIndex = new(r.membership.Index)
+	r.sendTakeoverRequest(flagRequestsTakeover | flagUrgentTakeover)
+}
+
+func (r *replica) sendTakeoverRequest(flags messageFlags) {
 	if r.leading == nil && r.getLeader() != 0 && r.canLead() {
 		r.verifyLeader()
-		r.probeLeader(flagRequestsTakeover)
+		r.probeLeader(flags)
 	}
+}
+
+// acceptsTakeover lets urgent requests interrupt each step of a membership change only once.
+// Every handover restarts a snapshot, so voters that alternate in requesting would never finish the change.
+func (r *replica) acceptsTakeover(request *message) bool {
+	hasRequestedTakeover := r.urgentTakeoverIndex != nil && *r.urgentTakeoverIndex == r.membership.Index
+	return !r.leading.hasRecentTarget() || request.hasFlag(flagUrgentTakeover) && !hasRequestedTakeover
 }
 
 // hasRecentTarget reports whether the caller of setTarget still drives a change.

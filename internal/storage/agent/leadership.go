@@ -95,7 +95,7 @@ func (p *prober) handleTakeoverRequest(_ context.Context, _ transport.Peer, requ
 	group := p.server.GetGroup(request.Partition)
 	if group != nil && group.GetStatus().Leader == request.Leader && p.buildReport().Disk != peerhealth.DiskUnusable {
 		p.endpoint.GetHealth(request.Leader).RecordGatewayFailure(time.Now())
-		group.RequestTakeover()
+		group.RequestUrgentTakeover()
 	}
 	return struct{}{}, nil
 }

@@ -39,6 +39,15 @@ func (s *session) describeReplicas(_ context.Context, _ transport.Peer, partitio
 	return states, nil
 }
 
+// answerStateQueries returns placement.Heartbeat.StateAnswers. A query that fails gets no states.
+func (s *session) answerStateQueries(ctx context.Context) map[uint64][]placement.ReplicaState {
+	answers := map[uint64][]placement.ReplicaState{}
+	for id, partitions := range s.stateQueries {
+		answers[id], _ = s.describeReplicas(ctx, transport.Peer{}, partitions)
+	}
+	return answers
+}
+
 func (s *session) chooseSplitKey(ctx context.Context, _ transport.Peer, request placement.SplitKeyRequest) (wire.StorageID, error) {
 	return s.server.ChooseSplitKey(ctx, request)
 }

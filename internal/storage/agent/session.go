@@ -43,6 +43,8 @@ type session struct {
 	minVersion placement.Version
 	// isReplaced means that no group counts on a replica of a retired store.
 	isReplaced atomic.Bool
+	// stateQueries is from the last reply to a heartbeat.
+	stateQueries map[uint64][]wire.PartitionID
 	// end stops the session with a cause.
 	end context.CancelCauseFunc
 }
@@ -173,7 +175,10 @@ func (s *session) serve(ctx context.Context, opened *store) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if required, err = s.sendHeartbeat(ctx); err != nil {
+		if required, err = s.sendHeartbeat(ctx); err == nil && len(s.stateQueries) > 0 {
+			required, err = s.sendHeartbeat(ctx) // The queries would time out during the next pass.
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -201,6 +206,7 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	heartbeat.StaleReplicas = s.replicas.staleTimers.recordSample(s.listStaleReplicas(), time.Now())
 	const spaceAmplification = 2
 	heartbeat.ReplicaBytes = spaceAmplification * usage.LiveBytes / uint64(max(len(s.replicas.replicas), 1))
+	heartbeat.StateAnswers = s.answerStateQueries(ctx)
 	reply, err := s.controller.SendHeartbeat(ctx, heartbeat)
 	if err != nil {
 		return placement.Version{}, classifyControllerError(err)
@@ -209,6 +215,7 @@ func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) 
 	if heartbeat.Position.IsBehind(reply.Watermark) {
 		return placement.Version{}, fmt.Errorf("the running log at %+v is behind its watermark at %+v: %w", heartbeat.Position, reply.Watermark, wire.ErrStale)
 	}
+	s.stateQueries = reply.StateQueries
 	s.isReplaced.Store(reply.IsRejoined || (isDiskLow(usage) && s.replicas.areAdmitted(s.Placement.GetMap())))
 	return reply.Placement, nil
 }
