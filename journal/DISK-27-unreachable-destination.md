@@ -10,7 +10,8 @@
 - **Tests:** `TestUnreachableNodeBlocksNeitherRepairNorItsDrain`, `TestMovesToUnusableNodeAreCancelledWithoutCopies`, `TestRepairAvoidsUnreachableNode`, `TestUnreachableNodeGetsNoVolumesAndLosesNone`
   and `TestRepairWithUnreachableMemberIsCompleteOnlyIfDigestsMatch`.
 - **Cost:** one RPC, sent only about suspected nodes; nothing replicated. Checks are 10 s apart, and each new controller leader needs two, so it uses the node until then. Nodes of 0.4.0 dial for nobody.
-- **Limits:** the drain of a node that reaches no other storage node does not end, because it cannot confirm that the members hold its chunks.
-  A node that holds only blobs, and that the controller can dial, is never suspected; its moves end as stalled.
+- **No fault:** the drain of a node that reaches no other storage node does not end, because it deletes no chunk until the members have listed it. In two runs with four nodes, every partition and volume
+  had three replicas elsewhere after 50 s, and `safe-to-stop` agreed. In one the drain ended 3.4 s after the links returned. In the other the node was stopped, and `node remove` succeeded without `--force`.
+- **Limits:** a node that holds only blobs, and that the controller can dial, is never suspected; its moves end as stalled.
 - **Wrong guess:** the first fix waited for the matching digest. A member that is isolated in both directions never becomes complete, so its volumes were not repaired.
 - **Rejected:** planning on the controller's dials alone. A fault of its own links would have stopped every repair and paused every volume.
