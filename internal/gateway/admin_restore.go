@@ -64,19 +64,27 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 	return submission, b.scheduleRestoreSweep(ctx)
 }
 
-// sweepRestoredUsers stores the times that a running sweep has left to reads, for userIDs or for all users if there are none,
-// since an import cannot evaluate rules. It reports whether the stored times of those users are now those that reads apply.
+// sweepRestoredUsers stores the times that a running sweep or an earlier restore has left to reads, for userIDs or for all users
+// if there are none, since an import cannot evaluate rules. It returns false if it has not stored those of a running sweep.
 func (b *backend) sweepRestoredUsers(ctx context.Context, userIDs []string, isDryRun bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, restoredUsersSweepTimeout)
 	defer cancel()
-	switch _, err := b.storage.FetchDefaultRuleHistory(ctx, time.Now()); {
-	case err != nil:
+	if _, err := b.storage.FetchDefaultRuleHistory(ctx, time.Now()); err != nil {
 		return false
-	case b.config.Placement.GetBucketDefaults().Sweep == adminapi.LifecycleSweep{}:
-		return true
-	case isDryRun:
-		return false
-	case len(userIDs) > 0:
+	}
+	state := b.config.Placement.GetBucketDefaults()
+	isIdle := state.Sweep == adminapi.LifecycleSweep{}
+	// An import itself recognizes the records with pending defaults that remain.
+	mayHavePendingDefaults := state.RestoreSweepAt != 0 && len(b.GetBucketDefaults().Lifecycle) > 0
+	if isDryRun || isIdle && !mayHavePendingDefaults {
+		return isIdle
+	}
+	return b.storeEffectiveExpiriesOfUsers(ctx, userIDs) || isIdle
+}
+
+// storeEffectiveExpiriesOfUsers reports whether it has completed userIDs, or all users if there are none.
+func (b *backend) storeEffectiveExpiriesOfUsers(ctx context.Context, userIDs []string) bool {
+	if len(userIDs) > 0 {
 		return b.sweepUsers(ctx, userIDs, b.storeEffectiveExpiries) == nil
 	}
 	page, err := b.keyService.ListUsers(ctx, "", sweepPageUserCount)
