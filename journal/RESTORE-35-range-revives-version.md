@@ -5,7 +5,19 @@ from the third, `--range` from the first makes that version readable again.
 
 **Cause.** Within a [lost span](RESTORE-18-damage-answers-404.md), a restore adds each older version that an object lacks. A fill stores no deletions, so a deleted version looks like a lost one.
 
-**Open.** The fill would have to store the deletions of the intact layers, and later backups would have to carry them with the spans. Even that would miss a deletion
-in the damaged file, or before a full backup. Adding no versions would lose those that only the earlier backup has.
+**Fix.** Before it adds such a version, the restore reads the user in the backup that filled the partition. It omits the version if that has a tombstone which no damaged layer
+follows. A version that becomes current again leaves the same tombstone, so the object's current record must be intact too, and show another ID.
 
-**Test.** The case `range-restore-revives-deleted-version.sh`, which is expected to fail.
+**Tests.** `TestEarlierBackupAddsTheOlderVersionsThatDamageLeftOut`, `TestTombstoneProvesADeletionOnlyBesideAnIdentifiedCurrentVersion`, and the script below with `CONTROL=1`.
+
+**Cost.** No stored format changes. From cluster version 4, each task of a restore into a re-created partition is preceded by one that asks for its backup. A user who gets older versions is read twice.
+
+**Rejected.** Storing the tombstones in the fill: partitions purge them, and the merge of returned replicas would have to tell them from its own. Adding no versions would lose those that only the earlier backup has.
+
+**Open.** The version is still added where nothing proves its deletion:
+
+- The tombstone was in the damaged file, or a full backup has dropped it. No intact file then distinguishes the version from a lost one.
+- It is in a layer below the damage, or the damage hides the object's current version. The object is then restored as the earlier backup has it.
+- The backup was pruned, or the partition has since been recovered, restored again, or filled from two backups.
+
+Case: `range-restore-revives-deleted-version.sh`, which is expected to fail.

@@ -91,6 +91,8 @@ type jobRun struct {
 	reportProgress func(adminapi.BackupProgress)
 	// outcome receives what is known only when the job ends.
 	outcome Outcome
+	// fillManifests is the cache of setFillEntries.
+	fillManifests sync.Map
 
 	mutex    sync.Mutex
 	state    JobState

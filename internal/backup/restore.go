@@ -196,6 +196,9 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		if users, index := findByUser(r.state.StartIndexes, task.Range.Start); index != 0 {
 			task.Range, task.StartIndex = task.Range.Intersect(users), index
 		}
+		if err := r.setLaterFillEntries(ctx, task); err != nil {
+			return err
+		}
 		if manifest.IsFormat1() {
 			task.Kind, task.Layers, task.User = TaskImportChain, manifest.selectLayers(task.Range), r.job.User
 			return nil
@@ -205,4 +208,16 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		task.Range = task.Entries[0].Range
 		return nil
 	}})
+}
+
+// setLaterFillEntries sets Task.FillEntries if task may add versions to lost spans that a later backup has left.
+func (r *jobRun) setLaterFillEntries(ctx context.Context, task *Task) error {
+	if task.Overwrite || task.DryRun {
+		return nil
+	}
+	fill, err := r.fetchFill(ctx, task)
+	if err != nil || !fill.HasLostSpans || fill.FillBackupID <= task.BackupID {
+		return err
+	}
+	return r.setFillEntries(ctx, task, fill.FillBackupID)
 }

@@ -37,6 +37,8 @@ const (
 	TaskRepair     TaskKind = "repair"
 	// TaskRecordDeletions calls export.Target.RecordDeletions. It needs wire.ClusterVersion4.
 	TaskRecordDeletions TaskKind = "record deletions"
+	// TaskReadFill names the backup that has filled the partition. It needs wire.ClusterVersion4.
+	TaskReadFill TaskKind = "read fill"
 )
 
 // Task is one node's share of a job. Running it again is harmless.
@@ -87,6 +89,8 @@ type Task struct {
 	IsLost bool `json:"lost,omitempty"`
 	// BackupID is the backup of a fill, a restore or a prune's check.
 	BackupID string `json:"backup_id,omitempty"`
+	// FillEntries, unless empty, are those of the backup that has filled the partition.
+	FillEntries []layers.Entry `json:"fill_entries,omitempty"`
 	// UnusedSpans belong to no user. A TaskFinishFill removes them from the lost spans.
 	UnusedSpans storageapi.SpanSet `json:"unused_spans,omitempty"`
 	// Returned is the source of a TaskRecover.
@@ -103,6 +107,7 @@ type Task struct {
 	// lostSpans are those of target when a restore of served users began.
 	lostSpans        storageapi.SpanSet
 	reportIncomplete func(storageapi.ObjectAddress)
+	findFilled       export.FindFilledFunc
 }
 
 func (t *Task) isFill() bool { return t.Kind == TaskFill || t.Kind == TaskFinishFill }
@@ -138,6 +143,9 @@ type TaskResult struct {
 	PartialRanges []wire.Range `json:"partial_ranges,omitempty"`
 	// AppliedIndex is the result of a TaskRecordDeletions.
 	AppliedIndex uint64 `json:"applied_index,omitempty"`
+	// FillBackupID and HasLostSpans are the result of a TaskReadFill.
+	FillBackupID string `json:"fill_backup_id,omitempty"`
+	HasLostSpans bool   `json:"has_lost_spans,omitempty"`
 	// These are as in client.BackupResult.
 	RepairedVersions   uint64   `json:"repaired_versions,omitempty"`
 	UnrepairedVersions uint64   `json:"unrepaired_versions,omitempty"`
@@ -165,6 +173,8 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 		return w.restoreServedUsers(ctx, files, task)
 	case task.Kind == TaskRecordDeletions:
 		return w.recordDeletions(ctx, task)
+	case task.Kind == TaskReadFill:
+		return w.readFill(ctx, task)
 	case task.Kind == TaskRecover:
 		return w.recoverReplica(ctx, files.taskProgress, task)
 	case task.Kind == TaskCopy:
@@ -236,6 +246,7 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 			}
 			return true
 		}
+		task.findFilled = newFillSource(files, task).findVersion
 		if task.target, task.lostSpans = target, fill.LostSpans; task.Kind == TaskRestore {
 			result, err = w.restoreUsers(ctx, files, task)
 		} else {
@@ -309,6 +320,7 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 		Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime, HasUnsweptUsers: task.HasUnsweptUsers,
 		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
 		Target: task.target, StartIndex: task.StartIndex, LocateBlobs: task.locateBlobs, LostSpans: task.lostSpans, ReportIncomplete: task.reportIncomplete,
+		FindFilled: task.findFilled,
 	})
 	// A leader accepts no commits from other storage nodes. That stops an import
 	// on a node that was paused while another node finished the task.

@@ -153,10 +153,19 @@ func TestEarlierBackupAddsTheOlderVersionsThatDamageLeftOut(t *testing.T) {
 	userID := d.userIDs[0]
 	d.enableVersioning(userID)
 	d.putObject(userID, "note-0", photoBytes)
+	pruned := []*versionedObject{d.createVersionedObject(userID, "earlier-current", 2), d.createVersionedObject(userID, "earlier-noncurrent", 2)}
 	earlier := d.createBackup()
 	d.putObject(userID, "note-0", 1)
+	for _, object := range pruned {
+		object.putVersion()
+	}
 	damaged := d.createBackup()
 	d.putObject(userID, "note-0", 2)
+	// Each object loses one of the two versions of the earlier backup, which must add only the other.
+	for index, object := range pruned {
+		object.putVersion()
+		object.deleteVersion(2 + index)
+	}
 	newest, expectedVersions := d.createBackup(), d.listVersions(userID)
 	d.removeRecordFiles(damaged.ID)
 	ranges := d.fillFromDamagedBackup(newest.ID)

@@ -54,6 +54,8 @@ type ImportOptions struct {
 	// If that fails, ReportIncomplete is called, possibly repeatedly and concurrently.
 	LostSpans        storageapi.SpanSet
 	ReportIncomplete func(storageapi.ObjectAddress)
+	// FindFilled is required with LostSpans. The versions that it reports as deleted are not added.
+	FindFilled FindFilledFunc
 	// LocateBlobs, unless nil, finds the surviving chunks of the blobs for which the source has no location.
 	LocateBlobs func() storageclient.BlobLocations
 	// RenewalInterval is how often an object's finished uploads are renewed while

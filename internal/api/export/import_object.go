@@ -113,8 +113,12 @@ func (im *importer) addRecord(ctx context.Context, object *importedObject, recor
 	} else if wasExpired {
 		return im.retainExpiredRecord(ctx, object.commit.User, record)
 	}
-	if object.partial != nil && !im.convertMissingVersion(object.partial, record) {
-		return nil
+	if object.partial != nil {
+		if !im.convertMissingVersion(object.partial, record) {
+			return nil
+		} else if filled, err := im.options.FindFilled(ctx, object.commit.User, record.Key); err != nil || filled.IsDeleted {
+			return err
+		}
 	}
 	object.recordCount++
 	if im.options.DryRun {

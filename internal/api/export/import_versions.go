@@ -5,7 +5,18 @@ import (
 	"errors"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
+
+// FilledVersion is what the backup that has filled a partition proves of a version. It is zero if that is nothing.
+type FilledVersion struct {
+	// Label is valid if HasLabel.
+	Label               storageapi.VersionLabel
+	HasLabel, IsDeleted bool
+}
+
+// FindFilledFunc returns the FilledVersion that has noncurrentKey while it is noncurrent.
+type FindFilledFunc func(ctx context.Context, user wire.StorageID, noncurrentKey []byte) (FilledVersion, error)
 
 // partialObject is an existing object in ImportOptions.LostSpans, to which an import adds the older versions that it lacks.
 type partialObject struct {

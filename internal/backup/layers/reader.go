@@ -132,20 +132,29 @@ func (f *spanFilter) isKept(next *element, depth int) bool {
 	return f.keptAddress == next.address
 }
 
+// mergeMode selects the items of mergeLayers.
+type mergeMode int
+
+const (
+	modeRecords mergeMode = iota
+	modeRecordsAndDeletions
+	modeCatalog
+)
+
 // mergeLayers yields the configs, records and damaged spans of users in order. It omits the
 // items that a damaged span may supersede.
-func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Range, isCatalog bool) iter.Seq2[element, error] {
+func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Range, mode mergeMode) iter.Seq2[element, error] {
 	return func(yield func(element, error) bool) {
 		cursors := make([]cursor, len(layers))
 		for depth, layer := range layers {
 			segments := layer.Records
-			if isCatalog {
+			if mode == modeCatalog {
 				segments = layer.Catalog
 			}
 			cursors[depth].segments = clipSegments(segments, users)
 		}
 		// mergeCatalog reads all items of a damaged span from the records.
-		filter := spanFilter{keepsNewer: !isCatalog && !r.OmitsDamagedSpans}
+		filter := spanFilter{keepsNewer: mode != modeCatalog && !r.OmitsDamagedSpans}
 		for {
 			next, depth, err := r.takeSmallest(ctx, cursors)
 			switch {
@@ -159,7 +168,7 @@ func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Ran
 			case next.item.Kind == export.KindFence:
 				filter.spans = append(filter.spans, hiddenSpan{len(layers), getLastAddress(GetUserRange(next.item.User, next.item.User))})
 				continue
-			case next.item.Record.Deleted || !filter.isKept(next, depth):
+			case next.item.Record.Deleted && mode != modeRecordsAndDeletions, !filter.isKept(next, depth):
 				continue
 			}
 			if !yield(*next, nil) {
@@ -170,14 +179,14 @@ func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Ran
 }
 
 func (r *Reader) mergeRecords(ctx context.Context, index Index, users wire.Range) iter.Seq2[element, error] {
-	return r.mergeLayers(ctx, index.Layers, users, false)
+	return r.mergeLayers(ctx, index.Layers, users, modeRecords)
 }
 
 // mergeCatalog yields the records of users that have blobs. Where the catalog is
 // damaged it reads the records themselves, and may then repeat some.
 func (r *Reader) mergeCatalog(ctx context.Context, index Index, users wire.Range) iter.Seq2[element, error] {
 	return func(yield func(element, error) bool) {
-		for next, err := range r.mergeLayers(ctx, index.Layers, users, true) {
+		for next, err := range r.mergeLayers(ctx, index.Layers, users, modeCatalog) {
 			if next.isRecovered = true; !yield(next, err) {
 				return
 			}
@@ -210,6 +219,19 @@ func (r *Reader) VisitRecords(ctx context.Context, entry Entry, visit func(item 
 		}
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// VisitIntactRecords passes visit the records and deletions of user in order, except those that a damaged span may
+// supersede. A layer that was rewritten has no deletions.
+func (r *Reader) VisitIntactRecords(ctx context.Context, index Index, user wire.StorageID, visit func(storageapi.Record)) error {
+	for next, err := range r.mergeLayers(ctx, index.Layers, GetUserRange(user, user), modeRecordsAndDeletions) {
+		if err != nil {
+			return err
+		} else if next.item != nil && next.item.Kind == export.KindRecord && !next.item.isLost {
+			visit(next.item.Record)
 		}
 	}
 	return nil
