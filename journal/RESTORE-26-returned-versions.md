@@ -24,6 +24,15 @@ or if the later write sorts before a returned version.
   that was then tagged or that has no label, since its record looks the same.
 - Deleting the absent version `ff…f` wrote the marker of `restore --overwrite`, which hid all returned versions. That request now leaves no tombstone.
 
-**Open.** That tester also saw needless reports, for 6 of 720 objects: the replica has deleted a null version, or one tagged before the backup, and a client writes after the restore.
+**Needless reports.** That tester also saw them for 6 of 720 objects: the replica has deleted a null version, or one tagged before the backup, and a client writes after the restore.
 That write rewrites the version as noncurrent, so its record no longer shows whether a client had replaced or tagged it since the restore. Repeating the deletion could lose that change.
-A fix needs the restored label in each rewritten record. Case: `returned-deletion-of-tagged-version-conflicts.sh`, which passes without the tags.
+
+The merge now reads the version's label in the restored backup, as the fix of [RESTORE-35](RESTORE-35-range-revives-version.md) does, and repeats the deletion if the sequence and the number
+of tag changes are the same. A null version from before versioning has no sequence there, and matches only if the bucket's settings are unchanged since the restore.
+Tests: `TestReturnedDeletionOfANullOrTaggedVersionIsRepeatedBelowALaterWrite`, `TestOnlyAnUnchangedVersionMatchesItsFilledLabel`.
+It costs a read of the manifest, and of each user with such a version. A repository that does not answer delays the job by 30 s, and each task that has such a version by 30 s more.
+
+Storing the revision of the replaced record in the label was rejected: restores copy labels into other incarnations, where that revision would prove a false order.
+
+**Open.** The object is still reported after `partition recover`, if the backup is unreadable or has no label for the version, and for that kind of null version after a change of the settings.
+Case: `returned-deletion-of-tagged-version-conflicts.sh`, which passes with `CONTROL=1`.

@@ -144,7 +144,13 @@ func (r *jobRun) recoverReplicas(ctx context.Context, incarnation uint64, replic
 		if !isDryRun {
 			_, task.StartIndex = findByUser(r.state.Merge.StartIndexes, task.Range.Start)
 		}
-		return nil
+		fill, err := r.fetchFill(ctx, task)
+		if err == nil && fill.FillBackupID != "" && r.Files != nil {
+			readContext, cancel := context.WithTimeout(ctx, returned.BackupReadTimeout)
+			defer cancel()
+			_ = r.setFillEntries(readContext, task, fill.FillBackupID) // Without the repository, the merge reports what it cannot order.
+		}
+		return err
 	}})
 	return cmp.Or(err, r.failure)
 }
@@ -175,7 +181,7 @@ func listInexactRanges(fill *storageapi.Fill) []wire.Range {
 }
 
 // recoverReplica runs a TaskRecover.
-func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, task Task) (result TaskResult, _ error) {
+func (w *Worker) recoverReplica(ctx context.Context, files *taskRepository, task Task) (result TaskResult, _ error) {
 	node, endpoint := task.Returned.Node, w.config.Endpoint
 	if err := endpoint.GetClusterVersion().Require(wire.ClusterVersion4, "the recovery of returned replicas"); err != nil {
 		return result, err
@@ -186,8 +192,8 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 		if err != nil {
 			return nil, fmt.Errorf("read the returned replica on node %q: %w", node.Name, err)
 		}
-		progress.requestCount.Add(1)
-		progress.transferredBytes.Add(int64(len(block)))
+		files.requestCount.Add(1)
+		files.transferredBytes.Add(int64(len(block)))
 		return block, nil
 	})
 	if err != nil {
@@ -213,7 +219,7 @@ func (w *Worker) recoverReplica(ctx context.Context, progress *taskProgress, tas
 			},
 			Ancestors: decodeAncestors(&fill), IsVersionedByDefault: w.config.Repositories.settings.Versioning,
 			Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
-			TombstoneHorizon: tombstoneHorizon,
+			TombstoneHorizon: tombstoneHorizon, FindFilled: newFillSource(files, task).findVersion,
 		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects

@@ -176,7 +176,7 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 	case task.Kind == TaskReadFill:
 		return w.readFill(ctx, task)
 	case task.Kind == TaskRecover:
-		return w.recoverReplica(ctx, files.taskProgress, task)
+		return w.recoverReplica(ctx, files, task)
 	case task.Kind == TaskCopy:
 		return w.copyUsers(ctx, files, task)
 	case task.Kind == TaskRestore:

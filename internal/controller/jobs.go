@@ -144,7 +144,7 @@ func (l *leader) commitOutcome(ctx context.Context, job backup.Job, outcome back
 func (l *leader) runJob(ctx context.Context, job backup.Job, policy adminapi.Policy, running *runningJob) backup.Outcome {
 	defer running.cancel(nil)
 	store, err := l.openStore(policy)
-	if job.Request.FromReturned {
+	if job.Request.FromReturned && err != nil {
 		store, err = &backup.Store{}, nil // The cluster need not have a repository.
 	}
 	if err == nil && job.Request.Operation == adminapi.BackupRestore && job.ID <= l.lastInheritedJobID {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
@@ -97,6 +98,43 @@ func TestChangeOfOneVersionHidesNoOtherReturnedVersion(t *testing.T) {
 		object.checkVersions(name == "marked")
 	}
 	d.RunCLI("damage", "list")
+}
+
+func TestReturnedDeletionOfANullOrTaggedVersionIsRepeatedBelowALaterWrite(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 1)
+	userID, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
+	null := d.createVersionedObject(userID, "null", 1)
+	d.enableVersioning(userID)
+	tagged, retagged := d.createVersionedObject(userID, "tagged", 1), d.createVersionedObject(userID, "retagged", 1)
+	tagged.tagCurrentVersion()
+	retagged.tagCurrentVersion()
+	backup, retaggedIDs := d.createBackup(), slices.Clone(retagged.versionIDs)
+	objects := []*versionedObject{null, tagged, retagged}
+	for _, object := range objects {
+		object.deleteVersion(0)
+	}
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+
+	retagged.versionIDs = retaggedIDs
+	retagged.tagCurrentVersion()
+	for _, object := range objects {
+		object.putVersion()
+	}
+	d.remountInTurn(remount, nodes[:2]...)
+	d.expectReturnedFailure("did not recover 1 object ", "recover")
+	for _, object := range objects {
+		object.checkVersions(false)
+	}
+}
+
+func (o *versionedObject) tagCurrentVersion() {
+	t, tagging := o.dataset.t, &types.Tagging{TagSet: []types.Tag{{Key: new("color"), Value: new("red")}}}
+	harness.WaitUntil(t, o.name+" is tagged", func() error {
+		_, err := o.dataset.s3.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{Bucket: &o.userID, Key: &o.name, Tagging: tagging})
+		return err
+	})
 }
 
 // A split raises the tombstone horizon, so the merge must allow for purged deletions.

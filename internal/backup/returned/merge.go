@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,8 @@ type Merge struct {
 	Users     wire.Range
 	Target    export.Target
 	Storage   *storageclient.Client
+	// FindFilled reads the backup of PartitionBase.
+	FindFilled export.FindFilledFunc
 	// StartIndex, unless zero, is the partition's applied index before the first attempt at the merge.
 	StartIndex uint64
 	// TombstoneHorizon is the index up to which the replica may have purged its deletions, or unknownHorizon.
@@ -62,6 +65,8 @@ type Merge struct {
 	startTime time.Time
 	// usersWithConfig is the set of users who have a config in the replica. Configs precede all records.
 	usersWithConfig sync.Map
+	// isBackupUnreadable means that FindFilled has failed.
+	isBackupUnreadable atomic.Bool
 
 	mutex   sync.Mutex
 	summary Summary

@@ -40,6 +40,12 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 		return err
 	}
 	c := comparison{current: current, state: &state, filledIndex: filledIndex, order: order, now: m.startTime}
+	var lookupErr error
+	c.isFilledCopy = func(stored *export.Version) bool {
+		isFilled, err := m.isFilledCopy(ctx, first.User, stored, filledIndex)
+		lookupErr = cmp.Or(lookupErr, err)
+		return isFilled
+	}
 	if c.mayBeVersioned, err = m.mayBeVersioned(ctx, first, current); err != nil {
 		return err
 	}
@@ -60,7 +66,7 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 	}
 	// An unordered version may need the chunks of the parts that the plan would delete.
 	if len(plan.units) == 0 || errors.Is(outcome, export.ErrUnordered) {
-		return outcome
+		return cmp.Or(lookupErr, outcome)
 	}
 	if err := plan.buildCommit(m.continuesSource(first.User)); err != nil || m.IsDryRun {
 		return err
@@ -81,12 +87,16 @@ func (m *Merge) mayBeVersioned(ctx context.Context, first *export.Item, current 
 	if m.IsVersionedByDefault || hasReturnedConfig || !lacksID(first.Record) && !lacksID(current[string(getObjectID(first))]) {
 		return true, nil
 	}
-	var config storageapi.UserConfig
-	err := storageclient.RetryOverload(ctx, func() (err error) {
-		config, err = m.Storage.GetConfig(ctx, first.User)
+	config, err := m.fetchConfig(ctx, first.User)
+	return len(config.Value) > 0, err
+}
+
+func (m *Merge) fetchConfig(ctx context.Context, user wire.StorageID) (config storageapi.UserConfig, err error) {
+	err = storageclient.RetryOverload(ctx, func() (err error) {
+		config, err = m.Storage.GetConfig(ctx, user)
 		return err
 	})
-	return len(config.Value) > 0, err
+	return config, err
 }
 
 // getBaseIndex returns the index after which a change in the partition is later than every change of the replica.

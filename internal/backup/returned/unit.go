@@ -20,7 +20,9 @@ type comparison struct {
 	order       orderChecker
 	// mayBeVersioned is false if a current version without a label is proved to be the null version.
 	mayBeVersioned bool
-	now            time.Time
+	// isFilledCopy reports whether a noncurrent version of the partition is proved to have the write and the tags of its backup's copy.
+	isFilledCopy func(*export.Version) bool
+	now          time.Time
 }
 
 // mayHaveVersionID reports whether item may be a version that a later write would have kept.

@@ -2,6 +2,7 @@ package returned
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,7 +27,10 @@ func planVersions(stored []storageapi.Record, returned ...storageapi.Record) (*u
 		}
 	}
 	u, history := groupUnits(items, &state)[""], &History{Replica: replica, IsNewestOfMajority: true, PartitionBase: base}
-	return u, u.planChanges(&comparison{current: current, state: &state, filledIndex: 10, order: history, mayBeVersioned: true, now: time.Unix(1000, 0)})
+	return u, u.planChanges(&comparison{
+		current: current, state: &state, filledIndex: 10, order: history, mayBeVersioned: true, now: time.Unix(1000, 0),
+		isFilledCopy: func(stored *export.Version) bool { return slices.Contains(stored.EncryptedSummary, 'b') },
+	})
 }
 
 func TestReturnedDeletionKeepsARestoredObject(t *testing.T) {

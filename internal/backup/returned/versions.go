@@ -194,7 +194,10 @@ func (m *versionMerge) addStoredVersions() error {
 		case !m.returnedDeletions[id], m.isNullWrite(stored):
 			m.merged[id] = stored
 		case id.IsNull(), stored.changeRevision != 0 && stored.Label.TagChangeCount > 0:
-			return export.ErrUnordered // A client may have written or tagged it after the deletion.
+			// A client may have written or tagged it after the deletion, or only made it noncurrent.
+			if stored.IsCurrent() || !m.isFilledCopy(&stored.Version) {
+				return export.ErrUnordered
+			}
 		}
 	}
 	return nil

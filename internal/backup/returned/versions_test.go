@@ -13,7 +13,7 @@ import (
 
 // parseRecords returns a record for each word of text. A digit is a version, with 0 as the null version. Its prefix
 // may have "=" for current, "-" for a tombstone, "?" for no label, "t" for each change of the tags, "e" for an
-// expiry, and "o" for a record at oldIndex instead of newIndex.
+// expiry, "b" for the write and the tags of the backup's copy, and "o" for a record at oldIndex instead of newIndex.
 func parseRecords(text string, oldIndex, newIndex uint64) (records []storageapi.Record) {
 	for word := range strings.FieldsSeq(text) {
 		label := storageapi.VersionLabel{TagChangeCount: uint64(strings.Count(word, "t"))}
@@ -97,6 +97,10 @@ func TestVersionsThatChangedOnBothSidesAreMerged(t *testing.T) {
 		"tags over a deletion by 0.4.0":        {"=t1", "=-1", "unordered"},
 		"deletion by 0.4.0, then two writes":   {"=3 1", "=2", "unordered"},
 		"two writes over a deleted version":    {"=4 3 1", "=-1 -1", "=4 3"},
+		"write over deleted restored tags":     {"=3 bt1", "=-1 -1", "=3"},
+		"write over deleted later tags":        {"=3 t1", "=-1 -1", "unordered"},
+		"write over a deleted restored null":   {"=3 b0", "=-0 -0", "=3"},
+		"write over a deleted later null":      {"=3 0", "=-0 -0", "unordered"},
 	} {
 		u, err := planVersions(parseRecords(c.stored, 5, 20), parseRecords(c.returned, 50, 200)...)
 		actual := formatResult(u)
