@@ -14,10 +14,19 @@
 - **Test:** `TestRestoreAfterKeyServiceRecoveryReusesNoReplicaID` in internal/controller/topology. The tester's script passes.
 - **Cost:** it needs cluster version 4. The two generations in a Raft message of such a partition take up to four bytes each, instead of two.
 
+The same tester showed a second trigger: one old disk made the rebuilt controller cut a range as it had been before the restore. Its script passes with this fix.
+
+## An archive that lacks the restore or recovery
+
+- **Found by** the developer of the first fix. `partition recover` ran during a repository outage, a write was acknowledged, and the key data directories were lost. The two replaced replicas started first, and served the earlier content.
+- **Cause:** the new incarnation served before the key archive had it.
+- **Fix:** a restore imports nothing, and a recovery lifts no guard, until the archive has the incarnation. So an incarnation that the archive lacks has acknowledged no write, and either group may win. A recovery now counts once it has all its replicas.
+- **Rejected:** a takeover by the later group. It must withdraw the splits of the adopted group, which no map can express, and that group may meanwhile have acknowledged writes and freed the later one's chunks.
+- **Tests:** `TestRecoveredPartitionServesOnlyOnceTheKeyArchiveHasIt` in test/backup; `TestRestoreProceedsOnlyOnceTheKeyArchiveHasItsIncarnation` in internal/controller.
+- **Cost:** one write of the archive for each restore or recovery. While the archive cannot be written, those partitions stay unavailable: a recovery copies its survivor and then waits, and a restore fails after 2 minutes. No format changes.
+
 ## Open
 
-If the key archive lacks the restore or `partition recover`, because the repository was down or release 0.4.0 wrote the archive, the first group to elect a leader still wins. Start the nodes with the current replicas first.
-A takeover by the later group was designed and not built: it must withdraw the splits of the adopted group, which no map can express, and that group may meanwhile have freed the later one's chunks.
+Release 0.4.0 archives no incarnations; the first upgraded controller leader adds them. After a recovery from an archive that is older than that, the first group to elect a leader still wins. Start the nodes with the current replicas first.
+Only the rejected takeover would help, because nothing but the absent disks records that the later incarnation exists. `--allow-gap` can likewise give up the record, with the other changes after the gap.
 The case is `outdated-archive-revives-replaced-replicas` in test/knownissues.
-
-The same tester showed a second trigger: one old disk made the rebuilt controller cut a range as it had been before the restore. Its script passes with this fix.

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
@@ -17,12 +20,16 @@ import (
 // The controller learns of a new majority from the next heartbeats.
 const majorityTimeout = time.Minute
 
+// archiveCheckInterval separates the checks for a failing key archive, for which a recovery waits.
+const archiveCheckInterval = 10 * time.Second
+
 func newPartitionRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Continue partitions that lost their majority from a surviving replica",
 		Long: "Continue each partition that has lost its majority for good from its newest surviving replica, and wait until it serves again.\n" +
 			"Writes that only the lost replicas had are gone. First start the lost nodes on empty disks, or remove them and add others.\n" +
+			"A partition serves only once the key archive has recorded its recovery.\n" +
 			"The recovery continues if the command is interrupted. The exit status is 1 if a partition remains without a majority.",
 		Example: "  shredstore partition recover --dry-run",
 		Args:    cobra.NoArgs,
@@ -71,6 +78,7 @@ func describeRecoveryRisk(plan client.RecoveryPlan) string {
 func waitForRecovery(command *cobra.Command, cluster *client.Client, survivors []client.Survivor, timeout time.Duration) error {
 	progress := console.NewProgressLine(command)
 	defer progress.Clear()
+	archiveCheckedAt := time.Now()
 	for lastRecoveringAt := time.Now(); ; {
 		response, err := cluster.ListPartitions(command.Context())
 		if err != nil {
@@ -91,9 +99,25 @@ func waitForRecovery(command *cobra.Command, cluster *client.Client, survivors [
 		if recoveringCount == 0 && time.Since(lastRecoveringAt) >= timeout {
 			return fmt.Errorf("%d partitions are still without a majority, and the cluster no longer recovers them; run the command again", unavailableCount)
 		}
+		if recoveringCount > 0 && time.Since(archiveCheckedAt) >= archiveCheckInterval {
+			if problem := fetchArchiveError(command.Context(), cluster); problem != "" {
+				progress.Clear()
+				fmt.Fprintf(command.ErrOrStderr(), "The recovery waits for the key archive: %s\n", problem)
+			}
+			archiveCheckedAt = time.Now()
+		}
 		progress.Update("%d partitions are being copied and fenced", recoveringCount+unavailableCount)
 		time.Sleep(drainPollInterval)
 	}
+}
+
+// fetchArchiveError returns "" if the key archive works, or its status is unknown.
+func fetchArchiveError(ctx context.Context, cluster *client.Client) string {
+	var keyStatus keyapi.Status
+	if status, err := cluster.GetStatus(ctx); err != nil || json.Unmarshal(status.KeyService, &keyStatus) != nil {
+		return ""
+	}
+	return keyStatus.Archive.LastError
 }
 
 func printRecoveryPlan(output io.Writer, plan client.RecoveryPlan, isDryRun bool) {

@@ -46,6 +46,9 @@ type testCluster struct {
 	metrics   map[string]*prometheus.Registry
 	admin     *placement.Client
 	storage   *storageclient.Client
+	archive   testKeyArchive
+	// controllers maps each key node's name to its latest *Controller.
+	controllers sync.Map
 }
 
 func startTestCluster(t *testing.T) *testCluster { return startTestClusterOnFS(t, vfs.Default) }
@@ -121,7 +124,7 @@ func (c *testCluster) startControllers(isRecovered bool) {
 			if err != nil {
 				return err
 			}
-			serveEmptyKeyArchive(endpoint)
+			c.archive.registerHandlers(endpoint)
 			controller, err := Start(Config{
 				Host: host, Replica: voters[index], InitialVoters: voters, Directory: filepath.Join(c.directory, name),
 				IsRecovered: isRecovered, Endpoint: endpoint, Settings: c.settings, Metrics: metrics,
@@ -130,6 +133,7 @@ func (c *testCluster) startControllers(isRecovered bool) {
 				},
 			})
 			if err == nil {
+				c.controllers.Store(name, controller)
 				<-ctx.Done()
 				controller.Stop()
 				err = controller.machine.flushState(context.Background())
@@ -165,6 +169,19 @@ func (c *testCluster) waitForPartitions(underReplicatedCount int) adminapi.Clust
 		}
 		c.t.Logf("partitions = %+v", status.Partitions)
 	}
+}
+
+// waitUntilLeaderSatisfies calls condition with the current leader until it returns true.
+func (c *testCluster) waitUntilLeaderSatisfies(description string, condition func(*leader) bool) {
+	c.t.Helper()
+	testutil.WaitUntil(c.t, testTimeout, description, func() bool {
+		for _, controller := range c.controllers.Range {
+			if current := controller.(*Controller).leader.Load(); current != nil {
+				return condition(current)
+			}
+		}
+		return false
+	})
 }
 
 func (c *testCluster) checkRecords() {

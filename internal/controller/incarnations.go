@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 )
+
+// incarnationArchiveTimeout bounds one wait for the key archive, which may first have to write a base.
+const incarnationArchiveTimeout = 2 * time.Minute
 
 // versionedIncarnations is recoveryState.MinIncarnations as of a version of the topology.
 type versionedIncarnations struct {
@@ -26,20 +30,47 @@ func (l *leader) getMinIncarnations(ctx context.Context) (topology.MinIncarnatio
 		}
 		l.minIncarnations.CompareAndSwap(nil, &versionedIncarnations{MinIncarnations: saved.MinIncarnations})
 	}
-	previous := l.minIncarnations.Load()
-	var partitions []*topology.Partition
-	var version placement.Version
-	l.machine.read(func() {
-		if version = l.machine.topology.Version; version != previous.version {
-			partitions = slices.Clone(l.machine.topology.Partitions)
+	for {
+		previous := l.minIncarnations.Load()
+		var partitions []*topology.Partition
+		var version placement.Version
+		l.machine.read(func() {
+			if version = l.machine.topology.Version; version != previous.version {
+				partitions = slices.Clone(l.machine.topology.Partitions)
+			}
+		})
+		if partitions == nil {
+			return previous.MinIncarnations, nil
 		}
-	})
-	if partitions == nil {
-		return previous.MinIncarnations, nil
+		raised := previous.RaiseTo(partitions, l.getMinReplicaCount())
+		if l.minIncarnations.CompareAndSwap(previous, &versionedIncarnations{MinIncarnations: raised, version: version}) {
+			return raised, nil
+		}
 	}
-	raised := previous.RaiseTo(partitions)
-	l.minIncarnations.CompareAndSwap(previous, &versionedIncarnations{MinIncarnations: raised, version: version})
-	return raised, nil
+}
+
+// archiveIncarnations returns nil once the key archive has the incarnations of partitions. They must serve nobody
+// before that: a controller that is rebuilt from the archive would run the replicas that they replace, which lack their writes.
+func (l *leader) archiveIncarnations(ctx context.Context, partitions []*topology.Partition) error {
+	if !slices.ContainsFunc(partitions, func(partition *topology.Partition) bool { return partition.GetIncarnationOrder() != 0 }) {
+		return nil
+	}
+	l.config.Logger.Info("partitions serve once the key archive has their incarnation", "partition_count", len(partitions))
+	ctx, cancel := context.WithTimeout(ctx, incarnationArchiveTimeout)
+	defer cancel()
+	minIncarnations, err := l.getMinIncarnations(ctx)
+	if err != nil {
+		return err
+	}
+	for _, partition := range partitions {
+		if !minIncarnations.Covers(partition) {
+			return fmt.Errorf("partition %d changed before its incarnation was saved: %w", partition.Partition, wire.ErrUnavailable)
+		}
+	}
+	if err := l.saveRecoveryState(ctx); err != nil {
+		return err
+	}
+	return l.keys.WaitUntilArchived(ctx)
 }
 
 // findSupersededReplicas returns the partitions of stored whose replica precedes a restore or recovery. Rebuilt records must not

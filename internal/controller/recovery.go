@@ -117,13 +117,13 @@ func (l *leader) recoverPartitions(ctx context.Context, request adminapi.Recover
 }
 
 // finishRecoveries lets the recovered partitions that have all their replicas serve,
-// once they have the fences that the survivor may have missed.
+// once the key archive has their incarnation, and they have the fences that the survivor may have missed.
 func (l *leader) finishRecoveries(ctx context.Context) error {
 	var partitions []*topology.Partition
 	recovered, ranges := map[wire.PartitionID]wire.ReplicaID{}, []wire.Range(nil)
 	l.machine.read(func() {
 		for _, partition := range l.machine.topology.Partitions {
-			if partition.IsRecoveryUnfinished() && !partition.IsChanging && len(partition.Voters) >= l.getMinReplicaCount() {
+			if partition.CanFinishRecovery(l.getMinReplicaCount()) {
 				recovered[partition.Partition] = partition.RecoveredReplica
 				partitions, ranges = append(partitions, partition), append(ranges, partition.Range)
 			}
@@ -131,6 +131,9 @@ func (l *leader) finishRecoveries(ctx context.Context) error {
 	})
 	if len(recovered) == 0 {
 		return wait.Sleep(ctx, contactWindow/3)
+	}
+	if err := l.archiveIncarnations(ctx, partitions); err != nil {
+		return err
 	}
 	startedAt := time.Now()
 	l.config.Logger.Info("recovered partitions have their replicas; reapplying fences and holds", "partition_count", len(recovered))

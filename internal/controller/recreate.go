@@ -16,6 +16,21 @@ import (
 
 // RecreateLostPartitions implements backup.Cluster.
 func (l *leader) RecreateLostPartitions(ctx context.Context, request adminapi.BackupRequest) ([]wire.PartitionID, error) {
+	ids, err := l.replaceLostPartitions(ctx, request)
+	if err != nil || request.DryRun {
+		return ids, err
+	}
+	// These include the partitions of an earlier attempt. finishRecoveries archives the recovered ones.
+	filling := slices.DeleteFunc(l.machine.takeSnapshot().Records.ListPartitions(), func(partition *topology.Partition) bool {
+		return !partition.IsFilling || partition.IsRecoveryUnfinished()
+	})
+	if err := l.archiveIncarnations(ctx, filling); err != nil {
+		return nil, fmt.Errorf("%d re-created partitions are restored only once the key archive records them; repair it, and run the command again: %w", len(filling), err)
+	}
+	return ids, nil
+}
+
+func (l *leader) replaceLostPartitions(ctx context.Context, request adminapi.BackupRequest) ([]wire.PartitionID, error) {
 	if isIntact, err := l.waitForMajorities(ctx); isIntact || err != nil {
 		return nil, err
 	}

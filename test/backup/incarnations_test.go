@@ -1,10 +1,16 @@
 package backup
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -55,4 +61,50 @@ func TestReplicasFromBeforeARestoreDoNotRunAfterKeyServiceRecovery(t *testing.T)
 	d.waitForReturnedNodes(1)
 	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
 	d.checkObjects()
+}
+
+func TestRecoveredPartitionServesOnlyOnceTheKeyArchiveHasIt(t *testing.T) {
+	t.Parallel()
+	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 1, DiskCount: 1}), 1)
+	nodes := d.ListNodes(wire.RoleStorage)
+	harness.WaitUntil(t, "the replicas have caught up", func() error {
+		if result := d.TryCLI("node", "safe-to-stop", nodes[0].Name); result.ExitCode != 0 {
+			return fmt.Errorf("node safe-to-stop = %+v", result)
+		}
+		return nil
+	})
+	d.WaitForKeyStatus("the archive exists", func(status keyapi.Status) bool { return status.Archive.Recoverable })
+	d.unmountDataDirectories(nodes[:2]...)
+	unmounted := d.BackupRepository + ".unmounted"
+	harness.RequireNoError(t, os.Rename(d.BackupRepository, unmounted))
+	harness.WaitUntil(t, "the recovery waits for the key archive", func() error {
+		plan, err := d.Client.RecoverPartitions(t.Context(), client.RecoveryRequest{})
+		if err == nil && len(plan.Survivors) > 0 {
+			_, err = d.Client.RecoverPartitions(t.Context(), client.RecoveryRequest{Survivors: plan.Survivors})
+		}
+		if d.hasLogMessage(wire.RoleKey, "recovered partitions serve again") {
+			t.Fatal("the partition serves although the key archive lacks its recovery")
+		} else if d.hasLogMessage(wire.RoleKey, "once the key archive has their incarnation") {
+			return nil
+		}
+		return fmt.Errorf("plan = %+v, error = %w", plan, err)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if d.s3.Put(ctx, d.userIDs[0], "later", nil) == nil {
+		t.Fatal("a write was acknowledged although the key archive lacks the recovery")
+	}
+
+	harness.RequireNoError(t, os.Rename(unmounted, d.BackupRepository))
+	d.waitUntilServed(d.userIDs[0], d.expected)
+	harness.KillNodes(slices.Concat(d.ListNodes(wire.RoleKey), nodes))
+	swapDataDirectories(t, nodes[:2]...)
+	d.recoverKeyService()
+	d.StartNodes(nodes[:2]...)
+	harness.WaitUntil(t, "the replaced replicas are refused", func() error {
+		if !d.hasLogMessage(wire.RoleKey, "which will not run") {
+			return errors.New("no key node has logged a refusal")
+		}
+		return nil
+	})
 }

@@ -11,15 +11,15 @@ import (
 // MinIncarnations lists, for disjoint ranges, the earliest incarnation that may serve.
 type MinIncarnations []placement.RangeIncarnation
 
-// RaiseTo returns m with the incarnations of partitions. An unfinished recovery does
-// not count: it has served nobody, and its survivor may still store the previous incarnation.
-func (m MinIncarnations) RaiseTo(partitions []*Partition) (raised MinIncarnations) {
+// RaiseTo returns m with the incarnations of partitions. A recovery counts once it has minReplicaCount
+// voters. Until then it has served nobody, and its survivor may still store the previous incarnation.
+func (m MinIncarnations) RaiseTo(partitions []*Partition, minReplicaCount int) (raised MinIncarnations) {
 	rangesByOrder := map[uint64][]wire.Range{}
 	for _, minimum := range m {
 		rangesByOrder[minimum.Order] = append(rangesByOrder[minimum.Order], minimum.Range)
 	}
 	for _, partition := range partitions {
-		if order := partition.GetIncarnationOrder(); order != 0 && !partition.IsRecoveryUnfinished() {
+		if order := partition.GetIncarnationOrder(); order != 0 && (!partition.IsRecoveryUnfinished() || partition.CanFinishRecovery(minReplicaCount)) {
 			rangesByOrder[order] = append(rangesByOrder[order], partition.Range)
 		}
 	}
@@ -39,6 +39,12 @@ func (m MinIncarnations) Supersedes(stored placement.RangeIncarnation) bool {
 	return slices.ContainsFunc(m, func(minimum placement.RangeIncarnation) bool {
 		return minimum.Range.Contains(stored.Range.Start) && minimum.Order > stored.Order
 	})
+}
+
+// Covers reports whether m supersedes every incarnation before that of partition.
+func (m MinIncarnations) Covers(partition *Partition) bool {
+	order := partition.GetIncarnationOrder()
+	return order == 0 || m.Supersedes(placement.RangeIncarnation{Range: partition.Range, Order: order - 1})
 }
 
 // IsRebuilding reports whether rebuilt records have yet to find the group of some range.

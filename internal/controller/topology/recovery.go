@@ -51,6 +51,11 @@ func (s *State) recoverPartitions(recovery *Recovery) error {
 	return nil
 }
 
+// CanFinishRecovery reports whether the partition's recovery is unfinished, and has at least minReplicaCount voters.
+func (p *Partition) CanFinishRecovery(minReplicaCount int) bool {
+	return p.IsRecoveryUnfinished() && !p.IsChanging && len(p.Voters) >= minReplicaCount
+}
+
 func (s *State) finishRecoveries(recovered map[wire.PartitionID]wire.ReplicaID) {
 	for id, replica := range recovered {
 		if s.GetPartition(id).RecoveredReplica == replica {

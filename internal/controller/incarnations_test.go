@@ -1,0 +1,54 @@
+package controller
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/controller/topology"
+)
+
+var storageNodeNames = []string{"storage-1", "storage-2", "storage-3"}
+
+func (c *testCluster) waitForVersion4() {
+	c.t.Helper()
+	c.waitUntilLeaderSatisfies("the cluster is at version 4", func(l *leader) bool { return l.getCommittedVersion() >= wire.ClusterVersion4 })
+}
+
+// recreatePartitions repeats RecreateLostPartitions until it has re-created every partition, and isFinal accepts its error.
+func (c *testCluster) recreatePartitions(isFinal func(error) bool) (partitions []*topology.Partition) {
+	c.t.Helper()
+	c.waitUntilLeaderSatisfies("every partition is re-created", func(l *leader) bool {
+		_, err := l.RecreateLostPartitions(c.ctx, adminapi.BackupRequest{All: true, DiscardMinority: true})
+		partitions = l.machine.takeSnapshot().Records.Partitions
+		return !slices.ContainsFunc(partitions, func(partition *topology.Partition) bool { return partition.Incarnation == 0 }) && isFinal(err)
+	})
+	return partitions
+}
+
+func TestRestoreProceedsOnlyOnceTheKeyArchiveHasItsIncarnation(t *testing.T) {
+	c := startTestCluster(t)
+	c.waitForVersion4()
+	c.archive.isFailing.Store(true)
+	c.wipeNodes(storageNodeNames...)
+	for _, name := range storageNodeNames {
+		c.startStorageNode(name)
+	}
+	// The second call re-creates no partition, as when a restore is repeated.
+	for range 2 {
+		c.recreatePartitions(func(err error) bool {
+			if err == nil {
+				t.Fatal("the restore proceeds although the key archive fails")
+			}
+			return strings.Contains(err.Error(), "the test's key archive fails")
+		})
+	}
+	c.archive.isFailing.Store(false)
+	for _, partition := range c.recreatePartitions(func(err error) bool { return err == nil }) {
+		if archived := c.archive.getArchivedState().MinIncarnations; !archived.Covers(partition) {
+			t.Fatalf("archived incarnations = %v, expected %x for partition %d", archived, partition.Incarnation, partition.Partition)
+		}
+	}
+}
