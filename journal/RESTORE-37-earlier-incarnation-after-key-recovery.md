@@ -6,6 +6,8 @@
 - **Tests:** `TestReplicasFromBeforeARestoreDoNotRunAfterKeyServiceRecovery` in test/backup; `TestMinIncarnationsOnlyRise` in internal/controller/topology. The tester's script passes.
 - **Cost:** a range of which only earlier replicas survive gets 503 until a restore, as it does without a recovery. Each controller leader reads its stored state from the key service once. No logged command changes; release 0.4.0 ignores the new fields and is not protected.
 
+The same tester showed a second trigger: one old disk made the rebuilt controller cut a range as it had been before the restore. Its script passes with this fix.
+
 ## A regression of the fix
 
 - **Found by** an independent tester of this fix. With only superseded replicas of generation 1024 present, the advised restore stayed at 0%, and the nodes retired their intact stores as corrupt.
@@ -14,7 +16,13 @@
 - **Test:** `TestRestoreAfterKeyServiceRecoveryReusesNoReplicaID` in internal/controller/topology. The tester's script passes.
 - **Cost:** it needs cluster version 4. The two generations in a Raft message of such a partition take up to four bytes each, instead of two.
 
-The same tester showed a second trigger: one old disk made the rebuilt controller cut a range as it had been before the restore. Its script passes with this fix.
+### Below cluster version 4, and in `partition recover`
+
+- **Found by** reading. A rebuilt controller raises no version while a partition is unplaced, so a cluster that was recovered from an archive of 0.4.0 restored at version 3, and issued generation 1024 again. `partition recover` used no range at any version.
+- **Fix:** a rebuilt controller that has not found every partition raises the version before it replaces one. A recovery uses the same range as a restore.
+- **Rejected:** a new field at version 3, which a key node of 0.4.0 would ignore; and 64 restores without replicas, each of which skips 1,024 generations, because an interruption leaves a record that nothing expects.
+- **Tests:** `TestRestoreByARebuiltControllerOfVersion3ReusesNoReplicaID` in internal/controller; `TestRecoveryAfterKeyServiceRecoveryReusesNoReplicaID` in internal/controller/topology.
+- **Cost:** in that state both commands are refused while a node runs an earlier release, and a node that was down must be upgraded before it returns. The recovery's log entry has a new field at version 4.
 
 ## An archive that lacks the restore or recovery
 

@@ -48,7 +48,8 @@ type testCluster struct {
 	storage   *storageclient.Client
 	archive   testKeyArchive
 	// controllers maps each key node's name to its latest *Controller.
-	controllers sync.Map
+	controllers      sync.Map
+	keyRecoveryCount uint64
 }
 
 func startTestCluster(t *testing.T) *testCluster { return startTestClusterOnFS(t, vfs.Default) }
@@ -116,6 +117,10 @@ func (c *testCluster) startControllers(isRecovered bool) {
 	for _, name := range keyNodeNames {
 		voters = append(voters, wire.NewReplicaID(wire.NewNodeID(name), 1))
 	}
+	if isRecovered {
+		c.keyRecoveryCount++
+	}
+	keyIncarnation := 1 + c.keyRecoveryCount
 	for index, name := range keyNodeNames {
 		metrics := prometheus.NewPedanticRegistry()
 		c.metrics[name] = metrics
@@ -127,7 +132,7 @@ func (c *testCluster) startControllers(isRecovered bool) {
 			c.archive.registerHandlers(endpoint)
 			controller, err := Start(Config{
 				Host: host, Replica: voters[index], InitialVoters: voters, Directory: filepath.Join(c.directory, name),
-				IsRecovered: isRecovered, Endpoint: endpoint, Settings: c.settings, Metrics: metrics,
+				IsRecovered: isRecovered, KeyIncarnation: keyIncarnation, Endpoint: endpoint, Settings: c.settings, Metrics: metrics,
 				ListReferencedVolumes: func(context.Context, wire.StorageID) ([]blobapi.VolumeID, wire.StorageID, error) {
 					return nil, wire.StorageID{}, nil
 				},

@@ -52,3 +52,21 @@ func TestRestoreProceedsOnlyOnceTheKeyArchiveHasItsIncarnation(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreByARebuiltControllerOfVersion3ReusesNoReplicaID(t *testing.T) {
+	c := startTestCluster(t)
+	c.settings.InitialVersion = wire.ClusterVersion3
+	var previousGeneration uint32
+	for range 2 {
+		c.wipeNodes(slices.Concat(storageNodeNames, keyNodeNames)...)
+		c.startControllers(true)
+		for _, name := range storageNodeNames {
+			c.startStorageNode(name)
+		}
+		generation := c.recreatePartitions(func(err error) bool { return err == nil })[0].Target[0].Generation()
+		if generation < previousGeneration+1024 {
+			t.Fatalf("generation = %d, expected one far above %d, which the previous restore issued", generation, previousGeneration)
+		}
+		previousGeneration = generation
+	}
+}

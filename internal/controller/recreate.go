@@ -39,6 +39,9 @@ func (l *leader) replaceLostPartitions(ctx context.Context, request adminapi.Bac
 	if err := l.checkRecreation(ctx, records, damage, request); err != nil {
 		return nil, err
 	}
+	if err := l.requireVersionForUnusedIDs(ctx, request.DryRun); err != nil {
+		return nil, err
+	}
 	if len(damage.Gaps) > 0 && !request.DryRun {
 		if err := l.changeTopology(ctx, topology.Command{FillGaps: true}); err != nil {
 			return nil, err

@@ -61,3 +61,20 @@ func TestRestoreAfterKeyServiceRecoveryReusesNoReplicaID(t *testing.T) {
 		t.Errorf("generation = %d without an origin index, expected %d as in release 0.4.0", generation, generationMargin)
 	}
 }
+
+// Rebuilt records may know only a survivor from before an earlier recovery, so each recovery here starts from the first placement.
+func TestRecoveryAfterKeyServiceRecoveryReusesNoReplicaID(t *testing.T) {
+	recoverPartition := func(keyIncarnation uint64, usesGenerationRange bool) wire.ReplicaID {
+		c := newPlacedCluster(t, 3, 3, 1)
+		survivors := []Survivor{{BaseIndex: c.Partitions[0].ModifiedIndex, Node: getNodeID(0)}}
+		c.mustApply(Command{Recover: &Recovery{Incarnation: placement.NewIncarnation(keyIncarnation, c.nextIndex), Survivors: survivors, UsesGenerationRange: usesGenerationRange}})
+		return c.Partitions[0].RecoveredReplica
+	}
+	first := recoverPartition(1, true)
+	if second := recoverPartition(2, true); second.Generation() < first.Generation()+generationMargin {
+		t.Errorf("replica = %s, expected a generation far above that of %s", second, first)
+	}
+	if second := recoverPartition(2, false); second != first {
+		t.Errorf("replica = %s without UsesGenerationRange, expected %s as in release 0.4.0", second, first)
+	}
+}

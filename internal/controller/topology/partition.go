@@ -44,7 +44,7 @@ func (p *Partition) findUnusedVersion() uint32 {
 	return version + generationMargin
 }
 
-// getMinVersion returns the least version of a partition that is re-created as incarnation. Each incarnation of the key
+// getMinVersion returns the least version of a partition that is re-created or recovered as incarnation. Each incarnation of the key
 // service starts a higher range, because rebuilt records lack the generations of lost and superseded replicas.
 func getMinVersion(incarnation uint64) uint32 {
 	const versionsPerKeyIncarnation = 64 * generationMargin

@@ -13,6 +13,8 @@ import (
 type Recovery struct {
 	Incarnation uint64     `json:"incarnation"`
 	Survivors   []Survivor `json:"survivors"`
+	// UsesGenerationRange applies getMinVersion. It needs wire.ClusterVersion4.
+	UsesGenerationRange bool `json:"uses_generation_range,omitempty"`
 }
 
 // Survivor names the node that has the newest data of a partition without a majority.
@@ -35,6 +37,9 @@ func (s *State) recoverPartitions(recovery *Recovery) error {
 	for _, survivor := range recovery.Survivors {
 		s.updatePartition(survivor.Partition, func(p *Partition) {
 			version := p.findUnusedVersion()
+			if recovery.UsesGenerationRange {
+				version = max(version, getMinVersion(recovery.Incarnation))
+			}
 			voters := []wire.ReplicaID{wire.NewReplicaID(survivor.Node, version)}
 			// The other survivors are kept until the new group has elected its leader.
 			others := slices.DeleteFunc(slices.Collect(p.Replicas()), func(replica wire.ReplicaID) bool {
