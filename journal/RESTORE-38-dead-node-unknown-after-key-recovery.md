@@ -6,6 +6,18 @@
 - **Test:** `TestVoterThatARebuiltStateHasNeverSeenCanBeRemoved` in internal/controller/topology. In the tester's script both commands now exit with 0.
 - **Cost:** none.
 
-A tester of the fix found that it also removed such a node without `--force`, although the node kept the only copy of returned writes. That is now refused (`TestNodeThatHasNotRegisteredSinceARebuildIsRemovedOnlyByForce` in internal/controller). A `--blobs-only` node still gets 404: no record names it, so its name cannot be told from a typing error.
+A tester of the fix found that it also removed such a node without `--force`, although the node kept the only copy of returned writes. That is now refused (`TestNodeThatHasNotRegisteredSinceARebuildIsRemovedOnlyByForce` in internal/controller).
 
-The first script also expects `status` to list the node, and still fails on that. The partitions store only a hash of the name. `status` counts them as under-replicated, and `partition list` shows the hash.
+## `status` omitted the node, and a `--blobs-only` node got 404
+
+- **Found by** the same two testers.
+- **Cause:** the partitions store only a hash of a node's name, and nothing named a node without partitions.
+- **Fix:** the controller keeps the descriptions of the storage nodes in the key archive, beside the policy. `status` and the metrics show those that the records lack as down, and `node remove --force` accepts them.
+- **Rejected:** admitting them in the rebuilt controller's first command. A record makes the controller rely on its address, and wait for that node before it raises the cluster version.
+- **Test:** `TestNodeThatIsDownDuringARebuildIsListedAndRemovable` in internal/controller.
+- **Cost:** when a storage node joins, moves or is removed, the key service logs the list of all of them. The removal's log entry has a new field at cluster version 4.
+
+## Open
+
+An archive of release 0.4.0 names no storage node, and one that lags may lack the newest. `status` then omits a dead node. If it holds only blobs it gets 404, because its name cannot be told from a typing error.
+The case is `status-omits-node-that-archive-lacks` in test/knownissues.

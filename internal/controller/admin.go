@@ -61,8 +61,13 @@ func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest)
 	l.adminMutex.Lock()
 	defer l.adminMutex.Unlock()
 	node, err := l.findNode(request.Node)
+	removal := topology.Command{Remove: request.Node}
 	if err != nil && l.getClusterVersion() >= wire.ClusterVersion4 {
-		l.machine.read(func() { node, err = l.machine.topology.FindRemovableNode(request.Node) })
+		if _, err := l.getMinIncarnations(ctx); err != nil { // It fetches savedStorageNodes.
+			return adminapi.NodeStatus{}, err
+		}
+		node, err = l.findUnregisteredNode(request.Node)
+		removal.UnregisteredNode = &node.Node
 		if err == nil && !request.Force {
 			err = fmt.Errorf("node %q has not registered since the key service was recovered, so nothing shows which copies it keeps; "+
 				"start it, or use --force if it is lost: %w", node.Name, wire.ErrConflict)
@@ -82,7 +87,7 @@ func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest)
 	if err != nil {
 		return adminapi.NodeStatus{}, err
 	}
-	status, err := l.changeNode(ctx, node.Name, topology.Command{Remove: node.Name})
+	status, err := l.changeNode(ctx, node.Name, removal)
 	if err != nil {
 		return status, err
 	}

@@ -28,6 +28,7 @@ func (l *leader) getMinIncarnations(ctx context.Context) (topology.MinIncarnatio
 		if err != nil {
 			return nil, fmt.Errorf("get the partitions' incarnations from the key service: %w", err)
 		}
+		l.savedStorageNodes.CompareAndSwap(nil, &saved.StorageNodes)
 		l.minIncarnations.CompareAndSwap(nil, &versionedIncarnations{MinIncarnations: saved.MinIncarnations})
 	}
 	for {

@@ -27,6 +27,9 @@ func (a *testKeyArchive) registerHandlers(endpoint *transport.Endpoint) {
 	transport.HandleJSON(endpoint, keyapi.MethodGetControllerState, wire.RoleKey, func(context.Context, transport.Peer, struct{}) (*keyapi.ControllerState, error) {
 		return a.archived.Load(), nil
 	})
+	transport.HandleJSON(endpoint, keyapi.MethodRemoveNodes, wire.RoleKey, func(context.Context, transport.Peer, []wire.NodeID) (struct{}, error) {
+		return struct{}{}, nil
+	})
 	transport.HandleJSON(endpoint, keyapi.MethodWaitUntilArchived, wire.RoleKey, func(context.Context, transport.Peer, struct{}) (struct{}, error) {
 		if a.isFailing.Load() {
 			return struct{}{}, errArchiveFailing

@@ -38,12 +38,15 @@ type recoveryState struct {
 	BackupDamage layers.DamageList `json:"backup_damage,omitempty"`
 	// MinIncarnations keeps the replicas from before a restore or recovery from running. Release 0.4.0 omits it.
 	MinIncarnations topology.MinIncarnations `json:"min_incarnations,omitempty"`
+	// StorageNodes are sorted by name, and not removed. Release 0.4.0 omits them.
+	StorageNodes []placement.Node `json:"storage_nodes,omitempty"`
 }
 
 // isEqual compares the removed nodes by their count, since removals are permanent.
 func (s *recoveryState) isEqual(other *recoveryState) bool {
 	return reflect.DeepEqual(s.Policy, other.Policy) && len(s.RemovedNodes) == len(other.RemovedNodes) &&
-		slices.Equal(s.BackupDamage, other.BackupDamage) && slices.Equal(s.MinIncarnations, other.MinIncarnations)
+		slices.Equal(s.BackupDamage, other.BackupDamage) && slices.Equal(s.MinIncarnations, other.MinIncarnations) &&
+		slices.Equal(s.StorageNodes, other.StorageNodes)
 }
 
 // indexedRecoveryState is the recoveryState after the entry at logIndex.
@@ -59,6 +62,7 @@ func (l *leader) getRecoveryState() (current *indexedRecoveryState) {
 			recoveryState: recoveryState{Policy: new(l.machine.policy), RemovedNodes: l.machine.topology.ListRemovedNodes()},
 			logIndex:      l.machine.appliedIndex,
 		}
+		current.StorageNodes = l.listCurrentStorageNodes(&l.machine.topology.Records)
 		if version >= wire.ClusterVersion4 {
 			current.BackupDamage = l.machine.jobs.Damage
 		}

@@ -29,6 +29,8 @@ type observation struct {
 	replicaCounts map[wire.NodeID]int
 	diskProblems  map[wire.NodeID]string
 	staleReplicas map[placement.PartitionReplica]bool
+	// unregisteredNodes is the result of listUnregisteredNodes.
+	unregisteredNodes []placement.Node
 	// freshSince is zero unless the observation comes from observeFresh.
 	freshSince time.Time
 	// replicaProbes and probedDisks are nil unless it comes from observeWithProbes.
@@ -42,6 +44,7 @@ type observation struct {
 func (l *leader) observe(since time.Time) *observation {
 	o := &observation{snapshot: l.machine.takeSnapshot(), contacts: l.contacts.copyContacts(), replicaCounts: map[wire.NodeID]int{}}
 	o.diskProblems, o.volumeLeader = map[wire.NodeID]string{}, l.volumes
+	o.unregisteredNodes = l.listUnregisteredNodes(o.Records)
 	for id, latest := range o.contacts {
 		if latest.Disk.Problem != "" {
 			o.diskProblems[id] = latest.Disk.Problem
@@ -152,7 +155,10 @@ func (o *observation) countPartitions() adminapi.PartitionCounts {
 }
 
 func (o *observation) describeNode(id wire.NodeID) adminapi.NodeStatus {
-	node := o.Records.Nodes[id]
+	return o.describeRecord(id, o.Records.Nodes[id])
+}
+
+func (o *observation) describeRecord(id wire.NodeID, node topology.Node) adminapi.NodeStatus {
 	latest, isUp := o.contacts[id]
 	status := adminapi.NodeStatus{
 		Name: node.Name, Role: node.Role.String(), Address: node.Address, Zone: node.Zone, Host: node.Host,
@@ -180,6 +186,9 @@ func (o *observation) describeNodes() []adminapi.NodeStatus {
 	nodes := make([]adminapi.NodeStatus, 0, len(o.Records.Nodes))
 	for id := range o.Records.Nodes {
 		nodes = append(nodes, o.describeNode(id))
+	}
+	for _, node := range o.unregisteredNodes {
+		nodes = append(nodes, o.describeRecord(node.ID(), topology.Node{Node: node}))
 	}
 	// Comparing lengths puts storage-9 before storage-10.
 	slices.SortFunc(nodes, func(a, b adminapi.NodeStatus) int {

@@ -35,6 +35,8 @@ type Command struct {
 	AcceptsUnseenStore bool `json:"accepts_unseen_store,omitempty"`
 	// MinNewPartition modifies Splits and FillGaps: they allocate no lower ID. It needs wire.ClusterVersion4.
 	MinNewPartition wire.PartitionID `json:"min_new_partition,omitempty"`
+	// UnregisteredNode modifies Remove: it describes the node if the records lack it. It needs wire.ClusterVersion4.
+	UnregisteredNode *placement.Node `json:"unregistered_node,omitempty"`
 }
 
 // Initialization is the first command. Later ones are ignored.
@@ -92,7 +94,7 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 	case command.Drain != nil:
 		return s.drainNode(*command.Drain)
 	case command.Remove != "":
-		return s.removeNode(command.Remove)
+		return s.removeNode(command.Remove, command.UnregisteredNode)
 	case command.Create != nil:
 		s.createPartitions(command.Create)
 		s.markReturnedRanges()
@@ -190,8 +192,11 @@ func (s *State) FindRemovableNode(name string) (Node, error) {
 	return node, err
 }
 
-func (s *State) removeNode(name string) error {
+func (s *State) removeNode(name string, unregistered *placement.Node) error {
 	node, err := s.FindRemovableNode(name)
+	if _, exists := s.Nodes[wire.NewNodeID(name)]; !exists && unregistered != nil {
+		node, err = Node{Node: *unregistered}, nil
+	}
 	if err == nil && !node.IsRemoved {
 		node.IsRemoved, node.Returned = true, nil
 		s.publishNode(node)

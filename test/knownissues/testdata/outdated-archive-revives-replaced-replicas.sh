@@ -6,7 +6,6 @@
 [ -x "${VERSION3_BINARY:-}" ] || fail_setup "set VERSION3_BINARY to a binary of release 0.4.0"
 current_binary=$BINARY
 [ -n "${CONTROL:-}" ] || BINARY=$VERSION3_BINARY
-is_archive_current() { run_cli status | grep -q '^Key archive: *recoverable: yes, lag 0s'; }
 write_note() { wait_until 180 send_request PUT marek/note -f --data-binary "$1" || fail_setup "write the note '$1'"; }
 recover_partition() { CLI_TIMEOUT=90 run_cli partition recover --yes; is_cluster_ready; }
 has_outcome() { grep -q 'which will not run' logs/key-*.log || is_answered marek/note; }
