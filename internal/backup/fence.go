@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -59,14 +60,14 @@ func reapplyHolds(ctx context.Context, keys KeyService, fencer Fencer, isOutside
 }
 
 // repeatForUsers repeats command for the users for whom it fails with a transient error,
-// until ctx ends. It always does before this node learns of a new incarnation.
+// until ctx ends. It always does before this node learns of a new incarnation. A fenced user needs no command.
 func repeatForUsers(ctx context.Context, users []wire.StorageID, command func(context.Context, []wire.StorageID) []error) error {
 	for ; ; time.Sleep(retryDelay) {
 		var failedUsers []wire.StorageID
 		for index, err := range command(ctx, users) {
 			if wire.IsTransient(err) && ctx.Err() == nil {
 				failedUsers = append(failedUsers, users[index])
-			} else if err != nil {
+			} else if err != nil && !errors.Is(err, wire.ErrErased) {
 				return err
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -24,5 +25,25 @@ func TestRestoreRepeatsFencesAfterTransientErrors(t *testing.T) {
 		if err := repeatForUsers(t.Context(), []wire.StorageID{{1}, {2}}, fencer.Fence); !errors.Is(err, expected) {
 			t.Errorf("error = %v, expected %v", err, expected)
 		}
+	}
+}
+
+// releasedUserState lists one released user, whose partition has the fence.
+type releasedUserState struct {
+	KeyService
+	Fencer
+}
+
+func (releasedUserState) ListHeld(context.Context, string) (keyapi.HeldPage, error) {
+	return keyapi.HeldPage{Released: []wire.StorageID{{1}}}, nil
+}
+
+func (releasedUserState) SetHolds(context.Context, []wire.StorageID, bool, uint64) []error {
+	return []error{wire.ErrErased}
+}
+
+func TestReleaseOfAnErasedUserFailsNoRecovery(t *testing.T) {
+	if err := reapplyHolds(t.Context(), releasedUserState{}, releasedUserState{}, func(wire.StorageID) bool { return false }); err != nil {
+		t.Errorf("error = %v, expected none", err)
 	}
 }
