@@ -70,6 +70,8 @@ type taskKey struct {
 	users     wire.Range
 	// backupID distinguishes the checks of several backups by one prune.
 	backupID string
+	// returnedIncarnation distinguishes the merges of one recovery, whose results may not all have been fetched.
+	returnedIncarnation uint64
 }
 
 type taskRun struct {
@@ -109,7 +111,10 @@ func (w *Worker) Stop() {
 }
 
 func (w *Worker) handleTask(_ context.Context, _ transport.Peer, task Task) (TaskResult, error) {
-	key := taskKey{task.JobID, task.Kind, task.Partition, task.Range, task.BackupID}
+	key := taskKey{jobID: task.JobID, kind: task.Kind, partition: task.Partition, users: task.Range, backupID: task.BackupID}
+	if task.Returned != nil {
+		key.returnedIncarnation = task.Returned.IncarnationOrder
+	}
 	run, err := w.startOrRenewTask(key, task)
 	if err != nil {
 		return TaskResult{}, err
@@ -117,9 +122,8 @@ func (w *Worker) handleTask(_ context.Context, _ transport.Peer, task Task) (Tas
 	result := TaskResult{IsRunning: true}
 	select {
 	case <-run.done:
-		if result, err = run.result, run.err; err != nil {
-			w.discardTask(key, run)
-		}
+		result, err = run.result, run.err
+		w.discardTask(key, run) // A later step of the job may have the same key.
 	case <-time.After(taskPollTimeout):
 		result.IsQueued, result.DoneFraction = run.files.isQueued.Load(), run.files.doneFraction.Load()
 	}
