@@ -321,6 +321,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-43: the end of a migration counts as a change of settings in `returned recover`](RESTORE-43-migration-state-in-settings.md)
 - [RESTORE-44: a user who was held, released and erased blocked every recovery](RESTORE-44-erased-formerly-held-user.md)
 - [RESTORE-45: `returned recover` merged only the later of two incarnations](RESTORE-45-cached-task-result.md)
+- [RESTORE-46: `restore --all` undid the requests of its first seconds](RESTORE-46-start-after-assessment.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

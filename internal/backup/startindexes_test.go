@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"testing"
@@ -16,6 +17,8 @@ const testStartIndex = 42
 type startIndexCluster struct {
 	*testCluster
 	saved JobState
+	// savedBeforeAssessment is saved at the first call of RecreateLostPartitions.
+	savedBeforeAssessment *JobState
 }
 
 type startIndexTarget struct{ export.Target }
@@ -24,11 +27,15 @@ func (startIndexTarget) RecordDeletions(context.Context, wire.Range) (uint64, er
 	return testStartIndex, nil
 }
 
-func (c *startIndexCluster) UseRestoreTarget(ctx context.Context, _ wire.PartitionID, use func(context.Context, export.Target) error) error {
+func (c *startIndexCluster) UseRestoreTarget(ctx context.Context, partition wire.PartitionID, use func(context.Context, export.Target) error) error {
+	if partition == 1 {
+		return wire.ErrUnavailable
+	}
 	return use(ctx, startIndexTarget{})
 }
 
 func (c *startIndexCluster) RecreateLostPartitions(context.Context, adminapi.BackupRequest) ([]wire.PartitionID, error) {
+	c.savedBeforeAssessment = cmp.Or(c.savedBeforeAssessment, new(c.saved))
 	return []wire.PartitionID{1}, nil
 }
 
@@ -45,7 +52,12 @@ func TestRestoreSavesItsStartBeforeItReadsTheBackup(t *testing.T) {
 	job := newJob(adminapi.BackupRestore)
 	job.Request.BackupID, job.Request.All, job.Request.DiscardMinority = c.now.Format(idLayout), true, true
 	c.expectError(c.runJob(0, job), "nothing was restored") // The backup does not exist.
-	if expected := (map[wire.Range]uint64{{End: middle}: testStartIndex}); !maps.Equal(c.saved.StartIndexes, expected) {
+	expected := map[wire.Range]uint64{{End: middle}: testStartIndex}
+	if !maps.Equal(c.saved.StartIndexes, expected) {
 		t.Errorf("start indexes = %v, expected %v", c.saved.StartIndexes, expected)
+	}
+	// The assessment waits for heartbeats, and clients write meanwhile.
+	if actual := c.savedBeforeAssessment.StartIndexes; !maps.Equal(actual, expected) {
+		t.Errorf("start indexes before the assessment of lost partitions = %v, expected %v", actual, expected)
 	}
 }
