@@ -4,7 +4,6 @@ Testers and developers noted these. None was reproduced with a control.
 
 | Lead | Evidence |
 |---|---|
-| Listings near a change of rules may not be linearizable | A tester's checker rejected four histories. It did not rule out the checker. [OBJECT-43](OBJECT-43-read-with-newer-config.md) came later. |
 | `damage list` says "could not be checked" after the loss of all blob disks and of the blob's backup file | Seen once, for a minute |
 | One user with 100 objects that always fail stops every run of `migrate` | True by reading, and unchanged. The run cannot tell that from an outage of the source. It names each object, exits with 1 and loses nothing, and `--file` leaves the user out. |
 | `audit` may skip the files of returned replicas | No fault: `visitStoredPath` reads them. |

@@ -158,6 +158,7 @@ func (r *userRequest) resolveScannedRecord(ctx context.Context, rules expiryRule
 		current, err := r.storage.Get(ctx, r.keyHandle.StorageID(), stored.Key)
 		defer clear(current.Record.Meta)
 		defer clear(current.Record.Value)
+		opened.isOutdated = !current.Found || current.Record.Revision != stored.Revision
 		if err == nil && len(current.Record.Value) > 0 {
 			err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 				complete, err := envelope.DecryptRecord(userKey, stored.Key, current.Record.Meta, current.Record.Value)

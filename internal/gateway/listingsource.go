@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,8 @@ type listingSource struct {
 	// ctx and rules are those of the scan in progress.
 	ctx   context.Context
 	rules expiryRules
+	// hasOutdatedEntry means that a record of the scan in progress was isOutdated.
+	hasOutdatedEntry atomic.Bool
 }
 
 // scanBatches is a listing.Source.
@@ -33,8 +36,12 @@ func (s *listingSource) scanBatches(ctx context.Context, since storageapi.Partit
 	return func(yield func(listing.Batch, error) bool) {
 		s.ctx = ctx
 		scan := storageapi.Scan{User: s.request.keyHandle.StorageID(), Since: since}
+		s.hasOutdatedEntry.Store(false)
 		first, err := s.scanFirstBatch(&scan)
-		if !first.yieldAndWipe(yield, err) || err != nil || !first.More {
+		hasMorePages := first.More
+		// A scan of several pages is no snapshot either. The next scan of the changes replaces the entry.
+		first.More = hasMorePages || s.hasOutdatedEntry.Load()
+		if !first.yieldAndWipe(yield, err) || err != nil || !hasMorePages {
 			return
 		}
 		ctx, cancel := context.WithCancel(ctx)
@@ -145,6 +152,9 @@ func (s *listingSource) decryptEntry(stored *storageapi.Record) (*listing.Entry,
 		return nil, err
 	}
 	decrypted, err := s.request.resolveScannedRecord(s.ctx, s.rules, stored)
+	if decrypted.isOutdated {
+		s.hasOutdatedEntry.Store(true)
+	}
 	if err != nil || decrypted.DeleteMarker && s.view == listing.ViewObjects {
 		return nil, err
 	}

@@ -117,6 +117,8 @@ type record struct {
 	resolvedAt, lastPassedAt int64
 	// isExpired marks a record that storage still has, and that counts as absent.
 	isExpired bool
+	// isOutdated marks a scanned record that had changed when its tags were read, so its expiry may be wrong.
+	isOutdated bool
 	// isImplicit marks the two versions of a current record with an implicit marker.
 	isImplicit bool
 }

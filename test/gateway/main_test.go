@@ -57,6 +57,7 @@ func TestTwoGateways(t *testing.T) {
 		"versioned expiration":           testExpirationWithVersioning,
 		"delete marker expiration":       testDeleteMarkerExpiration,
 		"rule change races writes":       testRuleChangeRacesWrites,
+		"listing races tag rule":         testListingRacesDeletionsUnderNewTagRule,
 		"hold keeps expired object":      testHoldKeepsExpiredObject,
 		"restore clears expiration":      testRestoreClearsExpiration,
 		"restore keeps settings":         testRestoreKeepsSettings,

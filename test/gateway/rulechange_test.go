@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -40,6 +41,41 @@ func testRuleChangeRacesWrites(t *bucketTest) {
 		}
 		t.requireBody(0, s3.GetObjectInput{Key: &key}, []byte(key))
 	}
+}
+
+// While a tag rule is being applied, a listing reads each record's tags after its scan.
+func testListingRacesDeletionsUnderNewTagRule(t *bucketTest) {
+	const objectCount = 600
+	t.runConcurrently(objectCount, func(index int) error {
+		_, err := t.gateways[index%2].PutObject(t.Context(), &s3.PutObjectInput{Bucket: t.bucket, Key: new(fmt.Sprint(index)), Tagging: new("state=trash")})
+		return err
+	})
+	rules := []types.LifecycleRule{{
+		Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Tag: &types.Tag{Key: new("state"), Value: new("trash")}}, Expiration: expiresNow,
+	}}
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	requests.Go(func() {
+		input := &s3.PutBucketLifecycleConfigurationInput{Bucket: t.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: rules}}
+		if _, err := t.gateways[0].PutBucketLifecycleConfiguration(t.Context(), input); err != nil {
+			t.Error(err)
+		}
+	})
+	for deadline := time.Now().Add(harness.Timeout); ; {
+		if _, err := t.gateways[1].Get(t.Context(), *t.bucket, "0"); harness.GetErrorCode(err) == "NoSuchKey" {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("error = %v, expected the rule to expire the object", err)
+		}
+	}
+	for index := range 32 {
+		requests.Go(func() {
+			if _, err := t.gateways[0].DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: t.bucket, Key: new(fmt.Sprint(index))}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	t.requireTexts("keys under the rule", t.listKeys())
 }
 
 func testHoldKeepsExpiredObject(t *bucketTest) {

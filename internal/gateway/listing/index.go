@@ -24,7 +24,7 @@ type Batch struct {
 	Entries []*Entry
 	// RemovedKeys are the record keys that were deleted or left the view.
 	RemovedKeys []string
-	// More, on the first page, reports that the scan has further pages.
+	// More, on the first page, reports that the scan has further pages, or is for another reason no snapshot.
 	More     bool
 	Position storageapi.PartitionPosition
 	// RuleGenerations, on the first page, names the lifecycle rules that gave the entries their
