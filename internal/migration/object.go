@@ -91,7 +91,7 @@ func (l location) describeResponse(ctx context.Context, received http.Header) (d
 	}
 	document, err := l.readTags(ctx)
 	switch {
-	case hasStatus(err, http.StatusForbidden):
+	case hasStatus(err, http.StatusForbidden) && !l.isTarget && !hasCode(err, codeClockSkew):
 		described.isIncomplete = true
 	case isUnsupported(err) || hasStatus(err, http.StatusNotFound):
 		described.isIncomplete = described.isIncomplete || cmp.Or(received.Get("X-Amz-Tagging-Count"), "0") != "0"

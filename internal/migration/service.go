@@ -19,6 +19,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/liveness"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -169,6 +170,10 @@ func (l location) sendRequest(ctx context.Context, sent request) (*http.Response
 	defer response.Body.Close()
 	failure := &statusError{status: response.StatusCode, isFromTarget: l.isTarget}
 	_ = xml.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(failure) // The status suffices.
+	serverTime, timeErr := http.ParseTime(response.Header.Get("Date"))
+	if sent.method == http.MethodHead && failure.status == http.StatusForbidden && timeErr == nil && wire.CheckClockOffset(time.Since(serverTime)) != nil {
+		failure.Code = codeClockSkew // The response to a HEAD has no body.
+	}
 	if failure.Code == codeClockSkew {
 		l.failedAt.Store(endpointIndex, time.Now())
 	}

@@ -70,3 +70,21 @@ func TestRetryAvoidsAnEndpointWithAWrongClock(t *testing.T) {
 		t.Errorf("error = %v after %d attempts, expected success at the second", err, attemptCount)
 	}
 }
+
+func TestRefusalByAWrongClockIsNotTakenForADenial(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Date", time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat))
+		http.Error(w, "<Error><Code>RequestTimeTooSkewed</Code></Error>", http.StatusForbidden)
+	}))
+	t.Cleanup(server.Close)
+	object := location{bucket: "halina", key: "note", service: &service{
+		endpoints: []url.URL{{Scheme: "http", Host: server.Listener.Addr().String()}},
+		signer:    sigv4.NewSigner("id", "secret", "region"), client: server.Client(),
+	}}
+	if _, err := object.readHeader(t.Context()); !hasCode(err, codeClockSkew) {
+		t.Errorf("HEAD: error = %v, expected %s", err, codeClockSkew)
+	}
+	if _, err := object.describeResponse(t.Context(), http.Header{}); !hasCode(err, codeClockSkew) {
+		t.Errorf("tags: error = %v, expected %s", err, codeClockSkew)
+	}
+}
