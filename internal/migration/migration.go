@@ -119,7 +119,7 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 		return m.result, err
 	}
 	if config.Mode == ModeSync {
-		if err := m.checkSourceHasFile(ctx); err != nil {
+		if err := m.checkSourceHasFile(ctx, users); err != nil {
 			return m.result, err
 		}
 	}

@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/xml"
@@ -103,20 +102,36 @@ func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous 
 	}
 }
 
-// checkSourceHasFile fails if the source has only directory markers, as after the deletion of its files.
-func (m *migration) checkSourceHasFile(ctx context.Context) error {
+// checkSourceHasFile fails if the source, or a list of several users, has no file, as after their deletion.
+func (m *migration) checkSourceHasFile(ctx context.Context, users []sourceUser) error {
+	if m.config.SelectedUserIDs == nil || len(users) == 1 {
+		if hasFile, err := m.source.containsFile(ctx); hasFile || err != nil {
+			return err
+		}
+		return errors.New("the source has only directory markers; nothing was deleted")
+	}
+	// One user may have deleted every object, but a whole batch was more likely removed from the source.
+	for _, user := range users {
+		if hasFile, err := (location{m.source.service, m.source.bucket, user.prefix}).containsFile(ctx); hasFile || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the source has no object for any of the %d users, as below %q; nothing was deleted. To empty such a user, list that one alone", len(users), users[0].prefix)
+}
+
+// containsFile reports whether an object below l is no directory marker.
+func (l location) containsFile(ctx context.Context) (hasFile bool, _ error) {
 	ctx, stopListing := context.WithCancel(ctx)
 	defer stopListing()
-	hasFile := false
-	_, err := m.source.listObjects(ctx, "", func(object listedObject) {
+	_, err := l.listObjects(ctx, "", func(object listedObject) {
 		if hasFile = hasFile || object.isFile(); hasFile {
 			stopListing()
 		}
 	})
 	if hasFile {
-		return nil
+		return true, nil
 	}
-	return cmp.Or(err, errors.New("the source has only directory markers; nothing was deleted"))
+	return false, err
 }
 
 // findEmptiedUsers returns the users of the cluster who came from the source, and are not among

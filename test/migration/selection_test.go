@@ -85,6 +85,19 @@ func TestListWithoutAnySourceObjectFails(t *testing.T) {
 	}
 }
 
+func TestSyncEmptiesNoBatchThatTheSourceHasLost(t *testing.T) {
+	f := startWithNotes(t)
+	batch := f.writeList("halina\nmarek\n")
+	f.expectMigration(migration.Result{Users: 2, CopiedObjects: 2}, batch)
+	f.deleteSource("halina/note")
+	f.deleteSource("marek/note")
+	f.expectRefusal("nothing was deleted", batch, "--sync", "--yes")
+	f.expectNote("halina", "")
+	f.expectNote("marek", "")
+	f.expectMigration(migration.Result{Users: 1, DeletedObjects: 1}, f.writeList("marek\n"), "--sync", "--yes")
+	f.expectNote("marek", "NoSuchKey")
+}
+
 func TestSecondPrefixIsNotCopiedToTheSameUser(t *testing.T) {
 	f := startWithNotes(t)
 	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, f.writeList("u-1\n"), "--map", f.writeMap("olga,u-1\n"))
