@@ -279,6 +279,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-46: a delayed read answered 404 for an object that never expired](OBJECT-46-delayed-read-expires-object.md)
 - [OBJECT-47: a listing judged a version by the tags of its successor](OBJECT-47-tags-of-successor.md)
 - [OBJECT-48: a delayed report of a key node set the cluster time back](OBJECT-48-delayed-clock-report.md)
+- [OBJECT-50: `hold export` omitted a version that expired during its listing](OBJECT-50-export-omits-expiring-version.md)
 - [OBJECT-51: `migrate --check` passed on different tags beside a gateway with a wrong clock](OBJECT-51-check-at-skewed-gateway.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)

@@ -64,16 +64,25 @@ func newHoldExportCommand() *cobra.Command {
 
 // listDistinctHeldVersions sorts by key and time. A hold keeps a version again each time that it leaves a record.
 func listDistinctHeldVersions(ctx context.Context, cluster *client.Client, userID string) (versions []client.HeldVersion, _ error) {
-	isListed := map[string]bool{}
-	for version, err := range cluster.ListHeldVersions(ctx, userID) {
-		if err != nil {
-			return nil, err
+	indexByIdentity := map[string]int{}
+	// The kept versions precede a suspended user's live ones, so a second pass finds those that expired in between.
+	for _, includesLive := range []bool{true, false} {
+		for version, err := range cluster.ListHeldVersions(ctx, userID) {
+			if err != nil {
+				return nil, err
+			} else if version.IsLive && !includesLive {
+				break
+			}
+			identity := version.ID
+			if !version.IsDamaged {
+				identity = fmt.Sprintf("%q", []any{version.Key, version.VersionID, version.LastModified, version.ETag, version.Headers, version.Tags})
+			}
+			if index, isListed := indexByIdentity[identity]; !isListed {
+				indexByIdentity[identity], versions = len(versions), append(versions, version)
+			} else if versions[index].IsLive && !includesLive {
+				versions[index] = version // It has expired since the first pass.
+			}
 		}
-		identity := fmt.Sprintf("%q", []any{version.Key, version.VersionID, version.LastModified, version.ETag, version.Headers, version.Tags})
-		if version.IsDamaged || !isListed[identity] {
-			versions = append(versions, version)
-		}
-		isListed[identity] = true
 	}
 	slices.SortFunc(versions, func(a, b client.HeldVersion) int {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), a.LastModified.Compare(b.LastModified))
