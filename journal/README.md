@@ -181,6 +181,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [ERASE-25: a late DeleteBucket undid a cancellation](ERASE-25-late-delete-bucket.md)
 - [ERASE-26: one 429 kept the photo app example from storing receipts](ERASE-26-example-quota.md)
 - [ERASE-27: `migrate --sync --file` emptied a batch that the source no longer had](ERASE-27-sync-empties-batch.md)
+- [ERASE-28: `erasure cancel --access-key` reported success for a wrong key](ERASE-28-cancel-with-wrong-key.md)
 - [KEY-1: a receipt was issued while copies of moved seal stores opened the user](KEY-1-former-seal-medium.md)
 - [KEY-2: a leader that could not append led for good](KEY-2-leader-that-cannot-append.md)
 - [KEY-3: a leader that alone was cut off never handed over](KEY-3-isolated-leader.md)

@@ -119,7 +119,10 @@ func (o *cancelOptions) isCancelled(schedule *client.Schedule) bool {
 	if o.accessKeyID == "" || schedule.State.HasStarted() {
 		return schedule.State == client.ErasureCancelled
 	}
-	// A cancellation from before one of those requests is not this command's, nor that of its last run.
+	// A cancellation of another key's request, or from before a remaining request, is not this command's, nor that of its last run.
+	if keys := schedule.CancelledAccessKeys; len(schedule.Requests) > 0 && len(keys) > 0 && !slices.Contains(keys, o.accessKeyID) {
+		return false
+	}
 	isLater := func(request client.ScheduledRequest) bool { return request.RequestedAt.After(schedule.CancelledAt) }
 	return !schedule.CancelledAt.IsZero() && (len(schedule.CancelledRequests) > 0 || !slices.ContainsFunc(schedule.Requests, isLater))
 }

@@ -43,6 +43,17 @@ func TestCancellingWithTheWrongKeyFailsDespiteAnEarlierCancellation(t *testing.T
 	f.expectCLI(command, 1, "scheduled")
 }
 
+func TestCancellationOfAnotherKeyIsNotTakenForAnEarlierRun(t *testing.T) {
+	f := startWithUsers(t, "halina")
+	command := "erasure cancel halina --access-key "
+	cancelledKey, remainingKey := f.scheduleWithNewKey("halina"), f.scheduleWithNewKey("halina")
+	f.expectCLI(command+cancelledKey, 0, "scheduled")
+	f.expectCLI(command+cancelledKey, 0, "scheduled")
+	unusedKey, _ := f.newKey("erase")
+	f.expectCLI(command+unusedKey.ID, 1, "were not cancelled")
+	f.expectCLI(command+remainingKey[:len(remainingKey)-1], 1, "were not cancelled")
+}
+
 func TestScheduledErasureOfUnknownIDBlocksItsCreation(t *testing.T) {
 	f := startWithUsers(t, "halina")
 	f.RunCLI("policy", "--minimum-erasure-delay", "1h")

@@ -23,6 +23,8 @@ type user struct {
 	id string
 	// existed is false for an ID that only erasure requests have named.
 	existed, isErased, isHeld, wasCancelled bool
+	// cancelledKeyIDs have had a request cancelled.
+	cancelledKeyIDs []string
 	// requests holds the waiting erasure requests by access key ID.
 	requests map[string]erasureRequest
 

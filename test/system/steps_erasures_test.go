@@ -106,7 +106,12 @@ func deleteBucket(r *run) {
 
 func (m *model) cancelRequests(u *user, accessKeyIDs ...string) {
 	requestCount := len(u.requests)
-	maps.DeleteFunc(u.requests, func(id string, _ erasureRequest) bool { return slices.Contains(accessKeyIDs, id) })
+	for _, id := range accessKeyIDs {
+		if _, isRequested := u.requests[id]; isRequested {
+			u.cancelledKeyIDs = append(slices.Clip(u.cancelledKeyIDs), id)
+			delete(u.requests, id)
+		}
+	}
 	if len(u.requests) < requestCount {
 		u.wasCancelled = true
 		m.eventCounts["erasure_cancelled"]++
@@ -119,7 +124,8 @@ func cancelOneRequest(r *run) {
 	if key == r.supportKey {
 		r.runCLIWithKey(key, getExitCode(isScheduled(u)), "erasure cancel", u.id)
 	} else {
-		r.runCLI(getExitCode(!u.wasCancelled), "erasure cancel", u.id, "--access-key", key.id)
+		isWrongKey := len(u.requests) > 0 && !slices.Contains(u.cancelledKeyIDs, key.id)
+		r.runCLI(getExitCode(!u.wasCancelled || isWrongKey), "erasure cancel", u.id, "--access-key", key.id)
 	}
 }
 

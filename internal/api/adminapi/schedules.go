@@ -25,6 +25,8 @@ type Schedule struct {
 	// Requests have not been cancelled. They remain listed once the erasure has started.
 	Requests    []ScheduledRequest `json:"requests,omitempty"`
 	CancelledAt time.Time          `json:"cancelled_at,omitzero"`
+	// CancelledAccessKeys have had a request cancelled. Cancellations before cluster version 4 are missing.
+	CancelledAccessKeys []string `json:"cancelled_access_keys,omitempty"`
 	// IsHoldPending means that the hold already stops erasures, but has not reached the user's partition.
 	IsHoldPending bool `json:"hold_pending,omitempty"`
 

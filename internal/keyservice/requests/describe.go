@@ -14,8 +14,8 @@ import (
 func describeRecord(subject wire.Subject, record *schedule.Record) keyapi.Schedule {
 	described := keyapi.Schedule{IsClosed: record.IsClosed(), CancelledClosure: record.CancelledClosure, Schedule: adminapi.Schedule{
 		Erasure:     adminapi.Erasure{Subject: hex.EncodeToString(subject[:]), State: adminapi.ErasureNotRequested, DueAt: convertTime(record.GetDueMillis())},
-		CancelledAt: convertTime(record.CancelledAtMillis),
-		IsHeld:      record.IsHeld(), HeldAt: convertTime(record.Hold.SetAtMillis), ReleasedAt: convertTime(record.Hold.ReleasedAtMillis),
+		CancelledAt: convertTime(record.CancelledAtMillis), CancelledAccessKeys: record.CancelledKeyIDs,
+		IsHeld: record.IsHeld(), HeldAt: convertTime(record.Hold.SetAtMillis), ReleasedAt: convertTime(record.Hold.ReleasedAtMillis),
 	}}
 	described.IsSuspended, described.IsHoldPending = record.IsSuspended(), record.IsHoldPending()
 	for _, request := range record.Requests {

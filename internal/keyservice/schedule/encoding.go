@@ -21,10 +21,16 @@ func (r *Record) AppendTo(buffer []byte) []byte {
 		buffer = wire.AppendUvarint(append(buffer, r.Hold.StorageID[:]...), uint64(r.Hold.ReleasedAtMillis))
 		buffer = wire.AppendUvarint(buffer, r.Hold.UnconfirmedPosition)
 	}
-	// A record without a suspension keeps the encoding of wire.ClusterVersion2.
-	if r.GetSuspensionPosition() != 0 {
+	// A record without a suspension or CancelledKeyIDs keeps the encoding of wire.ClusterVersion2.
+	if r.GetSuspensionPosition() != 0 || len(r.CancelledKeyIDs) > 0 {
 		for _, request := range r.Requests {
 			buffer = wire.AppendUvarint(buffer, request.SuspensionPosition)
+		}
+	}
+	if len(r.CancelledKeyIDs) > 0 {
+		buffer = wire.AppendUvarint(buffer, uint64(len(r.CancelledKeyIDs)))
+		for _, accessKeyID := range r.CancelledKeyIDs {
+			buffer = wire.AppendString(buffer, accessKeyID)
 		}
 	}
 	return buffer
@@ -47,6 +53,11 @@ func DecodeRecord(encoded []byte) (record Record, err error) {
 	if decoder.Remaining() > 0 {
 		for index := range record.Requests {
 			record.Requests[index].SuspensionPosition = decoder.Uvarint()
+		}
+	}
+	if decoder.Remaining() > 0 {
+		for range decoder.Count(1) {
+			record.CancelledKeyIDs = append(record.CancelledKeyIDs, decoder.Text())
 		}
 	}
 	if decoder.Finish() != nil {

@@ -39,7 +39,9 @@ type Record struct {
 	CancelledAtMillis int64
 	// CancelledClosure is the largest Request.Closure that was cancelled.
 	CancelledClosure uint64
-	Hold             Hold
+	// CancelledKeyIDs are the access keys whose requests were cancelled at wire.ClusterVersion4 or later.
+	CancelledKeyIDs []string
+	Hold            Hold
 	// IsStarted means that the user has a tombstone. The record no longer changes.
 	IsStarted bool
 }
@@ -123,12 +125,15 @@ func (r *Record) AddRequest(added Request) bool {
 
 // CancelRequests drops the request of accessKeyID, or all if that is empty, and
 // reports whether there was one.
-func (r *Record) CancelRequests(accessKeyID string, nowMillis int64) bool {
+func (r *Record) CancelRequests(accessKeyID string, nowMillis int64, version wire.ClusterVersion) bool {
 	previousCount := len(r.Requests)
 	r.Requests = slices.DeleteFunc(slices.Clone(r.Requests), func(request Request) bool {
 		isCancelled := accessKeyID == "" || request.AccessKeyID == accessKeyID
 		if isCancelled {
 			r.CancelledAtMillis, r.CancelledClosure = nowMillis, max(r.CancelledClosure, request.Closure)
+		}
+		if isCancelled && version >= wire.ClusterVersion4 && !slices.Contains(r.CancelledKeyIDs, request.AccessKeyID) {
+			r.CancelledKeyIDs = append(slices.Clip(r.CancelledKeyIDs), request.AccessKeyID)
 		}
 		return isCancelled
 	})

@@ -3,6 +3,7 @@ package schedule
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,7 +80,7 @@ func TestRecordSurvivesEncodingAndRefusesTruncation(t *testing.T) {
 	var record Record
 	record.AddRequest(Request{AccessKeyID: "a", RequestedAtMillis: 1, DueAtMillis: 20})
 	record.AddRequest(Request{AccessKeyID: "b", RequestedAtMillis: 2, DueAtMillis: 10, Closure: 7})
-	record.CancelRequests("b", 3)
+	record.CancelRequests("b", 3, wire.ClusterVersion3)
 	record.ChangeHold(true, wire.StorageID{4}, 5, 6)
 	record.ChangeHold(false, wire.StorageID{4}, 8, 9)
 	if record.GetStartMillis() != 20 || record.IsClosed() || record.CancelledClosure != 7 {
@@ -92,6 +93,14 @@ func TestRecordSurvivesEncodingAndRefusesTruncation(t *testing.T) {
 	for length := range encoded {
 		if _, err := DecodeRecord(encoded[:length]); !errors.Is(err, wire.ErrCorrupt) {
 			t.Errorf("error for %d bytes = %v, expected %v", length, err, wire.ErrCorrupt)
+		}
+	}
+	record.AddRequest(Request{AccessKeyID: "b", RequestedAtMillis: 10, DueAtMillis: 30})
+	for index, expected := range [][]string{{"b"}, {"b", "a"}} {
+		record.CancelRequests(expected[index], 11, wire.ClusterVersion4)
+		decoded, err := DecodeRecord(record.AppendTo(nil))
+		if err != nil || !slices.Equal(decoded.CancelledKeyIDs, expected) || !slices.Equal(decoded.Requests, record.Requests) {
+			t.Errorf("decoded %+v, %v, expected %+v with the cancelled keys %v", decoded, err, record, expected)
 		}
 	}
 }

@@ -114,7 +114,7 @@ func (c *CancelErasures) apply(tx *transaction) (any, error) {
 		requesterID = actorID
 	}
 	return c.changeRecords(tx, adminapi.EventErasureCancelled, func(record *schedule.Record, _ ScheduleTarget) bool {
-		return record.CancelRequests(requesterID, c.AtMillis)
+		return record.CancelRequests(requesterID, c.AtMillis, tx.next.Version)
 	})
 }
 
