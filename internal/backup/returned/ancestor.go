@@ -5,6 +5,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // Ancestor describes the first contents of a partition that a backup has copied.
@@ -26,6 +27,11 @@ func (m *Merge) checkNewer(d *difference) error {
 	return m.History.checkNewer(d)
 }
 
+// readChangeMarker returns the state of the marker for export.NewChangeID(key, supersedes).
+func (m *Merge) readChangeMarker(user wire.StorageID, key []byte, supersedes bool) (export.ObjectState, error) {
+	return m.Target.ReadObjectState(user, export.NewChangeMarkerKey(m.PartitionBase.BackupID, export.NewChangeID(key, supersedes)))
+}
+
 // compareWithAncestor requires that the returned copy is newer than ancestor, and that nothing has changed between that and the backup.
 func (m *Merge) compareWithAncestor(d *difference, ancestor Ancestor) error {
 	history := History{Replica: m.Replica, IsNewestOfMajority: m.IsNewestOfMajority, PartitionBase: ancestor.Base, ReplicaBase: m.ReplicaBase}
@@ -41,11 +47,13 @@ func (m *Merge) compareWithAncestor(d *difference, ancestor Ancestor) error {
 	// A change of any version that has an ID leaves the others, whereas a change of an upload supersedes its parts.
 	isUpload := storageapi.IsUploadKey(d.key)
 	for _, supersedes := range []bool{isUpload, !isUpload} {
-		marker, err := m.Target.ReadObjectState(d.user, export.NewChangeMarkerKey(m.PartitionBase.BackupID, export.NewChangeID(d.key, supersedes)))
+		marker, err := m.readChangeMarker(d.user, d.key, supersedes)
 		if err != nil || !marker.KnowsChangesAfter(storageapi.GetEntryIndex(m.PartitionBase.Revision)) {
 			return export.ErrUnordered
 		} else if len(marker.Records) > 0 {
-			return requireProof(supersedes && !d.mayHaveVersionIDs, errChanged)
+			// The change may also have been the merge of an older returned copy.
+			merged, err := m.readChangeMarker(d.user, newProvenancePrefix(d.key[:min(len(d.key), storageapi.ObjectIDBytes)]), false)
+			return requireProof(supersedes && !d.mayHaveVersionIDs && err == nil && len(merged.Records) == 0, errChanged)
 		}
 	}
 	// An omitted write would be among the partition's first contents.

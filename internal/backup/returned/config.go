@@ -56,8 +56,8 @@ func (m *Merge) compareSettings(item *export.Item, returned, current export.Conf
 	}
 	if err := errors.Join(markerErr, err); err != nil {
 		return err
-	} else if len(marker.Records) > 0 {
-		return errChanged
+	} else if len(marker.Records) > 0 && marker.Records[0].Expiry.GetRecoveredRevision() == 0 {
+		return errChanged // A marker from recordDeletions describes the returned config, and not the partition's.
 	}
 	d := difference{
 		user: item.User, returned: getReturnedRevision(&item.Record), stored: storedRevision,

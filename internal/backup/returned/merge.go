@@ -56,7 +56,7 @@ type Merge struct {
 	StartIndex uint64
 	// TombstoneHorizon is the index up to which the replica may have purged its deletions, or unknownHorizon.
 	TombstoneHorizon uint64
-	// IsDryRun counts without writing.
+	// IsDryRun counts without changing any object. It records deletions too, because the replica is discarded next.
 	IsDryRun bool
 	// IsVersionedByDefault is wire.ClusterSettings.Versioning.
 	IsVersionedByDefault bool
@@ -131,16 +131,25 @@ func isSameObject(left, right *export.Item) bool {
 	return left.User == right.User && bytes.Equal(getObjectID(left), getObjectID(right))
 }
 
-// mergeItems merges a config, a retained record, or the records and deletions of one object. It stores the records
-// of an object that was changed later as retained records, because that change would have retained them if the user is held.
+// mergeItems merges a config, a retained record, or the records and deletions of one object.
 func (m *Merge) mergeItems(ctx context.Context, items []*export.Item) error {
 	if !slices.ContainsFunc(items, func(item *export.Item) bool { return !m.isInBackup(item.User, getReturnedRevision(&item.Record)) }) {
 		return errSuperseded
 	}
 	outcome := m.mergeWithRetries(ctx, items, m)
-	if !errors.Is(outcome, errChanged) || items[0].Kind != export.KindRecord || !m.Target.IsHeld(items[0].User) {
-		return outcome
+	if errors.Is(outcome, errChanged) && items[0].Kind == export.KindRecord && m.Target.IsHeld(items[0].User) {
+		outcome = m.retainRecords(ctx, items)
 	}
+	if outcome == nil && !m.IsDryRun || slices.Contains([]error{errIdentical, errSuperseded, errRecovered, errChanged}, outcome) {
+		return cmp.Or(m.recordDeletions(ctx, items), outcome)
+	}
+	return outcome
+}
+
+// retainRecords stores the records of a held user's object that was changed later as retained records, because
+// that change would have retained them. It returns errChanged if it stores none.
+func (m *Merge) retainRecords(ctx context.Context, items []*export.Item) error {
+	outcome := errChanged
 	current, err := m.readObject(ctx, items[0])
 	if err != nil {
 		return err

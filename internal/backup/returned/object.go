@@ -33,8 +33,8 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 	if first.Kind == export.KindRetained && !m.Target.IsHeld(first.User) {
 		return errSuperseded // The partition would delete the record again.
 	}
-	state, stateErr := m.Target.ReadObjectState(first.User, getObjectID(first))
 	filledIndex, indexErr := m.getBaseIndex(first.User)
+	state, stateErr := m.readObjectState(items, filledIndex)
 	current, err := m.readObject(ctx, first)
 	if err := cmp.Or(stateErr, indexErr, err); err != nil {
 		return err
@@ -70,6 +70,9 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 	}
 	if err := plan.buildCommit(m.continuesSource(first.User)); err != nil || m.IsDryRun {
 		return err
+	}
+	if !plan.commit.IsInternal && first.Kind == export.KindRecord {
+		plan.commit.Mutations = append(plan.commit.Mutations, m.getProvenance(items).newMarker(plan.id))
 	}
 	if err := m.commitPlan(ctx, &plan); err != nil || !errors.Is(outcome, errChanged) {
 		return err

@@ -56,6 +56,8 @@ type difference struct {
 	isObjectDeletion bool
 	// mayHaveVersionIDs is false if the returned copy has at most the null version.
 	mayHaveVersionIDs bool
+	// replacesNullVersion means that neither copy has any other version, and that a client wrote or deleted the returned one.
+	replacesNullVersion bool
 }
 
 type orderChecker interface {
@@ -89,7 +91,7 @@ func (h *History) checkNewer(d *difference) (err error) {
 		return errSuperseded
 	case source.Position.Incarnation < h.Replica.IncarnationOrder:
 		err = h.compareLaterIncarnation(d, source)
-	case d.recovered >= d.returned:
+	case d.recovered >= d.returned && (d.recovered != precedingRevision || !d.replacesNullVersion):
 		return requireProof(d.recovered == d.returned, errSuperseded)
 	case h.PartitionBase.BackupID != "":
 		err = h.compareWithBackup(d, source)
@@ -156,14 +158,17 @@ func (h *History) compareLaterIncarnation(d *difference, source storageapi.FillS
 	isFromSurvivor := base.BackupID == ""
 	includesSource := (isSameBackup || includesPosition(replicaSource, source)) && !base.isInexact(d.user) && (!base.IsActive || !base.HasLeftovers)
 	isExact := !h.PartitionBase.isInexact(d.user)
+	// The partition may also have recovered a change, from a replica of the source, that this replica never had.
+	includesRecovered := d.recovered == 0 || !isFromSurvivor && includesSource && storageapi.GetEntryIndex(d.recovered) <= replicaSource.Position.Index
 	switch {
 	case d.returned != storageapi.InitialRevision && (!isFromSurvivor || d.returned > base.EndRevision):
 		// A copy that was written over older contents lacks the versions in between.
-		return requireProof(includesSource || !d.existsInPartition || replicaSource.Position.Incarnation > source.Position.Incarnation, nil)
+		includesStored := includesSource || !d.existsInPartition || replicaSource.Position.Incarnation > source.Position.Incarnation
+		return requireProof(includesStored && (includesRecovered || d.replacesNullVersion && d.recovered != unorderedRevision), nil)
 	case isExact && (isSameBackup || includesPosition(source, replicaSource)):
 		return errSuperseded
 	default:
-		return requireProof(includesSource, nil)
+		return requireProof(includesSource && includesRecovered, nil)
 	}
 }
 

@@ -95,3 +95,48 @@ func TestAncestryWithoutWritesOrdersOnlyMissingObjects(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterIncarnationUndoesNoRecoveredChange(t *testing.T) {
+	recovered := newRevision(150)
+	for name, c := range map[string]struct {
+		stored, returned  string
+		recoveredRevision storageapi.Revision
+		replicaBaseIndex  uint64
+		expected          error
+	}{
+		"version beside a recovered one":       {"=2 1", "=3 1", recovered, 100, export.ErrUnordered},
+		"version that a recovery deleted":      {"=-1 -1", "=3 1", recovered, 100, export.ErrUnordered},
+		"null version over a version":          {"=2", "=0", recovered, 100, export.ErrUnordered},
+		"null version over no label":           {"=?2", "=0", recovered, 100, export.ErrUnordered},
+		"version over a null version":          {"=0", "=3", recovered, 100, export.ErrUnordered},
+		"tags of an overwritten null version":  {"=0", "=t0", recovered, 100, export.ErrUnordered},
+		"expiry of an overwritten version":     {"=0", "=e-0", recovered, 100, export.ErrUnordered},
+		"write over a deletion in another log": {"=-0", "=0", unorderedRevision, 100, export.ErrUnordered},
+		"copy from before the recovered one":   {"=0", "=o0", recovered, 120, export.ErrUnordered},
+		"unchanged copy":                       {"=2 1", "=o1", recovered, 100, errSuperseded},
+		"unversioned write":                    {"=0", "=0", recovered, 100, nil},
+		"unversioned deletion":                 {"=0", "=-0", recovered, 100, nil},
+		"unversioned write over a deletion":    {"=-0", "=0", recovered, 100, nil},
+		"backup with the recovered change":     {"=2 1", "=3 1", recovered, 150, nil},
+	} {
+		state, current := export.ObjectState{Index: 50, Records: parseRecords(c.stored, 5, 20)}, map[string]storageapi.Record{}
+		for index := range state.Records {
+			record := &state.Records[index]
+			if record.Expiry.PayloadRevision = storageapi.NewRecoveredRevision(c.recoveredRevision); !record.Deleted {
+				current[string(record.Key)] = *record
+			}
+		}
+		var items []*export.Item
+		for _, record := range parseRecords(c.returned, 5, 30) {
+			if record.Revision == newRevision(5) {
+				record.Expiry.PayloadRevision = storageapi.InitialRevision
+			}
+			items = append(items, &export.Item{Kind: export.KindRecord, Record: record})
+		}
+		history := History{PartitionBase: newBase("a", 2, 100), ReplicaBase: newBase("b", 2, c.replicaBaseIndex), Replica: placement.ReturnedReplica{IncarnationOrder: 2}}
+		err := groupUnits(items, &state)[""].planChanges(&comparison{current: current, state: &state, filledIndex: 10, order: &history, mayBeVersioned: true})
+		if !errors.Is(err, c.expected) {
+			t.Errorf("%s: error = %v, expected %v", name, err, c.expected)
+		}
+	}
+}

@@ -118,6 +118,7 @@ func (u *unit) planChanges(c *comparison) error {
 	}
 	d := u.describeDifference(c.filledIndex)
 	d.mayHaveVersionIDs = slices.ContainsFunc(u.returned, c.mayHaveVersionID)
+	d.replacesNullVersion = u.replacesNullVersion(c)
 	orderErr := c.order.checkNewer(&d)
 	if errors.Is(orderErr, errSuperseded) || u.returned[0].Kind == export.KindRetained {
 		// A retained record replaces nothing, so it needs no proof.
@@ -133,6 +134,17 @@ func (u *unit) planChanges(c *comparison) error {
 		err = u.mergeVersions(c)
 	}
 	return cmp.Or(err, requireProof(c.state.TombstoneHorizon == 0 || c.state.KnowsChangesAfter(c.filledIndex), orderErr))
+}
+
+// replacesNullVersion returns difference.replacesNullVersion. A change of tags, which only a label shows, is no write.
+func (u *unit) replacesNullVersion(c *comparison) bool {
+	returned := export.ParseVersion(u.returned[0].Record)
+	isWrite := !returned.Deleted && returned.HasLabel && returned.Label.ID.IsNull() && returned.Label.TagChangeCount == 0
+	isDeletion := returned.Deleted && returned.Expiry.PayloadRevision == 0
+	return len(u.returned) == 1 && returned.IsCurrent() && returned.IsChangedAfter(0) && (isWrite || isDeletion) &&
+		!slices.ContainsFunc(u.replaced, func(record storageapi.Record) bool {
+			return !storageapi.IsHeadKey(record.Key) || c.mayHaveVersionID(&export.Item{Record: record})
+		})
 }
 
 // excludeChangedParts keeps the parts that a client has changed since the fill as they are. It returns
@@ -168,7 +180,8 @@ func (u *unit) listVersionDeletions() (deletions []storageapi.Mutation) {
 
 // isWrittenAfter reports whether a client or a merge has changed the partition's copy in an entry after index.
 func (u *unit) isWrittenAfter(index uint64) bool {
+	returned := u.describeDifference(0).returned
 	return slices.ContainsFunc(u.stored, func(record *storageapi.Record) bool {
-		return record.IsChangedAfter(index) || record.Expiry.GetRecoveredRevision() != 0 && storageapi.GetEntryIndex(record.Revision) > index
+		return record.IsChangedAfter(index) || record.Expiry.GetRecoveredRevision() == returned && storageapi.GetEntryIndex(record.Revision) > index
 	})
 }

@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+// stopAndWriteBarrier stops one of three storage nodes. Both of the others then have every earlier and later write.
+func (d *dataset) stopAndWriteBarrier(stopped *harness.Node) {
+	harness.WaitUntil(d.t, "the cluster is healthy", d.CheckRepaired)
+	stopped.Stop()
+	harness.WaitUntil(d.t, "a tombstone is written", func() error {
+		_, err := d.s3.DeleteObject(d.t.Context(), &s3.DeleteObjectInput{Bucket: &d.userIDs[0], Key: new("barrier")})
+		return err
+	})
+}
+
+func TestLateReturnedReplicaUndoesNoDeletionOfADiscardedOne(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 2)
+	userID, versionedID, nodes := d.userIDs[0], d.userIDs[1], d.ListNodes(wire.RoleStorage)
+	d.enableVersioning(versionedID)
+	backup := d.createBackup()
+	d.putObject(userID, "deleted", noteBytes)
+	d.putObject(versionedID, "diary", noteBytes)
+	versionID := d.listVersionIDs(versionedID, "diary")[0]
+	d.stopAndWriteBarrier(nodes[0])
+	d.StartNodes(nodes[0])
+	d.stopAndWriteBarrier(nodes[2])
+	d.deleteObject(objectPath{userID, "deleted"})
+	d.deleteVersion(versionedID, "diary", versionID)
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+	d.putObject(versionedID, "diary", noteBytes)
+
+	// Only deletions of absent records differ, so discard needs no recover.
+	d.remountInTurn(remount, nodes[0])
+	d.RunCLI("partition", "returned", "discard", "--yes")
+	d.waitForReturnedNodes(0)
+	d.remountInTurn(remount, nodes[2])
+	d.expectReturnedFailure("that may have been changed or deleted later", "recover")
+	d.checkObjects()
+	if ids := d.listVersionIDs(versionedID, "diary"); slices.Contains(ids, versionID) {
+		t.Errorf("versions of diary = %v, expected none with the deleted ID %s", ids, versionID)
+	}
+}
+
+func TestRecoveredWriteOfAnEarlierIncarnationHidesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 1)
+	userID, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
+	var remount func(...*harness.Node)
+	suffixes := []string{".first", ".second"}
+	for _, suffix := range suffixes {
+		backup := d.createBackup()
+		d.stopAndWriteBarrier(nodes[2])
+		d.putObject(userID, "diary", noteBytes)
+		remount = d.unmountDataDirectories(nodes...)
+		harness.RequireNoError(t, os.Rename(nodes[0].DataDirectory+".unmounted", nodes[0].DataDirectory+suffix))
+		for _, node := range nodes[1:] {
+			harness.RequireNoError(t, os.RemoveAll(node.DataDirectory+".unmounted"))
+		}
+		d.restoreLostPartitions(backup)
+		harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+	}
+	for _, suffix := range suffixes {
+		harness.RequireNoError(t, os.Rename(nodes[0].DataDirectory+suffix, nodes[0].DataDirectory+".unmounted"))
+		d.remountInTurn(remount, nodes[0])
+		d.RunCLI("partition", "returned", "recover", "--yes")
+		d.RunCLI("partition", "returned", "discard", "--yes")
+		d.waitForReturnedNodes(0)
+	}
+	d.checkObjects()
+}
