@@ -44,7 +44,7 @@ func (x *exchange) findSessionKey(id, token string) (*wire.AccessKey, error) {
 	if err != nil || session.AccessKeyID != id {
 		return nil, errInvalidToken
 	}
-	if x.receivedAt.Unix() > session.ExpiresAt {
+	if x.getGrantTime().Unix() > session.ExpiresAt {
 		return nil, errExpiredToken
 	}
 	parent, err := x.findAccessKey(session.ParentKeyID, "")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -44,7 +45,11 @@ func (x *exchange) authenticate() (err error) {
 	if x.legacyAuthorization != nil {
 		return x.authenticateLegacyURL()
 	}
-	if x.authorization, err = sigv4.ParseAuthorization(x.request.Headers, x.query, x.receivedAt); err != nil {
+	now := x.receivedAt
+	if x.getHeader("authorization") == "" {
+		now = x.getGrantTime()
+	}
+	if x.authorization, err = sigv4.ParseAuthorization(x.request.Headers, x.query, now); err != nil {
 		return err
 	}
 	if x.authorization.IsForSTS && x.operationName != assumeRoleOperationName {
@@ -86,11 +91,19 @@ func (x *exchange) authenticateLegacyURL() error {
 			message.Headers = append(message.Headers, header)
 		}
 	}
-	if err := x.legacyAuthorization.Verify(accessKey.Secret, message, x.receivedAt); err != nil {
+	if err := x.legacyAuthorization.Verify(accessKey.Secret, message, x.getGrantTime()); err != nil {
 		return err
 	}
 	x.accessKey, x.payloadHash = accessKey, sigv4.UnsignedPayload
 	return x.addQueryHeaders()
+}
+
+// getGrantTime returns Config.GetGrantTime as of the request's arrival.
+func (x *exchange) getGrantTime() time.Time {
+	if getTime := x.handler.config.GetGrantTime; getTime != nil {
+		return getTime().Add(-time.Since(x.receivedAt))
+	}
+	return x.receivedAt
 }
 
 func (x *exchange) findSessionToken() string {

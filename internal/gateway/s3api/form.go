@@ -111,7 +111,7 @@ func (x *exchange) authenticateForm() (err error) {
 	if f.policy, err = formpolicy.Parse(f.getField("policy")); err != nil {
 		return errInvalidPolicy.WithMessage("Invalid policy: %v.", err)
 	}
-	switch remaining := f.policy.ExpiresAt.Sub(x.receivedAt); {
+	switch remaining := f.policy.ExpiresAt.Sub(x.getGrantTime()); {
 	case remaining < 0:
 		return ErrAccessDenied.WithMessage("The policy has expired.")
 	case remaining > sigv4.MaxPresignedExpiry+sigv4.MaxClockSkew:

@@ -32,6 +32,8 @@ type Config struct {
 	TLSCertificateFile, TLSKeyFile string
 	// IsReady decides the answer of /readyz. Nil means always ready.
 	IsReady func() bool
+	// GetGrantTime returns the time by which presigned URLs, forms and temporary credentials expire. Nil selects the local time.
+	GetGrantTime func() time.Time
 	// CheckWritable, unless it is nil, returns the error with which S3 operations other than reads are refused.
 	CheckWritable func() error
 	// DrainDelay is how long a stopping server still accepts connections while
