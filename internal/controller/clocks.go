@@ -46,6 +46,30 @@ func (l *leader) getClusterTime() time.Time {
 	return time.Now().UTC()
 }
 
+// listGatewayContacts returns the latest contact of each gateway that is up.
+func (l *leader) listGatewayContacts() (gateways []contact) {
+	contacts, now := l.contacts.copyContacts(), time.Now()
+	l.machine.read(func() {
+		for id, node := range l.machine.topology.Nodes {
+			if node.Role == wire.RoleGateway && !node.IsRemoved && contacts[id].isUp(now) {
+				gateways = append(gateways, contacts[id])
+			}
+		}
+	})
+	return gateways
+}
+
+// confirmsClusterTime reports whether at least half of gateways, and at least one, are ready and have the cluster time.
+func confirmsClusterTime(gateways []contact) bool {
+	var agreeingCount int
+	for _, gateway := range gateways {
+		if gateway.ClockOffsetSeconds == 0 && !gateway.IsUnready {
+			agreeingCount++
+		}
+	}
+	return agreeingCount > 0 && 2*agreeingCount >= len(gateways)
+}
+
 // moveLeadersOffWrongClock hands over this node's leaderships if its clock is wrong. As a leader it
 // would reject the other nodes' certificates, issue invalid ones, and date receipts wrongly.
 func (c *Controller) moveLeadersOffWrongClock(members []keyapi.MemberStatus) {

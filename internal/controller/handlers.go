@@ -128,6 +128,9 @@ func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request pla
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
 	update.ClusterVersion, update.ClusterTime = l.getClusterVersion(), l.clusterClock.GetTime()
+	if peer.Role == wire.RoleGateway && request.ClockOffsetSeconds != 0 {
+		update.IsClockOutlier = confirmsClusterTime(l.listGatewayContacts())
+	}
 	update.BucketDefaults = l.findChangedBucketDefaults(peer.Role, request.BucketDefaultsRevision)
 	l.machine.read(func() { update.DefaultRuleHistory = l.machine.policy.BucketDefaults.RuleHistory })
 	// The record of a key node that has just moved is out of date, and a watcher

@@ -49,5 +49,6 @@ func (n *instance) runGateway(ctx context.Context) error {
 	config.Volumes = n.blobs
 	config.PeerAddress, config.Listener = n.boundAddress, listener
 	config.Logger, config.Metrics, config.SetReady = n.Logger, n.metrics, n.readiness.Store
+	n.readiness.watcher.Store(n.watcher)
 	return gateway.Run(ctx, config)
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
 )
 
 const metricsHeaderTimeout = 10 * time.Second
@@ -21,9 +23,14 @@ const metricsHeaderTimeout = 10 * time.Second
 type readiness struct {
 	atomic.Bool
 	isStopping atomic.Bool
+	// watcher is set on a gateway, which is unready while its clock is an outlier.
+	watcher atomic.Pointer[placement.Watcher]
 }
 
-func (r *readiness) isReady() bool { return r.Load() && !r.isStopping.Load() }
+func (r *readiness) isReady() bool {
+	watcher := r.watcher.Load()
+	return r.Load() && !r.isStopping.Load() && (watcher == nil || !watcher.IsClockOutlier())
+}
 
 func (r *readiness) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 	if !r.isReady() {

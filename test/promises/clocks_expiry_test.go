@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,11 +25,13 @@ type skewedCluster struct {
 	client *client
 }
 
-func startSkewedCluster(t *testing.T) *skewedCluster {
+func startSkewedCluster(t *testing.T) *skewedCluster { return startSkewedClusterWithGateways(t, 1) }
+
+func startSkewedClusterWithGateways(t *testing.T, gatewayCount int) *skewedCluster {
 	executable := filepath.Join(t.TempDir(), "shredstore")
 	harness.BuildWithWallClock(t, "../..", executable)
 	c := &skewedCluster{t: t, clocks: map[*harness.Node]harness.WallClock{}}
-	c.Cluster = harness.New(t, harness.Options{GatewayCount: 1, PartitionCount: 4})
+	c.Cluster = harness.New(t, harness.Options{GatewayCount: gatewayCount, PartitionCount: 4})
 	for _, node := range c.ListNodes(wire.AllRoles) {
 		c.clocks[node] = harness.NewWallClock(t)
 		node.Command = append([]string{"env", c.clocks[node].GetEnvironmentEntry(), executable}, node.Command[1:]...)
@@ -133,4 +136,21 @@ func TestKeyNodeClocksBehindAffectOnlyBucketsWithRules(t *testing.T) {
 	testutil.WaitUntil(t, harness.Timeout, "status names the difference of the clocks", func() bool {
 		return strings.Contains(c.TryCLI("status").Stdout, "gateway-1 is 1h0m0s ahead of the key nodes")
 	})
+}
+
+func TestGatewayIsUnreadyOnlyIfItsOwnClockIsWrong(t *testing.T) {
+	t.Parallel()
+	c := startSkewedClusterWithGateways(t, 2)
+	waitForReadiness := func(description string, expectedStatuses ...int) {
+		testutil.WaitUntil(t, harness.Timeout, description, func() bool {
+			return slices.EqualFunc(c.ListEndpoints(), expectedStatuses, func(endpoint string, expected int) bool {
+				response, err := httpClient.Get(endpoint + "/readyz")
+				return err == nil && response.Body.Close() == nil && response.StatusCode == expected
+			})
+		})
+	}
+	c.setClockOffset(-20*time.Minute, c.ListNodes(wire.RoleGateway)[1:])
+	waitForReadiness("only the gateway with the wrong clock is unready", http.StatusOK, http.StatusServiceUnavailable)
+	c.setClockOffset(time.Hour, c.ListNodes(wire.RoleKey))
+	waitForReadiness("both gateways are ready, because neither has the cluster time", http.StatusOK, http.StatusOK)
 }

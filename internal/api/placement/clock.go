@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -41,4 +42,29 @@ func (w *Watcher) CheckClock() error {
 		return err
 	}
 	return wire.CheckClockOffset(offset)
+}
+
+// outlierDelay exceeds the time in which every gateway reports a step of the key nodes' clocks, or of all clocks.
+const outlierDelay = 5 * time.Second
+
+// outlierState follows Update.IsClockOutlier.
+type outlierState struct {
+	// since is the time of the first of the consecutive updates that had it set.
+	since       time.Time
+	isConfirmed atomic.Bool
+}
+
+// recordUpdate must not be called concurrently.
+func (s *outlierState) recordUpdate(isOutlier bool, requestedAt time.Time) {
+	if !isOutlier {
+		s.since = time.Time{}
+	} else if s.since.IsZero() {
+		s.since = requestedAt
+	}
+	s.isConfirmed.Store(isOutlier && requestedAt.Sub(s.since) >= outlierDelay)
+}
+
+// IsClockOutlier reports whether Update.IsClockOutlier has lasted for outlierDelay, and this node's clock is still wrong.
+func (w *Watcher) IsClockOutlier() bool {
+	return w.clockOutlier.isConfirmed.Load() && w.CheckClock() != nil
 }

@@ -77,6 +77,9 @@ type Update struct {
 	DefaultRuleHistory string `json:"default_rule_history,omitempty"`
 	// ClusterTime is as in keyapi.Status, or zero if the controller does not know it.
 	ClusterTime time.Time `json:"cluster_time,omitzero"`
+	// IsClockOutlier means that the calling gateway reported a clock offset, and at least half of the running gateways
+	// are ready and report none. The caller's clock is then wrong, rather than those of the key nodes.
+	IsClockOutlier bool `json:"clock_outlier,omitempty"`
 }
 
 // StoreID is the random name of one generation of a storage node's data.

@@ -49,6 +49,7 @@ type Watcher struct {
 	bucketDefaults  atomic.Pointer[adminapi.BucketDefaultsState]
 	ruleHistory     atomic.Pointer[fetchedRuleHistory]
 	clusterClock    wire.RemoteClock
+	clockOutlier    outlierState
 	refreshRequests chan struct{}
 	// needsJoin starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
@@ -178,6 +179,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 	}
 	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
 	w.clusterClock.SetTime(update.ClusterTime, requestedAt)
+	w.clockOutlier.recordUpdate(update.IsClockOutlier, requestedAt)
 	if update.BucketDefaults != nil {
 		w.bucketDefaults.Store(update.BucketDefaults)
 	}

@@ -1,0 +1,26 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
+)
+
+func TestHalfOfTheGatewaysConfirmTheClusterTime(t *testing.T) {
+	agreeing, skewed := contact{}, contact{Heartbeat: placement.Heartbeat{ClockOffsetSeconds: -1200}}
+	unready := contact{Heartbeat: placement.Heartbeat{IsUnready: true}}
+	for name, test := range map[string]struct {
+		gateways []contact
+		expected bool
+	}{
+		"no gateway":           {nil, false},
+		"the only one differs": {[]contact{skewed}, false},
+		"one of two differs":   {[]contact{skewed, agreeing}, true},
+		"two of three differ":  {[]contact{skewed, skewed, agreeing}, false},
+		"the other is unready": {[]contact{skewed, unready}, false},
+	} {
+		if actual := confirmsClusterTime(test.gateways); actual != test.expected {
+			t.Errorf("%s: confirmsClusterTime = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
