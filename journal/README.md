@@ -219,6 +219,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-34: a user's key was served before the key archive had it](KEY-34-write-before-archived-creation.md)
 - [KEY-35: a restart undid `node confirm --destroyed`](KEY-35-destruction-forgotten-at-restart.md)
 - [KEY-36: writes were acknowledged while most seal stores hung](KEY-36-hung-seal-stores.md)
+- [KEY-37: one wrong clock in a bare majority decided the time](KEY-37-wrong-clock-in-bare-majority.md)
 - [LOAD-1: requests with a wrong signature starved a gateway](LOAD-1-quadratic-authentication.md)
 - [LOAD-2: one user's idle connections made a gateway refuse other users](LOAD-2-stalled-empty-uploads.md)
 - [LOAD-3: temporary credentials drove a gateway past its memory limit](LOAD-3-unreserved-memory.md)
@@ -280,6 +281,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-46: a delayed read answered 404 for an object that never expired](OBJECT-46-delayed-read-expires-object.md)
 - [OBJECT-47: a listing judged a version by the tags of its successor](OBJECT-47-tags-of-successor.md)
 - [OBJECT-48: a delayed report of a key node set the cluster time back](OBJECT-48-delayed-clock-report.md)
+- [OBJECT-49: a gateway whose clock was behind accepted expired grants](OBJECT-49-expired-grants.md)
 - [OBJECT-50: `hold export` omitted a version that expired during its listing](OBJECT-50-export-omits-expiring-version.md)
 - [OBJECT-51: `migrate --check` passed on different tags beside a gateway with a wrong clock](OBJECT-51-check-at-skewed-gateway.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
@@ -343,3 +345,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [STATUS-10: `partition recover` reported partitions as recovered that had no majority](STATUS-10-recovery-without-majority.md)
 - [STATUS-11: `safe-to-stop` ignored volumes just after `key-service recover`](STATUS-11-volumes-without-members.md)
 - [STATUS-12: a command said that a forgotten restore continued](STATUS-12-forgotten-job.md)
+- [STATUS-13: a gateway with a wrong clock stayed ready](STATUS-13-ready-with-wrong-clock.md)

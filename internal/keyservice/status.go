@@ -9,7 +9,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
-	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 )
 
 // archiveBarrierTimeout ends one attempt of the client, so that the error that it
@@ -48,10 +47,8 @@ func (t *term) buildStatus() keyapi.Status {
 		GatewayCount:          len(view.Leases),
 		Archive:               t.archiver.getStatus(view),
 		WaitingNodes:          t.logic.Members.ListWaitingNodes(),
+		ClusterTime:           t.logic.GetClusterTime(),
 		WipingActive:          keymem.IsWipingActive(),
-	}
-	if now, isAgreed := schedule.AgreeOnTime(t.logic.Members.ListWallTimes(view), view.Majority()); isAgreed {
-		status.ClusterTime = time.UnixMilli(now.PassedMillis).UTC()
 	}
 	if replacement := view.Replacement; replacement != nil {
 		status.Replacement = fmt.Sprintf("%s replaces %s once a majority approves",

@@ -18,8 +18,8 @@ type Status struct {
 	// the number of voters that make a majority.
 	ShareThreshold int            `json:"share_threshold"`
 	Members        []MemberStatus `json:"members"`
-	// ClusterTime is a time that the clocks of a majority of Members have reached. It is zero
-	// until a majority has reported, and from release 0.3.0.
+	// ClusterTime is the result of schedule.ClusterClock.EstimateMillis for the clocks of Members. It is zero
+	// while that is unknown, until a majority has reported, and from release 0.3.0.
 	ClusterTime time.Time `json:"cluster_time,omitzero"`
 	// Replacement describes a member replacement in progress, if any.
 	Replacement     string           `json:"replacement,omitempty"`

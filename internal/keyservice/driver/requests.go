@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/pacing"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/keyservice/timing"
 )
@@ -26,6 +27,7 @@ const (
 	// gatewayTimeout ends one attempt of a client that waits for an unresponsive gateway's lease.
 	gatewayTimeout      = 5 * time.Second
 	gatewayPollInterval = 5 * time.Millisecond
+	reportPollInterval  = 20 * time.Millisecond
 )
 
 // requestHost implements requests.Host.
@@ -109,6 +111,21 @@ func (h requestHost) WaitForGateways(ctx context.Context, position uint64) error
 }
 
 func (h requestHost) ListWallTimes() []int64 { return h.Members.ListWallTimes(h.State.View()) }
+
+func (h requestHost) WaitForFirstReports(ctx context.Context) bool {
+	return h.Members.ExpectsFirstReports() && h.replica.Wait(ctx, reportPollInterval)
+}
+
+// GetClusterTime returns keyapi.Status.ClusterTime.
+func (t *Term) GetClusterTime() time.Time {
+	view := t.State.View()
+	if now, isAgreed := schedule.AgreeOnTime(t.Members.ListWallTimes(view), view.Majority()); isAgreed {
+		if unixMillis, isKnown := t.replica.clusterClock.EstimateMillis(now, t.replica.GetMonotonicTime()); isKnown {
+			return time.UnixMilli(unixMillis).UTC()
+		}
+	}
+	return time.Time{}
+}
 
 func (h requestHost) SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error {
 	failures := h.replica.Network.SetHolds(ctx, users, isHeld, sequence)

@@ -103,6 +103,11 @@ func NewTracker(clock timing.Clock) *Tracker {
 	}
 }
 
+// ExpectsFirstReports reports whether the election is so recent that a running member may not have reported yet.
+func (t *Tracker) ExpectsFirstReports() bool {
+	return t.clock.GetMonotonicTime()-t.electedAt <= reportTimeout
+}
+
 // GetHealth returns what member last reported, if it did so recently.
 func (t *Tracker) GetHealth(member *state.Member) Health {
 	t.mutex.Lock()
@@ -148,7 +153,7 @@ func (t *Tracker) CheckStoredShares(view *state.View) error {
 			unreportedNames = append(unreportedNames, member.Signer.Name)
 		}
 	}
-	if t.InheritsStoreShortage || (len(names) > 0 && t.clock.GetMonotonicTime()-t.electedAt > reportTimeout) {
+	if t.InheritsStoreShortage || (len(names) > 0 && !t.ExpectsFirstReports()) {
 		names = append(names, unreportedNames...)
 	}
 	if len(view.Members)-len(names) >= view.Majority() {

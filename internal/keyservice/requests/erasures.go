@@ -34,7 +34,7 @@ func (l *Leader) BuildCommand(request Request, subjects []wire.Subject) (_ *stat
 	}
 	var dueAtMillis int64
 	if request.Origin == state.OriginCaller && view.Schedules.NeedsAgreedTime(request.Timing) {
-		if request.Now, err = l.agreeOnTime(); err == nil {
+		if request.Now, err = l.agreeOnDueTime(request.Timing); err == nil {
 			dueAtMillis, err = view.Schedules.GetDueMillis(request.Timing, request.Now)
 		}
 	}
@@ -58,11 +58,22 @@ func (l *Leader) BuildCommand(request Request, subjects []wire.Subject) (_ *stat
 	return command, err
 }
 
+// agreeOnDueTime returns the time for schedule.Policy.GetDueMillis. Its PassedMillis is no estimate,
+// because it can start an erasure at once.
+func (l *Leader) agreeOnDueTime(timing schedule.Timing) (schedule.AgreedTime, error) {
+	now, err := l.agreeOnTime()
+	if err == nil && l.State.View().Schedules.GetDelayMillis(timing) != 0 {
+		_, err = l.narrowDelayStart(now)
+	}
+	return now, err
+}
+
 // RequestErasures returns nil once request has been applied to every one of subjects.
 func (l *Leader) RequestErasures(ctx context.Context, request Request, subjects []wire.Subject) error {
 	if err := l.Host.WaitForPredecessor(ctx); err != nil {
 		return err
 	}
+	l.waitForTimestamp(ctx)
 	_, request.IsAtomic = wire.GetRequestIdentity(ctx) // ProposeOnce would take a second command for a copy.
 	for len(subjects) > 0 {
 		command, err := l.BuildCommand(request, subjects)
@@ -114,7 +125,7 @@ func (l *Leader) SubmitErasures(ctx context.Context, submission keyapi.ErasureSu
 	}
 	if err == nil && submission.Delay > 0 {
 		var now schedule.AgreedTime
-		now, err = l.agreeOnTime()
+		now, err = l.agreeOnDelayStart()
 		request.Timing.NotBeforeMillis = now.UpcomingMillis + submission.Delay.Milliseconds()
 	}
 	if err != nil {
@@ -178,6 +189,7 @@ func (l *Leader) StartDueErasures(ctx context.Context) error {
 		if err != nil {
 			return nil // Members report soon after an election, and status shows those that do not.
 		}
+		l.Clock.EstimateMillis(now, l.Host.GetMonotonicTime()) // This keeps Clock current between requests.
 		if summary.IsReductionDue(now) {
 			if _, err := l.Host.Propose(ctx, &state.UpdateErasurePolicy{Now: now}); err != nil {
 				return err
@@ -208,7 +220,7 @@ func (l *Leader) UpdatePolicy(ctx context.Context, change keyapi.PolicyChange) (
 		}
 		command := &state.UpdateErasurePolicy{Actor: change.Actor, MinimumDelayMillis: new(*seconds * 1000)}
 		if err = l.requireVersion("a minimum erasure delay"); err == nil {
-			command.Now, err = l.agreeOnTime()
+			command.Now, err = l.agreeOnDelayStart()
 		}
 		if err == nil {
 			_, err = l.ProposeOnce(ctx, command)

@@ -4,10 +4,10 @@
 package requests
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -37,6 +37,8 @@ type Host interface {
 	WaitForGateways(ctx context.Context, position uint64) error
 	// ListWallTimes returns the current time of each member that has reported recently.
 	ListWallTimes() []int64
+	// WaitForFirstReports waits briefly and returns true, unless every running member has had time to report.
+	WaitForFirstReports(ctx context.Context) bool
 	// SetHolds is storageclient.Client.SetHolds with a timeout.
 	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
 }
@@ -46,9 +48,9 @@ type Leader struct {
 	Host     Host
 	State    *state.State
 	Unlocked *lookup.Unlocked
+	// Clock outlasts the term.
+	Clock *schedule.ClusterClock
 
-	// monotonicOffsetMillis turns Host.GetMonotonicTime into the time on which a majority last agreed closely. It is zero until then.
-	monotonicOffsetMillis atomic.Int64
 	// retriedHoldPosition is the maxPosition of the last ConfirmHolds.
 	retriedHoldPosition uint64
 }
@@ -60,33 +62,60 @@ func (l *Leader) agreeOnTime() (schedule.AgreedTime, error) {
 	if !isAgreed {
 		return now, fmt.Errorf("%d key nodes have reported their clocks, expected %d: %w", len(wallTimes), majority, wire.ErrUnavailable)
 	}
-	if !hasTimestampSkew(now) {
-		l.monotonicOffsetMillis.Store(now.PassedMillis - l.Host.GetMonotonicTime().Milliseconds())
+	return now, nil
+}
+
+// agreeOnDelayStart is agreeOnTime followed by narrowDelayStart.
+func (l *Leader) agreeOnDelayStart() (schedule.AgreedTime, error) {
+	now, err := l.agreeOnTime()
+	if err != nil {
+		return now, err
+	}
+	return l.narrowDelayStart(now)
+}
+
+// narrowDelayStart raises now.PassedMillis to the estimated time. It fails if a clock that is ahead may postpone
+// the end of a delay by more than wire.MaxClockOffset, which no correction of that clock would undo.
+func (l *Leader) narrowDelayStart(now schedule.AgreedTime) (schedule.AgreedTime, error) {
+	if now.PassedMillis, _ = l.Clock.EstimateMillis(now, l.Host.GetMonotonicTime()); now.IsAmbiguous() {
+		return now, fmt.Errorf("the time is %w, because the clocks of the reachable key nodes are between %s and %s", wire.ErrUnavailable,
+			convertTime(now.PassedMillis).Format(time.RFC3339), convertTime(now.UpcomingMillis).Format(time.RFC3339))
 	}
 	return now, nil
 }
 
-// maxTimestampSkew is how far ahead of a majority the leader's clock may date a request. It exceeds the age of the members' reports.
-const maxTimestampSkew = 10 * time.Second
-
-// hasTimestampSkew reports whether the clocks of the majority differ by more than maxTimestampSkew.
-func hasTimestampSkew(now schedule.AgreedTime) bool {
-	return now.UpcomingMillis-now.PassedMillis > maxTimestampSkew.Milliseconds()
+// getTimestampMillis returns the time for receipts, events and quotas.
+func (l *Leader) getTimestampMillis() int64 {
+	unixMillis, _ := l.estimateTimestampMillis()
+	return unixMillis
 }
 
-// getTimestampMillis returns the time for receipts, events and quotas: this node's, unless a majority shows that
-// it is wrong. While the majority disagrees, it continues the last agreed time, or else takes the earliest.
-func (l *Leader) getTimestampMillis() int64 {
-	wallTime := l.Host.GetWallTime().UnixMilli()
-	switch now, err := l.agreeOnTime(); {
-	case err != nil:
-	case hasTimestampSkew(now):
-		continuedMillis := l.monotonicOffsetMillis.Load() + l.Host.GetMonotonicTime().Milliseconds()
-		return min(max(continuedMillis, now.PassedMillis), now.UpcomingMillis)
-	case now.GetOffset(wallTime) > maxTimestampSkew, now.GetOffset(wallTime).Abs() > wire.MaxClockOffset:
-		return now.PassedMillis
+// estimateTimestampMillis returns this node's time, unless a majority or the last agreed time shows that it is
+// wrong. It returns false if more reports are needed to confirm the result.
+func (l *Leader) estimateTimestampMillis() (unixMillis int64, isConfirmed bool) {
+	wallTime, monotonicTime := l.Host.GetWallTime().UnixMilli(), l.Host.GetMonotonicTime()
+	now, err := l.agreeOnTime()
+	if err != nil {
+		continuedMillis := l.Clock.GetMillis(monotonicTime)
+		if max(wallTime-continuedMillis, continuedMillis-wallTime) <= schedule.MaxClockSpread.Milliseconds() {
+			return wallTime, true
+		}
+		return cmp.Or(continuedMillis, wallTime), false
 	}
-	return wallTime
+	estimateMillis, isKnown := l.Clock.EstimateMillis(now, monotonicTime)
+	if offset := now.GetOffset(wallTime); now.HasSpread() || offset > schedule.MaxClockSpread || offset < -wire.MaxClockOffset {
+		return estimateMillis, isKnown
+	}
+	return wallTime, true
+}
+
+// waitForTimestamp gives the members time to report to a new leader that cannot confirm its timestamps.
+func (l *Leader) waitForTimestamp(ctx context.Context) {
+	for {
+		if _, isConfirmed := l.estimateTimestampMillis(); isConfirmed || !l.Host.WaitForFirstReports(ctx) {
+			return
+		}
+	}
 }
 
 func (l *Leader) requireVersion(operation string) error {

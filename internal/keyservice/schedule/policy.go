@@ -39,6 +39,11 @@ func AgreeOnTime(wallTimes []int64, majority int) (AgreedTime, bool) {
 	return AgreedTime{PassedMillis: sorted[len(sorted)-majority], UpcomingMillis: sorted[majority-1]}, true
 }
 
+// HasSpread reports whether the clocks that a majority needs differ by more than MaxClockSpread.
+func (t AgreedTime) HasSpread() bool {
+	return t.UpcomingMillis-t.PassedMillis > MaxClockSpread.Milliseconds()
+}
+
 // IsAmbiguous reports whether a wrong clock is among those that a majority needs, so that nothing shows which it is.
 func (t AgreedTime) IsAmbiguous() bool {
 	return t.UpcomingMillis-t.PassedMillis > wire.MaxClockOffset.Milliseconds()
@@ -88,14 +93,18 @@ func (p Policy) NeedsAgreedTime(timing Timing) bool {
 	return p.MinimumDelayMillis != 0 || timing != Timing{}
 }
 
+// GetDelayMillis returns the least time from a request with timing to its erasure.
+func (p Policy) GetDelayMillis(timing Timing) int64 {
+	if timing.Closure != 0 {
+		return max(p.MinimumDelayMillis, BucketDeletionDelay.Milliseconds())
+	}
+	return p.MinimumDelayMillis
+}
+
 // GetDueMillis returns when a request with timing is due, or zero if it is due at once.
 // It fails with ErrNoAgreedTime if it needs now, and that is zero.
 func (p Policy) GetDueMillis(timing Timing, now AgreedTime) (int64, error) {
-	delayMillis := p.MinimumDelayMillis
-	if timing.Closure != 0 {
-		delayMillis = max(delayMillis, BucketDeletionDelay.Milliseconds())
-	}
-	switch {
+	switch delayMillis := p.GetDelayMillis(timing); {
 	case !p.NeedsAgreedTime(timing):
 		return 0, nil
 	case now == AgreedTime{}:

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -80,7 +81,9 @@ func (r *racer) sendStep(ctx context.Context, leader *requests.Leader) (adminapi
 	switch r.step {
 	case stepSchedule:
 		erasures, err := leader.SubmitErasures(ctx, keyapi.ErasureSubmission{UsersChange: change, NotBefore: r.dueAt})
-		if err == nil && erasures[0].State.HasStarted() {
+		if errors.Is(err, wire.ErrStale) {
+			err = wire.ErrUnavailable // The request was already due and is not archived, so the caller gets 503 and repeats it.
+		} else if err == nil && erasures[0].State.HasStarted() {
 			err = leader.Host.WaitUntilArchived(ctx) // A recovery may lose a request that was already due.
 		}
 		return adminapi.Schedule{}, err

@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/requests"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -25,8 +26,9 @@ var startTime = time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
 // stoppedHost suffices to build the command of an immediate erasure.
 type stoppedHost struct{ requests.Host }
 
-func (stoppedHost) GetWallTime() time.Time { return startTime }
-func (stoppedHost) ListWallTimes() []int64 { return nil }
+func (stoppedHost) GetWallTime() time.Time          { return startTime }
+func (stoppedHost) GetMonotonicTime() time.Duration { return 0 }
+func (stoppedHost) ListWallTimes() []int64          { return nil }
 
 // fixture is one replica after genesis, with the root and every seal store.
 type fixture struct {
@@ -97,7 +99,7 @@ func (f *fixture) buildCreation(userIDs ...string) *state.CreateUsers {
 }
 
 func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
-	leader := requests.Leader{Host: stoppedHost{}, State: f.State, Unlocked: f.unlocked}
+	leader := requests.Leader{Host: stoppedHost{}, State: f.State, Unlocked: f.unlocked, Clock: new(schedule.ClusterClock)}
 	return testutil.RequireValue(leader.BuildCommand(requests.Request{}, f.unlocked.DeriveSubjects(userIDs)))
 }
 

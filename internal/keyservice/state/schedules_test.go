@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -154,12 +155,27 @@ func TestOneWrongClockInABareMajorityDatesNoRequest(t *testing.T) {
 	for _, offset := range []time.Duration{480 * time.Hour, -480 * time.Hour} {
 		for wrongIndex := range f.View().Majority() {
 			host := &reportingHost{wallTimes: slices.Repeat([]int64{nowMillis}, f.View().Majority())}
-			leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked}
+			leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked, Clock: new(schedule.ClusterClock)}
 			testutil.RequireNoError(t, leader.StartDueErasures(t.Context()))
 			host.wallTimes[wrongIndex] += offset.Milliseconds()
 			if actual := testutil.RequireValue(leader.BuildCommand(requests.Request{}, nil)).RequestedAtMillis; actual != nowMillis {
 				t.Errorf("RequestedAtMillis = %d with clock %d off by %s, expected %d", actual, wrongIndex, offset, nowMillis)
 			}
 		}
+	}
+}
+
+func TestOneFastClockInABareMajorityStartsNoDelay(t *testing.T) {
+	f := newScheduleFixture(t)
+	host := &reportingHost{wallTimes: slices.Repeat([]int64{startTime.UnixMilli()}, f.View().Majority())}
+	host.wallTimes[1] += time.Hour.Milliseconds()
+	leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked, Clock: new(schedule.ClusterClock)}
+	change := keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: "key"}, Users: []string{"halina"}}
+	_, submitErr := leader.SubmitErasures(t.Context(), keyapi.ErasureSubmission{UsersChange: change, Delay: time.Hour})
+	var reduction keyapi.PolicyChange
+	reduction.MinimumDelaySeconds = new(int64(0))
+	_, policyErr := leader.UpdatePolicy(t.Context(), reduction)
+	if !errors.Is(submitErr, wire.ErrUnavailable) || !errors.Is(policyErr, wire.ErrUnavailable) {
+		t.Errorf("SubmitErasures = %v and UpdatePolicy = %v, expected %v", submitErr, policyErr, wire.ErrUnavailable)
 	}
 }

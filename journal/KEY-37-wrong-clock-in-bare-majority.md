@@ -1,0 +1,10 @@
+# KEY-37: one wrong clock in a bare majority decided the time
+
+- **Found by** an independent tester of clients, in three forms. With one key node paused, a slow clock set the cluster time back, so expired objects returned and restored ones expired early. During an election, a fast clock postponed `erase --after 1h` by 20 days, and a slow one backdated receipts by 3 days.
+- **Cause:** with reports from a bare majority, the agreed time is the whole range of its clocks. The cluster time took the lower bound, and delays started at the upper one. Only timestamps continued the last agreed time (KEY-19), and that lasted one term.
+- **Fix:** every key node keeps the last agreed time on its monotonic clock. Reports and their replies carry it, so it survives elections and restarts of single nodes. Within the range, it gives the cluster time and the timestamps. A request that starts a delay gets 503 if the upper bound is over 15 minutes later. A new leader that cannot confirm its time waits for reports before it dates an erasure, until 2 s after its election. Due erasures still start by the lower bound.
+- **Tests:** `TestOneWrongClockInANewBareMajorityDecidesNoTime` in the simulation, `TestClusterClockContinuesTheLastAgreedTime`, `TestOneFastClockInABareMajorityStartsNoDelay`, and the tester's scripts.
+- **A test changed:** the wait moved one simulated request past its due time during an archive outage. `TestCancellationOrHoldThatRacesTheStartHasOneOutcome` took the documented 503 for a violation. It now repeats that request.
+- **Cost:** one field in reports and their replies, and those 503s. A clock that is less than 15 minutes ahead can still add its offset to a delay. The continued time runs 0.1% slow, so that it is never ahead. If there is none and the clocks differ by over 10 s, the key service reports no cluster time.
+- **Rejected:** starting a delay at the continued time. If most clocks had been slow and were then corrected, the erasure would start early.
+- **Open:** after a restart of all key nodes there is no last agreed time, and two different clocks do not show which is right. A majority must suffice for an erasure, so the request gets the earliest time, as in KEY-19. If that is old enough, its receipt is issued as overdue. A stored time would be only a lower bound, since nothing measures the outage.
