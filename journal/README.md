@@ -333,6 +333,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-47: a second `returned recover` deleted a version that the first had brought back](RESTORE-47-recovered-version-deleted.md)
 - [RESTORE-48: a late returned replica undid a deletion that `recover` had seen](RESTORE-48-late-replica-undoes-deletion.md)
 - [RESTORE-49: a recovered older write hid a newer one](RESTORE-49-recovered-write-hides-newer.md)
+- [RESTORE-52: `returned recover` reopened a migration](RESTORE-52-recover-reopens-migration.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

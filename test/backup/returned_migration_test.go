@@ -97,3 +97,31 @@ func TestMigrationProgressConflictsWithNoReturnedSettings(t *testing.T) {
 	}
 	d.checkSyncChangesNoObject(sourceBucket)
 }
+
+func TestWriteAfterARestoreEndsAReturnedMigration(t *testing.T) {
+	t.Parallel()
+	const writtenID, unwrittenID = "marek", "zofia"
+	d := startReturningDataset(t, 1)
+	sourceBucket, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
+	for _, userID := range []string{writtenID, unwrittenID} {
+		d.putObject(sourceBucket, "users/"+userID+"/note", noteBytes)
+	}
+	backup := d.createBackup()
+	harness.WaitUntil(t, "the notes are migrated", func() error { return d.runMigrationSync(sourceBucket) })
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+	d.putObject(writtenID, "note", noteBytes)
+	d.putObject(writtenID, "photo", noteBytes)
+	d.remountInTurn(remount, nodes[:2]...)
+	d.recoverAndDiscardReturned()
+
+	d.putObject(sourceBucket, "users/"+unwrittenID+"/added", noteBytes)
+	harness.WaitUntil(t, "the migration of the unwritten user continues", func() error {
+		syncErr := d.runMigrationSync(sourceBucket)
+		if _, err := d.s3.Get(t.Context(), unwrittenID, "added"); err != nil {
+			return fmt.Errorf("%w; migrate: %w", err, syncErr)
+		}
+		return nil
+	})
+	d.checkObjects()
+}

@@ -2,16 +2,63 @@ package returned
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// mergeConfig merges the settings, and then the migration's progress unless it was written with them.
+// mergeConfig merges the config of item. If that brings back a migration, it ends it for a user whom a client has written since the fill.
 func (m *Merge) mergeConfig(ctx context.Context, item *export.Item) error {
+	outcome, returned := m.mergeConfigValue(ctx, item), export.ParseConfigValue(item.Record.Value)
+	if returned.Progress.Run == "" || outcome != nil && !errors.Is(outcome, errIdentical) && !errors.Is(outcome, errRecovered) {
+		return outcome
+	}
+	// The check follows the commit of the settings, because gateways end the migration for every write after that.
+	stored, err := m.fetchConfig(ctx, item.User)
+	if err != nil && !errors.Is(err, wire.ErrLostInBackup) {
+		return err
+	}
+	current := export.ParseConfigValue(stored.Value)
+	if current.Progress.IsEnded {
+		return outcome
+	}
+	if isWritten, err := m.isWrittenBefore(item.User, stored.Revision); err != nil || !isWritten {
+		return cmp.Or(err, outcome)
+	} else if m.IsDryRun {
+		return nil
+	}
+	commit := &storageapi.Commit{User: item.User, ConfigRevision: stored.Revision}
+	current.AddProgress(commit, export.MigrationProgress{IsEnded: true})
+	return m.commit(ctx, commit)
+}
+
+// isWrittenBefore reports whether a client may have changed a record of user between the fill and revision.
+func (m *Merge) isWrittenBefore(user wire.StorageID, revision storageapi.Revision) (bool, error) {
+	filledIndex, err := m.Target.GetFilledIndex(user)
+	if err != nil || storageapi.GetEntryIndex(revision) <= filledIndex {
+		return false, err
+	}
+	isEarlierChange := func(record storageapi.Record) bool {
+		return record.IsChangedAfter(filledIndex) && record.GetChangeRevision() < revision
+	}
+	// Reading by the first byte of the key bounds the memory for a user with many records.
+	for prefix := range math.MaxUint8 + 1 {
+		state, err := m.Target.ReadObjectState(user, []byte{byte(prefix)})
+		if err != nil || !state.KnowsChangesAfter(filledIndex) || slices.ContainsFunc(state.Records, isEarlierChange) {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// mergeConfigValue merges the settings, and then the migration's progress unless it was written with them.
+func (m *Merge) mergeConfigValue(ctx context.Context, item *export.Item) error {
 	stored, err := m.Storage.GetConfig(ctx, item.User)
 	if err != nil && !errors.Is(err, wire.ErrLostInBackup) {
 		return err
