@@ -42,10 +42,12 @@ const (
 var policies = [classCount]struct {
 	// weight is the class's share of a saturated device.
 	weight int64
-	// While there is foreground I/O, the class runs one operation at a time, and then pauses for
-	// pauseFactor times its duration. That duration is the scheduler's measure of the device's load.
+	// While there is foreground I/O, the class runs a batch of up to maxBatchSize overlapping operations, and then
+	// pauses for pauseFactor times the batch's duration. That duration is the scheduler's measure of the device's load.
 	pauseFactor int
-}{Foreground: {8, 0}, Repair: {4, 1}, Reclaim: {8, 1}, IndexCompaction: {8, 3}, Backup: {2, 1}, Scrub: {1, 9}}
+	// A maxBatchSize of 1 bounds the class's throughput by the latency of an operation, however idle the device is.
+	maxBatchSize int
+}{Foreground: {8, 0, 0}, Repair: {4, 1, 8}, Reclaim: {8, 1, 1}, IndexCompaction: {8, 3, 1}, Backup: {2, 1, 1}, Scrub: {1, 9, 1}}
 
 // Scheduler orders the I/O of one device. The zero value is ready for use.
 type Scheduler struct {
@@ -64,6 +66,10 @@ type classState struct {
 	virtualTime  int64
 	runningCount int
 	isPaused     bool
+	// batchSize counts the operations that were admitted since runningCount was 0.
+	batchSize int
+	// batchStartedAt excludes the time without foreground I/O, for which no pause is due.
+	batchStartedAt time.Time
 }
 
 type waiter struct {
@@ -102,7 +108,7 @@ func (s *Scheduler) Run(ctx context.Context, class Class, sizeBytes int, operati
 	if err := s.waitForAdmission(ctx, class, request); err != nil {
 		return err
 	}
-	defer s.finishOperation(class, request, time.Now())
+	defer s.finishOperation(class, request)
 	return operation()
 }
 
@@ -128,14 +134,14 @@ func (s *Scheduler) waitForAdmission(ctx context.Context, class Class, request *
 	return ctx.Err()
 }
 
-func (s *Scheduler) finishOperation(class Class, request *waiter, startedAt time.Time) {
+func (s *Scheduler) finishOperation(class Class, request *waiter) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := &s.classes[class]
 	s.pendingBytes, state.runningCount = s.pendingBytes-request.sizeBytes, state.runningCount-1
-	if class != Foreground && !state.isPaused && s.hasForeground() {
+	if class != Foreground && state.runningCount == 0 && s.hasForeground() {
 		state.isPaused = true
-		time.AfterFunc(min(time.Duration(policies[class].pauseFactor)*time.Since(startedAt), maxPause), func() {
+		time.AfterFunc(min(time.Duration(policies[class].pauseFactor)*time.Since(state.batchStartedAt), maxPause), func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			state.isPaused = false
@@ -157,7 +163,8 @@ func (s *Scheduler) admitWaiters() {
 		var weight int64
 		for class := range s.classes {
 			state := &s.classes[class]
-			if len(state.waiters) == 0 || state.isPaused || (Class(class) != Foreground && state.runningCount > 0 && s.hasForeground()) {
+			isBatchFull := Class(class) != Foreground && state.runningCount > 0 && state.batchSize >= policies[class].maxBatchSize
+			if len(state.waiters) == 0 || state.isPaused || (isBatchFull && s.hasForeground()) {
 				continue
 			}
 			// A class earns no credit while it is idle or paused.
@@ -172,6 +179,12 @@ func (s *Scheduler) admitWaiters() {
 		request := next.waiters[0]
 		next.waiters, s.virtualTime = slices.Delete(next.waiters, 0, 1), next.virtualTime
 		next.virtualTime += request.sizeBytes / weight
+		if next.runningCount == 0 {
+			next.batchSize = 0
+		}
+		if next.batchSize++; next.batchSize == 1 || !s.hasForeground() {
+			next.batchStartedAt = time.Now()
+		}
 		s.pendingBytes, next.runningCount = s.pendingBytes+request.sizeBytes, next.runningCount+1
 		close(request.admitted)
 	}

@@ -83,3 +83,41 @@ func TestCancelledCallerRunsNothing(t *testing.T) {
 		return nil
 	}))
 }
+
+// The device serves any number of operations at once, so only their latency can bound the repair.
+func TestRepairOverlapsOperationsDuringForegroundIO(t *testing.T) {
+	const latency, duration, callerCount, expectedOverlap = 4 * time.Millisecond, 8 * time.Second, 16, 8
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var scheduler Scheduler
+		var callers sync.WaitGroup
+		var startCounts [duration/latency + 1]atomic.Int64
+		startedAt := time.Now()
+		operation := func() error {
+			if ctx.Err() == nil {
+				startCounts[time.Since(startedAt)/latency].Add(1)
+				time.Sleep(latency)
+			}
+			return ctx.Err()
+		}
+		scheduler.RecordForeground()
+		for range callerCount {
+			callers.Go(func() {
+				for scheduler.Run(ctx, Repair, minOperationBytes, operation) == nil {
+					continue
+				}
+			})
+		}
+		for wait.Sleep(ctx, latency) == nil {
+			scheduler.RecordForeground()
+		}
+		callers.Wait()
+		for interval := range int(duration / latency) {
+			// Each odd interval is a pause.
+			if count, expected := startCounts[interval].Load(), int64(expectedOverlap*(1-interval%2)); count != expected {
+				t.Fatalf("%d operations started in interval %d, expected %d", count, interval, expected)
+			}
+		}
+	})
+}
