@@ -27,6 +27,9 @@ const (
 	// blobapi.MaxChunkBytes until it has arrived, and then as at least minCopyBytes.
 	maxCopyingBytes = 6 * blobapi.MaxChunkBytes
 	minCopyBytes    = 32 << 10
+	// The copy of a sealed volume may instead take its disk's share of maxNodeCopyingBytes. With few
+	// disks a node runs few copies, and the latency of their fetches would bound the repair.
+	maxNodeCopyingBytes = 24 * blobapi.MaxChunkBytes
 	// inFlightDelay lets the third copy of a recent chunk arrive from its gateway.
 	inFlightDelay = 500 * time.Millisecond
 	// A task is repeated at the same generation only after a delay, which for a handoff doubles each time.
@@ -197,14 +200,14 @@ func (e *repairEnvironment) StoreDecisions(decisions []blobapi.Decision) {
 }
 
 func (e *repairEnvironment) CopyChunks(chunks []protocol.MissingChunk) {
-	class := iosched.Repair
+	class, maxBytes := iosched.Repair, max(maxNodeCopyingBytes/max(len(e.disk.store.directories), 1), maxCopyingBytes)
 	if len(chunks) > 0 && e.getAssignment().Volume.IsWritable() {
 		// A batch that paused for the foreground would delay the uploads behind it.
-		class = iosched.Foreground
+		class, maxBytes = iosched.Foreground, maxCopyingBytes
 		_ = wait.Sleep(e.ctx, inFlightDelay)
 	}
 	copies, ctx := errgroup.WithContext(e.ctx)
-	memory := semaphore.NewWeighted(maxCopyingBytes)
+	memory := semaphore.NewWeighted(int64(maxBytes))
 	for index, chunk := range chunks {
 		if ctx.Err() != nil || e.disk.availableBytes.Load() <= 0 {
 			break

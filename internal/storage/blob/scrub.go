@@ -8,7 +8,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
-	"github.com/harbornote/shredstore/internal/sys/bufferpool"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -20,8 +19,8 @@ const (
 	minScrubBytesPerSecond = 512 << 10
 	defaultScrubInterval   = 24 * time.Hour
 	scrubPollInterval      = 2 * time.Second
-	// verificationBatchBytes bounds one read, unless a single record is larger.
-	verificationBatchBytes = 1 << 20
+	// maxScrubReadBytes bounds one read of a scrub, unless a single record is larger.
+	maxScrubReadBytes = 1 << 20
 	// minScrubReadBytes is what the pace charges for a small read.
 	minScrubReadBytes = 256 << 10
 )
@@ -105,9 +104,13 @@ func (r *replica) verifyChunks(ctx context.Context, class iosched.Class, offset 
 
 // verifyEntries is verifyChunks for entries, which are sorted by offset. It ends early if the replica is removed.
 func (r *replica) verifyEntries(ctx context.Context, class iosched.Class, entries []protocol.Entry, afterBatch func(protocol.Range) error) error {
+	maxReadBytes := int64(maxBatchBytes)
+	if class == iosched.Scrub {
+		maxReadBytes = maxScrubReadBytes
+	}
 	for len(entries) > 0 && !r.isRemoved.Load() {
 		start := entries[0].Offset
-		count := slices.IndexFunc(entries, func(entry protocol.Entry) bool { return entry.GetRange().End-start > verificationBatchBytes })
+		count := slices.IndexFunc(entries, func(entry protocol.Entry) bool { return entry.GetRange().End-start > maxReadBytes })
 		if count < 0 {
 			count = len(entries)
 		}
@@ -126,8 +129,9 @@ func (r *replica) verifyEntries(ctx context.Context, class iosched.Class, entrie
 }
 
 func (r *replica) verifyBatch(entries []protocol.Entry, location protocol.Range) error {
-	buffer := bufferpool.Get(int(location.GetSize()))
-	defer bufferpool.Put(buffer)
+	pooled := batchBuffers.Get().(*[]byte)
+	defer batchBuffers.Put(pooled)
+	buffer := (*pooled)[:location.GetSize()] // The size of a protocol.Entry cannot exceed maxBatchBytes.
 	var content []byte
 	file, err := r.openChunksFile()
 	if err == nil {
