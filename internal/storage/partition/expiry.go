@@ -102,5 +102,6 @@ func (r *replica) startLeaderWork(now time.Time, entryBudget int) {
 	r.idle.setOpenUploads(slices.DeleteFunc(report.OpenUploads, func(upload engine.UserUpload) bool {
 		return r.isSharedWithEarlierReplicas(upload.Revision)
 	}))
+	report.DeadUploads = slices.DeleteFunc(report.DeadUploads, r.isPartOfEarlierReplicas)
 	r.deletions.add(&report, time.Now())
 }

@@ -39,6 +39,13 @@ func (r *replica) isSharedWithEarlierReplicas(revision storageapi.Revision) bool
 	return r.hasEarlierReplicas() && revision < r.partition.GetFill().EndRevision
 }
 
+// isPartOfEarlierReplicas reports whether upload has the chunks of a deleted part that the incarnation began
+// with. An earlier replica may have completed its multipart upload, which an abort here does not undo.
+func (r *replica) isPartOfEarlierReplicas(upload engine.UserUpload) bool {
+	return storageapi.IsUploadKey(upload.Owner) && !r.partition.GetUser(upload.User).IsFenced() &&
+		(r.isSharedWithEarlierReplicas(upload.Revision) || r.partition.GetFill().IsActive)
+}
+
 // isNeededByRestore reports whether an expired or retained record must not be freed yet. An earlier
 // replica may have completed the upload of a part, or have given a version a later expiry.
 func (r *replica) isNeededByRestore(item *engine.Item) bool {
