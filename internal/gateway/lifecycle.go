@@ -223,7 +223,11 @@ func (r *userRequest) scheduleRecord(version, demoted *record) error {
 			return err
 		}
 	}
-	rules.evaluateVersion(version, 0, r.getTime().Unix())
+	now := r.getTime()
+	if r.storage.TracksChanges() {
+		version.expiry.ChangedAtMillis = now.UnixMilli()
+	}
+	rules.evaluateVersion(version, 0, now.Unix())
 	if version.expiry.HasTimes() {
 		if err := r.confirmImmediateExpiry(rules, version); err != nil {
 			return err

@@ -122,3 +122,10 @@ func (e expiryRules) isNewerThan(expiry *storageapi.Expiry) bool {
 func (e expiryRules) evaluatesAllVersions() bool {
 	return e.policy.hasFlag(policyApplyingRules) && (e.source == storageapi.SourceBucketRules || e.replacedOwn.hasRules())
 }
+
+// isUnchangedSince reports whether the last write or tag change of the version preceded endMillis. A gateway with outdated
+// defaults names a generation whose successors may have ended before that change.
+func (r *record) isUnchangedSince(endMillis int64) bool {
+	// Only a bucket's own rules evaluate a version without an expiry. One that is written after their end gets a generation.
+	return r.storedExpiry == storageapi.Expiry{} || cmp.Or(r.expiry.ChangedAtMillis, r.ModifiedMillis) < endMillis
+}

@@ -128,3 +128,35 @@ func TestPassedExpiryOutlivesItsGeneration(t *testing.T) {
 		rules.histories.Defaults = rules.histories.Defaults.AddGeneration(time.Unix(replacedAt, 0))
 	}
 }
+
+func TestReplacedRulesApplyOnlyToVersionsThatChangedBeforeTheirEnd(t *testing.T) {
+	strict := replacedSettings{}.addPrevious(strictHistory, expirySettings{Lifecycle: strictRules})
+	replacedDefault := expiryRules{histories: storageapi.RuleHistories{Defaults: strictHistory}, replacedDefaults: strict}
+	replacedOwn := expiryRules{histories: storageapi.RuleHistories{Bucket: strictHistory}, replacedOwn: strict, policy: bucketPolicy{flags: policyApplyingRules}}
+	newExpiry := func(changedAtMillis int64) storageapi.Expiry {
+		return storageapi.Expiry{At: 90 * secondsPerDay, Source: storageapi.SourceDefaultRules, ChangedAtMillis: changedAtMillis}
+	}
+	for _, test := range []struct {
+		name                string
+		rules               expiryRules
+		stored              storageapi.Expiry
+		writtenAt, expected int64
+	}{
+		{"trash/tagged before the end", replacedDefault, newExpiry(replacedAt*1000 - 1), 0, strictAt},
+		{"trash/tagged after the end", replacedDefault, newExpiry(replacedAt*1000 + 1), 0, 0},
+		{"trash/fast clock", replacedDefault, newExpiry(strictAt*1000 - 1), replacedAt + 300, strictAt},
+		{"trash/fast clock and own rule", replacedOwn, storageapi.Expiry{}, replacedAt + 300, strictAt},
+	} {
+		test.rules.defaults = new(Config)
+		if version := resolveTestVersion(test.rules, test.name, test.writtenAt, test.stored); version.expiry.At != test.expected {
+			t.Errorf("%s: At = %d, expected %d", test.name, version.expiry.At, test.expected)
+		}
+	}
+}
+
+func TestSchedulingRecordsTheChangeTime(t *testing.T) {
+	version := record{Record: *newNamedRecord("note"), expiry: storageapi.Expiry{ChangedAtMillis: 1}}
+	if err := openRuleRequest(t).scheduleRecord(&version, nil); err != nil || version.expiry.ChangedAtMillis <= 1 {
+		t.Errorf("expiry = %+v, error = %v, expected the current time in ChangedAtMillis", version.expiry, err)
+	}
+}

@@ -189,9 +189,8 @@ func (e expiryRules) resolveExpiry(stored *record, now int64) {
 			rules.evaluateVersion(stored, e.histories.GetSupersededAt(expiry, now), storageapi.GetGenerationTime(rules.getStartMillis()))
 		}
 		for earlier, endMillis := range e.listEarlierRules {
-			// A gateway with outdated defaults names a generation that had ended before its write.
 			// Rules that had ended before a backup must not supersede the times that its restore has kept.
-			if earlier.isNewerThan(expiry) && stored.ModifiedMillis < endMillis && expiry.SupersededAt <= storageapi.GetGenerationTime(endMillis) {
+			if earlier.isNewerThan(expiry) && stored.isUnchangedSince(endMillis) && expiry.SupersededAt <= storageapi.GetGenerationTime(endMillis) {
 				evaluateBy(earlier)
 			}
 		}

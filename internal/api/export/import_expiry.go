@@ -83,6 +83,7 @@ func (im *importer) getClusterTime(ctx context.Context) (time.Time, error) {
 // leaves the others to the current rules. It reports whether the record had ceased to exist.
 func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, record *storageapi.Record) (wasExpired bool, _ error) {
 	expiry := &record.Expiry
+	expiry.ChangedAtMillis = 0 // NotBefore takes its place, and the cluster may be below wire.ClusterVersion4.
 	now, err := im.getClusterTime(ctx)
 	if err != nil || storageapi.IsRetainedKey(record.Key) {
 		return false, err

@@ -16,7 +16,7 @@ func newFullCommand() Command {
 		Commit: Commit{
 			User: wire.StorageID{1}, ConfigRevision: 2, NewConfig: []byte("config"),
 			Conditions: []Condition{{Key: key, Revision: AnyRevision}, {Key: key[:3], Prefix: true}},
-			Mutations: []Mutation{{Key: key, Meta: []byte("meta"), Value: []byte("value"), Expiry: Expiry{At: 3, MarkerAt: 2, Source: SourceBucketRules}, Blobs: []BlobRef{
+			Mutations: []Mutation{{Key: key, Meta: []byte("meta"), Value: []byte("value"), Expiry: Expiry{At: 3, MarkerAt: 2, ChangedAtMillis: 1, Source: SourceBucketRules}, Blobs: []BlobRef{
 				{ID: BlobID{4}, ChunkCount: 5, Handle: 6},
 				{ID: BlobID{4}, ChunkCount: 5, Upload: blobapi.UploadID{6}, Extents: []blobapi.Extent{{Volume: 7, ChunkCount: 2}, {Volume: 8, ChunkCount: 3}}},
 			}}},

@@ -44,6 +44,9 @@ type Expiry struct {
 	// SupersededAt, unless zero, overrides the generations: a restore has found that the
 	// times hold only up to then. See also HasPendingDefaults.
 	SupersededAt int64
+	// ChangedAtMillis is the cluster time, in Unix milliseconds, of the last write or tag change, or zero if that
+	// is unknown. Rules that had ended by then do not apply. It needs wire.ClusterVersion4.
+	ChangedAtMillis int64
 	// PayloadRevision is zero unless an internal commit has followed the last change by a client.
 	// See Record.GetChangeRevision. Reads do not return it.
 	PayloadRevision int64
@@ -106,6 +109,22 @@ func (e *Expiry) FindDueOperation(limit int64) (operation Operation, isDue bool)
 // No earlier release stored a time this small.
 const extendedExpiryCode = 127
 
+// The flags in the encoding of such an Expiry.
+const (
+	expiryNoValueFlag byte = 1 << iota
+	expiryChangeTimeFlag
+)
+
+func (e *Expiry) encodeFlags() (flags byte) {
+	if e.HasNoValue {
+		flags |= expiryNoValueFlag
+	}
+	if e.ChangedAtMillis != 0 {
+		flags |= expiryChangeTimeFlag
+	}
+	return flags
+}
+
 func (e *Expiry) listTimes() [8]*int64 {
 	return [...]*int64{&e.At, &e.MarkerAt, &e.ValueAt, &e.NotBefore, &e.BucketGeneration, &e.DefaultsGeneration, &e.SupersededAt, &e.PayloadRevision}
 }
@@ -115,9 +134,12 @@ func (e *Expiry) Append(buffer []byte) []byte {
 	if *e == (Expiry{At: e.At}) && e.At != extendedExpiryCode {
 		return wire.AppendUvarint(buffer, uint64(e.At))
 	}
-	buffer = wire.AppendBool(append(buffer, extendedExpiryCode, byte(e.Source)), e.HasNoValue)
+	buffer = append(buffer, extendedExpiryCode, byte(e.Source), e.encodeFlags())
 	for _, field := range e.listTimes() {
 		buffer = wire.AppendUvarint(buffer, uint64(*field))
+	}
+	if e.ChangedAtMillis != 0 {
+		buffer = wire.AppendUvarint(buffer, uint64(e.ChangedAtMillis))
 	}
 	return buffer
 }
@@ -127,9 +149,14 @@ func DecodeExpiry(decoder *wire.Decoder) (expiry Expiry) {
 	if expiry.At = int64(decoder.Uvarint()); expiry.At != extendedExpiryCode {
 		return expiry
 	}
-	expiry.Source, expiry.HasNoValue = RuleSource(decoder.Byte()), decoder.Bool()
+	expiry.Source = RuleSource(decoder.Byte())
+	flags := decoder.Flags(expiryNoValueFlag | expiryChangeTimeFlag)
+	expiry.HasNoValue = flags&expiryNoValueFlag != 0
 	for _, field := range expiry.listTimes() {
 		*field = int64(decoder.Uvarint())
+	}
+	if flags&expiryChangeTimeFlag != 0 {
+		expiry.ChangedAtMillis = int64(decoder.Uvarint())
 	}
 	return expiry
 }

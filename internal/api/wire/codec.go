@@ -103,6 +103,16 @@ func (d *Decoder) Bool() bool {
 	return value == 1
 }
 
+// Flags decodes a byte in which only bits of validMask may be set.
+func (d *Decoder) Flags(validMask byte) byte {
+	flags := d.Byte()
+	if flags&^validMask != 0 {
+		d.fail("a set of flags")
+		return 0
+	}
+	return flags
+}
+
 // Uint32 decodes the output of AppendUint32.
 func (d *Decoder) Uint32() uint32 {
 	if field := d.Next(4); field != nil {

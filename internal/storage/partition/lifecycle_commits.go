@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -17,6 +18,8 @@ import (
 const (
 	// defaultsFetchTimeout bounds the delay of the other commands of a batch.
 	defaultsFetchTimeout = time.Second
+	// maxChangeDelay is the age of an Expiry.ChangedAtMillis from which the leader amends its batch.
+	maxChangeDelay = time.Second
 	// unusedRevision is the revision of no record.
 	unusedRevision storageapi.Revision = math.MaxInt64
 )
@@ -39,6 +42,19 @@ func storesDefaultTime(command *storageapi.Command, getLimit func(*storageapi.Ex
 		}
 	}
 	return false
+}
+
+// listChangeTimes yields each Expiry.ChangedAtMillis that command sets for a client.
+func listChangeTimes(command *storageapi.Command) iter.Seq[*int64] {
+	return func(yield func(*int64) bool) {
+		for index := range command.Mutations {
+			mutation := &command.Mutations[index]
+			isChange := !command.IsInternal && mutation.Operation == storageapi.OperationPut && mutation.Expiry.ChangedAtMillis != 0
+			if isChange && !yield(&mutation.Expiry.ChangedAtMillis) {
+				return
+			}
+		}
+	}
 }
 
 func isClientConfigChange(command *storageapi.Command) bool {
@@ -109,6 +125,10 @@ func (s lifecycleState) amendBatch(payload []byte) []byte {
 		} else if s.isTooLate(command) {
 			// The gateway then reads and evaluates the records again.
 			command.Conditions = []storageapi.Condition{{Key: command.Mutations[0].Key, Revision: unusedRevision}}
+		}
+		// Reads have seen the previous record until now, so rules that have ended meanwhile must not apply to the new one.
+		for changedAtMillis := range listChangeTimes(command) {
+			*changedAtMillis = max(*changedAtMillis, s.now.UnixMilli())
 		}
 		amended = command.Append(amended)
 	}

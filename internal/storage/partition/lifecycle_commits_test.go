@@ -97,3 +97,29 @@ func TestLateRuleChangeStartsItsGenerationAtTheProposal(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedChangeIsDatedAtItsProposal(t *testing.T) {
+	const sentAtMillis, proposedAtMillis = 7000, 9500
+	for name, test := range map[string]struct {
+		operation      storageapi.Operation
+		isInternal     bool
+		sent, expected int64
+	}{
+		"client's put":    {storageapi.OperationPut, false, sentAtMillis, proposedAtMillis},
+		"no change time":  {storageapi.OperationPut, false, 0, 0},
+		"internal put":    {storageapi.OperationPut, true, sentAtMillis, sentAtMillis},
+		"only the expiry": {storageapi.OperationSetExpiry, false, sentAtMillis, sentAtMillis},
+	} {
+		mutation := storageapi.Mutation{Operation: test.operation, Key: newKey(0), Expiry: storageapi.Expiry{ChangedAtMillis: test.sent}}
+		commit := storageapi.Commit{User: newUser(1), IsInternal: test.isInternal, Mutations: []storageapi.Mutation{mutation}}
+		command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit}
+		batch, err := summarizeBatch(command.Append(storageapi.BatchHeader{}.Append(nil)))
+		if expected := test.sent != test.expected; err != nil || new(Server).needsAmendment(&batch) != expected {
+			t.Errorf("%s: summary = %+v, error = %v, expected needsAmendment = %t", name, batch, err, expected)
+		}
+		amended := amendCommit(t, lifecycleState{now: time.UnixMilli(proposedAtMillis)}, commit)
+		if actual := amended.Mutations[0].Expiry.ChangedAtMillis; actual != test.expected {
+			t.Errorf("%s: ChangedAtMillis = %d, expected %d", name, actual, test.expected)
+		}
+	}
+}

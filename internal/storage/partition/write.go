@@ -26,6 +26,8 @@ type batchSummary struct {
 	storesDueDefault, changesConfig bool
 	// deadline is the earliest Commit.Deadline, or zero. Once it has passed, the batch needs amendBatch too.
 	deadline int64
+	// changedAtMillis is the earliest of listChangeTimes, or zero. The batch needs amendBatch if that is older than maxChangeDelay.
+	changedAtMillis int64
 }
 
 func summarizeBatch(payload []byte) (batchSummary, error) {
@@ -41,6 +43,9 @@ func summarizeBatch(payload []byte) (batchSummary, error) {
 		summary.storesDueDefault = summary.storesDueDefault || storesDueDefault(&decoder.Command)
 		summary.changesConfig = summary.changesConfig || isClientConfigChange(&decoder.Command)
 		summary.deadline = storageapi.FindNextTime(0, summary.deadline, decoder.Command.Deadline)
+		for changedAtMillis := range listChangeTimes(&decoder.Command) {
+			summary.changedAtMillis = storageapi.FindNextTime(0, summary.changedAtMillis, *changedAtMillis)
+		}
 	}
 	return summary, decoder.Err()
 }
@@ -75,7 +80,8 @@ func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 }
 
 func (s *Server) needsAmendment(batch *batchSummary) bool {
-	return batch.storesDueDefault || batch.changesConfig || s.mayHavePassed(batch.deadline)
+	isDelayed := batch.changedAtMillis != 0 && time.Since(time.UnixMilli(batch.changedAtMillis)) > maxChangeDelay
+	return isDelayed || batch.storesDueDefault || batch.changesConfig || s.mayHavePassed(batch.deadline)
 }
 
 // mayHavePassed asks both clocks, because the last reading of the cluster time can precede a step. A deadline of zero never passes.
