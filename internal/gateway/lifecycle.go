@@ -112,6 +112,11 @@ func (r *userRequest) resolveRecord(stored *record) error {
 	if stored.expiry == (storageapi.Expiry{}) && !r.getPolicy().hasFlag(policyApplyingRules) {
 		return nil
 	}
+	if stored.isVersion() {
+		if err := r.storage.CheckDefaultRules(r.ctx); err != nil {
+			return err
+		}
+	}
 	r.settleClock()
 	rules, err := r.loadExpiryRules()
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 // A gateway's copy of the default rules may be outdated. That is harmless for a time in the future,
 // which a later generation supersedes. So a gateway confirms its copy only before it treats a time as passed.
+// It treats no stored time as still to come once a storage node has reported a newer generation.
 
 var errDefaultsChanged = fmt.Errorf("the default lifecycle rules have changed: %w", wire.ErrConflict)
 

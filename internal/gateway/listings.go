@@ -110,6 +110,9 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 
 // listIndexPage is index.List, repeated if outdated defaults have expired an entry.
 func (r *userRequest) listIndexPage(index *listing.Index, source *listingSource, query listing.Query) (listing.Page, error) {
+	if err := r.storage.CheckDefaultRules(r.ctx); err != nil {
+		return listing.Page{}, err
+	}
 	for {
 		page, err := index.List(r.ctx, source.scanBatches, query)
 		if err != nil {

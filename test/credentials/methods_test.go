@@ -115,6 +115,7 @@ var methodGroups = []methodGroup{
 		blobapi.MethodListDifferences, methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, methodGetLatency, blobapi.MethodListExtents,
 	}},
 	{"takeovers and pings", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodRequestTakeover, storageapi.MethodPing}},
+	{"generation of the defaults", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodFetchDefaultsGeneration}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
 		storageapi.MethodListReferencedVolumes,

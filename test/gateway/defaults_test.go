@@ -123,6 +123,53 @@ func (t *bucketTest) writeUnderRemovedDefault(key string) {
 	}, t.cluster.Network.Heal, time.Second)
 }
 
+func TestIsolatedGatewayRefusesVersionsThatNewDefaultsMayHaveExpired(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, Partitionable: true})
+	ctx, bucket, days := t.Context(), "halina", 30
+	isolated := cluster.NewS3Client(1, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
+	changeDefaults := func() error {
+		days++
+		_, err := cluster.Client.SetBucketDefaults(ctx, fmt.Appendf(nil, `{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "trash/"}, "Expiration": {"Days": %d}}]}`, days))
+		return err
+	}
+	headObject := func(key string) error {
+		_, err := isolated.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key})
+		return err
+	}
+	harness.WaitUntil(t, "the defaults are set", changeDefaults)
+	harness.WaitUntil(t, "the gateway writes under the defaults", func() error {
+		_, _ = isolated.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &bucket}) // The writes fail without it.
+		output, err := isolated.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: new("trash/note")})
+		if err == nil && output.Expiration == nil {
+			err = errors.New("the write does not expire")
+		}
+		return errors.Join(err, isolated.Put(ctx, bucket, "note", nil))
+	})
+	// An attempt is inconclusive if the gateway's lease ends during it.
+	harness.WaitUntil(t, "the isolated gateway refuses only what depends on the defaults", func() error {
+		defer cluster.Network.Heal()
+		if err := headObject("trash/note"); err != nil {
+			return err
+		}
+		cluster.Network.Partition(cluster.ListNodes(wire.RoleGateway)[1:], cluster.ListNodes(wire.RoleKey))
+		if err := changeDefaults(); err != nil {
+			return err
+		}
+		for headObject("trash/note") == nil {
+			time.Sleep(50 * time.Millisecond)
+		}
+		if _, err := isolated.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: &bucket, Key: new("trash/note")}); err == nil {
+			return errors.New("a tag change succeeded")
+		}
+		if _, err := isolated.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &bucket}); err == nil {
+			return errors.New("a listing succeeded")
+		}
+		return errors.Join(headObject("note"), isolated.Put(ctx, bucket, "trash/new", nil))
+	})
+	harness.WaitUntil(t, "the reconnected gateway serves the version", func() error { return headObject("trash/note") })
+}
+
 func TestChangesOfDefaultsAreRefusedBeforeAnUnsweptGenerationIsDropped(t *testing.T) {
 	t.Parallel()
 	// A sweep ends only 40 s after the last change. A stall of that length permits 30 more changes.

@@ -74,6 +74,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 func (s *Server) registerHandlers() {
 	s.config.Endpoint.HandleInline(storageapi.MethodWrite, wire.AllRoles, s.handleWrite)
 	s.config.Endpoint.HandleInline(storageapi.MethodWriteDeletions, wire.AllRoles, s.handleDeletions)
+	s.config.Endpoint.Handle(storageapi.MethodFetchDefaultsGeneration, wire.RoleGateway, s.handleFetchDefaultsGeneration)
 	for method, handler := range s.listHandlers() {
 		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, method, request) })
 	}
@@ -82,6 +83,7 @@ func (s *Server) registerHandlers() {
 func (s *Server) removeHandlers() {
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWrite)
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWriteDeletions)
+	s.config.Endpoint.RemoveHandler(storageapi.MethodFetchDefaultsGeneration)
 	for method := range s.listHandlers() {
 		s.config.Endpoint.RemoveHandler(method)
 	}

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // A gateway's commit can arrive long after the gateway read the clock and the default lifecycle
@@ -96,6 +98,18 @@ func (f *defaultsFetcher) fetchHistory(ctx context.Context, fetch func(context.C
 		f.failedAt.Store(&startedAt)
 	}
 	return history, err
+}
+
+func (s *Server) handleFetchDefaultsGeneration(_ context.Context, _ transport.Peer, _ []byte) ([]byte, error) {
+	if s.config.Client == nil {
+		return nil, fmt.Errorf("the server has no client for the controller: %w", wire.ErrUnavailable)
+	}
+	// A caller's cancellation must not open the circuit breaker.
+	history, err := s.defaults.fetchHistory(s.ctx, s.config.Client.FetchDefaultRuleHistory)
+	if err != nil {
+		return nil, err
+	}
+	return wire.AppendUvarint(nil, uint64(history.GetGeneration())), nil
 }
 
 // fetchLifecycleState asks the controller for the defaults and the cluster time if needsUpdate is set.
