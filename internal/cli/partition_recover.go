@@ -39,8 +39,11 @@ func newPartitionRecoverCommand() *cobra.Command {
 	return clusterReport[client.RecoveryPlan]{
 		fetch: func(cluster *client.Client, _ []string) (client.RecoveryPlan, error) {
 			plan, err := cluster.RecoverPartitions(command.Context(), client.RecoveryRequest{})
-			if err != nil || *isDryRun || len(plan.Survivors) == 0 {
+			if err != nil || *isDryRun {
 				return plan, err
+			}
+			if len(plan.Survivors) == 0 { // The recovery of an earlier command may be unfinished.
+				return plan, waitForRecovery(command, cluster, plan, majorityTimeout)
 			}
 			if !*isConfirmed {
 				if err := confirmAction(command, describeRecoveryRisk(plan)); err != nil {
@@ -50,7 +53,7 @@ func newPartitionRecoverCommand() *cobra.Command {
 			if plan, err = cluster.RecoverPartitions(command.Context(), client.RecoveryRequest{Survivors: plan.Survivors}); err != nil {
 				return plan, err
 			}
-			return plan, waitForRecovery(command, cluster, plan.Survivors, majorityTimeout)
+			return plan, waitForRecovery(command, cluster, plan, majorityTimeout)
 		},
 		printText: func(output io.Writer, plan client.RecoveryPlan) { printRecoveryPlan(output, plan, *isDryRun) },
 		checkResult: func(plan client.RecoveryPlan) error {
@@ -75,7 +78,12 @@ func describeRecoveryRisk(plan client.RecoveryPlan) string {
 	return question
 }
 
-func waitForRecovery(command *cobra.Command, cluster *client.Client, survivors []client.Survivor, timeout time.Duration) error {
+// waitForRecovery waits for plan.Survivors and for every other unfinished recovery, except those of plan.Skipped.
+func waitForRecovery(command *cobra.Command, cluster *client.Client, plan client.RecoveryPlan, timeout time.Duration) error {
+	isAwaited := map[uint32]bool{}
+	for _, survivor := range plan.Survivors {
+		isAwaited[survivor.ID] = true
+	}
 	progress := console.NewProgressLine(command)
 	defer progress.Clear()
 	archiveCheckedAt := time.Now()
@@ -86,10 +94,11 @@ func waitForRecovery(command *cobra.Command, cluster *client.Client, survivors [
 		}
 		recoveringCount, unavailableCount := 0, 0
 		for _, partition := range response.Partitions {
-			isPlanned := slices.ContainsFunc(survivors, func(survivor client.Survivor) bool { return survivor.ID == partition.ID })
-			if partition.State == client.PartitionRecovering {
+			isSkipped := slices.ContainsFunc(plan.Skipped, func(skipped client.SkippedPartition) bool { return skipped.ID == partition.ID })
+			if partition.State == client.PartitionRecovering && !isSkipped {
+				isAwaited[partition.ID] = true
 				recoveringCount, lastRecoveringAt = recoveringCount+1, time.Now()
-			} else if isPlanned && partition.State == client.PartitionUnavailable {
+			} else if isAwaited[partition.ID] && partition.State == client.PartitionUnavailable {
 				unavailableCount++
 			}
 		}

@@ -39,9 +39,36 @@ func TestRecoveryIsCompleteOnlyWithAMajority(t *testing.T) {
 		command := &cobra.Command{}
 		command.SetContext(t.Context())
 		command.SetErr(io.Discard)
-		err = waitForRecovery(command, cluster, []client.Survivor{{ID: 1}}, test.timeout)
+		err = waitForRecovery(command, cluster, client.RecoveryPlan{Survivors: []client.Survivor{{ID: 1}}}, test.timeout)
 		if (err != nil) != test.expectsError || requestCount.Load() != 2 {
 			t.Errorf("states %v: error = %v after %d requests, expected 2 requests and failure = %t", test.states, err, requestCount.Load(), test.expectsError)
 		}
+	}
+}
+
+func TestRepeatedRecoveryWaitsForTheUnfinishedOne(t *testing.T) {
+	states := []string{client.PartitionRecovering, client.PartitionUnavailable, client.PartitionHealthy}
+	var listCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Partition 2 has lost the survivor of its recovery, so the command does not wait for it.
+		if r.Method == http.MethodPost {
+			_ = json.NewEncoder(w).Encode(client.RecoveryPlan{Skipped: []client.SkippedPartition{{ID: 2}}})
+			return
+		}
+		state := states[min(int(listCount.Add(1)), len(states))-1]
+		partitions := []client.PartitionStatus{{ID: 1, State: state}, {ID: 2, State: client.PartitionRecovering}}
+		_ = json.NewEncoder(w).Encode(map[string]any{"partitions": partitions})
+	}))
+	t.Cleanup(server.Close)
+	for name, value := range map[string]string{"SHREDSTORE_ENDPOINTS": server.URL, "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv(name, value)
+	}
+	command := newPartitionRecoverCommand()
+	command.SetArgs([]string{"--yes"})
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	err := command.ExecuteContext(t.Context())
+	if expected := "1 partitions cannot be recovered"; err == nil || err.Error() != expected || listCount.Load() < int64(len(states)) {
+		t.Errorf("error = %v after %d listings, expected %q after %d", err, listCount.Load(), expected, len(states))
 	}
 }
