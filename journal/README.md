@@ -338,6 +338,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-49: a recovered older write hid a newer one](RESTORE-49-recovered-write-hides-newer.md)
 - [RESTORE-52: `returned recover` reopened a migration](RESTORE-52-recover-reopens-migration.md)
 - [RESTORE-51: aborting a restored upload destroyed the photo that a lost replica had completed](RESTORE-51-abort-frees-completed-photo.md)
+- [RESTORE-53: an abandoned recovery won a second `key-service recover`](RESTORE-53-abandoned-recovery-wins.md)
+- [RESTORE-54: an adopted group reissued a replica ID of an abandoned recovery](RESTORE-54-adoption-reissues-replica-id.md)
+- [RESTORE-55: a repeated `partition recover` exited with 0 while its partitions got 503](RESTORE-55-repeated-recover-exits-early.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

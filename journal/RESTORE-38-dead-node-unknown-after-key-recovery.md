@@ -17,7 +17,10 @@ A tester of the fix found that it also removed such a node without `--force`, al
 - **Test:** `TestNodeThatIsDownDuringARebuildIsListedAndRemovable` in internal/controller.
 - **Cost:** when a storage node joins, moves or is removed, the key service logs the list of all of them. The removal's log entry has a new field at cluster version 4.
 
+A tester of that fix found that `node drain` and `node safe-to-stop` answered 404 for such a node, as did `node remove --force` at cluster version 3.
+`safe-to-stop` now assesses it like any node that is down, and the other two are refused with the reason. The same test covers the first two.
+
 ## Open
 
-An archive of release 0.4.0 names no storage node, and one that lags may lack the newest. `status` then omits a dead node. If it holds only blobs it gets 404, because its name cannot be told from a typing error.
+An archive of release 0.4.0 names no storage node, and one that lags may lack the newest. `status` then omits a dead node. If no partition lists it, it gets 404, because its name cannot be told from a typing error.
 The case is `status-omits-node-that-archive-lacks` in test/knownissues.

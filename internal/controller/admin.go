@@ -47,8 +47,10 @@ func (l *leader) getNode(ctx context.Context, name string) (adminapi.NodeStatus,
 func (l *leader) drainNode(ctx context.Context, request adminapi.DrainRequest) (adminapi.NodeStatus, error) {
 	l.adminMutex.Lock()
 	defer l.adminMutex.Unlock()
-	node, err := l.findNode(request.Node)
-	if err == nil && !request.Cancel {
+	node, isRegistered, err := l.findKnownNode(ctx, request.Node)
+	if err == nil && !isRegistered {
+		err = newUnregisteredError(node.Name)
+	} else if err == nil && !request.Cancel {
 		err = l.checkDrain(node)
 	}
 	if err != nil {
@@ -60,17 +62,12 @@ func (l *leader) drainNode(ctx context.Context, request adminapi.DrainRequest) (
 func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest) (adminapi.NodeStatus, error) {
 	l.adminMutex.Lock()
 	defer l.adminMutex.Unlock()
-	node, err := l.findNode(request.Node)
+	node, isRegistered, err := l.findKnownNode(ctx, request.Node)
 	removal := topology.Command{Remove: request.Node}
-	if err != nil && l.getClusterVersion() >= wire.ClusterVersion4 {
-		if _, err := l.getMinIncarnations(ctx); err != nil { // It fetches savedStorageNodes.
-			return adminapi.NodeStatus{}, err
-		}
-		node, err = l.findUnregisteredNode(request.Node)
+	if err == nil && !isRegistered {
 		removal.UnregisteredNode = &node.Node
-		if err == nil && !request.Force {
-			err = fmt.Errorf("node %q has not registered since the key service was recovered, so nothing shows which copies it keeps; "+
-				"start it, or use --force if it is lost: %w", node.Name, wire.ErrConflict)
+		if !request.Force || l.getClusterVersion() < wire.ClusterVersion4 {
+			err = newUnregisteredError(node.Name)
 		}
 	}
 	switch {
@@ -138,7 +135,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request adminapi.SafeToSto
 	var stopping []wire.NodeID
 	var roles wire.Role
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.Nodes))) {
-		node, err := l.findNode(name)
+		node, _, err := l.findKnownNode(ctx, name)
 		if err != nil {
 			return adminapi.SafeToStopResponse{}, err
 		}

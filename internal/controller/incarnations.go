@@ -14,22 +14,23 @@ import (
 // incarnationArchiveTimeout bounds one wait for the key archive, which may first have to write a base.
 const incarnationArchiveTimeout = 2 * time.Minute
 
-// versionedIncarnations is recoveryState.MinIncarnations as of a version of the topology.
+// versionedIncarnations is recoveryState.MinIncarnations and MinSuccessors as of a version of the topology.
 type versionedIncarnations struct {
 	topology.MinIncarnations
-	version placement.Version
+	minSuccessors topology.MinIncarnations
+	version       placement.Version
 }
 
 // getMinIncarnations raises the incarnations that the key service has stored to those of the current
 // records. Only the first call of a term needs the key service. It needs wire.ClusterVersion3.
-func (l *leader) getMinIncarnations(ctx context.Context) (topology.MinIncarnations, error) {
+func (l *leader) getMinIncarnations(ctx context.Context) (*versionedIncarnations, error) {
 	if l.minIncarnations.Load() == nil {
 		saved, _, err := l.fetchRecoveryState(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("get the partitions' incarnations from the key service: %w", err)
 		}
 		l.savedStorageNodes.CompareAndSwap(nil, &saved.StorageNodes)
-		l.minIncarnations.CompareAndSwap(nil, &versionedIncarnations{MinIncarnations: saved.MinIncarnations})
+		l.minIncarnations.CompareAndSwap(nil, &versionedIncarnations{MinIncarnations: saved.MinIncarnations, minSuccessors: saved.MinSuccessors})
 	}
 	for {
 		previous := l.minIncarnations.Load()
@@ -41,10 +42,13 @@ func (l *leader) getMinIncarnations(ctx context.Context) (topology.MinIncarnatio
 			}
 		})
 		if partitions == nil {
-			return previous.MinIncarnations, nil
+			return previous, nil
 		}
-		raised := previous.RaiseTo(partitions, l.getMinReplicaCount())
-		if l.minIncarnations.CompareAndSwap(previous, &versionedIncarnations{MinIncarnations: raised, version: version}) {
+		raised := &versionedIncarnations{
+			MinIncarnations: previous.RaiseTo(partitions, l.getMinReplicaCount()), version: version,
+			minSuccessors: previous.minSuccessors.RaiseSuccessors(partitions, l.getMinReplicaCount(), l.config.KeyIncarnation),
+		}
+		if l.minIncarnations.CompareAndSwap(previous, raised) {
 			return raised, nil
 		}
 	}
@@ -74,9 +78,9 @@ func (l *leader) archiveIncarnations(ctx context.Context, partitions []*topology
 	return l.keys.WaitUntilArchived(ctx)
 }
 
-// findSupersededReplicas returns the partitions of stored whose replica precedes a restore or recovery. Rebuilt records must not
-// learn of such a replica, because they run every replica of a partition that is not placed, and adopt the first group
-// that elects a leader. Its node keeps it unassigned, and as a returned replica once the partition is placed.
+// findSupersededReplicas returns the partitions of stored whose replica precedes a restore or recovery, or is of an abandoned one.
+// Rebuilt records must not learn of such a replica, because they run every replica of a partition that is not placed, and adopt the
+// first group that elects a leader. Its node keeps it unassigned, and as a returned replica once the partition is placed.
 func (l *leader) findSupersededReplicas(ctx context.Context, node wire.NodeID, stored placement.StoredIncarnations) (map[wire.PartitionID]bool, error) {
 	var isRebuilding bool
 	l.machine.read(func() { isRebuilding = l.machine.topology.IsRebuilding() })
@@ -89,12 +93,12 @@ func (l *leader) findSupersededReplicas(ctx context.Context, node wire.NodeID, s
 	}
 	superseded := map[wire.PartitionID]bool{}
 	for id, incarnation := range stored {
-		if minIncarnations.Supersedes(incarnation) {
+		if minIncarnations.Supersedes(incarnation) || minIncarnations.IsAbandoned(incarnation, minIncarnations.minSuccessors) {
 			superseded[id] = true
 		}
 	}
 	if len(superseded) > 0 {
-		l.config.Logger.Warn("a node has replicas from before a restore or recovery, which will not run; "+
+		l.config.Logger.Warn("a node has replicas from before a restore or recovery, or from an abandoned one, which will not run; "+
 			"start the nodes with the current replicas, or restore a backup", "storage_node", node.String(), "replica_count", len(superseded))
 	}
 	return superseded, nil

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 )
@@ -68,5 +70,51 @@ func TestRestoreByARebuiltControllerOfVersion3ReusesNoReplicaID(t *testing.T) {
 			t.Fatalf("generation = %d, expected one far above %d, which the previous restore issued", generation, previousGeneration)
 		}
 		previousGeneration = generation
+	}
+}
+
+// rebuildControllers replaces the controllers by those of the next key incarnation, at wire.ClusterVersion4.
+func (c *testCluster) rebuildControllers() {
+	c.wipeNodes(keyNodeNames...)
+	c.settings.InitialVersion = wire.ClusterVersion4
+	c.startControllers(true)
+}
+
+// waitForAdoption returns the records of the partitions once all are placed, and the key archive has the resulting state.
+func (c *testCluster) waitForAdoption() (partitions []*topology.Partition) {
+	c.t.Helper()
+	c.waitUntilLeaderSatisfies("every partition is adopted and archived", func(l *leader) bool {
+		partitions = l.machine.takeSnapshot().Records.Partitions
+		return !slices.ContainsFunc(partitions, func(partition *topology.Partition) bool { return !partition.IsPlaced() }) &&
+			l.saveRecoveryState(c.ctx) == nil && l.keys.WaitUntilArchived(c.ctx) == nil
+	})
+	return partitions
+}
+
+func TestIncarnationThatLostARebuildDoesNotRunAfterTheNext(t *testing.T) {
+	c := startTestCluster(t)
+	c.rebuildControllers()
+	c.waitForAdoption()
+	c.wipeNodes(storageNodeNames...)
+	c.rebuildControllers()
+	// The adopted incarnation, one that the first controller began, and one that the second began.
+	stored := placement.StoredIncarnations{0: {}, 1: {Order: placement.NewIncarnation(1, 100)}, 2: {Order: placement.NewIncarnation(2, 1)}}
+	c.waitUntilLeaderSatisfies("the replicas are assessed", func(l *leader) bool {
+		superseded, err := l.findSupersededReplicas(c.ctx, 1, stored)
+		if expected := (map[wire.PartitionID]bool{1: true}); err == nil && !maps.Equal(superseded, expected) {
+			t.Fatalf("superseded = %v, expected %v", superseded, expected)
+		}
+		return err == nil
+	})
+}
+
+func TestAdoptionReusesNoReplicaID(t *testing.T) {
+	const minVersionOfSecondKeyIncarnation = 1 << 16
+	c := startTestCluster(t)
+	c.rebuildControllers()
+	for _, partition := range c.waitForAdoption() {
+		if partition.Version < minVersionOfSecondKeyIncarnation {
+			t.Errorf("partition %d: version = %d, expected at least %d", partition.Partition, partition.Version, minVersionOfSecondKeyIncarnation)
+		}
 	}
 }

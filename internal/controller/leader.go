@@ -203,6 +203,8 @@ func (l *leader) commitReports(ctx context.Context) error {
 		for index := range change.Memberships {
 			change.Memberships[index].Members = nil
 		}
+	} else if len(change.Memberships) > 0 {
+		change.KeyIncarnation = l.config.KeyIncarnation
 	}
 	if time.Since(l.watermarksSavedAt) >= watermarkInterval {
 		l.watermarksSavedAt = time.Now()

@@ -38,6 +38,8 @@ type recoveryState struct {
 	BackupDamage layers.DamageList `json:"backup_damage,omitempty"`
 	// MinIncarnations keeps the replicas from before a restore or recovery from running. Release 0.4.0 omits it.
 	MinIncarnations topology.MinIncarnations `json:"min_incarnations,omitempty"`
+	// MinSuccessors lists the earliest incarnations that may replace those of MinIncarnations. Release 0.4.0 omits it.
+	MinSuccessors topology.MinIncarnations `json:"min_successors,omitempty"`
 	// StorageNodes are sorted by name, and not removed. Release 0.4.0 omits them.
 	StorageNodes []placement.Node `json:"storage_nodes,omitempty"`
 }
@@ -46,7 +48,7 @@ type recoveryState struct {
 func (s *recoveryState) isEqual(other *recoveryState) bool {
 	return reflect.DeepEqual(s.Policy, other.Policy) && len(s.RemovedNodes) == len(other.RemovedNodes) &&
 		slices.Equal(s.BackupDamage, other.BackupDamage) && slices.Equal(s.MinIncarnations, other.MinIncarnations) &&
-		slices.Equal(s.StorageNodes, other.StorageNodes)
+		slices.Equal(s.MinSuccessors, other.MinSuccessors) && slices.Equal(s.StorageNodes, other.StorageNodes)
 }
 
 // indexedRecoveryState is the recoveryState after the entry at logIndex.
@@ -87,7 +89,8 @@ func (l *leader) saveRecoveryState(ctx context.Context) error {
 		return err
 	}
 	current := l.getRecoveryState()
-	if current.MinIncarnations = minIncarnations; current.isEqual(&l.savedRecoveryState) {
+	current.MinIncarnations, current.MinSuccessors = minIncarnations.MinIncarnations, minIncarnations.minSuccessors
+	if current.isEqual(&l.savedRecoveryState) {
 		return nil
 	}
 	document, err := json.Marshal(current.recoveryState)

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -34,8 +36,16 @@ func (l *leader) listCurrentStorageNodes(records *topology.Records) []placement.
 	return nodes
 }
 
-// findUnregisteredNode returns the storage node called name if the key service has stored it, or a partition lists its ID.
-func (l *leader) findUnregisteredNode(name string) (node topology.Node, err error) {
+// findKnownNode is findNode, but also returns an unregistered storage node that the key service has stored, or whose ID a partition lists.
+func (l *leader) findKnownNode(ctx context.Context, name string) (node topology.Node, isRegistered bool, err error) {
+	if node, err = l.findNode(name); err == nil {
+		return node, true, nil
+	}
+	if l.machine.takeSnapshot().Records.IsRebuilt && l.getClusterVersion() >= wire.ClusterVersion3 {
+		if _, err := l.getMinIncarnations(ctx); err != nil { // It fetches savedStorageNodes.
+			return node, false, err
+		}
+	}
 	l.machine.read(func() {
 		node, err = l.machine.topology.FindRemovableNode(name)
 		for _, description := range l.listUnregisteredNodes(&l.machine.topology.Records) {
@@ -44,5 +54,11 @@ func (l *leader) findUnregisteredNode(name string) (node topology.Node, err erro
 			}
 		}
 	})
-	return node, err
+	return node, false, err
+}
+
+// newUnregisteredError refuses a change of the unregistered node called name.
+func newUnregisteredError(name string) error {
+	return fmt.Errorf("node %q has not registered since the key service was recovered, so nothing shows which copies it keeps; "+
+		"start it or, if it is lost, run `node remove --force`, which needs cluster version %d: %w", name, wire.ClusterVersion4, wire.ErrConflict)
 }

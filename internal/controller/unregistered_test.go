@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -41,6 +42,14 @@ func TestNodeThatIsDownDuringARebuildIsListedAndRemovable(t *testing.T) {
 			return strings.Contains(err.Error(), expected)
 		})
 	}
+	c.waitUntilLeaderSatisfies("the drain is refused and the stop is assessed", func(l *leader) bool {
+		_, drainErr := l.drainNode(c.ctx, adminapi.DrainRequest{Node: name})
+		_, stopErr := l.checkSafeToStop(c.ctx, adminapi.SafeToStopRequest{Nodes: []string{name}})
+		if drainErr == nil || errors.Is(drainErr, wire.ErrNotFound) || errors.Is(stopErr, wire.ErrNotFound) {
+			t.Fatalf("drain error = %v, safe-to-stop error = %v, expected ErrConflict and nil", drainErr, stopErr)
+		}
+		return errors.Is(drainErr, wire.ErrConflict) && stopErr == nil
+	})
 	c.waitUntilLeaderSatisfies("the node is removed", func(l *leader) bool {
 		_, err := l.removeNode(c.ctx, adminapi.RemoveRequest{Node: name, Force: true})
 		return err == nil && isListed(l, adminapi.NodeRemoved)

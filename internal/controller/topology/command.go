@@ -37,6 +37,8 @@ type Command struct {
 	MinNewPartition wire.PartitionID `json:"min_new_partition,omitempty"`
 	// UnregisteredNode modifies Remove: it describes the node if the records lack it. It needs wire.ClusterVersion4.
 	UnregisteredNode *placement.Node `json:"unregistered_node,omitempty"`
+	// KeyIncarnation modifies Memberships: an adopted group gets at least its getMinVersion. It needs wire.ClusterVersion4.
+	KeyIncarnation uint64 `json:"key_incarnation,omitempty"`
 }
 
 // Initialization is the first command. Later ones are ignored.
@@ -122,7 +124,7 @@ func (s *State) Apply(logIndex uint64, command *Command) error {
 		}
 		if s.isMembershipUseful(report) {
 			s.learnDescriptor(report.Partition, report.Descriptor)
-			s.updatePartition(report.Partition, func(partition *Partition) { s.applyReport(partition, report) })
+			s.updatePartition(report.Partition, func(partition *Partition) { s.applyReport(partition, report, command.KeyIncarnation) })
 		}
 	}
 	return nil

@@ -78,3 +78,24 @@ func TestRecoveryAfterKeyServiceRecoveryReusesNoReplicaID(t *testing.T) {
 		t.Errorf("replica = %s without UsesGenerationRange, expected %s as in release 0.4.0", second, first)
 	}
 }
+
+func TestIncarnationIsAbandonedOnlyOnceAnotherGroupServes(t *testing.T) {
+	c := newPlacedCluster(t, 3, 3, 2)
+	c.recreatePartitions(1 << 40)
+	servingOrder, unarchivedOrder := c.Partitions[0].Incarnation, placement.NewIncarnation(1, 1000)
+	// The survivor of this recovery may store unarchivedOrder.
+	survivor := Survivor{Partition: 1, BaseIndex: c.Partitions[1].ModifiedIndex, Node: getNodeID(0)}
+	c.mustApply(Command{Recover: &Recovery{Incarnation: placement.NewIncarnation(2, c.nextIndex), Survivors: []Survivor{survivor}}})
+	minimums := MinIncarnations(nil).RaiseTo(c.Partitions, ReplicaCount)
+	successors := MinIncarnations(nil).RaiseSuccessors(c.Partitions, ReplicaCount, 2).RaiseSuccessors(NewState(2).Partitions, ReplicaCount, 3)
+	for stored, expected := range map[placement.RangeIncarnation]bool{
+		{Range: c.Partitions[0].Range, Order: servingOrder}:                   false,
+		{Range: c.Partitions[0].Range, Order: unarchivedOrder}:                true,
+		{Range: c.Partitions[0].Range, Order: placement.NewIncarnation(2, 1)}: false,
+		{Range: c.Partitions[1].Range, Order: unarchivedOrder}:                false,
+	} {
+		if minimums.IsAbandoned(stored, successors) != expected {
+			t.Errorf("IsAbandoned(%v) = %t with minimums %v and successors %v", stored, !expected, minimums, successors)
+		}
+	}
+}

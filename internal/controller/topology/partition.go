@@ -44,12 +44,12 @@ func (p *Partition) findUnusedVersion() uint32 {
 	return version + generationMargin
 }
 
-// getMinVersion returns the least version of a partition that is re-created or recovered as incarnation. Each incarnation of the key
+// getMinVersion returns the least version of a partition that is re-created, recovered or adopted in keyIncarnation. Each incarnation of the key
 // service starts a higher range, because rebuilt records lack the generations of lost and superseded replicas.
-func getMinVersion(incarnation uint64) uint32 {
+func getMinVersion(keyIncarnation uint64) uint32 {
 	const versionsPerKeyIncarnation = 64 * generationMargin
 	const maxKeyIncarnation = wire.MaxGeneration / 2 / versionsPerKeyIncarnation
-	return uint32(min(max(placement.GetKeyIncarnation(incarnation), 1), maxKeyIncarnation)-1) * versionsPerKeyIncarnation
+	return uint32(min(max(keyIncarnation, 1), maxKeyIncarnation)-1) * versionsPerKeyIncarnation
 }
 
 // getNextDescriptor returns the descriptor for a new incarnation. It supersedes those
@@ -78,7 +78,7 @@ func (p *Partition) create(move Move, creation *Creation, logIndex uint64) {
 	if creation.Incarnation != 0 {
 		assignment.Incarnation, assignment.Version = creation.Incarnation, p.findUnusedVersion()
 		if creation.OriginIndex != 0 { // The entry is of wire.ClusterVersion4.
-			assignment.Version = max(assignment.Version, getMinVersion(creation.Incarnation))
+			assignment.Version = max(assignment.Version, getMinVersion(placement.GetKeyIncarnation(creation.Incarnation)))
 		}
 		assignment.IsFilling = assignment.GetIncarnationOrder() != 0
 		assignment.IsRestoring, assignment.HasMissingReplicas = !assignment.IsFilling, assignment.IsFilling
@@ -147,10 +147,10 @@ func (r *Records) isMembershipUseful(report placement.MembershipReport) bool {
 		(!partition.IsPlaced() || slices.Equal(report.Voters, partition.Target))
 }
 
-func (s *State) applyReport(partition *Partition, report placement.MembershipReport) {
+func (s *State) applyReport(partition *Partition, report placement.MembershipReport, keyIncarnation uint64) {
 	partition.Voters = report.Voters
 	if !partition.IsPlaced() {
-		s.adoptVoters(partition, report.Members)
+		s.adoptVoters(partition, report.Members, keyIncarnation)
 		return
 	}
 	partition.Outgoing, partition.Lost, partition.IsChanging = nil, nil, false
@@ -163,7 +163,7 @@ func (s *State) applyReport(partition *Partition, report placement.MembershipRep
 // adoptVoters makes the voters that a group elected its leader with the target
 // of a rebuilt record. Raft, not the controller, resolves which of the replicas
 // found on disks are current. Those outside members are released, because they may belong to another incarnation.
-func (s *State) adoptVoters(partition *Partition, members []wire.ReplicaID) {
+func (s *State) adoptVoters(partition *Partition, members []wire.ReplicaID, keyIncarnation uint64) {
 	for _, voter := range partition.Voters {
 		switch running := partition.FindReplica(voter.Node()); {
 		case running == voter:
@@ -174,7 +174,7 @@ func (s *State) adoptVoters(partition *Partition, members []wire.ReplicaID) {
 			partition.Lost = append(partition.Lost, voter)
 		}
 	}
-	partition.Version = partition.findUnusedVersion()
+	partition.Version = max(partition.findUnusedVersion(), getMinVersion(keyIncarnation))
 	if len(members) > 0 {
 		isNonMember := func(replica wire.ReplicaID) bool { return !slices.Contains(members, replica) }
 		partition.Outgoing, partition.Lost = slices.DeleteFunc(partition.Outgoing, isNonMember), slices.DeleteFunc(partition.Lost, isNonMember)

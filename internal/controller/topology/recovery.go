@@ -38,7 +38,7 @@ func (s *State) recoverPartitions(recovery *Recovery) error {
 		s.updatePartition(survivor.Partition, func(p *Partition) {
 			version := p.findUnusedVersion()
 			if recovery.UsesGenerationRange {
-				version = max(version, getMinVersion(recovery.Incarnation))
+				version = max(version, getMinVersion(placement.GetKeyIncarnation(recovery.Incarnation)))
 			}
 			voters := []wire.ReplicaID{wire.NewReplicaID(survivor.Node, version)}
 			// The other survivors are kept until the new group has elected its leader.
