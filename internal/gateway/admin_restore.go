@@ -74,8 +74,8 @@ func (b *backend) sweepRestoredUsers(ctx context.Context, userIDs []string, isDr
 	}
 	state := b.config.Placement.GetBucketDefaults()
 	isIdle := state.Sweep == adminapi.LifecycleSweep{}
-	// An import itself recognizes the records with pending defaults that remain.
-	mayHavePendingDefaults := state.RestoreSweepAt != 0 && len(b.GetBucketDefaults().Lifecycle) > 0
+	// An import itself recognizes the records with pending defaults that remain. It also marks records for a generation without rules.
+	mayHavePendingDefaults := state.RestoreSweepAt != 0 && len(b.getParsedDefaults().history) > 0
 	if isDryRun || isIdle && !mayHavePendingDefaults {
 		return isIdle
 	}
