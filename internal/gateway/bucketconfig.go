@@ -25,6 +25,8 @@ type bucketConfig struct {
 	// export.MigrationProgress, and is in the JSON only of configs that precede that type.
 	MigrationRun string `json:"migration_run,omitempty"`
 	ruleChange
+	// SettingTimes has the times of the latest change of each s3api.SettingChange.Setting.
+	SettingTimes map[string]wire.RequestTime `json:"setting_times,omitempty"`
 	// ruleHistory is stored beside the ciphertext, and policy is derived when the config is opened.
 	ruleHistory storageapi.RuleHistory
 	policy      bucketPolicy
@@ -227,14 +229,17 @@ func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.Buc
 	return b.addDefaults(config.BucketConfig), nil
 }
 
-func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, update func(*s3api.BucketConfig)) error {
+func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, change s3api.SettingChange) error {
+	requestTime := b.newRequestTime(change.ReceivedAt, change.SignedAt)
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {
 		if _, err := r.loadOpenConfig(); err != nil {
 			return err
 		}
 		return r.transactConfig(storageapi.Commit{}, func(config *bucketConfig) error {
 			previous := config.BucketConfig
-			update(&config.BucketConfig)
+			if err := b.applySettingChange(config, change, requestTime); err != nil {
+				return err
+			}
 			hasHistory := len(config.ruleHistory) > 0 || b.storage.StoresRuleGenerations()
 			if hasHistory && changesExpiry(previous, config.BucketConfig) {
 				return r.startBucketGeneration(config, previous)
@@ -242,6 +247,21 @@ func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, update 
 			return nil
 		})
 	})
+}
+
+// applySettingChange records requestTime even if the setting keeps its value, since an earlier attempt may still arrive.
+func (b *backend) applySettingChange(c *bucketConfig, change s3api.SettingChange, requestTime wire.RequestTime) error {
+	previous, latest := c.BucketConfig, c.SettingTimes[change.Setting]
+	change.Update(&c.BucketConfig)
+	// The check takes the later clock, because a resumed gateway may hold an outdated reading of the cluster time.
+	if err := requestTime.CheckOrder(latest, b.getWriteTime().UnixMilli()); err != nil && !reflect.DeepEqual(previous, c.BucketConfig) {
+		return err
+	}
+	if c.SettingTimes == nil {
+		c.SettingTimes = map[string]wire.RequestTime{}
+	}
+	c.SettingTimes[change.Setting] = latest.AddRequest(requestTime, b.getTime().UnixMilli())
+	return nil
 }
 
 // changesExpiry reports whether a change of a config supersedes the stored expiry times. Versioning decides

@@ -56,9 +56,9 @@ type BucketBackend interface {
 	PeekBucketConfig(ctx context.Context, bucket string) (config BucketConfig, isCached bool, err error)
 	// FetchBucketConfig is GetBucketConfig without any use of the key cache.
 	FetchBucketConfig(ctx context.Context, bucket string) (BucketConfig, error)
-	// UpdateBucketConfig atomically applies update, which may be called again
-	// after a conflict. update replaces fields and never modifies a slice.
-	UpdateBucketConfig(ctx context.Context, bucket string, update func(*BucketConfig)) error
+	// UpdateBucketConfig atomically applies change. It fails with wire.ErrOutOfOrder
+	// if that would undo a later change of the same setting.
+	UpdateBucketConfig(ctx context.Context, bucket string, change SettingChange) error
 	// ApplyLifecycle gives the existing versions the expiry times of the current rules.
 	// It needs more memory than a small request only after beginLargeScan has returned true.
 	ApplyLifecycle(ctx context.Context, bucket string, beginLargeScan func() bool) error

@@ -10,6 +10,9 @@ import (
 const (
 	defaultRegion     = "us-east-1"
 	maxBucketPageSize = 10000
+	// settingSigningTolerance is how far a client's clock may be behind when it replaces another
+	// client's change of a setting. S3 clients do not copy adminapi.MinSigningTimeHeader.
+	settingSigningTolerance = 5 * time.Second
 )
 
 func (x *exchange) createBucket() error {
@@ -98,10 +101,19 @@ func (x *exchange) listBuckets() (err error) {
 	return nil
 }
 
-// updateBucketConfig applies update and answers with status.
-func (x *exchange) updateBucketConfig(status int, update func(*BucketConfig)) error {
+// updateBucketConfig applies update, which changes only setting, and answers with status.
+func (x *exchange) updateBucketConfig(setting string, status int, update func(*BucketConfig)) error {
+	if err := x.checkUnreadTime(); err != nil {
+		return err
+	}
+	signedAt, err := x.getSigningTime()
+	if err != nil {
+		return err
+	}
 	x.response.Status = status
-	return x.backend.UpdateBucketConfig(x.ctx, x.bucket, update)
+	return x.backend.UpdateBucketConfig(x.ctx, x.bucket, SettingChange{
+		Setting: setting, ReceivedAt: x.getArrivalTime(), SignedAt: signedAt.Add(settingSigningTolerance), Update: update,
+	})
 }
 
 func (x *exchange) getBucketVersioning() error {
@@ -132,7 +144,7 @@ func (x *exchange) putBucketVersioning() error {
 	case request.Status != VersioningEnabled && request.Status != VersioningSuspended:
 		return errMalformedXML.WithMessage("The versioning status is %q, not Enabled or Suspended.", request.Status)
 	}
-	if err := x.updateBucketConfig(http.StatusOK, func(config *BucketConfig) { config.Versioning = request.Status }); err != nil {
+	if err := x.updateBucketConfig("versioning", http.StatusOK, func(config *BucketConfig) { config.Versioning = request.Status }); err != nil {
 		return err
 	}
 	// Versioning decides whether an expiration deletes a version or hides it.

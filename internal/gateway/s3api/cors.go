@@ -180,7 +180,7 @@ func (x *exchange) putBucketCORS() error {
 			return err
 		}
 	}
-	return x.updateBucketConfig(http.StatusOK, func(config *BucketConfig) { config.CORS = request.Rules })
+	return x.updateBucketConfig("cors", http.StatusOK, func(config *BucketConfig) { config.CORS = request.Rules })
 }
 
 func (x *exchange) getBucketCORS() error {
@@ -209,5 +209,5 @@ func (x *exchange) getBucketCORS() error {
 }
 
 func (x *exchange) deleteBucketCORS() error {
-	return x.updateBucketConfig(http.StatusNoContent, func(config *BucketConfig) { config.CORS = nil })
+	return x.updateBucketConfig("cors", http.StatusNoContent, func(config *BucketConfig) { config.CORS = nil })
 }

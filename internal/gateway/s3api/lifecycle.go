@@ -24,7 +24,7 @@ func (x *exchange) deleteBucketLifecycle() error {
 // replaceLifecycle applies the rules even if they are unchanged, because the request
 // may be the retry of one that stopped after storing them.
 func (x *exchange) replaceLifecycle(status int, rules []LifecycleRule) error {
-	if err := x.updateBucketConfig(status, func(config *BucketConfig) { config.Lifecycle = rules }); err != nil {
+	if err := x.updateBucketConfig("lifecycle", status, func(config *BucketConfig) { config.Lifecycle = rules }); err != nil {
 		return err
 	}
 	return x.applyLifecycle()

@@ -22,6 +22,16 @@ type BucketConfig struct {
 	Tags       []Field          `json:"tags,omitempty"`
 }
 
+// SettingChange is one attempt to change a field of a BucketConfig.
+type SettingChange struct {
+	// Setting is the field's name in JSON.
+	Setting string
+	// ReceivedAt and SignedAt are as in AdminRequest.
+	ReceivedAt, SignedAt time.Time
+	// Update replaces the field and never modifies a slice. It is called again after a conflict.
+	Update func(*BucketConfig)
+}
+
 // LifecycleRule expires the versions, delete markers and uploads whose keys start
 // with Prefix, and that have all of Tags and a size between the two bounds.
 type LifecycleRule struct {

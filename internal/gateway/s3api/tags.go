@@ -141,9 +141,9 @@ func (x *exchange) putBucketTags() error {
 	if err != nil {
 		return err
 	}
-	return x.updateBucketConfig(http.StatusNoContent, func(config *BucketConfig) { config.Tags = tags })
+	return x.updateBucketConfig("tags", http.StatusNoContent, func(config *BucketConfig) { config.Tags = tags })
 }
 
 func (x *exchange) deleteBucketTags() error {
-	return x.updateBucketConfig(http.StatusNoContent, func(config *BucketConfig) { config.Tags = nil })
+	return x.updateBucketConfig("tags", http.StatusNoContent, func(config *BucketConfig) { config.Tags = nil })
 }

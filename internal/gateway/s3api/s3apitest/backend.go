@@ -106,10 +106,10 @@ func (b *Backend) PeekBucketConfig(ctx context.Context, bucket string) (s3api.Bu
 }
 
 // UpdateBucketConfig implements s3api.Backend.
-func (b *Backend) UpdateBucketConfig(_ context.Context, _ string, update func(*s3api.BucketConfig)) error {
+func (b *Backend) UpdateBucketConfig(_ context.Context, _ string, change s3api.SettingChange) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	update(&b.config)
+	change.Update(&b.config)
 	return nil
 }
 
