@@ -289,6 +289,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-54: a cut-off gateway served and revived an object that a new default rule had expired](OBJECT-54-cut-off-gateway-misses-default.md)
 - [OBJECT-55: a paused gateway put back a bucket's removed lifecycle rule](OBJECT-55-late-bucket-setting.md)
 - [OBJECT-56: `Last-Modified` went backward](OBJECT-56-last-modified-goes-backward.md)
+- [OBJECT-57: behind HAProxy, `migrate` did not notice a paused gateway](OBJECT-57-migrate-behind-haproxy.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)

@@ -1,14 +1,18 @@
 package sites
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -95,5 +99,38 @@ func TestHAProxySpreadsBusyBucket(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+func TestHAProxyEndsAMigrationRequestAtAPausedGateway(t *testing.T) {
+	t.Parallel()
+	// The gateway stays in rotation, so that the request reaches it however late it is sent.
+	b := startBalancer(t, startRoutedCluster(t, 1), "set-timeout server 40s", "set-timeout server 1s", "fall 2", "fall 1000", "timeout connect 3s", "timeout connect 6m")
+	client := b.newClient(true).Options().HTTPClient
+	gateway := b.ListNodes(wire.RoleGateway)[0]
+	defer gateway.Resume()
+	sendRequest := func() (int, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+gatewayDomain+"/healthz", nil)
+		harness.RequireNoError(t, err)
+		request.Header.Set(adminapi.MigrationHeader, adminapi.MigrationAdd)
+		response, err := client.Do(request)
+		if err != nil {
+			return 0, err
+		}
+		return response.StatusCode, response.Body.Close()
+	}
+	harness.WaitUntil(t, "HAProxy ends the request", func() error {
+		gateway.Resume()
+		if _, err := sendRequest(); err != nil { // This opens the connection that the next request uses.
+			return err
+		}
+		gateway.Freeze()
+		status, err := sendRequest()
+		if err == nil && status != http.StatusGatewayTimeout {
+			return fmt.Errorf("status = %d, expected 504", status)
+		}
+		return err
 	})
 }
