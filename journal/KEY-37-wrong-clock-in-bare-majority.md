@@ -7,4 +7,12 @@
 - **A test changed:** the wait moved one simulated request past its due time during an archive outage. `TestCancellationOrHoldThatRacesTheStartHasOneOutcome` took the documented 503 for a violation. It now repeats that request.
 - **Cost:** one field in reports and their replies, and those 503s. A clock that is less than 15 minutes ahead can still add its offset to a delay. The continued time runs 0.1% slow, so that it is never ahead. If there is none and the clocks differ by over 10 s, the key service reports no cluster time.
 - **Rejected:** starting a delay at the continued time. If most clocks had been slow and were then corrected, the erasure would start early.
-- **Open:** after a restart of all key nodes there is no last agreed time, and two different clocks do not show which is right. A majority must suffice for an erasure, so the request gets the earliest time, as in KEY-19. If that is old enough, its receipt is issued as overdue. A stored time would be only a lower bound, since nothing measures the outage.
+- **Open:** after a restart of all key nodes there is no last agreed time, and two different clocks do not show which is right. A majority must suffice for an erasure, so the request gets the earliest time, as in KEY-19. A stored time would be only a lower bound, since nothing measures the outage.
+
+## Backdated requests counted as overdue
+
+- **Cause:** a request that the open part had backdated by 12 hours was overdue at once. After 30 s the leader stopped waiting for its fence and for the key archive.
+- **Fix:** if the request's time is unconfirmed and the majority's upper bound is over 15 minutes later, the command carries that bound, and the state keeps the largest. Until 12 hours after it, a leader must itself have waited 12 hours on its monotonic clock. So a slow clock shortens no wait, and a fast one postpones it by no more than 12 hours of one term.
+- **Tests:** `TestBackdatedErasureSkipsNoFence` in the simulation, `TestBackdatedErasureWaitsForTheArchiveUntilItIsCertainlyOverdue`.
+- **Cost:** one optional field in the command and the state, at cluster version 4. Meanwhile older erasures that are blocked wait longer too, and each election restarts the wait.
+- **Remains:** a leader that has no majority's reports 2 s after its election has no upper bound.

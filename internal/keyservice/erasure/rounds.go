@@ -105,7 +105,16 @@ func (l *Leader) observeArchive(view *state.View) {
 	if l.GetArchivedSequence() >= l.awaitedSequence {
 		l.awaitedSequence, l.awaitedSince = view.Mark.Sequence, now
 	}
-	l.isArchiveStalled.Store(now-l.awaitedSince >= minOverdueWait)
+	l.isArchiveStalled.Store(now-l.awaitedSince >= getMinOverdueWait(view, l.config.Clock))
+}
+
+// getMinOverdueWait returns minOverdueWait, unless a request may be backdated and not yet overdue.
+// Only the leader's monotonic clock then shows that OverdueTimeout has passed.
+func getMinOverdueWait(view *state.View, clock timing.Clock) time.Duration {
+	if view.MaxRequestMillis != 0 && timing.GetAge(clock, view.MaxRequestMillis) < OverdueTimeout {
+		return OverdueTimeout
+	}
+	return minOverdueWait
 }
 
 func (l *Leader) shouldCloseRound(view *state.View) bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -51,5 +52,25 @@ func TestFullyCosignedRoundNamesItsBlocker(t *testing.T) {
 	}
 	if blocker, expected := leader.describeRoundBlocker(&view), "the end of the seal round"; blocker != expected {
 		t.Fatalf("blocker = %q, expected %q", blocker, expected)
+	}
+}
+
+func TestBackdatedErasureWaitsForTheArchiveUntilItIsCertainlyOverdue(t *testing.T) {
+	for name, maxRequestOffset := range map[string]time.Duration{"slow clock": -time.Hour, "fast clock": 480 * time.Hour} {
+		f := newTrackerFixture(t)
+		f.clock.Now += 72 * time.Hour
+		testutil.RequireNoError(t, testutil.RequireValue(f.state.Apply(2, state.Encode(&state.RequestErasures{
+			RequestedAtMillis: 1, Targets: []state.ErasureTarget{{Subject: wire.Subject{0xff, 0xff, 1}}},
+			Terms: &state.RequestTerms{MaxRequestMillis: f.clock.GetWallTime().Add(maxRequestOffset).UnixMilli()},
+		}))).Rejection)
+		leader, view := NewLeader(LeaderConfig{State: f.state, Clock: &f.clock, PartitionCount: trackedPartitionCount}), f.state.View()
+		testutil.RequireValue(leader.Step(view, 0))
+		remainingWait := OverdueTimeout + min(maxRequestOffset, 0)
+		for _, expected := range []uint64{0, view.Mark.Sequence} {
+			f.clock.Now += remainingWait / 2
+			if testutil.RequireValue(leader.Step(view, 0)); leader.GetReleasedSequence() != expected {
+				t.Errorf("%s: released sequence = %d at %s, expected %d", name, leader.GetReleasedSequence(), f.clock.Now, expected)
+			}
+		}
 	}
 }

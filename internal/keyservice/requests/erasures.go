@@ -28,7 +28,13 @@ type Request struct {
 // have no tombstone. It needs no proposal if it has no targets.
 func (l *Leader) BuildCommand(request Request, subjects []wire.Subject) (_ *state.RequestErasures, err error) {
 	view := l.State.View()
-	command := &state.RequestErasures{AccessKeyID: request.AccessKeyID, RequestedAtMillis: l.getTimestampMillis()}
+	requestedAtMillis, isConfirmed := l.estimateTimestampMillis()
+	if !isConfirmed && view.Version >= wire.ClusterVersion4 {
+		if now, err := l.agreeOnTime(); err == nil && now.UpcomingMillis-requestedAtMillis > wire.MaxClockOffset.Milliseconds() {
+			request.MaxRequestMillis = now.UpcomingMillis
+		}
+	}
+	command := &state.RequestErasures{AccessKeyID: request.AccessKeyID, RequestedAtMillis: requestedAtMillis}
 	if view.Version >= wire.ClusterVersion2 {
 		command.Terms = &request.RequestTerms
 	}

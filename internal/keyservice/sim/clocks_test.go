@@ -65,3 +65,27 @@ func checkElectionWithWrongClock(t *testing.T, offset time.Duration) {
 		})
 	})
 }
+
+func TestBackdatedErasureSkipsNoFence(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		erased := s.startWithUsers()
+		partition := erased.storageID.Partition(partitionCount)
+		s.storage.downUntil[partition] = permanentOutage
+		for index, n := range s.nodes {
+			if n.wallOffset = 0; index > len(s.nodes)/2 {
+				n.crashProcess(time.Minute)
+			} else {
+				n.crashProcess(time.Second)
+			}
+		}
+		s.nodes[0].wallOffset = -72 * time.Hour
+		s.runFor(10 * time.Second)
+		erased.isErasureRequested = true
+		s.runUntil("the request is acknowledged", func() bool { return erased.erasureSequence != 0 })
+		s.nodes[0].wallOffset = 0
+		s.crashEveryNode()
+		s.runFor(time.Minute) // The oracle refuses a receipt without a fence.
+		s.storage.downUntil[partition] = 0
+		s.waitUntilSettled()
+	})
+}

@@ -47,6 +47,9 @@ type RequestTerms struct {
 	// IsAtomic rejects the command with ErrTargetCreated instead of skipping a target, so that no
 	// refusal can follow a part of a batch. It needs wire.ClusterVersion4.
 	IsAtomic bool
+	// MaxRequestMillis, unless zero, is the upper bound of a request time that one slow clock
+	// may have backdated. It needs wire.ClusterVersion4.
+	MaxRequestMillis int64
 }
 
 // ErrTargetCreated means that the leader must build the command again.
@@ -80,11 +83,15 @@ func (c *RequestErasures) appendTo(buffer []byte) []byte {
 	for _, target := range c.Targets {
 		buffer = target.Reference.AppendTo(wire.AppendBool(buffer, target.IsDeferred))
 	}
-	if c.Terms.Suspends || c.Terms.IsAtomic {
+	hasMaxRequestTime := c.Terms.MaxRequestMillis != 0
+	if c.Terms.Suspends || c.Terms.IsAtomic || hasMaxRequestTime {
 		buffer = wire.AppendBool(buffer, c.Terms.Suspends)
 	}
-	if c.Terms.IsAtomic {
-		buffer = wire.AppendBool(buffer, true)
+	if c.Terms.IsAtomic || hasMaxRequestTime {
+		buffer = wire.AppendBool(buffer, c.Terms.IsAtomic)
+	}
+	if hasMaxRequestTime {
+		buffer = wire.AppendUvarint(buffer, uint64(c.Terms.MaxRequestMillis))
 	}
 	return buffer
 }
@@ -108,7 +115,9 @@ func (c *RequestErasures) decodeFrom(decoder *wire.Decoder) error {
 		c.Targets[index].IsDeferred, c.Targets[index].Reference = decoder.Bool(), events.DecodeReference(decoder)
 	}
 	c.Terms.Suspends = decoder.Remaining() > 0 && decoder.Bool()
-	c.Terms.IsAtomic = decoder.Remaining() > 0 && decoder.Bool()
+	if c.Terms.IsAtomic = decoder.Remaining() > 0 && decoder.Bool(); decoder.Remaining() > 0 {
+		c.Terms.MaxRequestMillis = int64(decoder.Uvarint())
+	}
 	return decoder.Err()
 }
 
@@ -149,6 +158,9 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 	}
 	if plan.Origin != OriginCaller {
 		batch.Type = adminapi.EventErasureStarted
+	}
+	if plan.MaxRequestMillis > tx.next.MaxRequestMillis {
+		tx.editControl().MaxRequestMillis = plan.MaxRequestMillis
 	}
 	tx.reserveRecords(acceptedRecordCount * len(plan.erasures))
 	// The plan has assigned feed positions to these, so they precede the erased users.

@@ -87,6 +87,8 @@ type Control struct {
 	// NeedsFenceScan means that a recovery may have lost requests whose fences
 	// storage nodes still hold.
 	NeedsFenceScan bool `json:"needs_fence_scan,omitempty"`
+	// MaxRequestMillis is the largest RequestTerms.MaxRequestMillis.
+	MaxRequestMillis int64 `json:"max_request_millis,omitempty"`
 }
 
 func (c *Control) clone() *Control {
