@@ -8,7 +8,7 @@ read_conditionally() { status=$(get_http_status GET halina/note -H "If-Modified-
 start_cluster
 create_bucket halina
 [ -n "${CONTROL:-}" ] && offset_seconds=0 || offset_seconds=600
-NODE_BINARY=$(create_shifted_program $offset_seconds "$BINARY") start_gateway 2
+NODE_BINARY=$(create_shifted_program "$offset_seconds" "$BINARY") start_gateway 2
 AWS_ENDPOINT_URL=$fast_endpoint wait_until 180 send_request PUT halina/note -f --data-binary first || fail_setup "write the note"
 wait_until 180 read_last_modified || fail_setup "read the note"
 sleep 2 # HTTP dates have whole seconds.
