@@ -139,7 +139,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [DISK-17: one of three blob nodes could be drained](DISK-17-drain-of-third-blob-node.md)
 - [DISK-18: a replaced `--blobs-only` process kept running](DISK-18-replaced-blob-node.md)
 - [DISK-19: two replicas stayed on one node after a takeover](DISK-19-two-replicas-on-one-node.md)
-- [DISK-20: repair exceeded its limit in the strict long fault run (partly fixed)](DISK-20-slow-repair.md)
+- [DISK-20: repair exceeded its limit in the strict long fault run](DISK-20-slow-repair.md)
 - [DISK-21: a chunk without an intact copy gave 500](DISK-21-damaged-chunk-status.md)
 - [DISK-22: "possibly incomplete" never ended](DISK-22-incomplete-count.md)
 - [DISK-23: a replaced disk was not used if its directory was nested](DISK-23-nested-blob-directory.md)
