@@ -24,7 +24,8 @@ type BackupRequest struct {
 	Operation BackupOperation `json:"operation"`
 	// BackupID names the backup to verify or restore.
 	BackupID string `json:"backup_id,omitempty"`
-	// DryRun makes a restore or prune count without changing anything.
+	// DryRun makes a restore or prune count without changing anything. With FromReturned it is the comparison
+	// that precedes a discard: it changes no object, but stores the returned tombstones of absent records.
 	DryRun bool `json:"dry_run,omitempty"`
 
 	// Full makes a new backup write every record again, and read back every blob that
