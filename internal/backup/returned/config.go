@@ -98,6 +98,7 @@ func (m *Merge) compareSettings(item *export.Item, returned, current export.Conf
 	}
 	marker, markerErr := m.Target.ReadObjectState(item.User, returned.GetMarkerKey())
 	filledIndex, err := m.getBaseIndex(item.User)
+	filledIndex, order := m.adjustForSharedLog(filledIndex, marker.TombstoneHorizon, m)
 	if err == nil && storageapi.GetEntryIndex(storedRevision) > filledIndex {
 		storedRevision, err = current.FindSettingsRevision(m.Target, item.User, storedRevision)
 	}
@@ -110,7 +111,7 @@ func (m *Merge) compareSettings(item *export.Item, returned, current export.Conf
 		user: item.User, returned: getReturnedRevision(&item.Record), stored: storedRevision,
 		isChanged: storageapi.GetEntryIndex(storedRevision) > filledIndex, existsInPartition: len(current.Settings) > 0,
 	}
-	if err := m.checkNewer(&d); err != nil {
+	if err := order.checkNewer(&d); err != nil {
 		return err
 	}
 	return requireProof(!d.isChanged, nil)

@@ -40,6 +40,9 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 		return err
 	}
 	c := comparison{current: current, state: &state, filledIndex: filledIndex, order: order, now: m.startTime}
+	if first.Kind == export.KindRecord {
+		c.filledIndex, c.order = m.adjustForSharedLog(filledIndex, state.TombstoneHorizon, order)
+	}
 	var lookupErr error
 	c.isFilledCopy = func(stored *export.Version) bool {
 		isFilled, err := m.isFilledCopy(ctx, first.User, stored, filledIndex)

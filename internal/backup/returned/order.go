@@ -164,7 +164,8 @@ func (h *History) compareLaterIncarnation(d *difference, source storageapi.FillS
 	case d.returned != storageapi.InitialRevision && (!isFromSurvivor || d.returned > base.EndRevision):
 		// A copy that was written over older contents lacks the versions in between.
 		includesStored := includesSource || !d.existsInPartition || replicaSource.Position.Incarnation > source.Position.Incarnation
-		return requireProof(includesStored && (includesRecovered || d.replacesNullVersion && d.recovered != unorderedRevision), nil)
+		replacesRecovered := d.replacesNullVersion && d.recovered != unorderedRevision && !h.isInheritedChange(d.returned)
+		return requireProof(includesStored && (includesRecovered || replacesRecovered), nil)
 	case isExact && (isSameBackup || includesPosition(source, replicaSource)):
 		return errSuperseded
 	default:

@@ -21,7 +21,7 @@ type provenance struct {
 // getProvenance returns the provenance of items, the returned records of one object.
 func (m *Merge) getProvenance(items []*export.Item) provenance {
 	revision := (&unit{returned: items}).describeDifference(0).returned
-	if m.ReplicaBase.BackupID == "" && revision <= m.ReplicaBase.EndRevision {
+	if m.ReplicaBase.BackupID == "" && revision <= m.ReplicaBase.EndRevision || m.isInheritedChange(revision) {
 		revision = storageapi.InitialRevision
 	}
 	return provenance{m.Replica.IncarnationOrder, revision}

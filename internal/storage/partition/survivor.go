@@ -12,8 +12,8 @@ import (
 )
 
 // recoveryIndexGap separates the log of a recovered partition from that of its
-// survivor. The lost replicas cannot have been this far ahead.
-const recoveryIndexGap = 1 << 32
+// survivor. The lost replicas cannot have been this far ahead. The merge of returned replicas relies on the value.
+const recoveryIndexGap = placement.IncarnationIndexGap
 
 // DescribeReplica returns the state of a running replica, unless that is empty.
 func (s *Server) DescribeReplica(partition wire.PartitionID) (state placement.ReplicaState, hasData bool) {
