@@ -3,8 +3,6 @@
 # Trigger: a partition is restored twice from one backup, and a client writes a version before each loss. The first loss's disk returns first.
 # Expected: recover adds both versions. CONTROL=1 returns the second loss's disk first.
 . "$(dirname "$0")/case.sh"
-restore_backup() { CLI_TIMEOUT=90 run_cli backup restore "$backup_id" --all --lost-only --yes && wait_until 20 is_cluster_ready; }
-discard_replicas() { CLI_TIMEOUT=90 run_cli partition returned discard --force --yes && run_cli partition returned list | grep -q 'No returned replica'; }
 require_version() { # NAME
   wait_until 180 is_answered "halina/note?versionId=${version_ids[$1]}" || fail_setup "GET of the $1 version gets no answer"
   [ "$(cat response)" = "$1" ] || fail_setup "GET of the $1 version returns: $(cat response)"
@@ -30,11 +28,11 @@ done
 names=(first second)
 [ -z "${CONTROL:-}" ] || names=(second first)
 mv "${names[0]}-storage-1" old-storage-1
-recover_first_data_directory
+recover_data_directory 1
 require_version "${names[0]}"
 wait_until 180 discard_replicas || fail_setup "discard the returned replica"
 mv "${names[1]}-storage-1" old-storage-1 && rm -rf restored-storage-1
-recover_first_data_directory
+recover_data_directory 1
 require_version "${names[0]}"
 grep -q 'may have been changed or deleted later' recover.out && report_fault "recover says: $(tail -n 1 recover.out)"
 require_version "${names[1]}"

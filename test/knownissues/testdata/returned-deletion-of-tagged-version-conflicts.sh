@@ -4,7 +4,6 @@
 # and the backup's record files are removed.
 # Expected: recover deletes the tagged version and exits with 0. CONTROL=1 keeps those files.
 . "$(dirname "$0")/case.sh"
-restore_backup() { CLI_TIMEOUT=90 run_cli backup restore "$backup_id" --all --lost-only --yes && wait_until 20 is_cluster_ready; }
 
 PARTITION_COUNT=1 start_cluster_with_blob_disks
 create_versioned_bucket halina
@@ -24,7 +23,7 @@ wait_until 180 restore_backup || fail_setup "restore the lost partitions"
 put_version halina/note second
 [ -n "${CONTROL:-}" ] || rm "$REPOSITORY"/records/*/*/*"$backup_id"*.records || fail_setup "the backup has no record file"
 
-recover_first_data_directory
+recover_data_directory 1
 grep -q 'may have been changed or deleted later' recover.out && report_fault "recover says: $(tail -n 1 recover.out)"
 wait_until 180 is_answered "halina/note?versionId=$first_version_id" || fail_setup "GET of the first version gets no answer"
 grep -q NoSuchVersion response || fail_setup "recover has succeeded, but GET of the first version returns: $(cat response)"
