@@ -2,7 +2,8 @@
 
 - **Found by** an independent tester of request histories. The links between the key nodes stalled for 1.9 s, and an object that had got 404 got 200. Every clock was right.
 - **Cause:** the key leader dated a member's reported time by its arrival. [OBJECT-44](OBJECT-44-delayed-cluster-time.md) had covered only the two messages that are replies.
-- **Fix:** if a report is between 100 ms and a minute behind the member's previous time, the leader continues that time, for up to 10 s.
-- **Test:** `TestDelayedReportDoesNotSetAMembersClockBack` in internal/keyservice/membership, and the tester's script.
-- **Cost:** a key node's step back by up to a minute is noticed 10 s later.
-- **Limit:** a report is no reply, so the leader cannot measure its delay. A delay that lasts over 10 s, or affects a new leader's first report, still counts as a clock that is behind.
+- **Fix:** the cluster time continues the last agreed one for as long as the leader's own clock, which has no delay, confirms it and the reports are at most 10 s behind. Erasures still start by the reported times.
+- **Test:** `TestDelayedReportsDoNotSetTheClusterClockBack` in internal/keyservice/schedule. The tester's script passed 4 of 4 runs.
+- **Cost:** if the other clocks really step back by up to 10 s and the leader's does not, the cluster time follows them by only 1 ms a second.
+- **Wrong guess:** the first fix made the leader continue a member's previous time for 10 s. An independent tester of it started an erasure 41 s early after a correction of the clocks,
+  and the script still failed in 7 of 13 runs, after elections. That fix was removed.

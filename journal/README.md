@@ -220,6 +220,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-35: a restart undid `node confirm --destroyed`](KEY-35-destruction-forgotten-at-restart.md)
 - [KEY-36: writes were acknowledged while most seal stores hung](KEY-36-hung-seal-stores.md)
 - [KEY-37: one wrong clock in a bare majority decided the time](KEY-37-wrong-clock-in-bare-majority.md)
+- [KEY-38: a wrong agreed time outlasts the correction of a clock (open)](KEY-38-wrong-time-outlasts-correction.md)
 - [LOAD-1: requests with a wrong signature starved a gateway](LOAD-1-quadratic-authentication.md)
 - [LOAD-2: one user's idle connections made a gateway refuse other users](LOAD-2-stalled-empty-uploads.md)
 - [LOAD-3: temporary credentials drove a gateway past its memory limit](LOAD-3-unreserved-memory.md)

@@ -120,7 +120,9 @@ func (h requestHost) WaitForFirstReports(ctx context.Context) bool {
 func (t *Term) GetClusterTime() time.Time {
 	view := t.State.View()
 	if now, isAgreed := schedule.AgreeOnTime(t.Members.ListWallTimes(view), view.Majority()); isAgreed {
-		if unixMillis, isKnown := t.replica.clusterClock.EstimateMillis(now, t.replica.GetMonotonicTime()); isKnown {
+		// After a restart of all key nodes there is no continued time, and clocks within the tolerance must suffice.
+		unixMillis, isKnown := t.replica.clusterClock.EstimateMillis(now, t.replica.GetWallTime().UnixMilli(), t.replica.GetMonotonicTime())
+		if isKnown || !now.IsAmbiguous() {
 			return time.UnixMilli(unixMillis).UTC()
 		}
 	}

@@ -3,7 +3,6 @@
 package membership
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,14 +17,7 @@ import (
 	"github.com/harbornote/shredstore/receipt"
 )
 
-const (
-	reportTimeout = 4 * erasure.ReportInterval
-	// A reported time that is between minReportDelay and maxReportDelay behind the previous one was probably delayed
-	// in transit. It counts as a step of the clock only once such reports have lasted for reportDelayTimeout.
-	minReportDelay     = 100 * time.Millisecond
-	maxReportDelay     = time.Minute
-	reportDelayTimeout = 10 * time.Second
-)
+const reportTimeout = 4 * erasure.ReportInterval
 
 // GroupStatus is what the leader knows beyond its state.
 type GroupStatus struct {
@@ -66,18 +58,6 @@ type Health struct {
 type receivedReport struct {
 	erasure.Report
 	receivedAt time.Duration
-	// delayDeadline is zero unless WallTimeMillis continues an earlier report, which it may until then.
-	delayDeadline time.Duration
-}
-
-// correctDelay continues the time of previous if that of r appears to have been delayed.
-func (r *receivedReport) correctDelay(previous *receivedReport) {
-	continuedMillis := previous.WallTimeMillis + r.receivedAt.Milliseconds() - previous.receivedAt.Milliseconds()
-	lagMillis := continuedMillis - r.WallTimeMillis
-	deadline := cmp.Or(previous.delayDeadline, r.receivedAt+reportDelayTimeout)
-	if r.WallTimeMillis != 0 && lagMillis > minReportDelay.Milliseconds() && lagMillis <= maxReportDelay.Milliseconds() && r.receivedAt < deadline {
-		r.WallTimeMillis, r.delayDeadline = continuedMillis, deadline
-	}
 }
 
 // Tracker holds the members' recent reports and decides who may join. It is safe
@@ -222,9 +202,7 @@ func (t *Tracker) ObserveReport(view *state.View, group GroupStatus, report eras
 		return group.IsRootOpen || member.Replica.Generation() > report.Replica.Generation()
 	}
 	t.mutex.Lock()
-	received := receivedReport{Report: report, receivedAt: t.clock.GetMonotonicTime()}
-	received.correctDelay(new(t.reports[report.Replica]))
-	t.reports[report.Replica] = received
+	t.reports[report.Replica] = receivedReport{Report: report, receivedAt: t.clock.GetMonotonicTime()}
 	t.mutex.Unlock()
 	lacksKey := !slices.Contains(report.KeyIDs, member.SealKeyID) && !view.IsOutgoing(member)
 	return lacksKey && t.checkReplaceable(view, group, member) == nil

@@ -2,9 +2,7 @@ package membership
 
 import (
 	"errors"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -33,36 +31,5 @@ func TestUnreportedMemberDoesNotMakeUpForFailedStores(t *testing.T) {
 		requireRefusal("after reportTimeout", true)
 		f.reportShares(0)
 		requireRefusal("with three stored shares", false)
-	}
-}
-
-func TestDelayedReportDoesNotSetAMembersClockBack(t *testing.T) {
-	const startMillis = 1_800_000_000_000
-	f := newJoinFixture(t)
-	f.Tracker = NewTracker(&f.clock)
-	var elapsed time.Duration
-	for _, step := range []struct {
-		name string
-		// The report follows the previous one after interval, and its time is reportedLag behind.
-		interval, reportedLag, expectedLag time.Duration
-	}{
-		{"first report", 0, 0, 0},
-		{"delayed report", 5 * time.Second, 4500 * time.Millisecond, 0},
-		{"overtaken report", 0, 4900 * time.Millisecond, 0},
-		{"timely report", time.Second, 10 * time.Millisecond, 10 * time.Millisecond},
-		{"small step back", time.Minute, 2 * time.Second, 10 * time.Millisecond},
-		{"lasting step back", reportDelayTimeout + time.Second, 2 * time.Second, 2 * time.Second},
-		{"large step back", time.Second, time.Hour, time.Hour},
-		{"step forward", time.Second, 0, 0},
-	} {
-		elapsed += step.interval
-		f.clock.Now += step.interval
-		report := f.newReport(0)
-		report.WallTimeMillis = startMillis + (elapsed - step.reportedLag).Milliseconds()
-		f.ObserveReport(f.view, f.group, report)
-		expected := []int64{startMillis + (elapsed - step.expectedLag).Milliseconds()}
-		if actual := f.ListWallTimes(f.view); !slices.Equal(actual, expected) {
-			t.Errorf("%s: times = %v, expected %v", step.name, actual, expected)
-		}
 	}
 }

@@ -195,7 +195,7 @@ func (l *Leader) StartDueErasures(ctx context.Context) error {
 		if err != nil {
 			return nil // Members report soon after an election, and status shows those that do not.
 		}
-		l.Clock.EstimateMillis(now, l.Host.GetMonotonicTime()) // This keeps Clock current between requests.
+		l.updateClock(now) // This keeps Clock current between requests.
 		if summary.IsReductionDue(now) {
 			if _, err := l.Host.Propose(ctx, &state.UpdateErasurePolicy{Now: now}); err != nil {
 				return err

@@ -77,11 +77,17 @@ func (l *Leader) agreeOnDelayStart() (schedule.AgreedTime, error) {
 // narrowDelayStart raises now.PassedMillis to the estimated time. It fails if a clock that is ahead may postpone
 // the end of a delay by more than wire.MaxClockOffset, which no correction of that clock would undo.
 func (l *Leader) narrowDelayStart(now schedule.AgreedTime) (schedule.AgreedTime, error) {
-	if now.PassedMillis, _ = l.Clock.EstimateMillis(now, l.Host.GetMonotonicTime()); now.IsAmbiguous() {
+	if now.PassedMillis = min(l.updateClock(now), now.UpcomingMillis); now.IsAmbiguous() {
 		return now, fmt.Errorf("the time is %w, because the clocks of the reachable key nodes are between %s and %s", wire.ErrUnavailable,
 			convertTime(now.PassedMillis).Format(time.RFC3339), convertTime(now.UpcomingMillis).Format(time.RFC3339))
 	}
 	return now, nil
+}
+
+// updateClock returns the estimated time, which Clock continues from then on.
+func (l *Leader) updateClock(now schedule.AgreedTime) int64 {
+	unixMillis, _ := l.Clock.EstimateMillis(now, l.Host.GetWallTime().UnixMilli(), l.Host.GetMonotonicTime())
+	return unixMillis
 }
 
 // getTimestampMillis returns the time for receipts, events and quotas.
@@ -102,7 +108,7 @@ func (l *Leader) estimateTimestampMillis() (unixMillis int64, isConfirmed bool) 
 		}
 		return cmp.Or(continuedMillis, wallTime), false
 	}
-	estimateMillis, isKnown := l.Clock.EstimateMillis(now, monotonicTime)
+	estimateMillis, isKnown := l.Clock.EstimateMillis(now, wallTime, monotonicTime)
 	if offset := now.GetOffset(wallTime); now.HasSpread() || offset > schedule.MaxClockSpread || offset < -wire.MaxClockOffset {
 		return estimateMillis, isKnown
 	}

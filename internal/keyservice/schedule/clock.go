@@ -50,7 +50,13 @@ func (c *ClusterClock) SetMillis(unixMillis int64, monotonicTime time.Duration) 
 
 // EstimateMillis returns the time between the bounds of now that is closest to the continued one. If the bounds
 // do not agree, and there is no continued time near them, it returns now.PassedMillis and false.
-func (c *ClusterClock) EstimateMillis(now AgreedTime, monotonicTime time.Duration) (unixMillis int64, isKnown bool) {
+//
+// A report that was delayed in transit looks like a clock that is behind. So ownMillis, this node's
+// own time, raises the upper bound if it agrees with the lower one.
+func (c *ClusterClock) EstimateMillis(now AgreedTime, ownMillis int64, monotonicTime time.Duration) (unixMillis int64, isKnown bool) {
+	if ownMillis-now.PassedMillis <= MaxClockSpread.Milliseconds() {
+		now.UpcomingMillis = max(now.UpcomingMillis, ownMillis)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	estimate := time.UnixMilli(now.PassedMillis)

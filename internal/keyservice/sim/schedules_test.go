@@ -81,7 +81,7 @@ func (r *racer) sendStep(ctx context.Context, leader *requests.Leader) (adminapi
 	switch r.step {
 	case stepSchedule:
 		erasures, err := leader.SubmitErasures(ctx, keyapi.ErasureSubmission{UsersChange: change, NotBefore: r.dueAt})
-		if errors.Is(err, wire.ErrStale) {
+		if errors.Is(err, wire.ErrStale) && r.wasDue {
 			err = wire.ErrUnavailable // The request was already due and is not archived, so the caller gets 503 and repeats it.
 		} else if err == nil && erasures[0].State.HasStarted() {
 			err = leader.Host.WaitUntilArchived(ctx) // A recovery may lose a request that was already due.
