@@ -6,3 +6,5 @@
 - **Same mistake elsewhere:** a node that joined a recovered cluster on an empty directory, without `recover`. Also, a write that reported an error but reached the medium raised the count unnoticed; every attempt now counts.
 - **Tests:** `TestFormerMediaCosignNothingAfterARecovery` in the simulation, whose adversary recovers the key if any of the three changes is removed; `TestWriteCountCoversAFailedWriteThatReachedTheMedium`.
 - **Cost:** while the key archive is unavailable, `node confirm` cannot move a store, and says so. The tester's script for the second variant expected the move to succeed, so a copy of it also accepts that refusal, and still audits whatever was copied.
+
+The script's variant without an archive expects the move to proceed, which is now refused. An independent tester checked the adapted copy: it shows the fault on 0.4.0, and passes now.

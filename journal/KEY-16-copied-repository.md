@@ -7,3 +7,5 @@
 - **Cost:** a field that needs cluster version 4, and one `stat` for each archive write. Moving a repository by copying it now needs `confirm-archive`. A block-level clone, or a copy behind the same S3 URL, has no property that differs.
 
 A tester of the fix found that a copy made with `cp -al` passed, since hard links share both properties. They are now taken from a directory that holds only that file. Test: `TestFingerprintFollowsARenameButNoCopy`.
+
+The script that showed the bug expects an acknowledged erasure on the copy, which is now refused. An independent tester adapted it, and added a case in which the erasure starts. It shows the fault on 0.4.0, and passes now.

@@ -13,3 +13,5 @@
 **Cost.** That one sweep. A time that passes before it arrives still leaves no marker.
 
 **Regression.** `TestPromisesHoldDuringRollingUpgrade` then failed once: a gateway that no client had asked for a user served that user just after the 202 of the erasure, two seconds after the version rose. By the timing, the sweep had cached the key. A client's first request now looks up a key that only the sweep has used.
+
+An independent tester checked the adapted copies of both scripts: they show the fault on 0.4.0, and pass now.

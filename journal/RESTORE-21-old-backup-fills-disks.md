@@ -7,3 +7,5 @@
 - **Tests:** `TestRestoreOfABackupWithoutLocationsAdoptsSurvivingChunks`, `TestCompleteReferenceSelectsAnUploadWithEveryChunk`, `TestBlobCopyFailsIfDisksStayFull`.
   The tester's script waited for cluster version 3, and was run with 4 accepted too.
 - **Cost:** one new call, from cluster version 4, for each partition and volume replica. Users with blobs wait for that pass, whose duration on full disks was not measured.
+
+The script that showed the bug waits for cluster version 3, which is now 4. An independent tester checked the adapted copy: it shows the fault on 0.4.0, and passes now.

@@ -32,3 +32,12 @@ A third comparison, of 92e8202, used `--rate 60000` on a quiet host. All checks 
 | Erasure request p50, ms | 5.3 (5.3 to 5.8) | 18.9 (18.7 to 19.7) |
 | Erasure request p99, ms | 9.0 (7.8 to 9.1) | 30.9 (30.6 to 31.4) |
 | Request to receipt p99, ms | 733 (733 to 750) | 737 (737 to 741) |
+
+A fourth comparison, of fb88f86, used the same rate. All checks passed.
+
+| Median (range) | 0.4.0 | fb88f86 |
+|---|---|---|
+| CPU seconds of a run | 533 (511 to 578) | 547 (542 to 552) |
+| Write p99, ms | 11.2 (10.8 to 18.9) | 11.1 (11.1 to 12.2) |
+| Erasure request p50, ms | 5.8 (5.5 to 6.5) | 21.4 (19.6 to 21.6) |
+| Request to receipt p99, ms | 741 (733 to 762) | 754 (737 to 754) |

@@ -23,7 +23,9 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 - **`TestStoreStaysOpenWhenAnExportHasNoSpace` saw no ENOSPC.** By the code, the export of an empty partition removes the link to `/dev/full` and writes nothing. Four users leave a given partition of two empty in one run of 16. The test now has 16 users.
 - **`TestClientRefusesGroupBehindSeenPosition` got an answer** with 150 ms added to the mean sync. Its empty group repeated background proposals every 20 ms, which raises its index towards the one that the client had seen. The test now uses the default interval.
 - **`TestChangesOfDefaultsAreRefusedBeforeAnUnsweptGenerationIsDropped`** shared one timeout among over 60 changes. A second reader noticed that, and each change now has its own.
+- **A node vanished without a log line, twice:** a gateway in `TestEachRowOfTheRecoveryTable`, and a key node in a test of test/blobs, which may also have hung. The cause is unknown. Many testers' scripts ran
+  on that machine, which reuses its 32,768 process IDs quickly, so one may have signalled an old ID. The scripts of test/knownissues now signal only their own children.
 
-Second readers found three tests that checked less than before. `TestNearlyFullNodeIsNamedAndNotReliedOn` accepted a wrong reason for a refusal until its timeout. It now fails at once on any answer that lag or a missed probe cannot explain. The model's `migrateUser` accepts any refusal after a partition was lost. The `https` variation in internal/bench uses at most four connections.
+Second readers found three tests that checked less than before. `TestNearlyFullNodeIsNamedAndNotReliedOn` accepted a wrong reason for a refusal until its timeout. It now fails at once on any answer that lag or a missed probe cannot explain. It still retries a missing reason and any refusal for lack of a majority. The model's `migrateUser` accepted any refusal after a partition was lost, and now only the one about earlier replicas. The `https` variation in internal/bench uses at most four connections.
 
 Two other failures were bugs: [KEY-35](KEY-35-destruction-forgotten-at-restart.md) and [LOAD-13](LOAD-13-lost-timeout-response.md).

@@ -9,3 +9,9 @@ Testers and developers noted these. None was reproduced with a control.
 | `audit` may skip the files of returned replicas | No fault: `visitStoredPath` reads them. |
 | A kill during the read of a TPM's endorsement key may leak its handles | By reading |
 | With 16 gateways, the latency of a lasting overload rises to about 2 s | In a model of the admission code |
+| A gateway that is cut off gives a new upload the time of a removed abort rule | By reading |
+| With a very small listing cache, `user usage` matches no single instant | By a tester of request histories, without a script |
+| A key exceeded its daily quota after a backdated request | Seen once, before [KEY-37](KEY-37-wrong-clock-in-bare-majority.md) was fixed |
+| `erase --after` can start a fraction of a second early while a key node is paused | Seen once, by 0.4 s. Reports of clocks are dated by their arrival. |
+| One unreadable source prefix can stop a whole `migrate --sync --file` | By reading the guard of [ERASE-27](ERASE-27-sync-empties-batch.md) |
+| A restore of one partition copied a part that it could have adopted | Seen in the first test of [RESTORE-51](RESTORE-51-abort-frees-completed-photo.md) |

@@ -13,7 +13,7 @@ import (
 
 const testStartIndex = 42
 
-// startIndexCluster has lost partition 1. The others are at testStartIndex.
+// startIndexCluster has lost partition 1, which answers only once it has been re-created. The others are at testStartIndex.
 type startIndexCluster struct {
 	*testCluster
 	saved JobState
@@ -28,7 +28,7 @@ func (startIndexTarget) RecordDeletions(context.Context, wire.Range) (uint64, er
 }
 
 func (c *startIndexCluster) UseRestoreTarget(ctx context.Context, partition wire.PartitionID, use func(context.Context, export.Target) error) error {
-	if partition == 1 {
+	if partition == 1 && !c.partitions[1].IsEmpty {
 		return wire.ErrUnavailable
 	}
 	return use(ctx, startIndexTarget{})
@@ -45,8 +45,13 @@ func (c *startIndexCluster) SaveJobState(_ context.Context, state JobState) erro
 }
 
 func TestRestoreSavesItsStartBeforeItReadsTheBackup(t *testing.T) {
+	t.Run("lost partition", func(t *testing.T) { checkSavedStart(t, false) })
+	t.Run("re-created partition", func(t *testing.T) { checkSavedStart(t, true) })
+}
+
+func checkSavedStart(t *testing.T, isRecreated bool) {
 	c, middle := &startIndexCluster{testCluster: startTestCluster(t, wire.ClusterVersion4)}, wire.StorageID{0x80}
-	c.partitions = []Partition{{Range: wire.Range{End: middle}}, {ID: 1, Range: wire.Range{Start: middle}}}
+	c.partitions = []Partition{{Range: wire.Range{End: middle}}, {ID: 1, Range: wire.Range{Start: middle}, IsEmpty: isRecreated}}
 	c.Exporter, c.coordinator.Cluster = c, c
 	c.coordinator.Endpoint.RaiseClusterVersion(wire.ClusterVersion4)
 	job := newJob(adminapi.BackupRestore)
