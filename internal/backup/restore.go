@@ -82,12 +82,14 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 
 // getUnorderedError returns an error if the restore has skipped objects without knowing that they exist, or that a client changed them.
 func (r *jobRun) getUnorderedError() error {
-	count := r.state.Result.UnorderedObjects
+	count, reason := r.state.Result.UnorderedObjects, "they may have been deleted during the restore; run the command again"
 	if count == 0 {
 		return nil
+	} else if r.job.HasUnsweptUsers {
+		reason = "they may have been deleted during the restore, or expired by default rules that are still being applied; " +
+			"after that, or for fewer users, run the command again"
 	}
-	return fmt.Errorf("%d objects were not restored, because they may have been deleted during the restore, or expired by default rules that are still being applied; "+
-		"run the command again, if necessary later or for fewer users, which with --overwrite also replaces what clients have written since: %w", count, wire.ErrConflict)
+	return fmt.Errorf("%d objects were not restored, because %s, which with --overwrite also replaces what clients have written since: %w", count, reason, wire.ErrConflict)
 }
 
 // waitForImports returns once no task of a failed or canceled restore can write any more.

@@ -64,27 +64,19 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 	return submission, b.scheduleRestoreSweep(ctx)
 }
 
-// sweepRestoredUsers stores the times that a running sweep or an earlier restore has left to reads, for userIDs or for all users
-// if there are none, since an import cannot evaluate rules. It returns false if it has not stored those of a running sweep.
+// sweepRestoredUsers stores the times that a running sweep has left to reads, for userIDs or for all users if there are none,
+// since an import cannot evaluate rules. It reports whether the stored times of those users are now those that reads apply.
 func (b *backend) sweepRestoredUsers(ctx context.Context, userIDs []string, isDryRun bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, restoredUsersSweepTimeout)
 	defer cancel()
-	if _, err := b.storage.FetchDefaultRuleHistory(ctx, time.Now()); err != nil {
+	switch _, err := b.storage.FetchDefaultRuleHistory(ctx, time.Now()); {
+	case err != nil:
 		return false
-	}
-	state := b.config.Placement.GetBucketDefaults()
-	isIdle := state.Sweep == adminapi.LifecycleSweep{}
-	// An import itself recognizes the records with pending defaults that remain. It also marks records for a generation without rules.
-	mayHavePendingDefaults := state.RestoreSweepAt != 0 && len(b.getParsedDefaults().history) > 0
-	if isDryRun || isIdle && !mayHavePendingDefaults {
-		return isIdle
-	}
-	return b.storeEffectiveExpiriesOfUsers(ctx, userIDs) || isIdle
-}
-
-// storeEffectiveExpiriesOfUsers reports whether it has completed userIDs, or all users if there are none.
-func (b *backend) storeEffectiveExpiriesOfUsers(ctx context.Context, userIDs []string) bool {
-	if len(userIDs) > 0 {
+	case b.config.Placement.GetBucketDefaults().Sweep == adminapi.LifecycleSweep{}:
+		return true
+	case isDryRun:
+		return false
+	case len(userIDs) > 0:
 		return b.sweepUsers(ctx, userIDs, b.storeEffectiveExpiries) == nil
 	}
 	page, err := b.keyService.ListUsers(ctx, "", sweepPageUserCount)

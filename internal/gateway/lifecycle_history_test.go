@@ -61,42 +61,16 @@ func TestReplacedRulesKeepVersionsExpired(t *testing.T) {
 	}
 }
 
-func TestRestoredVersionStaysExpiredByTheDefaultsOfItsBackup(t *testing.T) {
+func TestRulesThatEndedBeforeABackupKeepItsRestoredMarker(t *testing.T) {
 	const dueAt, backupAt, notBefore = strictAt + 100, strictAt + 200, 67 * secondsPerDay
 	dueRules := []s3api.LifecycleRule{{Enabled: true, Prefix: "trash/", ExpirationDate: time.Unix(dueAt, 0)}}
-	current := expiryRules{
-		source: storageapi.SourceDefaultRules, rules: dueRules, defaultRules: dueRules,
+	rules := expiryRules{
+		source: storageapi.SourceDefaultRules, rules: dueRules, defaultRules: dueRules, defaults: new(Config), policy: bucketPolicy{flags: policyVersioningEnabled},
 		histories: storageapi.RuleHistories{Defaults: strictHistory[:2]}, replacedDefaults: replacedSettings{0: {}},
 	}
-	dropped := expiryRules{source: storageapi.SourceDefaultRules, histories: storageapi.RuleHistories{Defaults: strictHistory}}
-	replaced, exempt := dropped, current
-	replaced.replacedDefaults = replacedSettings{0: {}, strictAt * 1000: {Lifecycle: dueRules}}
-	exempt.source, exempt.rules, exempt.replacedOwn = storageapi.SourceBucketRules, []s3api.LifecycleRule{{}}, replacedSettings{0: {}}
-	exempt.histories.Bucket = storageapi.RuleHistory{0, (dueAt - 1) * 1000}
-	for _, test := range []struct {
-		name               string
-		rules              expiryRules
-		backupAt, expected int64
-	}{
-		{"trash/due before the backup", current, backupAt, dueAt},
-		{"trash/due after the backup", current, dueAt - 1, notBefore},
-		{"other prefix", current, backupAt, 0},
-		{"trash/replaced since", replaced, backupAt, dueAt},
-		{"trash/no longer known", dropped, backupAt, 0},
-		{"trash/exempt before it was due", exempt, backupAt, 0},
-	} {
-		test.rules.defaults = new(Config)
-		pending := storageapi.Expiry{Source: storageapi.SourceDefaultRules, DefaultsGeneration: strictAt * 1000, SupersededAt: test.backupAt, NotBefore: notBefore}
-		version := resolveTestVersion(test.rules, test.name, 0, pending)
-		if needsRewrite := test.rules.needsRewrite(&version, evaluatedAt); version.expiry.At != test.expected || !needsRewrite {
-			t.Errorf("%s: At = %d, needsRewrite = %t, expected %d and true", test.name, version.expiry.At, needsRewrite, test.expected)
-		}
-	}
-
-	current.defaults, current.policy.flags = new(Config), policyVersioningEnabled
-	passed := storageapi.Expiry{Source: storageapi.SourceDefaultRules, MarkerAt: dueAt, SupersededAt: backupAt, NotBefore: notBefore}
-	if expiry := resolveTestVersion(current, "trash/stored marker", 0, passed).expiry; expiry.MarkerAt != dueAt {
-		t.Errorf("MarkerAt = %d after rules that had ended before the backup, expected %d", expiry.MarkerAt, dueAt)
+	restored := storageapi.Expiry{Source: storageapi.SourceDefaultRules, MarkerAt: dueAt, SupersededAt: backupAt, NotBefore: notBefore}
+	if expiry := resolveTestVersion(rules, "trash/stored marker", 0, restored).expiry; expiry.MarkerAt != dueAt {
+		t.Errorf("MarkerAt = %d, expected %d", expiry.MarkerAt, dueAt)
 	}
 }
 

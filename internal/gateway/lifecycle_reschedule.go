@@ -211,7 +211,7 @@ func (e expiryRules) needsRewrite(version *record, now int64) bool {
 	if stored.At != updated.At || stored.MarkerAt != updated.MarkerAt || stored.ValueAt != updated.ValueAt {
 		return true
 	}
-	return e.isSuperseded(stored, now) && (stored.HasTimes() || stored.HasPendingDefaults() || e.dependsOnTags(&version.Summary))
+	return e.isSuperseded(stored, now) && (stored.HasTimes() || e.dependsOnTags(&version.Summary))
 }
 
 // rescheduleVersions stores the expiry of versions in one commit or, if one has changed, singly.

@@ -182,9 +182,6 @@ func (e expiryRules) resolveExpiry(stored *record, now int64) {
 	switch {
 	case !e.needsEvaluation(expiry, now):
 	case stored.isVersion():
-		if expiry.HasPendingDefaults() {
-			e.evaluatePendingDefaults(stored)
-		}
 		evaluateBy := func(rules expiryRules) {
 			rules.evaluateVersion(stored, e.histories.GetSupersededAt(expiry, now), storageapi.GetGenerationTime(rules.getStartMillis()))
 		}
@@ -199,24 +196,4 @@ func (e expiryRules) resolveExpiry(stored *record, now int64) {
 		// A multipart upload keeps the time that it got when it began, unless a restore cleared it.
 		*expiry = storageapi.Expiry{At: cmp.Or(expiry.At, expiry.NotBefore), Source: storageapi.SourceFixed}
 	}
-}
-
-// evaluatePendingDefaults gives a version whose expiry HasPendingDefaults the times that had passed at its backup.
-// It gives none if the rules of that time are no longer known.
-func (e expiryRules) evaluatePendingDefaults(version *record) {
-	expiry := &version.expiry
-	evaluateBy := func(rules expiryRules, endMillis int64) {
-		if bucket, defaults := rules.getGenerations(); bucket != expiry.BucketGeneration || defaults != expiry.DefaultsGeneration {
-			return
-		}
-		original := *version
-		original.expiry = storageapi.Expiry{}
-		rules.evaluateVersion(&original, 0, storageapi.GetGenerationTime(rules.getStartMillis()))
-		original.expiry.ClearTimesAfter(min(expiry.SupersededAt, storageapi.GetGenerationTime(endMillis)))
-		expiry.At, expiry.MarkerAt, expiry.ValueAt = original.expiry.At, original.expiry.MarkerAt, original.expiry.ValueAt
-	}
-	for earlier, endMillis := range e.listEarlierRules {
-		evaluateBy(earlier, endMillis)
-	}
-	evaluateBy(e, notEnded)
 }

@@ -16,9 +16,6 @@ import (
 // time to correct the rule that made the restore necessary.
 const RestoreGracePeriod = 7 * 24 * time.Hour
 
-// generationClockMargin exceeds the offset between the gateway that dates a generation and the key node that dates a backup.
-const generationClockMargin = 2 * time.Second
-
 // userRuleHistory is the history of one bucket's lifecycle rules.
 type userRuleHistory struct {
 	user    wire.StorageID
@@ -103,40 +100,15 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 		return true, nil
 	case expiry.Source == storageapi.SourceFixed:
 	case im.client.StoresRuleGenerations():
-		var defaults storageapi.RuleHistory
-		if expiry.Source == storageapi.SourceDefaultRules && im.client.TracksChanges() {
-			if defaults, err = im.client.FetchDefaultRuleHistory(ctx, im.options.StartTime); err != nil {
-				return false, err
-			}
-		}
-		*expiry = im.supersedeExpiry(record, supersededAt, defaults.GetGeneration())
-		expiry.NotBefore = now.Add(RestoreGracePeriod).Unix()
+		expiry.ClearTimesAfter(supersededAt)
+		expiry.BucketGeneration, expiry.DefaultsGeneration = 0, 0
+		expiry.SupersededAt, expiry.NotBefore = supersededAt, now.Add(RestoreGracePeriod).Unix()
 	case len(record.Key) == storageapi.ObjectIDBytes:
 		expiry.At = 0
 	case expiry.At != 0:
 		expiry.At = max(expiry.At, now.Add(RestoreGracePeriod).Unix())
 	}
 	return false, nil
-}
-
-// supersedeExpiry returns the expiry of record without its times after supersededAt. If the current defaults, which
-// are of generation, were in effect at the backup but had not been swept into record, the result HasPendingDefaults.
-func (im *importer) supersedeExpiry(record *storageapi.Record, supersededAt, generation int64) storageapi.Expiry {
-	stored, restored := &record.Expiry, record.Expiry
-	restored.ClearTimesAfter(supersededAt)
-	isUnswept := stored.SupersededAt == 0 && stored.HasTimes() && stored.DefaultsGeneration < generation &&
-		stored.NotBefore <= storageapi.GetGenerationTime(generation) && time.UnixMilli(generation).Add(generationClockMargin).Before(im.options.BackupTime)
-	// With Overwrite, a version that turns out to have expired would have replaced a live object.
-	canBePending := !im.options.Overwrite && !restored.HasTimes() && !storageapi.IsUploadKey(record.Key)
-	switch {
-	case canBePending && isUnswept:
-		restored.DefaultsGeneration, restored.SupersededAt = generation, im.options.BackupTime.Unix()
-	case canBePending && stored.HasPendingDefaults() && stored.DefaultsGeneration == generation:
-		restored.SupersededAt = min(stored.SupersededAt, supersededAt)
-	default:
-		restored.BucketGeneration, restored.DefaultsGeneration, restored.SupersededAt = 0, 0, supersededAt
-	}
-	return restored
 }
 
 // retainExpiredRecord stores a record that had expired, but was not yet freed, as a retained one.
@@ -200,14 +172,7 @@ func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObj
 
 // mayHaveExpired reports whether any rules can have expired a record with the stored expiry by now.
 func (im *importer) mayHaveExpired(expiry *storageapi.Expiry, now int64) bool {
-	return storageapi.HasPassed(expiry.At, now) || im.isPendingFromOtherBackup(expiry) ||
-		im.options.HasUnsweptUsers && *expiry != storageapi.Expiry{} && expiry.NotBefore <= now
-}
-
-// isPendingFromOtherBackup reports whether gateways may treat a stored record as expired although the source has a live copy.
-// What the same backup or an interrupted fill has written is as expired as the source's copy.
-func (im *importer) isPendingFromOtherBackup(expiry *storageapi.Expiry) bool {
-	return expiry.HasPendingDefaults() && expiry.SupersededAt != im.options.BackupTime.Unix() && im.options.FillRevision == 0
+	return storageapi.HasPassed(expiry.At, now) || im.options.HasUnsweptUsers && *expiry != storageapi.Expiry{} && expiry.NotBefore <= now
 }
 
 // areRecordsExpired fails with ErrUnordered if each of records that has not expired for good awaits its evaluation by newer rules.
@@ -216,7 +181,7 @@ func (im *importer) areRecordsExpired(records []storageapi.Record, histories sto
 		expiry := &records[index].Expiry
 		switch supersededAt := histories.GetSupersededAt(expiry, now); {
 		case storageapi.HasPassed(expiry.At, min(now, supersededAt)):
-		case supersededAt == storageapi.NotSuperseded, !im.options.HasUnsweptUsers && !im.isPendingFromOtherBackup(expiry):
+		case supersededAt == storageapi.NotSuperseded, !im.options.HasUnsweptUsers:
 			return false, nil
 		default:
 			err = ErrUnordered

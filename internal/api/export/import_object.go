@@ -154,7 +154,7 @@ func (im *importer) checkObject(ctx context.Context, object *importedObject) err
 	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() || !object.mustBeAbsent {
 		return err
 	}
-	if expiry := &stored.page.Records[0].Expiry; !object.isRetained && (expiry.At != 0 || expiry.HasPendingDefaults() || im.options.HasUnsweptUsers) {
+	if !object.isRetained && (stored.page.Records[0].Expiry.At != 0 || im.options.HasUnsweptUsers) {
 		if isExpired, err := im.deleteExpiredObject(ctx, object); isExpired || err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ type Expiry struct {
 	Source                               RuleSource
 	BucketGeneration, DefaultsGeneration int64
 	// SupersededAt, unless zero, overrides the generations: a restore has found that the
-	// times hold only up to then. See also HasPendingDefaults.
+	// times hold only up to then.
 	SupersededAt int64
 	// ChangedAtMillis is the cluster time, in Unix milliseconds, of the last write or tag change, or zero if that
 	// is unknown. Rules that had ended by then do not apply. It needs wire.ClusterVersion4.
@@ -54,11 +54,6 @@ type Expiry struct {
 
 // HasTimes reports whether anything ever expires.
 func (e *Expiry) HasTimes() bool { return e.At != 0 || e.MarkerAt != 0 || e.ValueAt != 0 }
-
-// HasPendingDefaults reports whether the record was restored from a backup that lacked the times of the default rules
-// of DefaultsGeneration. Those of their times that are not after SupersededAt hold despite NotBefore. Only a gateway
-// can evaluate them. It needs wire.ClusterVersion4.
-func (e *Expiry) HasPendingDefaults() bool { return e.SupersededAt != 0 && e.DefaultsGeneration != 0 }
 
 // HasPassed reports whether expiresAt, which is zero for never, is at or before now.
 func HasPassed(expiresAt, now int64) bool { return expiresAt != 0 && expiresAt <= now }

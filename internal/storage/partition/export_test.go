@@ -94,20 +94,6 @@ func TestImportReportsObjectsThatNewerRulesMayHaveExpired(t *testing.T) {
 	}
 }
 
-func TestImportReportsObjectsWithPendingDefaultsFromAnotherBackup(t *testing.T) {
-	t.Parallel()
-	const backupAt = 3000
-	c := newTestCluster(t, 1, newSmallConfig())
-	commit := newPut(newUser(1), newKey(1), []byte("value"))
-	commit.Mutations[0].Expiry = storageapi.Expiry{DefaultsGeneration: 1000, SupersededAt: backupAt, NotBefore: time.Now().Unix() + 86400}
-	c.commit(commit)
-	stream, _ := c.exportPartition(0)
-	for _, isDryRun := range []bool{true, false} {
-		c.expectImport(export.ImportOptions{DryRun: isDryRun, BackupTime: time.Unix(backupAt-1, 0)}, export.ImportSummary{UnorderedObjects: 1}, stream)
-		c.expectImport(export.ImportOptions{DryRun: isDryRun, BackupTime: time.Unix(backupAt, 0)}, export.ImportSummary{ExistingObjects: 1}, stream)
-	}
-}
-
 func TestIncrementalExportsRestoreOntoAnotherPartitionCount(t *testing.T) {
 	t.Parallel()
 	c, user, erased, photo := newTestCluster(t, 1, newSmallConfig()), newUser(1), newUser(2), newValue(1, 300_000)

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promise (docs/lifecycle.md): a version that had expired before the backup began stays expired.
 # Trigger: a new default rule expires a note. The gateway that claimed its sweep is killed, so the sweep waits for a minute, and
-# a backup runs meanwhile. Expected: a restore does not bring the note back. OVERWRITE=1 restores with --overwrite. CONTROL=1 waits for the sweep before the backup.
+# a backup runs meanwhile. Expected: a restore does not bring the note back. CONTROL=1 waits for the sweep before the backup.
 . "$(dirname "$0")/case.sh"
 set_default_expiration() { # JSON_MEMBER
   echo "{\"Rules\":[{\"ID\":\"r\",\"Status\":\"Enabled\",\"Filter\":{\"Prefix\":\"\"},\"Expiration\":{$1}}]}" >defaults.json
@@ -26,7 +26,7 @@ wait_until 180 is_cluster_ready || fail_setup "the cluster is not ready after th
 wait_until 180 is_expired || fail_setup "the second rule does not expire the note"
 [ -z "${CONTROL:-}" ] || wait_until 300 is_sweep_done || fail_setup "the second sweep does not end"
 create_backup
-CLI_TIMEOUT=600 wait_until 300 run_cli backup restore "$backup_id" --user halina --yes ${OVERWRITE:+--overwrite} || fail_setup "restore the user"
+CLI_TIMEOUT=600 wait_until 300 run_cli backup restore "$backup_id" --user halina --yes || fail_setup "restore the user"
 wait_until 180 is_answered halina/note || fail_setup "GET of the note gets no answer"
 grep -q NoSuchKey response && report_pass "the note stays expired"
 grep -q 'note of halina' response || fail_setup "GET of the note returns: $(cat response)"
