@@ -12,6 +12,10 @@ follows. A version that becomes current again leaves the same tombstone, so the 
 
 **Cost.** No stored format changes. From cluster version 4, each task of a restore into a re-created partition is preceded by one that asks for its backup. A user who gets older versions is read twice.
 
+**Regression**, found by an independent tester of restores. A permanent read error in the damaged backup, such as `EISDIR`, failed the restore of the intact earlier one. (`EIO` already counted as
+damage after 20 s.) Such a file or manifest now counts as missing. A transient error still fails the task, which is retried, so that an outage brings no version back.
+Test: `TestOnlyTransientReadErrorsOfTheFillBackupFailATask`.
+
 **Rejected.** Storing the tombstones in the fill: partitions purge them, and the merge of returned replicas would have to tell them from its own. Adding no versions would lose those that only the earlier backup has.
 
 **Open.** The version is still added where nothing proves its deletion:

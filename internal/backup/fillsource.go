@@ -41,14 +41,23 @@ func (r *jobRun) fetchFill(ctx context.Context, task *Task) (TaskResult, error) 
 	return TaskResult{}, nil
 }
 
-// setFillEntries sets Task.FillEntries, unless backupID is pruned, damaged or of format 1. It reads each manifest once.
+// setFillEntries sets Task.FillEntries, unless backupID is pruned, unreadable or of format 1. It reads each manifest once.
 func (r *jobRun) setFillEntries(ctx context.Context, task *Task, backupID string) error {
 	read, _ := r.fillManifests.LoadOrStore(backupID, sync.OnceValues(func() (storedBackup, error) { return r.readBackup(ctx, backupID) }))
 	stored, err := read.(func() (storedBackup, error))()
 	if err == nil && stored.err == nil {
 		task.FillEntries = layers.ClipEntries(stored.Entries, task.Range)
 	}
-	return err
+	return dropPermanentError(ctx, err)
+}
+
+// dropPermanentError returns err, the result of a read of the backup that has filled a partition, only if a retry may
+// succeed. That backup is damaged, and a file of it that stays unreadable must not fail the restore of an intact one.
+func dropPermanentError(ctx context.Context, err error) error {
+	if ctx.Err() != nil || wire.IsTransient(err) {
+		return err
+	}
+	return nil
 }
 
 // fillSource reads Task.FillEntries. It is safe for concurrent use.
@@ -74,7 +83,7 @@ func (s *fillSource) findVersion(ctx context.Context, user wire.StorageID, noncu
 	defer s.mutex.Unlock()
 	versions, isCached := s.versions[user]
 	if !isCached {
-		if versions, err = s.readVersions(ctx, user); err != nil && !layers.IsDamage(err) {
+		if versions, err = s.readVersions(ctx, user); dropPermanentError(ctx, err) != nil {
 			return export.FilledVersion{}, err
 		}
 		if len(s.versions) == maxCachedUserCount {

@@ -1,10 +1,16 @@
 package backup
 
 import (
+	"context"
+	"errors"
+	"io/fs"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
 func TestTombstoneProvesADeletionOnlyBesideAnIdentifiedCurrentVersion(t *testing.T) {
@@ -26,6 +32,30 @@ func TestTombstoneProvesADeletionOnlyBesideAnIdentifiedCurrentVersion(t *testing
 		versions.addRecord(tombstone)
 		if actual := versions.byKey[string(tombstone.Key)]; actual != test.expected {
 			t.Errorf("%s: version = %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
+
+// readErrorRepository fails every Get with err.
+type readErrorRepository struct {
+	repository.Repository
+	err error
+}
+
+func (r readErrorRepository) Get(context.Context, string) ([]byte, error) { return nil, r.err }
+
+func TestOnlyTransientReadErrorsOfTheFillBackupFailATask(t *testing.T) {
+	var user wire.StorageID
+	entries := []layers.Entry{{Range: layers.GetUserRange(user, user), Index: "index.json"}}
+	for readErr, expected := range map[error]error{fs.ErrPermission: nil, wire.ErrNotFound: nil, wire.ErrUnavailable: wire.ErrUnavailable} {
+		files := readErrorRepository{err: readErr}
+		filled, err := newFillSource(files, Task{FillEntries: entries}).findVersion(t.Context(), user, nil)
+		if !errors.Is(err, expected) || filled != (export.FilledVersion{}) {
+			t.Errorf("index read fails with %v: version = %+v, error = %v, expected zero and %v", readErr, filled, err, expected)
+		}
+		run := jobRun{Coordinator: &Coordinator{Store: &Store{Files: files}}}
+		if err := run.setFillEntries(t.Context(), new(Task), "20270101T000000.000Z"); !errors.Is(err, expected) {
+			t.Errorf("manifest read fails with %v: error = %v, expected %v", readErr, err, expected)
 		}
 	}
 }
