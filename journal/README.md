@@ -346,6 +346,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-53: an abandoned recovery won a second `key-service recover`](RESTORE-53-abandoned-recovery-wins.md)
 - [RESTORE-54: an adopted group reissued a replica ID of an abandoned recovery](RESTORE-54-adoption-reissues-replica-id.md)
 - [RESTORE-55: a repeated `partition recover` exited with 0 while its partitions got 503](RESTORE-55-repeated-recover-exits-early.md)
+- [RESTORE-56: `restore --range` dropped a version of a 0.4.0 backup](RESTORE-56-range-drops-unlabeled-version.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

@@ -57,12 +57,12 @@ func (im *importer) findPartialObject(ctx context.Context, object *importedObjec
 func (im *importer) convertMissingVersion(partial *partialObject, record *storageapi.Record) bool {
 	version, current := ParseVersion(*record), &partial.current
 	switch {
-	case len(partial.knownKeys) == 0 && !current.HasLabel && version.IsCurrent():
-		return false // Neither copy shows that the object has ever had two versions.
+	case len(partial.knownKeys) == 0 && !current.HasLabel && version.IsCurrent() && version.IsSameWrite(current):
+		return false
 	case current.HasLabel && version.Label.GetSequence() >= current.Label.GetSequence():
 		return false
 	case !current.HasLabel || !current.IsCurrent() || version.IsCurrent() && !version.HasLabel:
-		// Below wire.ClusterVersion4 the ID of a current version was encrypted, so an added version could be a duplicate.
+		// Below wire.ClusterVersion4 the ID of a current version was encrypted, so an added version could be a duplicate, or overwritten content.
 		im.options.ReportIncomplete(partial.address)
 		return false
 	case version.Label.ID == current.Label.ID:
