@@ -341,6 +341,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-48: a late returned replica undid a deletion that `recover` had seen](RESTORE-48-late-replica-undoes-deletion.md)
 - [RESTORE-49: a recovered older write hid a newer one](RESTORE-49-recovered-write-hides-newer.md)
 - [RESTORE-50: after `partition recover` during an unfinished restore, `returned recover` dropped newer writes](RESTORE-50-recovery-during-restore-hides-write.md)
+- [RESTORE-57: an uncommitted deletion in a deposed leader blocked the recovery of the object](RESTORE-57-uncommitted-deletion-blocks-recovery.md)
+- [RESTORE-58: a second `returned recover` ended the migration of an unwritten user](RESTORE-58-second-recover-ends-migration.md)
 - [RESTORE-52: `returned recover` reopened a migration](RESTORE-52-recover-reopens-migration.md)
 - [RESTORE-51: aborting a restored upload destroyed the photo that a lost replica had completed](RESTORE-51-abort-frees-completed-photo.md)
 - [RESTORE-53: an abandoned recovery won a second `key-service recover`](RESTORE-53-abandoned-recovery-wins.md)

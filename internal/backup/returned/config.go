@@ -28,7 +28,7 @@ func (m *Merge) mergeConfig(ctx context.Context, item *export.Item) error {
 	if current.Progress.IsEnded {
 		return outcome
 	}
-	if isWritten, err := m.isWrittenBefore(item.User, stored.Revision); err != nil || !isWritten {
+	if isWritten, err := m.isWrittenBefore(item.User, stored.Revision, returned.GetMarkerKey()); err != nil || !isWritten {
 		return cmp.Or(err, outcome)
 	} else if m.IsDryRun {
 		return nil
@@ -39,13 +39,14 @@ func (m *Merge) mergeConfig(ctx context.Context, item *export.Item) error {
 }
 
 // isWrittenBefore reports whether a client may have changed a record of user between the fill and revision.
-func (m *Merge) isWrittenBefore(user wire.StorageID, revision storageapi.Revision) (bool, error) {
+// It ignores the tombstone at markerKey, which an earlier merge of the same settings has left.
+func (m *Merge) isWrittenBefore(user wire.StorageID, revision storageapi.Revision, markerKey []byte) (bool, error) {
 	filledIndex, err := m.Target.GetFilledIndex(user)
 	if err != nil || storageapi.GetEntryIndex(revision) <= filledIndex {
 		return false, err
 	}
 	isEarlierChange := func(record storageapi.Record) bool {
-		return record.IsChangedAfter(filledIndex) && record.GetChangeRevision() < revision
+		return record.IsChangedAfter(filledIndex) && record.GetChangeRevision() < revision && !bytes.Equal(record.Key, markerKey)
 	}
 	// Reading by the first byte of the key bounds the memory for a user with many records.
 	for prefix := range math.MaxUint8 + 1 {

@@ -47,6 +47,13 @@ func (m *Merge) recordDeletions(ctx context.Context, items []*export.Item) error
 	return nil
 }
 
+// isRecordedDeletion reports whether recordDeletions has stored record for a deletion in the log of the partition's source.
+// Its recovered revision is then the last possible one of the preceding entry.
+func isRecordedDeletion(record *storageapi.Record) bool {
+	revision := record.Expiry.GetRecoveredRevision()
+	return record.Deleted && revision != unorderedRevision && (revision+1)%storageapi.MaxBatchCommands == 0
+}
+
 // isNewDeletion reports whether item is the tombstone of a version or upload, and newer than the partition's first contents.
 func (m *Merge) isNewDeletion(item *export.Item) bool {
 	record := &item.Record
@@ -70,7 +77,7 @@ func (m *Merge) planDeletions(commit *storageapi.Commit, tombstones []*export.It
 		key, revision := tombstone.Record.Key, unorderedRevision
 		if m.continuesSource(commit.User) {
 			// The deletion's own revision would mean that all of the returned object has been recovered.
-			revision = getReturnedRevision(&tombstone.Record) - 1
+			revision = storageapi.NewRevision(storageapi.GetEntryIndex(getReturnedRevision(&tombstone.Record)), 0) - 1
 		}
 		if entry, exists := entries[string(key)]; exists && (!entry.Deleted || entry.IsChangedAfter(filledIndex) || entry.Expiry.GetRecoveredRevision() >= revision) {
 			continue

@@ -1,6 +1,7 @@
 package returned
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -44,6 +45,34 @@ func TestReturnedTombstoneReplacesOnlyAnOlderOne(t *testing.T) {
 		}
 		if revision != c.expectedRevision {
 			t.Errorf("%s: recovered revision = %d, expected %d", name, revision, c.expectedRevision)
+		}
+	}
+}
+
+func TestStoredTombstoneOfADeposedLeaderYieldsToAMajority(t *testing.T) {
+	const deletionIndex = 200
+	base := newBase("a", 2, 100)
+	for name, c := range map[string]struct {
+		writeRevision      storageapi.Revision
+		incarnationOrder   uint64
+		isNewestOfMajority bool
+		expected           error
+	}{
+		"earlier write":             {newRevision(150), 0, true, nil},
+		"write in a replaced entry": {newRevision(deletionIndex), 0, true, nil},
+		"single replica":            {newRevision(150), 0, false, export.ErrUnordered},
+		"later incarnation":         {newRevision(150), 2, true, export.ErrUnordered},
+	} {
+		deletion, write := parseRecords("=-0", 0, deletionIndex)[0], parseRecords("=0", 0, 0)[0]
+		deletion.Revision, write.Revision = deletion.Revision+1, c.writeRevision
+		deposed := Merge{History: History{PartitionBase: base, Replica: placement.ReturnedReplica{IncarnationOrder: c.incarnationOrder}}}
+		var commit storageapi.Commit
+		deposed.planDeletions(&commit, []*export.Item{{Record: deletion}}, &export.ObjectState{}, 10)
+		state := export.ObjectState{Index: 50, Records: []storageapi.Record{{Key: deletion.Key, Revision: newRevision(20), Deleted: true, Expiry: commit.Mutations[0].Expiry}}}
+		history := History{PartitionBase: base, Replica: placement.ReturnedReplica{LastTerm: 3, LastIndex: 300}, IsNewestOfMajority: c.isNewestOfMajority}
+		u := groupUnits([]*export.Item{{Kind: export.KindRecord, Record: write}}, &state)[""]
+		if err := u.planChanges(&comparison{state: &state, filledIndex: 10, order: &history}); !errors.Is(err, c.expected) {
+			t.Errorf("%s: error = %v, expected %v", name, err, c.expected)
 		}
 	}
 }

@@ -46,6 +46,8 @@ type difference struct {
 	returned, stored storageapi.Revision
 	// recovered is the revision of the returned change that an earlier merge has repeated, or zero.
 	recovered storageapi.Revision
+	// isDeletionRecorded means that only results of recordDeletions make recovered reach returned.
+	isDeletionRecorded bool
 	// isChanged means that a client has changed the partition's copy, and isRestored that a restore has added it.
 	isChanged, isRestored bool
 	// isRewritten means that an internal commit has followed the last change of either copy.
@@ -91,7 +93,8 @@ func (h *History) checkNewer(d *difference) (err error) {
 		return errSuperseded
 	case source.Position.Incarnation < h.Replica.IncarnationOrder:
 		err = h.compareLaterIncarnation(d, source)
-	case d.recovered >= d.returned && (d.recovered != precedingRevision || !d.replacesNullVersion):
+	// The newest replica of a majority lacks a recorded deletion only if that was never committed.
+	case d.recovered >= d.returned && (d.recovered != precedingRevision || !d.replacesNullVersion) && (!d.isDeletionRecorded || !h.IsNewestOfMajority):
 		return requireProof(d.recovered == d.returned, errSuperseded)
 	case h.PartitionBase.BackupID != "":
 		err = h.compareWithBackup(d, source)

@@ -108,6 +108,9 @@ func (u *unit) describeDifference(filledIndex uint64) difference {
 		d.isRewritten = d.isRewritten || record.Expiry.PayloadRevision != 0
 		d.existsInPartition = d.existsInPartition || !record.Deleted
 	}
+	d.isDeletionRecorded = d.recovered >= d.returned && !slices.ContainsFunc(u.stored, func(record *storageapi.Record) bool {
+		return record.Expiry.GetRecoveredRevision() >= d.returned && !isRecordedDeletion(record)
+	})
 	return d
 }
 
