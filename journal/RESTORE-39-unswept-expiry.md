@@ -10,3 +10,5 @@
 - **Rejected:** reporting every superseded record. One without times stays superseded after the sweep, so that restore would never succeed.
 - **Regression,** found by an independent tester of the fix: the restore ran the whole pass, so a wrong default that was still in force expired objects that had no time and that no
   backup had. It now stores only the times that reads apply already. Test: `TestPassOfARestoreSkipsRecordsWithoutAnExpiry`.
+- **The same mistake in a lost span,** found by reading the code after a regression of [RESTORE-42](RESTORE-42-backup-before-sweep.md): `findPartialObject` took any stored record for an existing object, also an expired one.
+  It now makes the same check as any other import. Test: `TestImportIntoALostSpanReportsAnObjectThatNewerRulesMayHaveExpired`.

@@ -154,10 +154,8 @@ func (im *importer) checkObject(ctx context.Context, object *importedObject) err
 	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() || !object.mustBeAbsent {
 		return err
 	}
-	if !object.isRetained && (stored.page.Records[0].Expiry.At != 0 || im.options.HasUnsweptUsers) {
-		if isExpired, err := im.deleteExpiredObject(ctx, object); isExpired || err != nil {
-			return err
-		}
+	if isExpired, err := im.deleteObjectIfExpired(ctx, object, &stored.page.Records[0]); isExpired || err != nil {
+		return err
 	}
 	object.stored = stored
 	for _, mutation := range object.commit.Mutations {
@@ -166,6 +164,14 @@ func (im *importer) checkObject(ctx context.Context, object *importedObject) err
 		}
 	}
 	return nil
+}
+
+// deleteObjectIfExpired is deleteExpiredObject, without its reads if firstRecord, the cluster's first of object, cannot have expired.
+func (im *importer) deleteObjectIfExpired(ctx context.Context, object *importedObject, firstRecord *storageapi.Record) (isExpired bool, _ error) {
+	if object.isRetained || firstRecord.Expiry.At == 0 && !im.options.HasUnsweptUsers {
+		return false, nil
+	}
+	return im.deleteExpiredObject(ctx, object)
 }
 
 // startNextCommit stages or commits the records collected so far. If an interrupted import

@@ -37,6 +37,9 @@ func (im *importer) findPartialObject(ctx context.Context, object *importedObjec
 	if err := stored.fetchPage(ctx); err != nil || stored.isExhausted() {
 		return err
 	}
+	if isExpired, err := im.deleteObjectIfExpired(ctx, object, &stored.page.Records[0]); isExpired || err != nil {
+		return err
+	}
 	state, stateErr := im.options.Target.ReadObjectState(user, object.id)
 	filledIndex, err := im.options.Target.GetFilledIndex(user)
 	if err := errors.Join(stateErr, err); err != nil {

@@ -94,6 +94,33 @@ func TestImportReportsObjectsThatNewerRulesMayHaveExpired(t *testing.T) {
 	}
 }
 
+// emptyStateTarget is a first incarnation whose objects have no noncurrent versions.
+type emptyStateTarget struct{ export.Target }
+
+func (emptyStateTarget) GetFilledIndex(wire.StorageID) (uint64, error) { return 0, nil }
+
+func (emptyStateTarget) ReadObjectState(wire.StorageID, []byte) (export.ObjectState, error) {
+	return export.ObjectState{}, nil
+}
+
+func TestImportIntoALostSpanReportsAnObjectThatNewerRulesMayHaveExpired(t *testing.T) {
+	t.Parallel()
+	const replaced, current = 1000, 2000
+	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	c.commit(storageapi.Commit{
+		User: user, NewConfig: storageapi.JoinConfig(storageapi.RuleHistory{0, replaced, current}, []byte("config")),
+		Mutations: []storageapi.Mutation{{
+			Key: newKey(1), Meta: storageapi.VersionLabel{}.Append(nil), Value: []byte("value"),
+			Expiry: storageapi.Expiry{At: time.Now().Unix() + 86400, Source: storageapi.SourceBucketRules, BucketGeneration: replaced},
+		}},
+	})
+	stream, _ := c.exportPartition(0)
+	options := export.ImportOptions{Target: emptyStateTarget{}, LostSpans: storageapi.SpanSet{storageapi.NewPrefixSpan(user, nil)}}
+	c.expectImport(options, export.ImportSummary{}, stream)
+	options.HasUnsweptUsers = true
+	c.expectImport(options, export.ImportSummary{UnorderedObjects: 1}, stream)
+}
+
 func TestIncrementalExportsRestoreOntoAnotherPartitionCount(t *testing.T) {
 	t.Parallel()
 	c, user, erased, photo := newTestCluster(t, 1, newSmallConfig()), newUser(1), newUser(2), newValue(1, 300_000)
