@@ -154,6 +154,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [DISK-33: a returning node lost its other replicas while it deleted the first ones](DISK-33-silent-during-removals.md)
 - [DISK-34: a canceled move of chunk files postponed its blob by a minute](DISK-34-canceled-move.md)
 - [DISK-35: a dead voter was not replaced while another voter was unreachable](DISK-35-repair-beside-unreachable-voter.md)
+- [DISK-36: a new disk with the old mount ID was not used](DISK-36-reused-mount-id.md)
 - [ERASE-1: A paused gateway ran attempts that the client had abandoned](ERASE-1-late-copies.md)
 - [ERASE-2: The gateway's own retry applied one request twice](ERASE-2-repeated-rpc.md)
 - [ERASE-3: An abandoned `bucket-defaults set` brought back a removed rule](ERASE-3-late-bucket-defaults.md)

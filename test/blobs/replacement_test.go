@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"bytes"
 	"errors"
 	"path/filepath"
 	"testing"
@@ -42,6 +43,13 @@ func TestNewDiskGetsTheParentsOfItsDirectory(t *testing.T) {
 	})
 	a.storePhotos(3)
 	disk.Unmount()
+	// Once the node has closed the old disk, the kernel may give the new one the same mount ID.
+	harness.WaitUntil(t, "the node has tried to open the directory again", func() error {
+		if !bytes.Contains(node.ReadLogTail(), []byte("no such file or directory")) {
+			return errors.New("its log does not name the missing parent")
+		}
+		return nil
+	})
 	node.MountLoopDiskAt(mountPoint, 4096, 1<<30)
 	a.waitForThreeCopies(a.listDirectories(a.ListNodes(wire.RoleStorage)...))
 }

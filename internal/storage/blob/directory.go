@@ -23,7 +23,7 @@ type directoryState struct {
 	disk    atomic.Pointer[disk]
 	failure atomic.Pointer[error]
 	// lastLocation is nil until a disk has been opened.
-	lastLocation atomic.Pointer[mountedPath]
+	lastLocation atomic.Pointer[openedLocation]
 }
 
 // attachment is the filesystem of one disk in a directory, from before it is opened until it has been closed.
@@ -41,10 +41,17 @@ type mountedPath struct {
 	mount mount
 }
 
+// openedLocation is where a disk was opened.
+type openedLocation struct {
+	mountedPath
+	filesystem filesystemID
+}
+
 // isRemounted reports whether another filesystem has been mounted at the same mount point.
-func (p *mountedPath) isRemounted() bool {
-	current := findMount(p.path)
-	return current.point == p.mount.point && current != p.mount
+// The mount's ID does not suffice, because the kernel reuses it once the disk is closed.
+func (l *openedLocation) isRemounted() bool {
+	current := findMount(l.path)
+	return current.point == l.mount.point && (current != l.mount || readFilesystemID(current.point) != l.filesystem)
 }
 
 func (a *attachment) setLocation(path string) { a.location.Store(&mountedPath{path, findMount(path)}) }
@@ -142,7 +149,8 @@ func (s *Store) serveDisk(ctx context.Context, directory *directoryState, attach
 	}
 	if err == nil {
 		defer d.close()
-		directory.lastLocation.Store(attached.location.Load())
+		location := attached.location.Load()
+		directory.lastLocation.Store(&openedLocation{*location, readFilesystemID(location.mount.point)})
 		if err = s.publishDisk(directory, d); err == nil {
 			err = d.serve()
 		}

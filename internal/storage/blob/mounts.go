@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -43,6 +44,25 @@ func findMount(path string) (found mount) {
 		}
 	}
 	return found
+}
+
+// filesystemID tells two filesystems on one device apart. XFS derives fsid from the device, and ext4 dates its root in whole seconds.
+type filesystemID struct {
+	fsid          unix.Fsid
+	rootCreatedAt unix.StatxTimestamp
+}
+
+// readFilesystemID hangs with the disk at mountPoint. A field that cannot be read is zero.
+func readFilesystemID(mountPoint string) (id filesystemID) {
+	var filesystem unix.Statfs_t
+	if unix.Statfs(mountPoint, &filesystem) == nil {
+		id.fsid = filesystem.Fsid
+	}
+	var root unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, mountPoint, 0, unix.STATX_BTIME, &root) == nil {
+		id.rootCreatedAt = root.Btime
+	}
+	return id
 }
 
 func isWithin(path, directory string) bool {
