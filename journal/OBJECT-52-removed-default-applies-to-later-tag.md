@@ -10,3 +10,12 @@
 - **Cost:** 6 bytes in each record that has an expiry, from cluster version 4, and a copy of each delayed batch.
 - **Rejected:** refusing every commit that names an outdated generation. The leader would have to ask the controller for each batch, which stalled other writes in
   [OBJECT-38](OBJECT-38-late-put-of-removed-default.md). Storing the time in `NotBefore` needs no new field, but whole seconds cannot order a change and a correction.
+- **Regression,** found by an independent tester of the fix: a tag change was delayed while a default rule for a prefix expired its object and was replaced. The new time made reads
+  skip that rule, so the object came back. The leader now asks the controller before it proposes a delayed commit, and refuses it if the defaults have changed since its time.
+  The gateway then reads again. Test: `TestChangeThatPrecedesNewDefaultsIsRefused`, and the tester's script.
+- **Incomplete,** found by the same tester: a leader whose clock was 5 minutes behind saw no delay, so objects were still lost. It now measures and dates by the cluster time
+  (`TestDelayedChangeIsDatedAtItsProposal`).
+- **Cost of both:** a batch with a change that is over 1 s old waits for one poll of the controller, and at most 1 s. Only a change of the defaults causes a retry.
+- **Rejected:** the deadline of [OBJECT-56](OBJECT-56-last-modified-goes-backward.md) instead. It allows up to 2 s, ends after three attempts, and logs slow writes twice.
+- **Open:** a leader that cannot reach the controller only moves the time, so that writes go on, and the object can then come back (OBJECT-39 in the README). A shorter delay is
+  [OBJECT-58](OBJECT-58-short-lived-default.md).

@@ -292,6 +292,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-55: a paused gateway put back a bucket's removed lifecycle rule](OBJECT-55-late-bucket-setting.md)
 - [OBJECT-56: `Last-Modified` went backward](OBJECT-56-last-modified-goes-backward.md)
 - [OBJECT-57: behind HAProxy, `migrate` did not notice a paused gateway](OBJECT-57-migrate-behind-haproxy.md)
+- [OBJECT-58: a default rule that is corrected at once can delete an object that is tagged meanwhile (open)](OBJECT-58-short-lived-default.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)

@@ -176,6 +176,9 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 	if !successor.DeleteMarker {
 		successor.expiry.NotBefore = max(successor.expiry.NotBefore, r.getWriteTime().Unix()+secondsPerDay)
 	}
+	if successor.expiry.ChangedAtMillis != 0 {
+		successor.expiry.ChangedAtMillis = r.getTime().UnixMilli() // The leader takes an old time for a delayed commit.
+	}
 	rules.evaluateVersion(&successor, 0, 0)
 	return version, r.putRecord(&successor)
 }

@@ -46,13 +46,13 @@ func storesDefaultTime(command *storageapi.Command, getLimit func(*storageapi.Ex
 	return false
 }
 
-// listChangeTimes yields each Expiry.ChangedAtMillis that command sets for a client.
-func listChangeTimes(command *storageapi.Command) iter.Seq[*int64] {
-	return func(yield func(*int64) bool) {
+// listChangedExpiries yields each Expiry with a ChangedAtMillis that command sets for a client.
+func listChangedExpiries(command *storageapi.Command) iter.Seq[*storageapi.Expiry] {
+	return func(yield func(*storageapi.Expiry) bool) {
 		for index := range command.Mutations {
 			mutation := &command.Mutations[index]
 			isChange := !command.IsInternal && mutation.Operation == storageapi.OperationPut && mutation.Expiry.ChangedAtMillis != 0
-			if isChange && !yield(&mutation.Expiry.ChangedAtMillis) {
+			if isChange && !yield(&mutation.Expiry) {
 				return
 			}
 		}
@@ -141,8 +141,9 @@ func (s lifecycleState) amendBatch(payload []byte) []byte {
 			command.Conditions = []storageapi.Condition{{Key: command.Mutations[0].Key, Revision: unusedRevision}}
 		}
 		// Reads have seen the previous record until now, so rules that have ended meanwhile must not apply to the new one.
-		for changedAtMillis := range listChangeTimes(command) {
-			*changedAtMillis = max(*changedAtMillis, s.now.UnixMilli())
+		// If the defaults are confirmed, isTooLate has refused the command in that case.
+		for expiry := range listChangedExpiries(command) {
+			expiry.ChangedAtMillis = max(expiry.ChangedAtMillis, s.clusterTime.UnixMilli())
 		}
 		amended = command.Append(amended)
 	}
@@ -152,7 +153,19 @@ func (s lifecycleState) amendBatch(payload []byte) []byte {
 // isTooLate reports whether command would undo an expiry, or apply default rules that have been replaced.
 func (s lifecycleState) isTooLate(command *storageapi.Command) bool {
 	isPastDeadline := len(command.Mutations) > 0 && storageapi.HasPassed(command.Deadline, s.clusterTime.Unix())
-	return isPastDeadline || storesDueDefault(command) && storesDefaultTime(command, s.getReplacementTime)
+	return isPastDeadline || s.hasMissedDefaults(command) || storesDueDefault(command) && storesDefaultTime(command, s.getReplacementTime)
+}
+
+// hasMissedDefaults reports whether the default rules have changed since command was planned, so that they may
+// have expired the previous record. It is false for the next attempt, which has a later ChangedAtMillis.
+func (s lifecycleState) hasMissedDefaults(command *storageapi.Command) bool {
+	generation := s.defaults.GetGeneration()
+	for expiry := range listChangedExpiries(command) {
+		if s.isConfirmed && expiry.Source == storageapi.SourceDefaultRules && expiry.DefaultsGeneration < generation && expiry.ChangedAtMillis <= generation {
+			return true
+		}
+	}
+	return false
 }
 
 // getReplacementTime returns the Unix time at which the default rules of expiry were replaced, or zero.

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -100,6 +102,7 @@ func TestLateRuleChangeStartsItsGenerationAtTheProposal(t *testing.T) {
 
 func TestDelayedChangeIsDatedAtItsProposal(t *testing.T) {
 	const sentAtMillis, proposedAtMillis = 7000, 9500
+	server := &Server{config: Config{Client: storageclient.New(nil, placement.NewStaticWatcher(1))}}
 	for name, test := range map[string]struct {
 		operation      storageapi.Operation
 		isInternal     bool
@@ -114,12 +117,35 @@ func TestDelayedChangeIsDatedAtItsProposal(t *testing.T) {
 		commit := storageapi.Commit{User: newUser(1), IsInternal: test.isInternal, Mutations: []storageapi.Mutation{mutation}}
 		command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit}
 		batch, err := summarizeBatch(command.Append(storageapi.BatchHeader{}.Append(nil)))
-		if expected := test.sent != test.expected; err != nil || new(Server).needsAmendment(&batch) != expected {
+		if expected := test.sent != test.expected; err != nil || server.needsAmendment(&batch) != expected {
 			t.Errorf("%s: summary = %+v, error = %v, expected needsAmendment = %t", name, batch, err, expected)
 		}
-		amended := amendCommit(t, lifecycleState{now: time.UnixMilli(proposedAtMillis)}, commit)
+		// The leader's own clock is behind.
+		amended := amendCommit(t, lifecycleState{clusterTime: time.UnixMilli(proposedAtMillis), now: time.UnixMilli(1)}, commit)
 		if actual := amended.Mutations[0].Expiry.ChangedAtMillis; actual != test.expected {
 			t.Errorf("%s: ChangedAtMillis = %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestChangeThatPrecedesNewDefaultsIsRefused(t *testing.T) {
+	const replaced, current = 1000, 8000
+	for name, test := range map[string]struct {
+		source                       storageapi.RuleSource
+		generation, changedAtMillis  int64
+		isConfirmed, expectedRefusal bool
+	}{
+		"planned before the change": {storageapi.SourceDefaultRules, replaced, current - 1, true, true},
+		"planned after the change":  {storageapi.SourceDefaultRules, replaced, current + 1, true, false},
+		"current generation":        {storageapi.SourceDefaultRules, current, current - 1, true, false},
+		"bucket's own rules":        {storageapi.SourceBucketRules, 0, current - 1, true, false},
+		"unreachable controller":    {storageapi.SourceDefaultRules, replaced, current - 1, false, false},
+	} {
+		state := lifecycleState{defaults: storageapi.RuleHistory{0, replaced, current}, isConfirmed: test.isConfirmed, clusterTime: time.UnixMilli(60000)}
+		expiry := storageapi.Expiry{Source: test.source, DefaultsGeneration: test.generation, ChangedAtMillis: test.changedAtMillis}
+		amended := amendCommit(t, state, storageapi.Commit{User: newUser(1), Mutations: []storageapi.Mutation{{Key: newKey(0), Expiry: expiry}}})
+		if isRefused := len(amended.Conditions) > 0; isRefused != test.expectedRefusal {
+			t.Errorf("%s: conditions = %+v, expected refusal = %t", name, amended.Conditions, test.expectedRefusal)
 		}
 	}
 }

@@ -29,7 +29,7 @@ type batchSummary struct {
 	// unconditionalDeadline replaces deadline for commits that have read no record. It only limits
 	// their delay and is always near, so a local clock that is ahead must not cause a fetch for it.
 	unconditionalDeadline int64
-	// changedAtMillis is the earliest of listChangeTimes, or zero. The batch needs amendBatch if that is older than maxChangeDelay.
+	// changedAtMillis is the earliest time of listChangedExpiries, or zero. The batch needs amendBatch if that is older than maxChangeDelay.
 	changedAtMillis int64
 }
 
@@ -50,8 +50,8 @@ func summarizeBatch(payload []byte) (batchSummary, error) {
 		} else {
 			summary.deadline = storageapi.FindNextTime(0, summary.deadline, decoder.Command.Deadline)
 		}
-		for changedAtMillis := range listChangeTimes(&decoder.Command) {
-			summary.changedAtMillis = storageapi.FindNextTime(0, summary.changedAtMillis, *changedAtMillis)
+		for expiry := range listChangedExpiries(&decoder.Command) {
+			summary.changedAtMillis = storageapi.FindNextTime(0, summary.changedAtMillis, expiry.ChangedAtMillis)
 		}
 	}
 	return summary, decoder.Err()
@@ -87,8 +87,21 @@ func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 }
 
 func (s *Server) needsAmendment(batch *batchSummary) bool {
-	isDelayed := batch.changedAtMillis != 0 && time.Since(time.UnixMilli(batch.changedAtMillis)) > maxChangeDelay
-	return isDelayed || batch.storesDueDefault || batch.changesConfig || s.mayHavePassed(batch.deadline) || s.hasPassed(batch.unconditionalDeadline)
+	return s.needsUpdate(batch) || batch.changesConfig || s.hasPassed(batch.unconditionalDeadline)
+}
+
+// needsUpdate reports whether the amendment of batch needs the controller's current defaults and time.
+func (s *Server) needsUpdate(batch *batchSummary) bool {
+	return batch.storesDueDefault || s.mayHavePassed(batch.deadline) || s.isDelayed(batch.changedAtMillis)
+}
+
+// isDelayed reports whether changedAtMillis, unless zero, is over maxChangeDelay before the last reading of the cluster time.
+func (s *Server) isDelayed(changedAtMillis int64) bool {
+	if changedAtMillis == 0 {
+		return false
+	}
+	clusterTime, _ := s.config.Client.GetClusterTime() // It is zero after an error.
+	return clusterTime.Sub(time.UnixMilli(changedAtMillis)) > maxChangeDelay
 }
 
 // mayHavePassed asks both clocks, because the last reading of the cluster time can precede a step. A deadline of zero never passes.
@@ -112,8 +125,7 @@ func (s *Server) proposeAmendedBatch(request transport.Request, batch batchSumma
 		return
 	}
 	defer s.calls.Done()
-	needsUpdate := batch.storesDueDefault || s.mayHavePassed(batch.deadline)
-	r.proposeRequest(request, r.fetchLifecycleState(needsUpdate).amendBatch(request.Payload))
+	r.proposeRequest(request, r.fetchLifecycleState(s.needsUpdate(&batch)).amendBatch(request.Payload))
 }
 
 func (r *replica) proposeRequest(request transport.Request, payload []byte) {

@@ -2,6 +2,7 @@
 
 Usage: delay_proxy.py SECONDS_PER_SECOND LISTEN_PORT:TARGET_PORT...
 The delay starts when the file ./delayed-process appears, which holds the process ID.
+While the file ./stall-enabled exists, a connection stalls at a read of over 4,000 bytes from its client.
 """
 
 import asyncio
@@ -12,6 +13,8 @@ import time
 from pathlib import Path
 
 DELAYED_PROCESS_PATH = Path("delayed-process")
+STALL_PATH = Path("stall-enabled")
+MAX_UNSTALLED_BYTES = 4000
 DELAY_GROWTH = float(sys.argv[1])
 start_time_by_port: dict[int, float] = {}
 
@@ -26,11 +29,18 @@ def list_local_ports(process_id: str) -> list[int]:
     return [int(row[1].split(":")[1], 16) for row in rows if f"socket:[{row[9]}]" in targets]
 
 
+def must_stall(data: bytes, port: int) -> bool:
+    """Return whether data has to wait. A port of 0 means that it comes from a client."""
+    return port == 0 and len(data) > MAX_UNSTALLED_BYTES and STALL_PATH.exists()
+
+
 async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, port: int) -> None:
     """Copy reader to writer, with the delay of port."""
     loop, due_time = asyncio.get_running_loop(), 0.0
     with contextlib.suppress(OSError):
         while data := await reader.read(1 << 16):
+            while must_stall(data, port):
+                await asyncio.sleep(0.01)
             now = time.monotonic()
             delay = (now - start_time_by_port.get(port, now)) * DELAY_GROWTH
             due_time = max(now + delay, due_time + 1e-6)
