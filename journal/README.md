@@ -290,7 +290,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-53: objects written through a gateway with a fast clock came back after their expiry](OBJECT-53-fast-clock-revives-object.md)
 - [OBJECT-54: a cut-off gateway served and revived an object that a new default rule had expired](OBJECT-54-cut-off-gateway-misses-default.md)
 - [OBJECT-55: a paused gateway put back a bucket's removed lifecycle rule](OBJECT-55-late-bucket-setting.md)
-- [OBJECT-56: `Last-Modified` went backward](OBJECT-56-last-modified-goes-backward.md)
+- [OBJECT-56: `Last-Modified` went backward (open)](OBJECT-56-last-modified-goes-backward.md)
 - [OBJECT-57: behind HAProxy, `migrate` did not notice a paused gateway](OBJECT-57-migrate-behind-haproxy.md)
 - [OBJECT-58: a default rule that is corrected at once can delete an object that is tagged meanwhile (open)](OBJECT-58-short-lived-default.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
@@ -334,7 +334,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-39: a restore skipped objects that a wrong default rule had expired](RESTORE-39-unswept-expiry.md)
 - [RESTORE-40: a split with a reused partition ID deleted its child on all replicas](RESTORE-40-reused-partition-id.md)
 - [RESTORE-41: `migrate --sync` after a restore superseded the app's returned write](RESTORE-41-migration-before-returned-recover.md)
-- [RESTORE-42: a restore brings back objects that an unswept default rule had expired](RESTORE-42-backup-before-sweep.md)
+- [RESTORE-42: a restore brings back objects that an unswept default rule had expired (open)](RESTORE-42-backup-before-sweep.md)
 - [RESTORE-43: the end of a migration counts as a change of settings in `returned recover`](RESTORE-43-migration-state-in-settings.md)
 - [RESTORE-44: a user who was held, released and erased blocked every recovery](RESTORE-44-erased-formerly-held-user.md)
 - [RESTORE-45: `returned recover` merged only the later of two incarnations](RESTORE-45-cached-task-result.md)
@@ -343,14 +343,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-48: a late returned replica undid a deletion that `recover` had seen](RESTORE-48-late-replica-undoes-deletion.md)
 - [RESTORE-49: a recovered older write hid a newer one](RESTORE-49-recovered-write-hides-newer.md)
 - [RESTORE-50: after `partition recover` during an unfinished restore, `returned recover` dropped newer writes](RESTORE-50-recovery-during-restore-hides-write.md)
-- [RESTORE-57: an uncommitted deletion in a deposed leader blocked the recovery of the object](RESTORE-57-uncommitted-deletion-blocks-recovery.md)
-- [RESTORE-58: a second `returned recover` ended the migration of an unwritten user](RESTORE-58-second-recover-ends-migration.md)
-- [RESTORE-52: `returned recover` reopened a migration](RESTORE-52-recover-reopens-migration.md)
 - [RESTORE-51: aborting a restored upload destroyed the photo that a lost replica had completed](RESTORE-51-abort-frees-completed-photo.md)
+- [RESTORE-52: `returned recover` reopened a migration](RESTORE-52-recover-reopens-migration.md)
 - [RESTORE-53: an abandoned recovery won a second `key-service recover`](RESTORE-53-abandoned-recovery-wins.md)
 - [RESTORE-54: an adopted group reissued a replica ID of an abandoned recovery](RESTORE-54-adoption-reissues-replica-id.md)
 - [RESTORE-55: a repeated `partition recover` exited with 0 while its partitions got 503](RESTORE-55-repeated-recover-exits-early.md)
 - [RESTORE-56: `restore --range` dropped a version of a 0.4.0 backup](RESTORE-56-range-drops-unlabeled-version.md)
+- [RESTORE-57: an uncommitted deletion in a deposed leader blocked the recovery of the object](RESTORE-57-uncommitted-deletion-blocks-recovery.md)
+- [RESTORE-58: a second `returned recover` ended the migration of an unwritten user](RESTORE-58-second-recover-ends-migration.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

@@ -29,8 +29,6 @@ type transaction struct {
 	policy bucketPolicy
 	// upload holds the request's chunks until they are committed.
 	upload *storageclient.Upload
-	// retryCount is the number of attempts of the current transact call that have had a conflict.
-	retryCount int
 }
 
 func (t *transaction) begin(user wire.StorageID, policy bucketPolicy) {
@@ -69,15 +67,6 @@ func (t *transaction) limitDeadline(deadline int64) {
 	t.commit.Deadline = storageapi.FindNextTime(0, t.commit.Deadline, deadline)
 }
 
-// limitDelay makes the leader refuse the commit once it is 1 to 2 s older than now. The limit doubles
-// with each retry and then ends, so that a slow partition still accepts the write.
-func (t *transaction) limitDelay(now time.Time) {
-	const firstLimitSeconds, limitedAttemptCount = 2, 3
-	if t.retryCount < limitedAttemptCount {
-		t.limitDeadline(now.Unix() + firstLimitSeconds<<t.retryCount)
-	}
-}
-
 func (t *transaction) addMutation(mutation storageapi.Mutation) {
 	t.commit.Mutations = append(t.commit.Mutations, mutation)
 }
@@ -112,7 +101,6 @@ func (r *userRequest) putRecord(written *record) error {
 // starts again if one of the transaction's conditions fails, its deadline has passed or the bucket's
 // configuration has changed. After wire.ErrUnavailable the outcome is unknown.
 func (r *userRequest) transact(object envelope.ObjectID, plan func(*transaction) error) error {
-	r.transaction.retryCount = 0
 	err := r.attemptCommit(plan)
 	if !errors.Is(err, wire.ErrConflict) {
 		return err
@@ -124,7 +112,6 @@ func (r *userRequest) transact(object envelope.ObjectID, plan func(*transaction)
 	}
 	defer unlock()
 	for attemptIndex := 0; r.ctx.Err() == nil; attemptIndex++ {
-		r.transaction.retryCount++
 		if err := r.attemptCommit(plan); !errors.Is(err, wire.ErrConflict) {
 			return err
 		}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -29,23 +28,5 @@ func TestRefusedCommitOfAPassedDefaultIsRepeatedWithBackoff(t *testing.T) {
 	})
 	if !errors.Is(err, context.Canceled) || attemptCount > maxAttemptCount {
 		t.Errorf("error = %v after %d attempts, expected at most %d until the cancellation", err, attemptCount, maxAttemptCount)
-	}
-}
-
-func TestDelayLimitDoublesAndThenEnds(t *testing.T) {
-	request := openRuleRequest(t)
-	request.objectLocks = newObjectLocks()
-	for range 2 {
-		var deadlines []int64
-		err := request.transact(envelope.ObjectID{}, func(planned *transaction) error {
-			planned.limitDelay(time.Unix(100, 0))
-			if deadlines = append(deadlines, planned.commit.Deadline); len(deadlines) < 4 {
-				return storageapi.ErrConditionFailed
-			}
-			return nil
-		})
-		if expected := []int64{102, 104, 108, 0}; err != nil || !slices.Equal(deadlines, expected) {
-			t.Errorf("deadlines = %v, error = %v, expected %v", deadlines, err, expected)
-		}
 	}
 }

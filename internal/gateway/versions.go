@@ -112,9 +112,6 @@ func (r *userRequest) planNewVersion(version *record, condition s3api.Condition)
 	now, policy := r.getWriteTime(), r.transaction.policy
 	version.ModifiedMillis, version.VersionID = now.UnixMilli(), envelope.ID{}
 	if !policy.isVersioned() {
-		if condition.IsZero() {
-			r.transaction.limitDelay(now) // No revision keeps this commit from replacing a version with a later time.
-		}
 		return r.putScheduledRecord(version, nil)
 	}
 	version.Sequence = max(previous.Sequence+1, uint64(now.UnixMicro()))

@@ -151,8 +151,8 @@ type Commit struct {
 	// deletion that it writes gets the Expiry.PayloadRevision of its mutation or, if that is zero, keeps its
 	// Record.GetChangeRevision. It needs wire.ClusterVersion4.
 	IsInternal bool
-	// Deadline, unless zero, is the Unix time at which the commit is outdated, as when a record that the caller has read expires.
-	// From that cluster time on, the leader makes a condition of a gateway's commit fail. It needs wire.ClusterVersion4.
+	// Deadline, unless zero, is the Unix time at which a record that the caller has read expires. From that cluster
+	// time on, the leader makes a condition of a gateway's commit fail. It needs wire.ClusterVersion4.
 	Deadline int64
 	// NewConfig replaces the user's config unless it is empty.
 	NewConfig  []byte

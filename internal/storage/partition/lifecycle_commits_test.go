@@ -149,14 +149,3 @@ func TestChangeThatPrecedesNewDefaultsIsRefused(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAConditionalCommitHasADeadlineThatCausesAFetch(t *testing.T) {
-	payload := storageapi.BatchHeader{}.Append(nil)
-	for _, commit := range []storageapi.Commit{{Deadline: 1}, {Deadline: 2, Conditions: []storageapi.Condition{{Key: newKey(0)}}}} {
-		commit.User, commit.Mutations = newUser(1), []storageapi.Mutation{{Key: newKey(0)}}
-		payload = (&storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit}).Append(payload)
-	}
-	if batch, err := summarizeBatch(payload); err != nil || batch.unconditionalDeadline != 1 || batch.deadline != 2 {
-		t.Errorf("summary = %+v, error = %v, expected unconditionalDeadline 1 and deadline 2", batch, err)
-	}
-}

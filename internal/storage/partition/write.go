@@ -26,9 +26,6 @@ type batchSummary struct {
 	storesDueDefault, changesConfig bool
 	// deadline is the earliest Commit.Deadline, or zero. Once it has passed, the batch needs amendBatch too.
 	deadline int64
-	// unconditionalDeadline replaces deadline for commits that have read no record. It only limits
-	// their delay and is always near, so a local clock that is ahead must not cause a fetch for it.
-	unconditionalDeadline int64
 	// changedAtMillis is the earliest time of listChangedExpiries, or zero. The batch needs amendBatch if that is older than maxChangeDelay.
 	changedAtMillis int64
 }
@@ -45,11 +42,7 @@ func summarizeBatch(payload []byte) (batchSummary, error) {
 		summary.hasPut = summary.hasPut || decoder.Command.HasPut()
 		summary.storesDueDefault = summary.storesDueDefault || storesDueDefault(&decoder.Command)
 		summary.changesConfig = summary.changesConfig || isClientConfigChange(&decoder.Command)
-		if len(decoder.Command.Conditions) == 0 {
-			summary.unconditionalDeadline = storageapi.FindNextTime(0, summary.unconditionalDeadline, decoder.Command.Deadline)
-		} else {
-			summary.deadline = storageapi.FindNextTime(0, summary.deadline, decoder.Command.Deadline)
-		}
+		summary.deadline = storageapi.FindNextTime(0, summary.deadline, decoder.Command.Deadline)
 		for expiry := range listChangedExpiries(&decoder.Command) {
 			summary.changedAtMillis = storageapi.FindNextTime(0, summary.changedAtMillis, expiry.ChangedAtMillis)
 		}
@@ -87,7 +80,7 @@ func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 }
 
 func (s *Server) needsAmendment(batch *batchSummary) bool {
-	return s.needsUpdate(batch) || batch.changesConfig || s.hasPassed(batch.unconditionalDeadline)
+	return s.needsUpdate(batch) || batch.changesConfig
 }
 
 // needsUpdate reports whether the amendment of batch needs the controller's current defaults and time.
@@ -106,16 +99,11 @@ func (s *Server) isDelayed(changedAtMillis int64) bool {
 
 // mayHavePassed asks both clocks, because the last reading of the cluster time can precede a step. A deadline of zero never passes.
 func (s *Server) mayHavePassed(deadline int64) bool {
-	return deadline != 0 && deadline <= time.Now().Unix() || s.hasPassed(deadline)
-}
-
-// hasPassed asks only the last reading of the cluster time.
-func (s *Server) hasPassed(deadline int64) bool {
 	if deadline == 0 {
 		return false
 	}
 	clusterTime, _ := s.config.Client.GetClusterTime() // It is zero after an error.
-	return deadline <= clusterTime.Unix()
+	return deadline <= max(clusterTime.Unix(), time.Now().Unix())
 }
 
 func (s *Server) proposeAmendedBatch(request transport.Request, batch batchSummary) {
