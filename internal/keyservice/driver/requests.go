@@ -28,6 +28,8 @@ const (
 	gatewayTimeout      = 5 * time.Second
 	gatewayPollInterval = 5 * time.Millisecond
 	reportPollInterval  = 20 * time.Millisecond
+	// maxUnconfirmedSpread bounds how far one slow clock can set the cluster time back.
+	maxUnconfirmedSpread = time.Minute
 )
 
 // requestHost implements requests.Host.
@@ -120,9 +122,9 @@ func (h requestHost) WaitForFirstReports(ctx context.Context) bool {
 func (t *Term) GetClusterTime() time.Time {
 	view := t.State.View()
 	if now, isAgreed := schedule.AgreeOnTime(t.Members.ListWallTimes(view), view.Majority()); isAgreed {
-		// After a restart of all key nodes there is no continued time, and clocks within the tolerance must suffice.
+		// After a restart of all key nodes there is no continued time, and clocks that are close must suffice.
 		unixMillis, isKnown := t.replica.clusterClock.EstimateMillis(now, t.replica.GetWallTime().UnixMilli(), t.replica.GetMonotonicTime())
-		if isKnown || !now.IsAmbiguous() {
+		if isKnown || now.UpcomingMillis-now.PassedMillis <= maxUnconfirmedSpread.Milliseconds() {
 			return time.UnixMilli(unixMillis).UTC()
 		}
 	}

@@ -21,9 +21,7 @@ func (s *simulator) checkLeaderTimes(leader *driver.Term) {
 			failSimulation(errBroken, "%s = %s, expected %s", name, actual, expected)
 		}
 	}
-	if clusterTime := leader.GetClusterTime(); !clusterTime.IsZero() {
-		requireMajorityTime("the cluster time", clusterTime)
-	}
+	s.checkLeaderClusterTime(leader)
 	immediate := requireValue(leader.Requests.BuildCommand(requests.Request{}, nil))
 	requireMajorityTime("the time of a request", time.UnixMilli(immediate.RequestedAtMillis))
 	terms := state.RequestTerms{Origin: state.OriginCaller, Timing: schedule.Timing{Closure: 1}}

@@ -159,7 +159,8 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 	if plan.Origin != OriginCaller {
 		batch.Type = adminapi.EventErasureStarted
 	}
-	if plan.MaxRequestMillis > tx.next.MaxRequestMillis {
+	// An earlier bound concerns no erasure once all have their receipts.
+	if plan.MaxRequestMillis > tx.next.MaxRequestMillis || tx.next.MaxRequestMillis != 0 && tx.next.ReceiptCount == tx.next.RequestCount {
 		tx.editControl().MaxRequestMillis = plan.MaxRequestMillis
 	}
 	tx.reserveRecords(acceptedRecordCount * len(plan.erasures))

@@ -179,3 +179,25 @@ func TestOneFastClockInABareMajorityStartsNoDelay(t *testing.T) {
 		t.Errorf("SubmitErasures = %v and UpdatePolicy = %v, expected %v", submitErr, policyErr, wire.ErrUnavailable)
 	}
 }
+
+func TestBoundOfABackdatedRequestLastsOnlyUntilEveryErasureHasItsReceipt(t *testing.T) {
+	const boundMillis = 1 << 50
+	f := newScheduleFixture(t)
+	f.requireAccepted(&state.RaiseVersion{Version: wire.ClusterVersion4})
+	requireBound := func(command *state.RequestErasures, expected int64) {
+		t.Helper()
+		command.AccessKeyID = ""
+		if f.requireAccepted(command); f.View().MaxRequestMillis != expected {
+			t.Fatalf("bound = %d, expected %d", f.View().MaxRequestMillis, expected)
+		}
+	}
+	// A scheduled request leaves no erasure without a receipt.
+	scheduled := f.buildRequest(state.OriginCaller, schedule.Timing{NotBeforeMillis: dueMillis}, 1, "halina")
+	scheduled.Terms.MaxRequestMillis = boundMillis
+	requireBound(scheduled, boundMillis)
+	requireBound(f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "marek"), 0)
+	backdated := f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "olga")
+	backdated.Terms.MaxRequestMillis = boundMillis
+	requireBound(backdated, boundMillis)
+	requireBound(f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "piotr"), boundMillis)
+}

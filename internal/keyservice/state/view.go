@@ -87,7 +87,7 @@ type Control struct {
 	// NeedsFenceScan means that a recovery may have lost requests whose fences
 	// storage nodes still hold.
 	NeedsFenceScan bool `json:"needs_fence_scan,omitempty"`
-	// MaxRequestMillis is the largest RequestTerms.MaxRequestMillis.
+	// MaxRequestMillis is the largest RequestTerms.MaxRequestMillis since every erasure last had its receipt.
 	MaxRequestMillis int64 `json:"max_request_millis,omitempty"`
 }
 
