@@ -7,3 +7,4 @@
 - **Cost:** if the other clocks really step back by up to 10 s and the leader's does not, the cluster time follows them by only 1 ms a second.
 - **Wrong guess:** the first fix made the leader continue a member's previous time for 10 s. An independent tester of it started an erasure 41 s early after a correction of the clocks,
   and the script still failed in 7 of 13 runs, after elections. That fix was removed.
+- **Remains,** as an independent tester of the second fix showed: with the leader's own clock 5 s behind, a stall still sets the time back. The README lists that under KEY-37, and the cost above under KEY-38. Neither has a case of its own.

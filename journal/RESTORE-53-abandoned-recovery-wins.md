@@ -6,6 +6,7 @@
 - **Rejected:** refusing every incarnation that the archive lacks. The survivor of an unfinished recovery is usually the only copy of its partition.
 - **Tests:** `TestIncarnationThatLostARebuildDoesNotRunAfterTheNext` in internal/controller; `TestIncarnationIsAbandonedOnlyOnceAnotherGroupServes` in internal/controller/topology. The tester's script passes.
 - **Cost:** a range of which only abandoned replicas survive gets 503 until a restore. The key service logs the controller's state again whenever a rebuilt controller has placed more ranges. That state has a new field, which earlier releases ignore.
+- **Regression, kept:** an independent tester repeated a key recovery after the open case of RESTORE-37, this time with the right disks. Their incarnation counted as abandoned, and got 503 until a restore and `returned recover` brought the writes back. The silent stale reads before the fix were worse.
 
 ## Open
 

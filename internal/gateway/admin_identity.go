@@ -16,9 +16,13 @@ func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRe
 	if b.getClusterVersion() < wire.ClusterVersion4 {
 		return ctx
 	}
+	// The offset is zero while the cluster's time is unknown. A positive one is ignored, because
+	// the gateway's copy of that time lags when all clocks step forward.
+	clockOffset, _ := b.config.Placement.GetClockOffset(time.Now())
+	clockOffset = min(clockOffset, 0)
 	identity := wire.RequestIdentity{
 		ID: deriveRequestID(request), AccessKeyID: request.AccessKey.ID,
-		RequestTime: b.newRequestTime(request.ReceivedAt, request.SignedAt),
+		RequestTime: wire.RequestTime{ReceivedAtMillis: request.ReceivedAt.Add(-clockOffset).UnixMilli(), SignedAtMillis: request.SignedAt.UnixMilli()},
 	}
 	if request.IdempotencyKey == "" {
 		if !createsCredential(request) {
@@ -27,14 +31,6 @@ func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRe
 		rand.Read(identity.ID[:])
 	}
 	return wire.WithRequestIdentity(ctx, identity)
-}
-
-// newRequestTime takes receivedAt by the local clock.
-func (b *backend) newRequestTime(receivedAt, signedAt time.Time) wire.RequestTime {
-	// The offset is zero while the cluster's time is unknown. A positive one is ignored, because
-	// the gateway's copy of that time lags when all clocks step forward.
-	clockOffset, _ := b.config.Placement.GetClockOffset(time.Now())
-	return wire.RequestTime{ReceivedAtMillis: receivedAt.Add(-min(clockOffset, 0)).UnixMilli(), SignedAtMillis: signedAt.UnixMilli()}
 }
 
 // createsCredential reports whether request generates an access key or a join token. Identical

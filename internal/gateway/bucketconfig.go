@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -230,14 +231,15 @@ func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.Buc
 }
 
 func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, change s3api.SettingChange) error {
-	requestTime := b.newRequestTime(change.ReceivedAt, change.SignedAt)
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {
+		r.settleClock()
+		clockOffset, _ := r.storage.GetClockOffset(time.Now()) // It is zero after an error.
 		if _, err := r.loadOpenConfig(); err != nil {
 			return err
 		}
 		return r.transactConfig(storageapi.Commit{}, func(config *bucketConfig) error {
 			previous := config.BucketConfig
-			if err := b.applySettingChange(config, change, requestTime); err != nil {
+			if err := config.applySettingChange(change, time.Now(), clockOffset); err != nil {
 				return err
 			}
 			hasHistory := len(config.ruleHistory) > 0 || b.storage.StoresRuleGenerations()
@@ -249,18 +251,24 @@ func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, change 
 	})
 }
 
-// applySettingChange records requestTime even if the setting keeps its value, since an earlier attempt may still arrive.
-func (b *backend) applySettingChange(c *bucketConfig, change s3api.SettingChange, requestTime wire.RequestTime) error {
+// applySettingChange records the time of change even if the setting keeps its value, since an earlier attempt may still
+// arrive. The local clock, which gives now and change.ReceivedAt, is clockOffset ahead of the cluster time.
+func (c *bucketConfig) applySettingChange(change s3api.SettingChange, now time.Time, clockOffset time.Duration) error {
+	// A small lead may be the lag of the gateway's reading, and a large one a step of all clocks.
+	if clockOffset < 0 || clockOffset > clockTolerance && clockOffset <= wire.MaxClockOffset {
+		change.ReceivedAt = change.ReceivedAt.Add(-clockOffset)
+	}
+	requestTime := wire.RequestTime{ReceivedAtMillis: change.ReceivedAt.UnixMilli(), SignedAtMillis: change.SignedAt.UnixMilli()}
 	previous, latest := c.BucketConfig, c.SettingTimes[change.Setting]
 	change.Update(&c.BucketConfig)
 	// The check takes the later clock, because a resumed gateway may hold an outdated reading of the cluster time.
-	if err := requestTime.CheckOrder(latest, b.getWriteTime().UnixMilli()); err != nil && !reflect.DeepEqual(previous, c.BucketConfig) {
+	if err := requestTime.CheckOrder(latest, now.Add(-min(clockOffset, 0)).UnixMilli()); err != nil && !reflect.DeepEqual(previous, c.BucketConfig) {
 		return err
 	}
 	if c.SettingTimes == nil {
 		c.SettingTimes = map[string]wire.RequestTime{}
 	}
-	c.SettingTimes[change.Setting] = latest.AddRequest(requestTime, b.getTime().UnixMilli())
+	c.SettingTimes[change.Setting] = latest.AddRequest(requestTime, now.Add(-clockOffset).UnixMilli())
 	return nil
 }
 

@@ -9,21 +9,35 @@ import (
 )
 
 func TestSettingChangesAreOrderedByArrival(t *testing.T) {
-	b, config, startMillis := openRuleRequest(t).backend, new(bucketConfig), time.Now().Add(-time.Hour).UnixMilli()
-	for index, step := range []struct {
-		offsetMillis int64
-		status       s3api.VersioningStatus
-		isRefused    bool
+	const enabled, suspended = s3api.VersioningEnabled, s3api.VersioningSuspended
+	config, start := new(bucketConfig), time.Unix(1_800_000_000, 0)
+	for _, step := range []struct {
+		name string
+		// receivedAfter and appliedAfter are by the cluster time, of which the gateway is clockOffset ahead.
+		receivedAfter, appliedAfter, clockOffset time.Duration
+		status                                   s3api.VersioningStatus
+		isRefused                                bool
 	}{
-		{0, s3api.VersioningEnabled, false},
-		{2, s3api.VersioningEnabled, false},
-		{1, s3api.VersioningEnabled, false},
-		{1, s3api.VersioningSuspended, true},
+		{"first change", 0, time.Second, 0, enabled, false},
+		{"same value", 2 * time.Millisecond, time.Second, 0, enabled, false},
+		{"late copy", time.Millisecond, time.Second, 0, enabled, false},
+		{"late change", time.Millisecond, time.Second, 0, suspended, true},
+		{"late change at a gateway that is ahead", time.Millisecond, time.Second, 10 * time.Second, suspended, true},
+		{"gateway that is slightly ahead", 2 * time.Second, 2 * time.Second, 500 * time.Millisecond, suspended, false},
+		{"next change", 2010 * time.Millisecond, 2010 * time.Millisecond, 0, enabled, false},
+		{"gateway that is behind", 3 * time.Second, 3 * time.Second, -time.Minute, suspended, false},
 	} {
-		change := s3api.SettingChange{Setting: "versioning", Update: func(updated *s3api.BucketConfig) { updated.Versioning = step.status }}
-		err := b.applySettingChange(config, change, wire.RequestTime{ReceivedAtMillis: startMillis + step.offsetMillis})
+		change := s3api.SettingChange{
+			Setting: "versioning", ReceivedAt: start.Add(step.receivedAfter + step.clockOffset), SignedAt: start,
+			Update: func(updated *s3api.BucketConfig) { updated.Versioning = step.status },
+		}
+		previous := config.BucketConfig
+		err := config.applySettingChange(change, start.Add(step.appliedAfter+step.clockOffset), step.clockOffset)
+		if err != nil {
+			config.BucketConfig = previous // The caller commits nothing.
+		}
 		if wire.IsOutOfOrder(err) != step.isRefused {
-			t.Errorf("step %d: error = %v, expected a refusal: %t", index, err, step.isRefused)
+			t.Errorf("%s: error = %v, expected a refusal: %t", step.name, err, step.isRefused)
 		}
 	}
 }
