@@ -16,6 +16,8 @@
 - **Incomplete,** found by the same tester: a leader whose clock was 5 minutes behind saw no delay, so objects were still lost. It now measures and dates by the cluster time
   (`TestDelayedChangeIsDatedAtItsProposal`).
 - **Cost of both:** a batch with a change that is over 1 s old waits for one poll of the controller, and at most 1 s. Only a change of the defaults causes a retry.
+- **Regression of that refusal,** found by another tester: with commits queued for over 5 s, one change of the defaults failed 440 plain PUTs. A commit that has read no record is now only dated anew.
+  Conditional and versioned writes in such a queue can still get 503 after a change.
 - **Rejected:** the deadline of [OBJECT-56](OBJECT-56-last-modified-goes-backward.md) instead. It allows up to 2 s, ends after three attempts, and logs slow writes twice.
 - **Open:** a leader that cannot reach the controller only moves the time, so that writes go on, and the object can then come back (OBJECT-39 in the README). A shorter delay is
   [OBJECT-58](OBJECT-58-short-lived-default.md).

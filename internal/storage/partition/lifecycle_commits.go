@@ -141,7 +141,7 @@ func (s lifecycleState) amendBatch(payload []byte) []byte {
 			command.Conditions = []storageapi.Condition{{Key: command.Mutations[0].Key, Revision: unusedRevision}}
 		}
 		// Reads have seen the previous record until now, so rules that have ended meanwhile must not apply to the new one.
-		// If the defaults are confirmed, isTooLate has refused the command in that case.
+		// If the defaults are confirmed, isTooLate has refused a command that read that record.
 		for expiry := range listChangedExpiries(command) {
 			expiry.ChangedAtMillis = max(expiry.ChangedAtMillis, s.clusterTime.UnixMilli())
 		}
@@ -159,6 +159,9 @@ func (s lifecycleState) isTooLate(command *storageapi.Command) bool {
 // hasMissedDefaults reports whether the default rules have changed since command was planned, so that they may
 // have expired the previous record. It is false for the next attempt, which has a later ChangedAtMillis.
 func (s lifecycleState) hasMissedDefaults(command *storageapi.Command) bool {
+	if len(command.Conditions) == 0 {
+		return false // The command has read no record.
+	}
 	generation := s.defaults.GetGeneration()
 	for expiry := range listChangedExpiries(command) {
 		if s.isConfirmed && expiry.Source == storageapi.SourceDefaultRules && expiry.DefaultsGeneration < generation && expiry.ChangedAtMillis <= generation {

@@ -143,8 +143,13 @@ func TestChangeThatPrecedesNewDefaultsIsRefused(t *testing.T) {
 	} {
 		state := lifecycleState{defaults: storageapi.RuleHistory{0, replaced, current}, isConfirmed: test.isConfirmed, clusterTime: time.UnixMilli(60000)}
 		expiry := storageapi.Expiry{Source: test.source, DefaultsGeneration: test.generation, ChangedAtMillis: test.changedAtMillis}
-		amended := amendCommit(t, state, storageapi.Commit{User: newUser(1), Mutations: []storageapi.Mutation{{Key: newKey(0), Expiry: expiry}}})
-		if isRefused := len(amended.Conditions) > 0; isRefused != test.expectedRefusal {
+		commit := storageapi.Commit{User: newUser(1), Mutations: []storageapi.Mutation{{Key: newKey(0), Expiry: expiry}}}
+		if conditions := amendCommit(t, state, commit).Conditions; len(conditions) > 0 {
+			t.Errorf("%s: conditions = %+v, expected no refusal of a commit that has read no record", name, conditions)
+		}
+		commit.Conditions = []storageapi.Condition{{Key: newKey(0), Revision: 1}}
+		amended := amendCommit(t, state, commit)
+		if isRefused := amended.Conditions[0].Revision == unusedRevision; isRefused != test.expectedRefusal {
 			t.Errorf("%s: conditions = %+v, expected refusal = %t", name, amended.Conditions, test.expectedRefusal)
 		}
 	}
