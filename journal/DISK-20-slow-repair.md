@@ -20,7 +20,7 @@ the headers and padding of 15,586 chunks. There are three replicas, and a fourth
 
 ## Runs
 
-All have the same seed, on one machine with 32 cores. Runs 4 to 7 were pinned to 4 cores, which other jobs used too. Fault 36 is the last wipe.
+All have the same seed, on one machine with 32 cores. Runs 4 to 8 were pinned to 4 cores, which other jobs used too. Fault 36 is the last wipe.
 
 | Run | Code | Load average | Result | Repair after fault 36 |
 |---|---|---|---|---|
@@ -31,6 +31,7 @@ All have the same seed, on one machine with 32 cores. Runs 4 to 7 were pinned to
 | 5 | With overlapping operations | Mean 315, up to 483 | Stopped after 27 faults to add the other changes; 0.9 GB took 16 s | |
 | 6 | Whole fix | Mean 268, up to 577 | Passed; 1,435,320 operations checked; longest repair 34 s | 1.9 GB in 29 s |
 | 7 | Whole fix, on ec590b58 | Mean 187, up to 447 | Passed; 1,446,173 operations checked; longest repair 25 s; 9.1 GB of disk | 2.0 GB in 25 s |
+| 8 | Whole fix, on 5f442ab | A full test suite ran too | Passed; 1,267,147 operations checked | Not measured |
 
 Before the limit counted bytes, a run on a loaded machine had failed with 1.2 GB in volumes.
 

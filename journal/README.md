@@ -155,6 +155,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [DISK-34: a canceled move of chunk files postponed its blob by a minute](DISK-34-canceled-move.md)
 - [DISK-35: a dead voter was not replaced while another voter was unreachable](DISK-35-repair-beside-unreachable-voter.md)
 - [DISK-36: a new disk with the old mount ID was not used](DISK-36-reused-mount-id.md)
+- [DISK-37: a log segment that returned during an inspection was not noticed](DISK-37-segment-returns-during-inspection.md)
 - [ERASE-1: A paused gateway ran attempts that the client had abandoned](ERASE-1-late-copies.md)
 - [ERASE-2: The gateway's own retry applied one request twice](ERASE-2-repeated-rpc.md)
 - [ERASE-3: An abandoned `bucket-defaults set` brought back a removed rule](ERASE-3-late-bucket-defaults.md)

@@ -148,6 +148,7 @@ func (a *agent) deleteStore(retired *store) {
 // inspectRetiredStores opens the retired stores, newest first, until one becomes current. No session may run.
 func (a *agent) inspectRetiredStores(ctx context.Context) {
 	for _, retired := range slices.Backward(a.stores.listInspectable(false)) {
+		hasReplacedSegment := a.stores.watchSegments(retired)
 		outcome, err := a.inspectStore(ctx, retired)
 		if outcome == storeResumes {
 			if err = a.stores.makeCurrent(retired); err == nil {
@@ -161,6 +162,9 @@ func (a *agent) inspectRetiredStores(ctx context.Context) {
 		}
 		a.Logger.Warn("keeping a retired store", "directory", retired.directory, "error", err)
 		a.stores.postponeInspection(retired, err)
+		if hasReplacedSegment() {
+			retired.failedFingerprint = 0 // That fingerprint includes a file that the inspection may not have read.
+		}
 	}
 }
 

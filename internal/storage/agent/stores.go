@@ -207,6 +207,22 @@ func (s *storeSet) computeFingerprints() (fingerprints []uint64) {
 	return fingerprints
 }
 
+// watchSegments returns a function that reports whether another file has taken the name of a log segment of retired.
+func (s *storeSet) watchSegments(retired *store) (hasReplacedSegment func() bool) {
+	files := os.DirFS(s.getPinnedPath(retired))
+	paths, _ := fs.Glob(files, "log/*.wal") // The pattern is well-formed.
+	segments := map[string]fs.FileInfo{}
+	for _, path := range paths {
+		segments[path], _ = fs.Stat(files, path) // It is nil after an error.
+	}
+	return func() bool {
+		return slices.ContainsFunc(paths, func(path string) bool {
+			current, err := fs.Stat(files, path)
+			return err == nil && !os.SameFile(segments[path], current)
+		})
+	}
+}
+
 // computeFingerprint hashes the names, sizes and modification times of the files that opening
 // a store reads, which are two levels below its directory. It returns zero if there are none.
 func (s *storeSet) computeFingerprint(of *store) uint64 {
