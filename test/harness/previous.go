@@ -21,6 +21,8 @@ type Release struct {
 }
 
 var (
+	// Version4Release is 0.5.0, the last release at wire.ClusterVersion4.
+	Version4Release = newRelease("171c2e3cf400f9efca35c77999047d222a216408", "SHREDSTORE_VERSION4_EXECUTABLE")
 	// Version3Release is 0.4.0, the last release at wire.ClusterVersion3.
 	Version3Release = newRelease("31d1d1943ea18a8542bee0c5c027aa943a86e05b", "SHREDSTORE_VERSION3_EXECUTABLE")
 	// PreviousRelease is 0.3.0, the oldest release that may run beside the current one.

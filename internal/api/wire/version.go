@@ -16,12 +16,14 @@ const (
 	ClusterVersion3
 	// ClusterVersion4 is that of release 0.5.0.
 	ClusterVersion4
+	// ClusterVersion5 is that of release 0.6.0.
+	ClusterVersion5
 
 	// MinClusterVersion is that of the oldest release that may run beside this build. A cluster
 	// below it is raised to it by its key nodes, before they admit any other node.
 	MinClusterVersion = ClusterVersion2
 	// MaxClusterVersion is the newest version that this build supports.
-	MaxClusterVersion = ClusterVersion4
+	MaxClusterVersion = ClusterVersion5
 )
 
 // Release names this build. The linker sets it in release builds.
