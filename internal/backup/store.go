@@ -231,6 +231,11 @@ func (s *Store) readProgressManifest(ctx context.Context, newest *Manifest) (pro
 // AdoptRepository prepares location to receive the backups of a cluster. It refuses a
 // place that holds anything but that cluster's files, and checks that it is writable.
 func AdoptRepository(ctx context.Context, location string, settings wire.ClusterSettings, tagger Tagger) error {
+	if location != settings.BackupRepository { // The cluster may always return to its first location.
+		if err := repository.CheckNewLocation(location); err != nil {
+			return err
+		}
+	}
 	store, err := OpenStore(location, settings, tagger)
 	if err != nil {
 		return err

@@ -51,6 +51,11 @@ func (r *taskRepository) withPriority() *taskRepository {
 	return &prioritized
 }
 
+// observeProgress counts each advance of a call as a request, so that idleTimeout spares a long listing or transfer.
+func (r *taskRepository) observeProgress(ctx context.Context) context.Context {
+	return repository.WithProgressCallback(ctx, func() { r.requestCount.Add(1) })
+}
+
 func (r *taskRepository) waitForBytes(ctx context.Context, length int) error {
 	r.requestCount.Add(1)
 	limiter := r.node.limiter
@@ -77,7 +82,7 @@ func (r *taskRepository) waitForBytes(ctx context.Context, length int) error {
 func (r *taskRepository) Put(ctx context.Context, name string, content []byte) error {
 	err := r.waitForBytes(ctx, len(content))
 	if err == nil {
-		err = repository.PutOutsideReserve(ctx, r.Repository, name, content)
+		err = repository.PutOutsideReserve(r.observeProgress(ctx), r.Repository, name, content)
 	}
 	if repository.IsFull(err) && !errors.Is(err, repository.ErrFull) {
 		err = fmt.Errorf("%w: %w", err, repository.ErrFull)
@@ -89,7 +94,7 @@ func (r *taskRepository) Put(ctx context.Context, name string, content []byte) e
 }
 
 func (r *taskRepository) Get(ctx context.Context, name string) ([]byte, error) {
-	content, err := r.Repository.Get(ctx, name)
+	content, err := r.Repository.Get(r.observeProgress(ctx), name)
 	if err != nil {
 		return nil, err
 	}
@@ -100,13 +105,17 @@ func (r *taskRepository) GetRange(ctx context.Context, name string, offset int64
 	if err := r.waitForBytes(ctx, length); err != nil {
 		return nil, err
 	}
-	return r.Repository.GetRange(ctx, name, offset, length)
+	return r.Repository.GetRange(r.observeProgress(ctx), name, offset, length)
+}
+
+func (r *taskRepository) List(ctx context.Context, prefix string) ([]repository.File, error) {
+	return r.Repository.List(r.observeProgress(ctx), prefix)
 }
 
 // ListWithAbandoned implements repository.AbandonedLister.
 func (r *taskRepository) ListWithAbandoned(ctx context.Context, prefix string) ([]repository.File, error) {
 	r.requestCount.Add(1)
-	return repository.ListWithAbandoned(ctx, r.Repository, prefix)
+	return repository.ListWithAbandoned(r.observeProgress(ctx), r.Repository, prefix)
 }
 
 func (r *taskRepository) Delete(ctx context.Context, name string) error {

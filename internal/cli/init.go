@@ -106,6 +106,9 @@ func (o *initOptions) completeSettings() (wire.ClusterSettings, error) {
 	case !filepath.IsAbs(repository) && !strings.HasPrefix(repository, "s3://"):
 		return settings, newUsageError("--backup-repository %q is neither an absolute path nor an s3:// URL", repository)
 	}
+	if err := repository.CheckNewLocation(settings.BackupRepository); err != nil {
+		return settings, newUsageError("--backup-repository: %v", err)
+	}
 	node.ChoosePartitions(&settings)
 	for _, keyNode := range o.keyNodes {
 		name, address, hasName := strings.Cut(strings.TrimSpace(keyNode), "=")

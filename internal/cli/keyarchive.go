@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice"
 	"github.com/harbornote/shredstore/internal/node"
 )
@@ -22,6 +23,9 @@ func addKeyArchiveFlag(flags *pflag.FlagSet, location *string) {
 func overrideKeyArchive(settings *wire.ClusterSettings, location string) error {
 	if location != "" && !filepath.IsAbs(location) && !strings.HasPrefix(location, "s3://") {
 		return newUsageError("--key-archive %q is neither an absolute path nor an s3:// URL", location)
+	}
+	if err := repository.CheckNewLocation(location); err != nil {
+		return newUsageError("--key-archive: %v", err)
 	}
 	settings.KeyArchive = cmp.Or(location, settings.KeyArchive)
 	return nil

@@ -70,7 +70,8 @@ func newChecksumError(name string) error {
 
 // IsDamage reports whether a read failed because of the file, and not of the path to it.
 func IsDamage(err error) bool {
-	return errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrNotFound)
+	class := repository.ClassifyError(err)
+	return class == repository.ClassDamaged || class == repository.ClassAbsent
 }
 
 // WriteDuplicated stores content under two names, because the loss of a manifest or an

@@ -38,7 +38,7 @@ func (n Inspection) listFiles(ctx context.Context, files repository.Repository) 
 	return append(blobs, records...), errors.Join(blobErr, recordErr)
 }
 
-// Check finds the files that are missing or have the wrong size. It reads only
+// Check finds the files that are missing, archived or have the wrong size. It reads only
 // indexes, catalogs, and the files that VerifyAfterJobID selects.
 func (n Inspection) Check(ctx context.Context, files repository.Repository) (InspectionResult, error) {
 	v, err := n.takeInventory(ctx, files)
@@ -55,12 +55,15 @@ func (n Inspection) Check(ctx context.Context, files repository.Repository) (Ins
 		}
 	}
 	for _, file := range listed {
-		if needed := v.needed[file.Name]; needed != nil {
-			if needed.sizeBytes != file.SizeBytes && needed.sizeBytes != 0 {
-				v.recordDamage(file.Name)
-			}
-			delete(v.needed, file.Name)
+		switch needed := v.needed[file.Name]; {
+		case needed == nil:
+			continue
+		case needed.sizeBytes != file.SizeBytes && needed.sizeBytes != 0:
+			v.recordDamage(file.Name)
+		case file.MayBeArchived:
+			continue // Only a read shows whether it is.
 		}
+		delete(v.needed, file.Name)
 	}
 	damagedCount := 0
 	for name, file := range v.needed {

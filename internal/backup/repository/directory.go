@@ -190,14 +190,14 @@ func (d *directory) writeInSteps(file *os.File, content []byte) (err error) {
 func (d *directory) readFile(ctx context.Context, name string, read func(*os.Root) error) error {
 	for attemptIndex, unreadable := 0, d.unreadable; ; attemptIndex++ {
 		err := d.accessFile(ctx, name, read)
-		if !isMediumError(err) {
+		if err == nil || ctx.Err() != nil || findCause(err) != causeFault {
 			return err
 		}
-		err = unreadable.classifyFailure(err, func(probeName string) bool {
+		err = unreadable.checkFailure(err, func(probeName string) bool {
 			_, err := os.ReadFile(filepath.Join(d.root, probeName))
 			return err == nil
 		})
-		if !isMediumError(err) || unreadable.failingSince.IsZero() || retryBackoff.Sleep(ctx, attemptIndex) != nil {
+		if ClassifyError(err) == ClassDamaged || !unreadable.isSuspecting() || retryBackoff.Sleep(ctx, attemptIndex) != nil {
 			return err
 		}
 	}

@@ -46,12 +46,12 @@ func (d *directory) MatchFingerprint(ctx context.Context, name string, expected 
 }
 
 func (b *bucket) getAddress() string {
-	return b.client.EndpointURL().Host + "/" + b.name + "/" + b.keyPrefix
+	return b.client.Load().EndpointURL().Host + "/" + b.name + "/" + b.keyPrefix
 }
 
 func (b *bucket) GetFingerprint(ctx context.Context, name string) (fingerprint Fingerprint, err error) {
-	err = b.accessFile(ctx, name, func(ctx context.Context, _ stallDetector) error {
-		body, info, _, err := b.client.GetObject(ctx, b.name, b.keyPrefix+name, minio.GetObjectOptions{})
+	err = b.accessFile(ctx, name, func(ctx context.Context, client *minio.Core) error {
+		body, info, _, err := client.GetObject(ctx, b.name, b.keyPrefix+name, minio.GetObjectOptions{})
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,8 @@ import (
 type File struct {
 	Name      string
 	SizeBytes int64
+	// MayBeArchived means that the file's storage class is one whose reads can fail with ErrArchived.
+	MayBeArchived bool
 }
 
 // Repository is a set of files with slash-separated relative names. It is safe

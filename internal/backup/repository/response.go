@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -24,19 +26,43 @@ func (c responseChecker) RoundTrip(request *http.Request) (*http.Response, error
 	if err != nil {
 		return nil, err
 	}
+	monitor := getMonitor(request.Context())
+	monitor.recordActivity()
+	monitor.retryAfter.Store(int64(parseRetryAfter(response.Header.Get("Retry-After"))))
 	isExpected := selectBodyCheck(request, response.StatusCode)
 	if isExpected == nil {
 		return response, nil
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxDocumentBytes))
+	body, err := io.ReadAll(io.LimitReader(&monitoredReader{Reader: response.Body, monitor: monitor}, maxDocumentBytes))
 	if err := errors.Join(err, response.Body.Close()); err != nil {
 		return nil, err
 	}
 	if !isExpected(body) {
-		return nil, fmt.Errorf("the response has status %d, but its body %.200q is not what S3 sends with that status", response.StatusCode, body)
+		return nil, newUnexpectedBodyError(response.StatusCode, body)
+	}
+	if request.Method == http.MethodDelete && response.StatusCode == http.StatusOK {
+		response.StatusCode = http.StatusNoContent // The library accepts no other status.
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil
+}
+
+// newUnexpectedBodyError keeps the code of an error document that has a success status, which may be throttling.
+func newUnexpectedBodyError(statusCode int, body []byte) error {
+	document := minio.ErrorResponse{StatusCode: http.StatusOK}
+	if xml.Unmarshal(body, &document) == nil && document.Code != "" {
+		return fmt.Errorf("the response has status %d and the error code %.64q: %w", statusCode, document.Code, document)
+	}
+	return fmt.Errorf("the response has status %d, but its body %.200q is not what S3 sends with that status", statusCode, body)
+}
+
+// parseRetryAfter returns at most maxRetryAfter, and no positive delay for a value that is empty or malformed.
+func parseRetryAfter(value string) time.Duration {
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	retryAt, _ := http.ParseTime(value)
+	return min(time.Until(retryAt), maxRetryAfter)
 }
 
 // selectBodyCheck returns nil if the response to request with statusCode may have any body.

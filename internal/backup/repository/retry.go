@@ -2,118 +2,161 @@ package repository
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
+	"sync/atomic"
 	"time"
-
-	"github.com/minio/minio-go/v7"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (
-	// An attempt that transfers less than progressBytes within its stall timeout is
-	// abandoned. The timeout doubles after each stall, in case the server is only slow.
+	// An attempt that transfers nothing within its stall timeout is abandoned. The timeout doubles
+	// after each stall, in case the server is only slow, and a stall of maxStallTimeout fails the request.
 	minStallTimeout = 10 * time.Second
 	maxStallTimeout = 80 * time.Second
-	progressBytes   = 32 << 10
 
-	// A request fails once its errors have lasted for failureTimeout, or for
-	// throttlingTimeout if the server asks clients to slow down.
+	// A request also fails once it has made no progress for throttlingTimeout, or
+	// for failureTimeout of errors other than throttling and stalls.
 	failureTimeout    = 30 * time.Second
 	throttlingTimeout = 15 * time.Minute
+
+	// maxRetryAfter bounds the delay that a Retry-After header can ask for.
+	maxRetryAfter = time.Minute
 )
 
 var retryBackoff = wait.Backoff{MinDelay: 50 * time.Millisecond, MaxDelay: 5 * time.Second, Jitter: wait.EqualJitter}
 
 var errStalled = errors.New("the transfer stalled")
 
-// stallDetector cancels an attempt that makes no progress.
-type stallDetector struct {
-	timer   *time.Timer
-	timeout time.Duration
+type (
+	progressCallbackKey struct{}
+	attemptMonitorKey   struct{}
+)
+
+// WithProgressCallback returns a context whose repository calls invoke reportProgress, from any
+// goroutine, each time that they advance. A timeout of the caller can then spare a long listing or transfer.
+func WithProgressCallback(ctx context.Context, reportProgress func()) context.Context {
+	return context.WithValue(ctx, progressCallbackKey{}, reportProgress)
 }
 
-func (d stallDetector) recordProgress() { d.timer.Reset(d.timeout) }
+// attemptMonitor observes one attempt at a request. It is safe for concurrent use.
+type attemptMonitor struct {
+	stallTimer     *time.Timer
+	stallTimeout   time.Duration
+	reportProgress func()
+	hasProgressed  atomic.Bool
+	// retryAfter is the time.Duration that the last response asked the client to wait.
+	retryAfter atomic.Int64
+}
 
-// progressReader reports each progressBytes that are read to a stallDetector.
-type progressReader struct {
+// getMonitor returns the monitor of the attempt that ctx belongs to.
+func getMonitor(ctx context.Context) *attemptMonitor {
+	return ctx.Value(attemptMonitorKey{}).(*attemptMonitor)
+}
+
+// recordActivity postpones the stall timeout, because bytes were transferred.
+func (m *attemptMonitor) recordActivity() { m.stallTimer.Reset(m.stallTimeout) }
+
+// recordProgress resets every limit of the request, because it has advanced further than in any earlier attempt.
+func (m *attemptMonitor) recordProgress() {
+	m.recordActivity()
+	m.hasProgressed.Store(true)
+	if m.reportProgress != nil {
+		m.reportProgress()
+	}
+}
+
+// monitoredReader reports its reads to a monitor.
+type monitoredReader struct {
 	io.Reader
-	detector        stallDetector
-	unreportedBytes int
+	monitor *attemptMonitor
+	offset  int64
+	// maxOffset, unless nil, is the furthest offset of all attempts. Only reads beyond it are progress.
+	maxOffset *atomic.Int64
 }
 
-func (r *progressReader) Read(buffer []byte) (int, error) {
+func (r *monitoredReader) Read(buffer []byte) (int, error) {
 	length, err := r.Reader.Read(buffer)
-	if r.unreportedBytes += length; r.unreportedBytes >= progressBytes {
-		r.unreportedBytes = 0
-		r.detector.recordProgress()
+	r.offset += int64(length)
+	if r.maxOffset != nil && r.offset > r.maxOffset.Load() {
+		r.maxOffset.Store(r.offset)
+		r.monitor.recordProgress()
+	} else if length > 0 {
+		r.monitor.recordActivity()
 	}
 	return length, err
 }
 
-func runAttempt(ctx context.Context, stallTimeout time.Duration, attempt func(context.Context, stallDetector) error) error {
+func runAttempt(ctx context.Context, stallTimeout time.Duration, attempt func(context.Context) error) (*attemptMonitor, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
-	defer timer.Stop()
-	err := attempt(ctx, stallDetector{timer, stallTimeout})
+	monitor := &attemptMonitor{stallTimer: time.AfterFunc(stallTimeout, func() { cancel(errStalled) }), stallTimeout: stallTimeout}
+	defer monitor.stallTimer.Stop()
+	monitor.reportProgress, _ = ctx.Value(progressCallbackKey{}).(func())
+	err := attempt(context.WithValue(ctx, attemptMonitorKey{}, monitor))
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
-		return fmt.Errorf("%w for %s", errStalled, stallTimeout)
+		err = fmt.Errorf("%w for %s", errStalled, stallTimeout)
 	}
-	return err
+	return monitor, err
+}
+
+// failureStreak is the failed attempts of a request since its last progress.
+type failureStreak struct {
+	attemptCount int
+	startedAt    time.Time
+	// errorsStartedAt is the first failure after the last throttling or stall.
+	errorsStartedAt time.Time
+}
+
+// allowRetry records an attempt that had stallTimeout and failed for cause.
+func (s *failureStreak) allowRetry(cause failureCause, stallTimeout time.Duration) bool {
+	now := time.Now()
+	if s.attemptCount++; s.attemptCount == 1 {
+		s.startedAt = now
+	}
+	switch {
+	case now.Sub(s.startedAt) > throttlingTimeout:
+		return false
+	case cause.isThrottling():
+		s.errorsStartedAt = time.Time{}
+		return true
+	case cause == causeStalled:
+		s.errorsStartedAt = time.Time{}
+		return stallTimeout < maxStallTimeout || s.attemptCount == 1
+	case s.errorsStartedAt.IsZero():
+		s.errorsStartedAt = now
+	}
+	return now.Sub(s.errorsStartedAt) <= failureTimeout
 }
 
 // retryRequest repeats attempt, which must be idempotent, with jittered exponential
 // backoff. If it gives up on a transient error, the result wraps wire.ErrUnavailable.
-func retryRequest(ctx context.Context, attempt func(context.Context, stallDetector) error) error {
-	stallTimeout := minStallTimeout
-	var firstFailureAt, lastThrottledAt time.Time
-	for attemptIndex := 0; ; attemptIndex++ {
-		err := runAttempt(ctx, stallTimeout, attempt)
-		response := minio.ToErrorResponse(err)
-		// The client has learned the bucket's region from such a response.
-		isRedirected := attemptIndex == 0 && response.Region != "" && (response.Code == minio.AuthorizationHeaderMalformed || response.Code == minio.InvalidRegion || response.Code == minio.AccessDenied)
-		if err == nil || ctx.Err() != nil || (!isTransient(err) && !isRedirected) {
+func retryRequest(ctx context.Context, attempt func(context.Context) error) error {
+	var streak failureStreak
+	for stallTimeout := minStallTimeout; ; {
+		monitor, err := runAttempt(ctx, stallTimeout, attempt)
+		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		if attemptIndex == 0 {
-			firstFailureAt = time.Now()
+		cause := findCause(err)
+		if !cause.isRetried() && !errors.Is(err, errRetryable) {
+			return err
 		}
-		if attemptIndex == 0 || isThrottled(response) {
-			lastThrottledAt = time.Now()
+		if monitor.hasProgressed.Load() {
+			streak = failureStreak{}
 		}
-		if errors.Is(err, errStalled) {
+		if !streak.allowRetry(cause, stallTimeout) {
+			return fmt.Errorf("%d attempts failed: %w: %w", streak.attemptCount, err, wire.ErrUnavailable)
+		}
+		if cause == causeStalled {
 			stallTimeout = min(2*stallTimeout, maxStallTimeout)
 		}
-		if time.Since(lastThrottledAt) > failureTimeout || time.Since(firstFailureAt) > throttlingTimeout {
-			return fmt.Errorf("%d attempts failed: %w: %w", attemptIndex+1, err, wire.ErrUnavailable)
-		}
-		if sleepErr := retryBackoff.Sleep(ctx, attemptIndex); sleepErr != nil {
+		delay := max(retryBackoff.GetDelay(streak.attemptCount-1), time.Duration(monitor.retryAfter.Load()))
+		if sleepErr := wait.Sleep(ctx, delay); sleepErr != nil {
 			return errors.Join(err, sleepErr)
 		}
-	}
-}
-
-func isThrottled(response minio.ErrorResponse) bool {
-	return response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusTooManyRequests
-}
-
-func isTransient(err error) bool {
-	response := minio.ToErrorResponse(err)
-	switch response.StatusCode {
-	case 0: // No response arrived.
-		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-		return !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch) && !errors.Is(err, wire.ErrCorrupt)
-	case http.StatusBadRequest:
-		return response.Code == "RequestTimeout" || response.Code == "IncompleteBody" || response.Code == "BadDigest"
-	case http.StatusNotImplemented, http.StatusInsufficientStorage:
-		return false
-	default:
-		return response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusRequestTimeout || isThrottled(response)
 	}
 }

@@ -1,13 +1,8 @@
 package repository
 
 import (
-	"errors"
 	"fmt"
-	"net/http"
-	"syscall"
 	"time"
-
-	"github.com/minio/minio-go/v7"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -16,7 +11,8 @@ import (
 const unreadableTimeout = 20 * time.Second
 
 // OpenBackups is OpenCluster for the files of data backups. Storage with checksums reports damage as a read error,
-// so a read fails with wire.ErrCorrupt once it has failed for unreadableTimeout while the cluster's marker was readable.
+// so a read fails with wire.ErrCorrupt once it has failed for unreadableTimeout while the repository answered for the
+// cluster's marker and, in a bucket, for another name in the file's directory. An archived file fails so at once.
 func OpenBackups(location string, cluster wire.ClusterID) (Repository, error) {
 	opened, err := OpenCluster(location, cluster)
 	detector := unreadableDetector{probeName: GetMarkerName(cluster), timeout: unreadableTimeout}
@@ -33,16 +29,17 @@ func OpenBackups(location string, cluster wire.ClusterID) (Repository, error) {
 type unreadableDetector struct {
 	probeName string
 	timeout   time.Duration
-	// failingSince is the first failure of the file after the last one of the probe.
+	// failingSince is the first failure of the file after its last progress, and after the last failure of a probe.
 	failingSince time.Time
 }
 
-// classifyFailure returns err, the result of an attempt, or else an error that wraps only wire.ErrCorrupt.
-func (d *unreadableDetector) classifyFailure(err error, isReadable func(name string) bool) error {
+// checkFailure returns err, the result of an attempt that may be damage, or else an error that wraps only
+// wire.ErrCorrupt. isAvailable probes the repository with a read of the file called probeName.
+func (d *unreadableDetector) checkFailure(err error, isAvailable func(probeName string) bool) error {
 	switch {
-	case d.probeName == "" || !isReadable(d.probeName):
-		d.failingSince = time.Time{}
-	case d.failingSince.IsZero():
+	case d.probeName == "" || !isAvailable(d.probeName):
+		d.resetFailures()
+	case !d.isSuspecting():
 		d.failingSince = time.Now()
 	case time.Since(d.failingSince) >= d.timeout:
 		return fmt.Errorf("reads have failed for %s while the repository was available (%s): %w", d.timeout, err.Error(), wire.ErrCorrupt)
@@ -50,13 +47,7 @@ func (d *unreadableDetector) classifyFailure(err error, isReadable func(name str
 	return err
 }
 
-// isMediumError reports whether err is how a filesystem reports a bad sector or checksum.
-func isMediumError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
-}
+func (d *unreadableDetector) resetFailures() { d.failingSince = time.Time{} }
 
-// mayIndicateDamage is false for the transient errors that load causes. S3 throttles each prefix separately.
-func mayIndicateDamage(err error) bool {
-	response := minio.ToErrorResponse(err)
-	return err != nil && isTransient(err) && response.Code != "SlowDown" && response.StatusCode != http.StatusTooManyRequests
-}
+// isSuspecting reports whether further failures may show that the file is damaged.
+func (d *unreadableDetector) isSuspecting() bool { return !d.failingSince.IsZero() }

@@ -33,9 +33,9 @@ func CheckContract(t *testing.T, location string) {
 	for _, name := range []string{"a/b/2", "a/b/1", "a/b.json", "ab", "ab"} {
 		expectError(files.Put(ctx, name, []byte(name)), nil)
 	}
-	expectListing("", "[{a/b.json 8} {a/b/1 5} {a/b/2 5} {ab 2}]")
-	expectListing("a/b", "[{a/b.json 8} {a/b/1 5} {a/b/2 5}]")
-	expectListing("a/b/", "[{a/b/1 5} {a/b/2 5}]")
+	expectListing("", "[{a/b.json 8 false} {a/b/1 5 false} {a/b/2 5 false} {ab 2 false}]")
+	expectListing("a/b", "[{a/b.json 8 false} {a/b/1 5 false} {a/b/2 5 false}]")
+	expectListing("a/b/", "[{a/b/1 5 false} {a/b/2 5 false}]")
 	expectListing("c/", "[]")
 
 	if content, err := files.GetRange(ctx, "a/b.json", 4, 4); err != nil || string(content) != "json" {
@@ -51,5 +51,5 @@ func CheckContract(t *testing.T, location string) {
 		_, err = files.Get(ctx, name)
 		expectError(err, wire.ErrNotFound)
 	}
-	expectListing("a/", "[{a/b.json 8}]")
+	expectListing("a/", "[{a/b.json 8 false}]")
 }
