@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -157,7 +156,7 @@ func describeHeldVersion(id string, isLive bool, version *record) adminapi.HeldV
 		return converted
 	}
 	held := adminapi.HeldVersion{
-		ID: id, Key: version.Name, SizeBytes: version.Size, ETag: version.ETag, LastModified: time.UnixMilli(version.ModifiedMillis).UTC(),
+		ID: id, Key: version.Name, SizeBytes: version.Size, ETag: version.ETag, LastModified: version.getLastModified().UTC(),
 		Headers: convertFields(version.Headers), Tags: convertFields(version.Tags), IsLive: isLive,
 	}
 	if version.VersionID != (envelope.ID{}) {

@@ -143,7 +143,7 @@ func (r *userRequest) resolveRecord(stored *record) error {
 // decryptScannedRecord is openRecord for a record without its value. It decrypts the Meta of
 // stored in place, which the caller must zero. It is safe for concurrent use.
 func (r *userRequest) decryptScannedRecord(stored *storageapi.Record) (opened record, err error) {
-	opened.revision = stored.Revision
+	opened.revision, opened.attributes = stored.Revision, stored.Attributes
 	if opened.key, err = envelope.ParseRecordKey(stored.Key); err == nil {
 		opened.Summary, err = r.decryptSummary(stored)
 	}

@@ -159,6 +159,7 @@ func (s *listingSource) decryptEntry(stored *storageapi.Record) (*listing.Entry,
 		return nil, err
 	}
 	entry := &listing.Entry{Summary: decrypted.Summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), ExpiresAt: decrypted.expiry.At}
+	entry.ModifiedMillis = decrypted.getLastModified().UnixMilli()
 	if s.view == listing.ViewVersions {
 		entry.Order, entry.MarkerAt, entry.ValueExpiresAt = getVersionOrder(&decrypted.Summary), decrypted.expiry.MarkerAt, decrypted.expiry.ValueAt
 	} else if decrypted.expiry.MarkerAt != 0 {

@@ -162,10 +162,13 @@ func newSummary(name string, size int64, digest s3api.Digest) envelope.Summary {
 }
 
 func (r *userRequest) describeWrite(version *record) s3api.WriteResult {
+	if version.attributes.ModifiedMillis == storageapi.CommitTime {
+		version.attributes.ModifiedMillis = r.transaction.commit.CommittedAtMillis
+	}
 	return s3api.WriteResult{
 		VersionID:    r.formatVersionID(version.VersionID),
 		DeleteMarker: version.DeleteMarker,
-		LastModified: time.UnixMilli(version.ModifiedMillis),
+		LastModified: version.getLastModified(),
 		Expiration:   describeExpiration(version),
 	}
 }
@@ -183,6 +186,7 @@ func (r *userRequest) describeSummary(summary *envelope.Summary) s3api.ObjectInf
 
 func (r *userRequest) describeObject(version *record) s3api.ObjectInfo {
 	info := r.describeSummary(&version.Summary)
+	info.LastModified = version.getLastModified()
 	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
 	info.Expiration, info.Revision = describeExpiration(version), version.revision
 	info.IsLatest = version.key.Kind == envelope.KindCurrent

@@ -90,7 +90,7 @@ func (r *userRequest) putRecord(written *record) error {
 		valueStart := len(ciphertext) - valueLength
 		t.addMutation(storageapi.Mutation{
 			Key: key, Meta: ciphertext[metaStart:valueStart], Value: ciphertext[valueStart:],
-			Blobs: written.blobRefs, Expiry: expiry,
+			Blobs: written.blobRefs, Expiry: expiry, Attributes: written.attributes,
 		})
 		t.buffer = ciphertext
 		return nil

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -64,7 +63,7 @@ func (r *userRequest) findVersionToModify(object envelope.ObjectID, versionID st
 
 func (r *record) checkCondition(condition *s3api.Condition) error {
 	return condition.Check(&s3api.ObjectInfo{
-		Digest: s3api.Digest{ETag: r.ETag}, Size: r.Size, LastModified: time.UnixMilli(r.ModifiedMillis), Revision: r.revision,
+		Digest: s3api.Digest{ETag: r.ETag}, Size: r.Size, LastModified: r.getLastModified(), Revision: r.revision,
 	})
 }
 
@@ -111,6 +110,7 @@ func (r *userRequest) planNewVersion(version *record, condition s3api.Condition)
 	}
 	now, policy := r.getWriteTime(), r.transaction.policy
 	version.ModifiedMillis, version.VersionID = now.UnixMilli(), envelope.ID{}
+	version.attributes = storageapi.WriteAttributes{ModifiedMillis: storageapi.CommitTime}
 	if !policy.isVersioned() {
 		return r.putScheduledRecord(version, nil)
 	}

@@ -126,9 +126,9 @@ func (c *clockTest) setTime(now time.Time, gatewayOffset time.Duration) {
 		if err := c.gateways[1].Put(c.Context(), *c.bucket, "probe", nil); err != nil {
 			return err
 		}
-		output, err := c.gateways[1].HeadObject(c.Context(), &s3.HeadObjectInput{Bucket: c.bucket, Key: new("probe")})
-		if err == nil && output.LastModified.Before(now) {
-			return fmt.Errorf("a write has the time %s, expected %s", output.LastModified, now)
+		partTime, err := c.getPartTime(1)
+		if err == nil && partTime.Before(now) {
+			return fmt.Errorf("a part has the time %s, expected %s", partTime, now)
 		}
 		return err
 	})

@@ -53,7 +53,10 @@ func CommitIfUnchanged(ctx context.Context, target Target, objectID []byte, comm
 
 // NewPut returns the mutation that restores record, which may be a retained one.
 func NewPut(record *storageapi.Record) storageapi.Mutation {
-	put := storageapi.Mutation{Key: storageapi.GetOriginalKey(record.Key), Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, Expiry: record.Expiry}
+	put := storageapi.Mutation{
+		Key: storageapi.GetOriginalKey(record.Key), Meta: record.Meta, Value: record.Value, Blobs: record.Blobs,
+		Expiry: record.Expiry, Attributes: record.Attributes,
+	}
 	if storageapi.IsRetainedKey(record.Key) {
 		put.Operation = storageapi.OperationPutRetained
 	}

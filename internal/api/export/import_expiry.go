@@ -124,6 +124,7 @@ func (im *importer) retainExpiredRecord(ctx context.Context, user wire.StorageID
 	}
 	retained.commit.Mutations = []storageapi.Mutation{{
 		Operation: storageapi.OperationPutRetained, Key: record.Key, Meta: record.Meta, Value: record.Value, Blobs: record.Blobs, Expiry: record.Expiry,
+		Attributes: record.Attributes,
 	}}
 	return im.commit(ctx, &retained.commit)
 }

@@ -110,7 +110,7 @@ func omitVersions(mutations []storageapi.Mutation, deletedIDs map[storageapi.Ver
 	var versions []*Version
 	isCurrentOmitted := false
 	for _, put := range mutations {
-		version := ParseVersion(storageapi.Record{Key: put.Key, Meta: put.Meta, Value: put.Value, Blobs: put.Blobs, Expiry: put.Expiry})
+		version := ParseVersion(storageapi.Record{Key: put.Key, Meta: put.Meta, Value: put.Value, Blobs: put.Blobs, Expiry: put.Expiry, Attributes: put.Attributes})
 		switch {
 		case put.Operation != storageapi.OperationPut:
 			remaining = append(remaining, put)

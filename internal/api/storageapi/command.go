@@ -10,9 +10,16 @@ const (
 	// MaxBatchCommands bounds the commands of one batch.
 	MaxBatchCommands = 1024
 
-	batchFormatVersion = 1
-	// BatchHeaderBytes is the encoded size of a BatchHeader.
+	// batchFormatVersion is that of a header without TimeMillis.
+	batchFormatVersion      = 1
+	datedBatchFormatVersion = 2
+	// BatchHeaderBytes is the encoded size of a BatchHeader without TimeMillis.
 	BatchHeaderBytes = 1 + 4 + 3*8
+	// DatedBatchHeaderBytes is the encoded size of a BatchHeader with TimeMillis.
+	DatedBatchHeaderBytes = BatchHeaderBytes + 8
+
+	// mutationAttributesFlag, in the byte of the Operation, announces WriteAttributes.
+	mutationAttributesFlag = 0x80
 )
 
 // BatchHeader starts a batch of commands. A batch is both the payload of
@@ -25,12 +32,29 @@ type BatchHeader struct {
 	Sequence uint64
 	// SeenIndex was committed before the batch was first sent.
 	SeenIndex uint64
+	// TimeMillis, unless zero, is a Unix time in milliseconds, and needs wire.ClusterVersion5. A client sends
+	// its reading of the cluster time, or UnknownBatchTime. The leader replaces it with SetBatchTime.
+	TimeMillis int64
+}
+
+// UnknownBatchTime is the BatchHeader.TimeMillis of a client that has no cluster time.
+const UnknownBatchTime = 1
+
+// SetBatchTime overwrites the TimeMillis of an encoded batch, which must have one.
+func SetBatchTime(batch []byte, timeMillis int64) {
+	wire.AppendUint64(batch[:BatchHeaderBytes], uint64(timeMillis))
 }
 
 // Append encodes the header.
 func (h BatchHeader) Append(buffer []byte) []byte {
+	versionOffset := len(buffer)
 	buffer = wire.AppendUint32(append(buffer, batchFormatVersion), uint32(h.Partition))
-	return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, h.Session), h.Sequence), h.SeenIndex)
+	buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, h.Session), h.Sequence), h.SeenIndex)
+	if h.TimeMillis == 0 {
+		return buffer
+	}
+	buffer[versionOffset] = datedBatchFormatVersion
+	return wire.AppendUint64(buffer, uint64(h.TimeMillis))
 }
 
 // Command is one operation of a batch.
@@ -112,7 +136,8 @@ func (c *Command) appendCommit(buffer []byte) []byte {
 }
 
 func appendMutation(buffer []byte, mutation *Mutation) []byte {
-	buffer = wire.AppendBytes(append(buffer, byte(mutation.Operation)), mutation.Key)
+	buffer = append(buffer, byte(mutation.Operation)|mutation.Attributes.GetFlag(mutationAttributesFlag))
+	buffer = mutation.Attributes.Append(wire.AppendBytes(buffer, mutation.Key))
 	buffer = AppendBlobRefs(mutation.Expiry.Append(buffer), mutation.Blobs)
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(len(mutation.Meta))), uint64(len(mutation.Value)))
 	return append(append(buffer, mutation.Meta...), mutation.Value...)
@@ -138,8 +163,11 @@ func (b *BatchDecoder) Reset(batch []byte) {
 		Partition: wire.PartitionID(b.decoder.Uint32()),
 		Session:   b.decoder.Uint64(), Sequence: b.decoder.Uint64(), SeenIndex: b.decoder.Uint64(),
 	}
-	if b.err = b.decoder.Err(); b.err == nil && version != batchFormatVersion {
-		b.err = fmt.Errorf("batch format version is %d, expected %d: %w", version, batchFormatVersion, wire.ErrInvalid)
+	if version == datedBatchFormatVersion {
+		b.Header.TimeMillis = int64(b.decoder.Uint64())
+	}
+	if b.err = b.decoder.Err(); b.err == nil && version != batchFormatVersion && version != datedBatchFormatVersion {
+		b.err = fmt.Errorf("batch format version is %d, expected %d or %d: %w", version, batchFormatVersion, datedBatchFormatVersion, wire.ErrInvalid)
 	}
 }
 
@@ -216,9 +244,11 @@ func (c *Command) decodeCommit(decoder *wire.Decoder, flags byte) {
 		c.FinishedUploads = append(c.FinishedUploads, decodeUploadDescription(decoder))
 	}
 	for range decoder.Count(ObjectIDBytes) {
+		operation := decoder.Byte()
 		mutation := Mutation{
-			Operation: Operation(decoder.Byte()), Key: decoder.Bytes(),
-			Expiry: DecodeExpiry(decoder), Blobs: DecodeBlobRefs(decoder),
+			Operation: Operation(operation &^ mutationAttributesFlag), Key: decoder.Bytes(),
+			Attributes: DecodeWriteAttributes(decoder, operation&mutationAttributesFlag != 0),
+			Expiry:     DecodeExpiry(decoder), Blobs: DecodeBlobRefs(decoder),
 		}
 		metaLength, valueLength := decoder.Count(1), decoder.Count(1)
 		c.PayloadOffsets = append(c.PayloadOffsets, decoder.Offset())

@@ -8,7 +8,8 @@ import (
 // starts with the partition (AppendPartition). Each reply from a leader starts
 // with the uvarint Raft index that it reflects.
 const (
-	// MethodWrite takes a batch of commands and returns one Status for each.
+	// MethodWrite takes a batch of commands and returns one Status for each. If the batch has a
+	// BatchHeader.TimeMillis, the uvarint time that it got precedes them.
 	MethodWrite = wire.StorageMethodBase + iota
 	// MethodGet takes a sequence of GetRequest and returns a GetReply for each.
 	MethodGet

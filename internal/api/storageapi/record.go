@@ -51,8 +51,9 @@ type Record struct {
 	Meta  []byte
 	Value []byte
 	// Blobs are the large values that the record owns, in the order written.
-	Blobs  []BlobRef
-	Expiry Expiry
+	Blobs      []BlobRef
+	Expiry     Expiry
+	Attributes WriteAttributes
 	// Deleted marks a deletion in a scan or export of changes.
 	Deleted bool
 }
@@ -116,11 +117,12 @@ const (
 
 // Mutation is one change in a Commit.
 type Mutation struct {
-	Operation Operation
-	Key       []byte
-	Meta      []byte
-	Value     []byte
-	Expiry    Expiry
+	Operation  Operation
+	Key        []byte
+	Meta       []byte
+	Value      []byte
+	Expiry     Expiry
+	Attributes WriteAttributes
 	// Blobs must each come from one of Commit.Uploads, or from a record that the
 	// same commit replaces or deletes.
 	Blobs []BlobRef
@@ -164,6 +166,9 @@ type Commit struct {
 	// IsDeletion marks a deletion that has to put records, such as a delete marker, so
 	// that it may use a full disk's reserve. It is not encoded.
 	IsDeletion bool
+	// CommittedAtMillis is a result, which storageclient.Client.Commit sets: the time that CommitTime stood
+	// for. It is zero below wire.ClusterVersion5, and is not encoded.
+	CommittedAtMillis int64
 }
 
 // MarkInternal sets IsInternal, and the Expiry.PayloadRevision of every mutation.

@@ -14,24 +14,37 @@ func ValidateKey(key []byte) error {
 	return nil
 }
 
+// The flags of an encoded Record.
+const (
+	recordDeletedFlag byte = 1 << iota
+	recordAttributesFlag
+)
+
 // AppendRecord encodes record. The encoding is part of the export format.
 func AppendRecord(buffer []byte, record *Record) []byte {
 	buffer = wire.AppendUvarint(wire.AppendBytes(buffer, record.Key), record.Revision)
-	buffer = record.Expiry.Append(wire.AppendBool(buffer, record.Deleted))
+	flags := record.Attributes.GetFlag(recordAttributesFlag)
+	if record.Deleted {
+		flags |= recordDeletedFlag
+	}
+	buffer = record.Expiry.Append(record.Attributes.Append(append(buffer, flags)))
 	buffer = AppendBlobRefs(buffer, record.Blobs)
 	return wire.AppendBytes(wire.AppendBytes(buffer, record.Meta), record.Value)
 }
 
 // DecodeRecord decodes the output of AppendRecord, aliasing the input.
 func DecodeRecord(decoder *wire.Decoder) Record {
+	key, revision := decoder.Bytes(), decoder.Uvarint()
+	flags := decoder.Flags(recordDeletedFlag | recordAttributesFlag)
 	return Record{
-		Key:      decoder.Bytes(),
-		Revision: decoder.Uvarint(),
-		Deleted:  decoder.Bool(),
-		Expiry:   DecodeExpiry(decoder),
-		Blobs:    DecodeBlobRefs(decoder),
-		Meta:     decoder.Bytes(),
-		Value:    decoder.Bytes(),
+		Key:        key,
+		Revision:   revision,
+		Deleted:    flags&recordDeletedFlag != 0,
+		Attributes: DecodeWriteAttributes(decoder, flags&recordAttributesFlag != 0),
+		Expiry:     DecodeExpiry(decoder),
+		Blobs:      DecodeBlobRefs(decoder),
+		Meta:       decoder.Bytes(),
+		Value:      decoder.Bytes(),
 	}
 }
 

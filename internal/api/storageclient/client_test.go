@@ -24,7 +24,7 @@ func newScriptedClient(t *testing.T, answer func(storageapi.BatchHeader) (storag
 		var decoder storageapi.BatchDecoder
 		decoder.Reset(batch)
 		status, err := answer(decoder.Header)
-		return []byte{1, byte(status)}, err
+		return []byte{1, 1, byte(status)}, err // The index and the time precede the status.
 	})
 	assignment := placement.Assignment{Target: []wire.ReplicaID{wire.NewReplicaID(node.ID(), 1)}}
 	return New(network.AddEndpoint("gateway", wire.RoleGateway), placement.NewStaticWatcher(1, assignment))

@@ -21,9 +21,9 @@ func TestStalledConnectionFailsNoRequest(t *testing.T) {
 	network.PingTimeout = 0
 	node := network.AddEndpoint("storage", wire.RoleStorage)
 	node.Handle(storageapi.MethodWrite, wire.AllRoles, func(_ context.Context, _ transport.Peer, batch []byte) ([]byte, error) {
-		reply := []byte{1}
+		reply := []byte{1, 1} // The index and the time.
 		commandBytes := len((&storageapi.Command{Kind: storageapi.CommandCommit}).Append(nil))
-		for range (len(batch) - storageapi.BatchHeaderBytes) / commandBytes {
+		for range (len(batch) - storageapi.DatedBatchHeaderBytes) / commandBytes {
 			reply = append(reply, byte(storageapi.StatusOK))
 		}
 		return reply, nil

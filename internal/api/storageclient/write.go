@@ -12,14 +12,16 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-var writeLimits = pipelineLimits{headerBytes: storageapi.BatchHeaderBytes, maxBatchRequests: storageapi.MaxBatchCommands, maxBatchesInFlight: 4}
+var writeLimits = pipelineLimits{headerBytes: storageapi.DatedBatchHeaderBytes, maxBatchRequests: storageapi.MaxBatchCommands, maxBatchesInFlight: 4}
 
 // A batch is refused as a whole, so a deletion that was refused is sent again by itself.
-var deletionLimits = pipelineLimits{headerBytes: storageapi.BatchHeaderBytes, maxBatchRequests: 1, maxBatchesInFlight: 16}
+var deletionLimits = pipelineLimits{headerBytes: storageapi.DatedBatchHeaderBytes, maxBatchRequests: 1, maxBatchesInFlight: 16}
 
 // writeReply is the outcome of a batch.
 type writeReply struct {
 	entryIndex uint64
+	// timeMillis is the time that the partition gave to the batch, or zero.
+	timeMillis int64
 	// statuses holds one Status per command.
 	statuses []byte
 }
@@ -61,13 +63,16 @@ func (p pendingCommand) enqueueAtSuccessor(ctx context.Context, command *storage
 	return successor.enqueueCommand(command, sizeBytes)
 }
 
-// applyCommand returns the outcome of command in the partition of its user.
+// applyCommand returns the outcome of command in the partition of its user, and sets its CommittedAtMillis.
 func (c *Client) applyCommand(ctx context.Context, command *storageapi.Command, sizeBytes int) (storageapi.Revision, storageapi.Status, error) {
 	for pending := c.getUserRoute(command.User).enqueueCommand(command, sizeBytes); ; {
 		revision, status, err := pending.wait(ctx)
 		if errors.Is(err, wire.ErrOverloaded) && command.FreesSpace() {
 			pending.writes, pending.index, pending.err = pending.route.deletions.enqueue(sizeBytes, command.Append)
 			revision, status, err = pending.wait(ctx)
+		}
+		if err == nil {
+			command.CommittedAtMillis = pending.writes.reply.timeMillis
 		}
 		if status != storageapi.StatusWrongRange {
 			return revision, status, err
@@ -131,6 +136,9 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (_ stora
 	if !c.TracksChanges() {
 		command.IsInternal, command.Deadline = false, 0
 	}
+	if !c.storesAttributes() {
+		command.Mutations = removeAttributes(command.Mutations)
+	}
 	for _, upload := range commit.Uploads {
 		command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
 	}
@@ -140,6 +148,7 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (_ stora
 	} else if err != nil {
 		return 0, err
 	}
+	commit.CommittedAtMillis = command.CommittedAtMillis
 	for _, upload := range commit.Uploads {
 		upload.MarkCommitted()
 	}
@@ -199,23 +208,48 @@ func (r *route) sendDeletions(ctx context.Context, sender *clientSession, payloa
 func (r *route) sendBatch(ctx context.Context, method wire.Method, sender *clientSession, payload []byte, commandCount int) (writeReply, error) {
 	for {
 		sender.sequence++
-		header := storageapi.BatchHeader{Partition: r.partition, Session: sender.id, Sequence: sender.sequence, SeenIndex: r.getSeenPosition().Index}
-		header.Append(payload[:0])
-		reply, err := r.callLeader(ctx, transport.LaneDefault, method, payload)
-		switch {
-		case err != nil:
+		header := storageapi.BatchHeader{
+			Partition: r.partition, Session: sender.id, Sequence: sender.sequence, SeenIndex: r.getSeenPosition().Index,
+			TimeMillis: r.client.getBatchTime(),
+		}
+		encoded := payload
+		if header.TimeMillis == 0 {
+			encoded = payload[storageapi.DatedBatchHeaderBytes-storageapi.BatchHeaderBytes:]
+		}
+		header.Append(encoded[:0])
+		reply, err := r.callLeader(ctx, transport.LaneDefault, method, encoded)
+		if err != nil {
 			return writeReply{}, err
-		case len(reply.body) == 1 && storageapi.Status(reply.body[0]) == storageapi.StatusSessionExpired:
+		}
+		decoder, result := wire.NewDecoder(reply.body), writeReply{entryIndex: reply.position.Index}
+		if header.TimeMillis != 0 {
+			result.timeMillis = int64(decoder.Uvarint())
+		}
+		result.statuses = decoder.Next(decoder.Remaining())
+		switch {
+		case len(result.statuses) == 1 && storageapi.Status(result.statuses[0]) == storageapi.StatusSessionExpired:
 			// The reply has advanced the seen position, so a new batch is accepted.
 			if reply.followsUnknownOutcome {
 				return writeReply{}, convertStatus(storageapi.StatusSessionExpired)
 			}
-		case len(reply.body) != commandCount:
-			return writeReply{}, fmt.Errorf("%d statuses for %d commands: %w", len(reply.body), commandCount, wire.ErrUnavailable)
+		case len(result.statuses) != commandCount:
+			return writeReply{}, fmt.Errorf("%d statuses for %d commands: %w", len(result.statuses), commandCount, wire.ErrUnavailable)
 		default:
-			return writeReply{entryIndex: reply.position.Index, statuses: reply.body}, nil
+			return result, nil
 		}
 	}
+}
+
+// getBatchTime returns the storageapi.BatchHeader.TimeMillis of a batch that is about to be sent.
+func (c *Client) getBatchTime() int64 {
+	if !c.storesAttributes() {
+		return 0
+	}
+	clusterTime, err := c.placement.GetClusterTime()
+	if err != nil {
+		return storageapi.UnknownBatchTime
+	}
+	return clusterTime.UnixMilli()
 }
 
 // TracksChanges reports whether partitions tell a client's change from an internal one, and can stage records.

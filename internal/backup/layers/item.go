@@ -19,6 +19,9 @@ const (
 	// typeLocatedRecord also has Record.Blobs. It needs wire.ClusterVersion3.
 	typeLocatedRecord
 
+	// attributesFlag, in the byte of the type, announces Record.Attributes. It needs wire.ClusterVersion5.
+	attributesFlag byte = 0x80
+
 	minBlobBytes = len(storageapi.BlobID{}) + 2
 )
 
@@ -77,8 +80,9 @@ func (i *item) getType() byte {
 
 func (i *item) appendTo(buffer []byte) []byte {
 	record := &i.Record
-	buffer = wire.AppendBytes(append(append(buffer, i.getType()), i.User[:]...), record.Key)
-	buffer = record.Expiry.Append(wire.AppendUvarint(buffer, record.Revision))
+	buffer = append(buffer, i.getType()|record.Attributes.GetFlag(attributesFlag))
+	buffer = wire.AppendBytes(append(buffer, i.User[:]...), record.Key)
+	buffer = record.Expiry.Append(record.Attributes.Append(wire.AppendUvarint(buffer, record.Revision)))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, record.Meta), record.Value)
 	buffer = wire.AppendUvarint(buffer, uint64(len(i.blobs)))
 	for _, blob := range i.blobs {
@@ -106,10 +110,13 @@ func decodeBlock(block []byte) (items []*item, _ error) {
 }
 
 func decodeItem(decoder *wire.Decoder) (*item, error) {
-	itemType, decoded := decoder.Byte(), &item{Item: export.Item{Kind: export.KindRecord}}
+	firstByte := decoder.Byte()
+	itemType, decoded := firstByte&^attributesFlag, &item{Item: export.Item{Kind: export.KindRecord}}
 	decoder.Fill(decoded.User[:])
 	decoded.Record = storageapi.Record{
-		Key: decoder.Bytes(), Revision: decoder.Uvarint(), Expiry: storageapi.DecodeExpiry(decoder), Meta: decoder.Bytes(), Value: decoder.Bytes(),
+		Key: decoder.Bytes(), Revision: decoder.Uvarint(),
+		Attributes: storageapi.DecodeWriteAttributes(decoder, firstByte&attributesFlag != 0),
+		Expiry:     storageapi.DecodeExpiry(decoder), Meta: decoder.Bytes(), Value: decoder.Bytes(),
 	}
 	decoded.blobs = make([]blobCopy, decoder.Count(minBlobBytes))
 	for index := range decoded.blobs {

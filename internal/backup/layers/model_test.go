@@ -148,6 +148,9 @@ func (m *model) setItem(kind export.Kind, name recordName, record storageapi.Rec
 
 func (m *model) putRecord(name recordName, valueBytes int, chunkCounts ...uint32) {
 	record := storageapi.Record{Value: m.generateBytes(valueBytes)}
+	if valueBytes%2 == 0 {
+		record.Attributes.ModifiedMillis = int64(valueBytes) * 1000
+	}
 	for _, chunkCount := range chunkCounts {
 		record.Blobs = append(record.Blobs, storageapi.BlobRef{ID: storageapi.BlobID(m.generateBytes(len(storageapi.BlobID{}))), ChunkCount: chunkCount})
 	}
@@ -178,7 +181,7 @@ func (m *model) describeContents() contents {
 	described := contents{}
 	for name, stored := range m.items {
 		if stored.Kind != export.KindFence && !stored.Record.Deleted {
-			description := bytes.Clone(stored.Record.Value)
+			description := stored.Record.Attributes.Append(bytes.Clone(stored.Record.Value))
 			for _, blob := range stored.Record.Blobs {
 				for index := range blob.ChunkCount {
 					description = append(description, m.generateChunk(blob.ID, index)...)
@@ -285,7 +288,7 @@ func (m *model) restoreBackup(backup modelBackup, users wire.Range, timeLimit ti
 	importItems := func(_ context.Context, source export.Source) (export.ImportSummary, error) {
 		imported := contents{}
 		err := export.VisitItems(source, func(next *export.Item) error {
-			description := bytes.Clone(next.Record.Value)
+			description := next.Record.Attributes.Append(bytes.Clone(next.Record.Value))
 			for {
 				chunk, err := source.ReadChunk()
 				if description = append(description, chunk...); errors.Is(err, io.EOF) {

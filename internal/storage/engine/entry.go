@@ -17,6 +17,7 @@ const (
 	flagBlobs
 	flagInline
 	flagMeta
+	flagAttributes
 )
 
 // EntryKind says what an Entry describes. Each kind has its own keys.
@@ -95,14 +96,15 @@ type Entry struct {
 	Revision uint64
 	// Deleted marks a tombstone, which tells scans and exports of a deletion. Of its Expiry
 	// it keeps only PayloadRevision.
-	Deleted bool
-	Expiry  storageapi.Expiry
-	Pointer Pointer
-	Blobs   []storageapi.BlobRef
+	Deleted    bool
+	Expiry     storageapi.Expiry
+	Attributes storageapi.WriteAttributes
+	Pointer    Pointer
+	Blobs      []storageapi.BlobRef
 	// Meta is a copy of the payload's meta, so that a listing reads only the index. An entry
 	// of an earlier release lacks it until it has been migrated.
 	Meta []byte
-	// Inline replaces the four fields above in an entry of KindUpload or KindHold.
+	// Inline replaces the five fields above in an entry of KindUpload or KindHold.
 	Inline []byte
 }
 
@@ -132,6 +134,8 @@ func (e *Entry) encode(buffer []byte) []byte {
 		buffer[flagsOffset] |= flagExpires
 		buffer = e.Expiry.Append(buffer)
 	}
+	buffer[flagsOffset] |= e.Attributes.GetFlag(flagAttributes)
+	buffer = e.Attributes.Append(buffer)
 	if len(e.Blobs) > 0 {
 		buffer[flagsOffset] |= flagBlobs
 		buffer = storageapi.AppendBlobRefs(buffer, e.Blobs)
@@ -168,6 +172,7 @@ func (e *Entry) decode(value []byte) error {
 	if flags&flagExpires != 0 {
 		e.Expiry = storageapi.DecodeExpiry(decoder)
 	}
+	e.Attributes = storageapi.DecodeWriteAttributes(decoder, flags&flagAttributes != 0)
 	if flags&flagBlobs != 0 {
 		e.Blobs = storageapi.DecodeBlobRefs(decoder)
 	}

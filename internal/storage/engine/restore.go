@@ -82,7 +82,7 @@ func (p *Partition) restoreItem(table *tableWriter, payloads *payloadImporter, i
 		return table.Set(appendUserKey(nil, item.User), encodeUser(nil, UserState(record.Revision), record.Value))
 	default:
 		kind, err := EntryKind(slices.Index(ExportKinds[:], item.Kind)), error(nil)
-		entry := Entry{Revision: record.Revision, Deleted: record.Deleted, Expiry: record.Expiry, Blobs: record.Blobs}
+		entry := Entry{Revision: record.Revision, Deleted: record.Deleted, Expiry: record.Expiry, Attributes: record.Attributes, Blobs: record.Blobs}
 		switch {
 		case kind >= KindUpload:
 			entry.Inline = record.Value

@@ -28,6 +28,8 @@ type BatchOutcome struct {
 	EntryIndex uint64
 	// Statuses omits trailing successes.
 	Statuses []byte
+	// TimeMillis is the State.TimeMillis of the batch, or zero if its header had no time.
+	TimeMillis int64
 }
 
 // State is the part of a replica that is neither a user nor a record. Except for
@@ -47,6 +49,8 @@ type State struct {
 	TombstoneHorizon uint64
 	// RecordsDeletions is set by storageapi.CommandRecordDeletions.
 	RecordsDeletions bool
+	// TimeMillis is the time of the last dated batch, in Unix milliseconds. See AdvanceTime.
+	TimeMillis int64
 	// EvictionIndex is the highest EntryIndex of a forgotten session.
 	EvictionIndex  uint64
 	Sessions       map[uint64]BatchOutcome
@@ -58,6 +62,14 @@ type State struct {
 
 func newState(descriptor placement.Descriptor) State {
 	return State{Descriptor: descriptor, Sessions: make(map[uint64]BatchOutcome), Pins: make(map[uint64]Pin), Uploads: make(map[uint64]wire.StorageID)}
+}
+
+// AdvanceTime sets TimeMillis from the time in a batch's header. It does not go backward when the leader changes.
+// Only a step of over wire.MaxClockOffset sets it back, because that is a correction of the cluster's clocks.
+func (s *State) AdvanceTime(batchMillis int64) {
+	if lagMillis := s.TimeMillis - batchMillis; lagMillis < 0 || lagMillis > wire.MaxClockOffset.Milliseconds() {
+		s.TimeMillis = batchMillis
+	}
 }
 
 // RecordSession stores a session, evicting the least recently used one if there
@@ -97,10 +109,7 @@ func (s *State) encode(buffer []byte) []byte {
 	for handle, user := range s.Uploads {
 		buffer = append(wire.AppendUvarint(buffer, handle), user[:]...)
 	}
-	if s.RecordsDeletions {
-		buffer = wire.AppendBool(buffer, true)
-	}
-	return buffer
+	return s.encodeExtensions(buffer)
 }
 
 // decodeState returns the empty state for an empty value. A state without a
@@ -132,7 +141,9 @@ func decodeState(value []byte, initial placement.Descriptor) (State, error) {
 		decoder.Fill(user[:])
 		state.Uploads[handle] = user
 	}
-	state.RecordsDeletions = decoder.Remaining() > 0 && decoder.Bool()
+	if err := state.decodeExtensions(decoder); err != nil {
+		return State{}, err
+	}
 	return state, finishDecoding(decoder, "replica state")
 }
 

@@ -129,7 +129,8 @@ func (s *valueStore) readRecord(item *Item, includeValue bool, scratch *[]byte) 
 
 func (i *Item) newRecord(payload []byte, includeValue bool) storageapi.Record {
 	record := storageapi.Record{
-		Key: i.Key, Revision: i.Revision, Deleted: i.Deleted, Expiry: i.Expiry, Meta: payload[:i.Pointer.MetaLength],
+		Key: i.Key, Revision: i.Revision, Deleted: i.Deleted, Expiry: i.Expiry, Attributes: i.Attributes,
+		Meta: payload[:i.Pointer.MetaLength],
 	}
 	if includeValue {
 		record.Value, record.Blobs = payload[i.Pointer.MetaLength:], i.Blobs

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -18,6 +19,8 @@ type applier struct {
 	entry       *multiraft.Entry
 	decoder     storageapi.BatchDecoder
 	statuses    []byte
+	// timeMillis is the time of the current batch, or zero if its header has none.
+	timeMillis int64
 	// acceptedUsers narrows the partition's range. It is zero except in a recovery.
 	acceptedUsers wire.Range
 
@@ -47,7 +50,7 @@ func (a *applier) applyEntries(transaction engine.Transaction, entries []multira
 			return fmt.Errorf("decode entry %d: %w", a.entry.Index, err)
 		}
 		if a.entry.IsLocal {
-			a.entry.Result = append(wire.AppendUvarint(nil, replyIndex), a.statuses...)
+			a.entry.Result = a.encodeReply(replyIndex)
 		}
 	}
 	// An idle partition must not keep the last entry's buffer alive.
@@ -56,11 +59,19 @@ func (a *applier) applyEntries(transaction engine.Transaction, entries []multira
 	return nil
 }
 
-// applyBatch applies a batch unless it is a retry. It sets statuses, and returns
+func (a *applier) encodeReply(replyIndex uint64) []byte {
+	reply := wire.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64+len(a.statuses)), replyIndex)
+	if a.decoder.Header.TimeMillis != 0 {
+		reply = wire.AppendUvarint(reply, uint64(a.timeMillis))
+	}
+	return append(reply, a.statuses...)
+}
+
+// applyBatch applies a batch unless it is a retry. It sets statuses and timeMillis, and returns
 // the index of the entry at which the batch took effect.
 func (a *applier) applyBatch() (uint64, error) {
 	a.decoder.Reset(a.entry.Data)
-	a.statuses = a.statuses[:0]
+	a.statuses, a.timeMillis = a.statuses[:0], 0
 	header, state := a.decoder.Header, a.transaction.GetState()
 	session, isKnown := state.Sessions[header.Session]
 	switch {
@@ -70,11 +81,16 @@ func (a *applier) applyBatch() (uint64, error) {
 			a.statuses = append(a.statuses, byte(storageapi.StatusOK))
 		}
 		copy(a.statuses, session.Statuses)
+		a.timeMillis = session.TimeMillis
 		return session.EntryIndex, nil
 	case isKnown && header.Sequence < session.Sequence, !isKnown && header.SeenIndex < state.EvictionIndex:
 		// The batch was abandoned, or an evicted session may have applied it.
 		a.statuses = append(a.statuses, byte(storageapi.StatusSessionExpired))
 		return a.entry.Index, nil
+	}
+	if header.TimeMillis != 0 {
+		state.AdvanceTime(header.TimeMillis)
+		a.timeMillis = state.TimeMillis
 	}
 	for a.decoder.Next() {
 		status, err := a.applyCommand(&a.decoder.Command, storageapi.NewRevision(a.entry.Index, len(a.statuses)))
@@ -86,7 +102,9 @@ func (a *applier) applyBatch() (uint64, error) {
 	a.commandCount += len(a.statuses)
 	if header.Session != 0 {
 		failures := append([]byte(nil), bytes.TrimRight(a.statuses, "\x00")...)
-		state.RecordSession(header.Session, engine.BatchOutcome{Sequence: header.Sequence, EntryIndex: a.entry.Index, Statuses: failures})
+		state.RecordSession(header.Session, engine.BatchOutcome{
+			Sequence: header.Sequence, EntryIndex: a.entry.Index, Statuses: failures, TimeMillis: a.timeMillis,
+		})
 	}
 	return a.entry.Index, nil
 }

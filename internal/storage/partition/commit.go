@@ -185,7 +185,10 @@ func (a *applier) applyPut(command *storageapi.Command, index int, payloadRevisi
 	address := engine.NewAddress(a.entry.Location.Segment, a.entry.Location.Offset+uint32(command.PayloadOffsets[index]))
 	entry := engine.Entry{
 		Revision: revision, Expiry: mutation.Expiry, Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
-		Meta: mutation.Meta,
+		Meta: mutation.Meta, Attributes: mutation.Attributes,
+	}
+	if entry.Attributes.ModifiedMillis == storageapi.CommitTime {
+		entry.Attributes.ModifiedMillis = a.timeMillis
 	}
 	entry.Expiry.PayloadRevision = payloadRevision
 	switch mutation.Operation {

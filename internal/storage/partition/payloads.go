@@ -75,7 +75,8 @@ func (r *replica) completeRecords(items []engine.Item, records []storageapi.Reco
 		item := &items[index]
 		records[index], err = r.readRecord(item, includeValues, new([]byte))
 		if errors.Is(err, wire.ErrCorrupt) {
-			records[index], damage[index] = storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry, Blobs: item.Blobs}, err
+			records[index] = storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry, Attributes: item.Attributes, Blobs: item.Blobs}
+			damage[index] = err
 		} else if err != nil {
 			return nil, err
 		}

@@ -69,6 +69,9 @@ func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 	if err == nil {
 		r, err = s.admitWrite(request, &batch, reservedBytes)
 	}
+	if err == nil && batch.TimeMillis != 0 {
+		storageapi.SetBatchTime(request.Payload, s.getBatchTime(batch.TimeMillis))
+	}
 	switch {
 	case err != nil:
 		request.Reply(nil, err)

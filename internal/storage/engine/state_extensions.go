@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"fmt"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// An encoded State ends with extensions, each a tag and its data. One whose fields are zero is left out, so
+// that an earlier release can read the state until a command that it does not know has been applied.
+const (
+	// extensionRecordsDeletions has no data.
+	extensionRecordsDeletions byte = 1
+	// extensionTime has State.TimeMillis, and each session's that has one. It needs wire.ClusterVersion5.
+	extensionTime byte = 2
+)
+
+func (s *State) encodeExtensions(buffer []byte) []byte {
+	if s.RecordsDeletions {
+		buffer = append(buffer, extensionRecordsDeletions)
+	}
+	if s.TimeMillis != 0 {
+		buffer = s.encodeTime(append(buffer, extensionTime))
+	}
+	return buffer
+}
+
+func (s *State) decodeExtensions(decoder *wire.Decoder) error {
+	for decoder.Remaining() > 0 && decoder.Err() == nil {
+		switch tag := decoder.Byte(); tag {
+		case extensionRecordsDeletions:
+			s.RecordsDeletions = true
+		case extensionTime:
+			s.decodeTime(decoder)
+		default:
+			return fmt.Errorf("replica state has the unknown extension %d: %w", tag, wire.ErrCorrupt)
+		}
+	}
+	return nil
+}
+
+// encodeTime ends the list of sessions with ID zero, which no stored session has.
+func (s *State) encodeTime(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(s.TimeMillis))
+	for id, session := range s.Sessions {
+		if session.TimeMillis != 0 {
+			buffer = wire.AppendUvarint(wire.AppendUint64(buffer, id), uint64(session.TimeMillis))
+		}
+	}
+	return wire.AppendUint64(buffer, 0)
+}
+
+func (s *State) decodeTime(decoder *wire.Decoder) {
+	s.TimeMillis = int64(decoder.Uvarint())
+	for id := decoder.Uint64(); id != 0; id = decoder.Uint64() {
+		session := s.Sessions[id]
+		session.TimeMillis = int64(decoder.Uvarint())
+		s.Sessions[id] = session
+	}
+}
