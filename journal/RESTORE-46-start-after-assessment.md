@@ -5,4 +5,4 @@
 - **Fix:** the job first stores the start index of each partition that answers at once. It asks about the lost ones only if some did not.
 - **Test:** `TestRestoreSavesItsStartBeforeItReadsTheBackup` in internal/backup, and the tester's script with and without a lost partition.
 - **Cost:** four failed attempts for each lost partition, and at most 10 s in all, before the restore goes on.
-- **Limit:** the start is a log entry in each partition, so it follows the job's acceptance by a few round trips. An independent tester of the fix saw writes of the first 0.1 s reverted. A partition that has no leader then begins after the assessment.
+- **Remainder:** writes of the first 0.1 s were still reverted, until [RESTORE-59](RESTORE-59-start-precedes-the-job.md).

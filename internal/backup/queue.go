@@ -100,6 +100,11 @@ func (q *Queue) Submit(submission Submission, now time.Time) (Job, error) {
 		job.Request.Full = job.Request.Full || q.NeedsFullBackup
 		job.Damage, job.IsRepair = q.Damage, len(q.Damage) > 0
 	}
+	if start := submission.Start; start != nil {
+		if !slices.ContainsFunc(q.Jobs, func(other Job) bool { return other.isRestore() && other.ID > start.PrecedingJobID }) {
+			job.State = &JobState{JobID: job.ID, StartIndexes: start.Indexes}
+		}
+	}
 	q.Jobs = append(slices.Clone(q.Jobs), job)
 	if len(q.Jobs) > maxRecordedJobCount {
 		oldest := slices.IndexFunc(q.Jobs, func(job Job) bool { return job.IsFinished })
@@ -228,6 +233,8 @@ func (q *Queue) FindBlockingPrune() string {
 	}
 	return ""
 }
+
+func (j Job) isRestore() bool { return j.Request.Operation == adminapi.BackupRestore }
 
 func (j Job) conflictsWith(other Job) bool {
 	a, b := j.Request.Operation, other.Request.Operation

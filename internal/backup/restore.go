@@ -146,12 +146,8 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 	if r.state.Incarnations != incarnations || (r.state.Phase != phaseImport && r.state.Phase != phaseRepair) {
 		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations, StartIndexes: r.state.StartIndexes}
 	}
-	if requested, _ := parseRanges(r.job.Request.Ranges); len(requested) > 0 {
-		return requested
-	} else if len(r.job.Users) > 0 {
-		return wire.JoinRanges(listUserRanges(slices.Values(r.job.Users))...)
-	} else if !r.job.Request.All {
-		return []wire.Range{layers.GetUserRange(r.job.User, r.job.User)}
+	if !r.job.Request.All {
+		return r.job.listSelectedRanges()
 	}
 	if r.state.Result.RecreatedPartitions = max(r.state.Result.RecreatedPartitions, recreatedCount); r.job.Request.LostOnly {
 		return ranges

@@ -1,124 +1,295 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-// availableStartTimeout bounds beginRestoreOfAvailable if a node neither answers nor refuses.
-const availableStartTimeout = 10 * time.Second
+// A restore undoes no change that follows the start index of its partition. Three rules tie that to what operators see:
+//
+//  1. The submission carries the indexes of the partitions that answer, so those precede the job's existence.
+//  2. The job commits each further index as it arrives, and never replaces one.
+//  3. Job.IsStarting is true until the committed state has all of them.
+const (
+	// availableStartTimeout bounds the wait for partitions that may be down or lost.
+	availableStartTimeout = 3 * time.Second
+	// startAttemptTimeout ends an attempt whose nodes neither answer nor refuse. The next one polls the same tasks.
+	startAttemptTimeout = 2 * time.Second
+	// startHedgeDelay is how long one node of a partition may be silent before the next one is asked too.
+	startHedgeDelay = 200 * time.Millisecond
+)
 
-// readStartIndexes returns the applied index of the partition of each part of ranges. The child of a split continues it.
-func (r *jobRun) readStartIndexes(ctx context.Context, ranges []wire.Range) (map[wire.Range]uint64, error) {
-	return r.collectStartIndexes(ctx, ranges, false)
+// Start is where a restore began in the partitions that answered before its submission. It needs wire.ClusterVersion5.
+type Start struct {
+	// Indexes is as JobState.StartIndexes.
+	Indexes map[wire.Range]uint64 `json:"indexes"`
+	// PrecedingJobID is the queue's last job before Indexes were read. If another restore was submitted
+	// after it, the queue drops Indexes, because that restore's imports would count as changes by clients.
+	PrecedingJobID string `json:"preceding_job_id,omitempty"`
 }
 
-// collectStartIndexes with skipsUnavailable omits a partition once each of its nodes has failed.
-// It returns the indexes that it has read even after an error.
-func (r *jobRun) collectStartIndexes(ctx context.Context, ranges []wire.Range, skipsUnavailable bool) (map[wire.Range]uint64, error) {
-	phase, done := r.state.Phase, r.state.Done
-	defer func() { r.state.Phase, r.state.Done = phase, done }()
-	r.state.Phase = ""
-	indexes := map[wire.Range]uint64{}
-	err := r.runPartitionPhase(ctx, partitionPhase{
-		name: phaseCheck, ranges: ranges,
-		completeTask: func(task *Task, _ *TaskResult) error {
-			if task.Kind = TaskRecordDeletions; skipsUnavailable {
-				task.OutageTimeout = time.Nanosecond // Every attempt after the first then counts toward maxFailureCount.
-			}
-			return nil
-		},
-		recordResult: func(task *Task, result *TaskResult) { indexes[task.Range] = result.AppliedIndex },
-		handleError: func(task *Task, err error) error {
-			if !skipsUnavailable {
-				return err
-			}
-			r.updateState(func() { r.addResult(task.Range, &TaskResult{}) })
-			return nil
-		},
+// needsStart is false for the jobs that replace nothing that a client has written.
+func (j *Job) needsStart() bool {
+	request := j.Request
+	return request.Operation == adminapi.BackupRestore && !request.DryRun && !request.LostOnly && !request.FromReturned
+}
+
+// listSelectedRanges returns the users whom the request of a restore from a backup names.
+func (j *Job) listSelectedRanges() []wire.Range {
+	if requested, _ := parseRanges(j.Request.Ranges); len(requested) > 0 {
+		return requested
+	} else if len(j.Users) > 0 {
+		return wire.JoinRanges(listUserRanges(slices.Values(j.Users))...)
+	} else if !j.Request.All {
+		return []wire.Range{layers.GetUserRange(j.User, j.User)}
+	}
+	return []wire.Range{{}}
+}
+
+// IsStarting reports whether j is a restore that may still undo a request which is acknowledged now.
+func (j *Job) IsStarting() bool {
+	if j.IsFinished || !j.needsStart() {
+		return false
+	}
+	return j.State == nil || len(listUnstarted(j.listSelectedRanges(), j.State.StartIndexes)) > 0
+}
+
+// subtractRanges returns the parts of ranges that are not in removed.
+func subtractRanges(ranges, removed []wire.Range) []wire.Range {
+	return wire.Range{}.ListGaps(append(wire.Range{}.ListGaps(ranges), removed...))
+}
+
+// listUnstarted returns the parts of ranges that have none of indexes.
+func listUnstarted(ranges []wire.Range, indexes map[wire.Range]uint64) []wire.Range {
+	return subtractRanges(ranges, slices.Collect(maps.Keys(indexes)))
+}
+
+// ReadStart returns the Submission.Start of a restore, or nil if submission needs none or has to wait for another restore.
+func (c *Coordinator) ReadStart(ctx context.Context, submission *Submission, queue *Queue, policy adminapi.Policy) *Start {
+	job := Job{User: submission.User, Selection: submission.Selection}
+	job.ID, job.Request = rand.Text(), submission.Request
+	if !job.needsStart() || queue.findRequest(job.Request.RequestID) != nil || slices.ContainsFunc(queue.ListUnfinished(), Job.isRestore) {
+		return nil
+	}
+	start := &Start{Indexes: map[wire.Range]uint64{}}
+	if len(queue.Jobs) > 0 {
+		start.PrecedingJobID = queue.Jobs[len(queue.Jobs)-1].ID
+	}
+	run := &jobRun{Coordinator: c, job: job, policy: policy, reportProgress: func(adminapi.BackupProgress) {}}
+	// The job reads the indexes that are still missing after an error.
+	_ = run.collectStartIndexes(ctx, run.listServedPartitions(job.listSelectedRanges()), availableStartTimeout, func(indexes map[wire.Range]uint64) error {
+		maps.Copy(start.Indexes, indexes)
+		return nil
 	})
-	return indexes, err
+	return start
+}
+
+// listServedPartitions returns the range of each partition that holds some of ranges and awaits no restore.
+// A whole partition takes one task, however many of its users are listed.
+func (r *jobRun) listServedPartitions(ranges []wire.Range) (served []wire.Range) {
+	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
+		if !partition.IsEmpty && overlapsAny(ranges, partition.Range) {
+			served = append(served, partition.Range)
+		}
+	}
+	return served
 }
 
 // beginRestoreOfIntact is beginRestore for the selected partitions that the job will not re-create. It precedes
 // every read of the repository, so that the restore keeps what clients write meanwhile.
 func (r *jobRun) beginRestoreOfIntact(ctx context.Context) (err error) {
-	request := r.job.Request
-	if r.state.StartIndexes != nil || request.DryRun || request.LostOnly || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
+	if !r.job.needsStart() || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
 		return nil
 	}
-	var replaced []wire.Range
-	selected := r.selectRestoredRanges(nil)
-	if request.All {
-		if err := r.beginRestoreOfAvailable(ctx); err != nil || len(r.listUnstarted(selected)) == 0 {
+	selected := r.job.listSelectedRanges()
+	if !r.job.Request.All {
+		return r.beginRestore(ctx, selected)
+	}
+	if r.state.StartIndexes == nil {
+		// It takes seconds to tell which partitions are lost, so the others begin first.
+		if err := r.commitStartIndexes(ctx, r.listServedPartitions(selected), availableStartTimeout); err != nil && !errors.Is(err, wire.ErrUnavailable) {
 			return err
 		}
-		if replaced, err = r.listReplacedRanges(ctx); err != nil {
-			return err
-		}
 	}
-	return r.beginRestore(ctx, wire.Range{}.ListGaps(append(wire.Range{}.ListGaps(selected), replaced...)))
-}
-
-// beginRestoreOfAvailable commits JobState.StartIndexes for the partitions that answer at once,
-// since it takes seconds to tell whether the others are lost.
-func (r *jobRun) beginRestoreOfAvailable(ctx context.Context) error {
-	var served []wire.Range
-	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
-		if !partition.IsFilling && !partition.IsEmpty {
-			served = append(served, partition.Range)
-		}
-	}
-	readContext, cancel := context.WithTimeout(ctx, availableStartTimeout)
-	defer cancel()
-	indexes, _ := r.collectStartIndexes(readContext, served, true) // beginRestore reads the missing ones.
-	if len(indexes) == 0 {
-		return ctx.Err()
-	}
-	r.state.StartIndexes = indexes
-	return r.saveState(ctx)
-}
-
-// listUnstarted returns the parts of ranges that have no start index.
-func (r *jobRun) listUnstarted(ranges []wire.Range) []wire.Range {
-	return wire.Range{}.ListGaps(slices.AppendSeq(wire.Range{}.ListGaps(ranges), maps.Keys(r.state.StartIndexes)))
-}
-
-// beginRestore commits JobState.StartIndexes for those of ranges that have none.
-func (r *jobRun) beginRestore(ctx context.Context, ranges []wire.Range) (err error) {
-	begun := slices.Collect(maps.Keys(r.state.StartIndexes))
-	ranges = r.listUnstarted(ranges)
-	if len(ranges) == 0 || r.job.Request.DryRun || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
+	if len(listUnstarted(selected, r.state.StartIndexes)) == 0 {
 		return nil
 	}
-	// Whole partitions take one task each, however many of their users are listed.
-	widened, filling := slices.Clone(ranges), []wire.Range{}
-	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
-		if partition.IsFilling {
-			filling = append(filling, partition.Range.ListGaps(begun)...)
-		} else if overlapsAny(ranges, partition.Range) {
-			widened = append(widened, partition.Range)
-		}
-	}
-	served := wire.Range{}.ListGaps(slices.Concat(wire.Range{}.ListGaps(widened), filling, begun))
-	indexes, err := r.readStartIndexes(ctx, served)
+	replaced, err := r.listReplacedRanges(ctx)
 	if err != nil {
 		return err
 	}
-	for _, users := range filling {
-		indexes[users] = 1 // An attempt that follows the fill must keep everything.
+	return r.beginRestore(ctx, subtractRanges(selected, replaced))
+}
+
+// beginRestore commits JobState.StartIndexes for those of ranges that have none.
+func (r *jobRun) beginRestore(ctx context.Context, ranges []wire.Range) error {
+	ranges = listUnstarted(ranges, r.state.StartIndexes)
+	if len(ranges) == 0 || r.job.Request.DryRun || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
+		return nil
 	}
+	filling, begun := map[wire.Range]uint64{}, slices.Collect(maps.Keys(r.state.StartIndexes))
+	for _, partition := range r.listFilling(ranges) {
+		for _, users := range partition.Range.ListGaps(begun) {
+			filling[users] = 1 // An attempt that follows the fill must keep everything.
+		}
+	}
+	if len(filling) > 0 {
+		if err := r.saveStartIndexes(ctx, filling); err != nil {
+			return err
+		}
+	}
+	return r.commitStartIndexes(ctx, append(r.listServedPartitions(ranges), ranges...), stallTimeout)
+}
+
+// commitStartIndexes saves each missing start index of ranges as it arrives, so that the next controller leader keeps it.
+func (r *jobRun) commitStartIndexes(ctx context.Context, ranges []wire.Range, timeout time.Duration) error {
+	return r.collectStartIndexes(ctx, listUnstarted(ranges, r.state.StartIndexes), timeout, func(indexes map[wire.Range]uint64) error {
+		return r.saveStartIndexes(ctx, indexes)
+	})
+}
+
+// saveStartIndexes adds indexes to the committed state, and takes ownership of the map.
+func (r *jobRun) saveStartIndexes(ctx context.Context, indexes map[wire.Range]uint64) error {
 	maps.Copy(indexes, r.state.StartIndexes)
-	r.state.StartIndexes = indexes
+	r.updateState(func() { r.state.StartIndexes = indexes })
 	return r.saveState(ctx)
 }
 
-// recordDeletions runs a TaskRecordDeletions.
+// readStartIndexes returns the applied index of the partition of each part of ranges. The child of a split continues it.
+func (r *jobRun) readStartIndexes(ctx context.Context, ranges []wire.Range) (map[wire.Range]uint64, error) {
+	all := map[wire.Range]uint64{}
+	err := r.collectStartIndexes(ctx, ranges, stallTimeout, func(indexes map[wire.Range]uint64) error {
+		maps.Copy(all, indexes)
+		return nil
+	})
+	return all, err
+}
+
+// startAttempt is the outcome of one attempt to read the start index of users.
+type startAttempt struct {
+	users wire.Range
+	index uint64
+	err   error
+}
+
+// collectStartIndexes passes record the start indexes of ranges in disjoint batches. It asks all partitions at
+// once, so one that is down delays no other. After timeout it fails with wire.ErrUnavailable.
+func (r *jobRun) collectStartIndexes(ctx context.Context, ranges []wire.Range, timeout time.Duration, record func(map[wire.Range]uint64) error) error {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	attemptContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	attempts, retries := make(chan startAttempt), time.NewTicker(retryDelay)
+	defer retries.Stop()
+
+	missing, idle, lastFailure := wire.JoinRanges(ranges...), wire.JoinRanges(ranges...), errors.New("no partition holds them")
+	startAttempts := func() {
+		var started []wire.Range
+		for _, users := range idle {
+			for _, partition := range r.Cluster.ListOverlapping(users) {
+				task := Task{Kind: TaskRecordDeletions, Partition: partition.ID, Range: users.Intersect(partition.Range)}
+				started = append(started, task.Range)
+				goroutines.Go(func() {
+					select {
+					case attempts <- r.readStartIndex(attemptContext, task):
+					case <-attemptContext.Done():
+					}
+				})
+			}
+		}
+		idle = subtractRanges(idle, started)
+	}
+	for startAttempts(); len(missing) > 0; {
+		select {
+		case <-retries.C:
+			startAttempts()
+		case first := <-attempts:
+			indexes := map[wire.Range]uint64{}
+			for _, attempt := range appendReady([]startAttempt{first}, attempts) {
+				if attempt.err != nil {
+					idle, lastFailure = append(idle, attempt.users), attempt.err
+				} else {
+					indexes[attempt.users] = attempt.index
+				}
+			}
+			if len(indexes) == 0 {
+				continue
+			}
+			missing = listUnstarted(missing, indexes)
+			if err := record(indexes); err != nil {
+				return err
+			}
+		case <-attemptContext.Done():
+			return cmp.Or(ctx.Err(), fmt.Errorf("the users in range %s have no start index after %s (%s): %w", missing[0], timeout, lastFailure.Error(), wire.ErrUnavailable))
+		}
+	}
+	return nil
+}
+
+// appendReady appends the values that channel delivers without blocking.
+func appendReady[Value any](values []Value, channel <-chan Value) []Value {
+	for {
+		select {
+		case value := <-channel:
+			values = append(values, value)
+		default:
+			return values
+		}
+	}
+}
+
+// readStartIndex returns the first answer of the nodes of task.Partition. A follower forwards the
+// task, so a cut link between the controller and the partition's leader costs only startHedgeDelay.
+func (r *jobRun) readStartIndex(ctx context.Context, task Task) startAttempt {
+	task.JobID, task.Repository, task.BytesPerSecond = r.job.ID, r.Location, r.policy.BackupBytesPerSecond
+	ctx, cancel := context.WithTimeout(ctx, startAttemptTimeout)
+	defer cancel()
+	nodes := r.Cluster.ListTaskNodes(task.Partition)
+	answers := make(chan startAttempt, len(nodes))
+	for position, node := range nodes {
+		go func() {
+			var result TaskResult
+			err := wait.Sleep(ctx, time.Duration(position)*startHedgeDelay)
+			for result.IsRunning = true; err == nil && result.IsRunning; {
+				result, err = transport.CallJSON[TaskResult](ctx, r.Endpoint.To(node), transport.LaneControl, methodRunTask, task)
+			}
+			answers <- startAttempt{users: task.Range, index: result.AppliedIndex, err: err}
+		}()
+	}
+	answer := startAttempt{users: task.Range, err: fmt.Errorf("no node of partition %d is up: %w", task.Partition, wire.ErrUnavailable)}
+	for range nodes {
+		if answer = <-answers; answer.err == nil {
+			break
+		}
+	}
+	return answer
+}
+
+// recordDeletionsOnLeader runs a TaskRecordDeletions on the node that leads its partition.
+func (w *Worker) recordDeletionsOnLeader(ctx context.Context, task Task) (TaskResult, error) {
+	endpoint := w.config.Endpoint
+	if endpoint.GetClusterVersion() >= wire.ClusterVersion5 {
+		if leader := w.config.Exporter.GetLeader(task.Partition); leader != 0 && leader != endpoint.ID() {
+			return transport.CallJSON[TaskResult](ctx, endpoint.To(leader), transport.LaneControl, methodRecordDeletions, task)
+		}
+	}
+	return w.recordDeletions(ctx, task)
+}
+
 func (w *Worker) recordDeletions(ctx context.Context, task Task) (result TaskResult, _ error) {
 	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) (err error) {
 		result.AppliedIndex, err = target.RecordDeletions(ctx, task.Range)

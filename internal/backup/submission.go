@@ -22,6 +22,8 @@ type Submission struct {
 	// SubmittedAt is the cluster time, which the leader sets from wire.ClusterVersion4 on. The job's
 	// ID is later if an earlier release has given some job an ID from a clock that was ahead.
 	SubmittedAt time.Time `json:"submitted_at,omitzero"`
+	// Start is set by the leader, from Coordinator.ReadStart.
+	Start *Start `json:"start,omitempty"`
 }
 
 // Validate returns why the submission is malformed, or nil.

@@ -172,7 +172,7 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 	case task.StartIndex != 0 && task.Kind != TaskRecover:
 		return w.restoreServedUsers(ctx, files, task)
 	case task.Kind == TaskRecordDeletions:
-		return w.recordDeletions(ctx, task)
+		return w.recordDeletionsOnLeader(ctx, task)
 	case task.Kind == TaskReadFill:
 		return w.readFill(ctx, task)
 	case task.Kind == TaskRecover:

@@ -25,6 +25,8 @@ const (
 	methodReadReturned
 	// methodCopyPart takes a partCopy. It needs wire.ClusterVersion3.
 	methodCopyPart
+	// methodRecordDeletions takes a TaskRecordDeletions from a follower of its partition. It needs wire.ClusterVersion5.
+	methodRecordDeletions
 )
 
 const (
@@ -37,6 +39,8 @@ const (
 // Exporter reads the partitions that the local node leads.
 type Exporter interface {
 	IsLeader(partition wire.PartitionID) bool
+	// GetLeader returns the node that the local replica of partition follows or is, or zero.
+	GetLeader(partition wire.PartitionID) wire.NodeID
 	UseBackupView(ctx context.Context, partition wire.PartitionID, use func(export.View) error) error
 	UseRestoreTarget(ctx context.Context, partition wire.PartitionID, use func(context.Context, export.Target) error) error
 }
@@ -94,6 +98,9 @@ func StartWorker(config WorkerConfig) *Worker {
 	transport.HandleJSON(config.Endpoint, methodReadReturned, wire.RoleStorage, func(_ context.Context, _ transport.Peer, request returned.BlockRequest) ([]byte, error) {
 		return config.Returned.ReadBlock(request)
 	})
+	transport.HandleJSON(config.Endpoint, methodRecordDeletions, wire.RoleStorage, func(ctx context.Context, _ transport.Peer, task Task) (TaskResult, error) {
+		return worker.recordDeletions(ctx, task)
+	})
 	return worker
 }
 
@@ -101,6 +108,7 @@ func StartWorker(config WorkerConfig) *Worker {
 func (w *Worker) Stop() {
 	w.config.Endpoint.RemoveHandler(methodRunTask)
 	w.config.Endpoint.RemoveHandler(methodReadReturned)
+	w.config.Endpoint.RemoveHandler(methodRecordDeletions)
 	w.mutex.Lock()
 	w.isStopped = true
 	for _, run := range w.tasks {
@@ -139,8 +147,8 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 		return run, nil
 	}
 	weight := 1
-	if task.isFill() {
-		weight = 0 // Each partition has at most one, and the worker's slots bound their work.
+	if task.isFill() || task.Kind == TaskRecordDeletions {
+		weight = 0 // Each partition has at most one. The worker's slots bound the work of fills, and the other is one commit.
 	}
 	if w.isStopped || w.runningCount+weight > maxTaskCount {
 		return nil, fmt.Errorf("backup worker is stopping or at its limit of %d tasks: %w", maxTaskCount, wire.ErrOverloaded)

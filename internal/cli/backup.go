@@ -23,12 +23,14 @@ func init() {
 }
 
 func describeBackupJob(job client.BackupJob) string {
-	progress := job.Progress
-	if progress.Phase == "" {
-		return fmt.Sprintf("%s %s: waiting", job.Request.Operation, job.ID)
+	progress, state := job.Progress, "waiting"
+	if progress.Phase != "" {
+		state = fmt.Sprintf("%s, %d%% of users done, %s transferred", progress.Phase, progress.Percent, formatByteCount(progress.TransferredBytes))
 	}
-	return fmt.Sprintf("%s %s: %s, %d%% of users done, %s transferred",
-		job.Request.Operation, job.ID, progress.Phase, progress.Percent, formatByteCount(progress.TransferredBytes))
+	if progress.IsStarting {
+		state += "; not started in every partition, so it may still undo new writes"
+	}
+	return fmt.Sprintf("%s %s: %s", job.Request.Operation, job.ID, state)
 }
 
 func runBackupJob(command *cobra.Command, cluster *client.Client, request client.BackupRequest) (client.BackupJob, error) {

@@ -38,6 +38,7 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 			return adminapi.BackupJob{}, err
 		}
 	}
+	submission.Start = l.readStart(ctx, &submission)
 	_, _ = l.fetchClusterTime(ctx) // The last reading stays valid, unless the clocks have stepped since.
 	now := l.getClusterTime()
 	if now.IsZero() {
@@ -47,7 +48,18 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 	}
 	result, err := l.propose(ctx, command{Time: now, SubmitJob: &submission})
 	job, _ := result.(backup.Job)
-	return job.BackupJob, err
+	return l.describeJob(job), err
+}
+
+// readStart returns the Start of submission, or nil.
+func (l *leader) readStart(ctx context.Context, submission *backup.Submission) *backup.Start {
+	if submission.Request.Operation != adminapi.BackupRestore || l.getClusterVersion() < wire.ClusterVersion5 {
+		return nil
+	}
+	snapshot := l.machine.takeSnapshot()
+	store := &backup.Store{Location: l.getRepositoryLocation(snapshot.Policy)}
+	coordinator := backup.Coordinator{Store: store, Endpoint: l.config.Endpoint, Cluster: l}
+	return coordinator.ReadStart(ctx, submission, &snapshot.Jobs, snapshot.Policy)
 }
 
 // waitForJob describes a job once it has finished, or after jobWaitTimeout.
@@ -70,6 +82,7 @@ func (l *leader) describeJob(job backup.Job) adminapi.BackupJob {
 			job.Progress = *progress
 		}
 	}
+	job.Progress.IsStarting = job.IsStarting()
 	return job.BackupJob
 }
 

@@ -128,6 +128,9 @@ func (p *PartialBackup) String() string {
 // BackupProgress is how far a running job has advanced in its current phase.
 type BackupProgress struct {
 	Phase string `json:"phase"`
+	// IsStarting means that a restore has yet to record its start in some partition, and may undo what
+	// clients write there until then. Once it is false, the restore undoes no later request.
+	IsStarting bool `json:"starting,omitempty"`
 	// DonePartitions and TotalPartitions count the tasks since the job last started.
 	DonePartitions  int `json:"done_partitions"`
 	TotalPartitions int `json:"total_partitions"`

@@ -36,6 +36,14 @@ func (s *Server) IsLeader(partition wire.PartitionID) bool {
 	return group != nil && group.GetStatus().IsLeader
 }
 
+// GetLeader returns the node that this node believes to lead partition, or zero.
+func (s *Server) GetLeader(partition wire.PartitionID) wire.NodeID {
+	if group := s.GetGroup(partition); group != nil {
+		return group.GetStatus().Leader
+	}
+	return 0
+}
+
 // backupView implements export.View.
 type backupView struct {
 	*pinnedView
