@@ -28,19 +28,26 @@ func (c *Client) GetSchedules(ctx context.Context, userIDs ...string) ([]Schedul
 // After ErrUnavailable the cancellation may be in force; retries are idempotent.
 func (c *Client) CancelErasures(ctx context.Context, request CancellationsRequest) ([]Schedule, error) {
 	return c.postSchedules(ctx, "erasure-cancellations", request.Users, func(batch []string) any {
-		return CancellationsRequest{Users: batch, AccessKey: request.AccessKey, Reference: request.Reference}
+		return CancellationsRequest{Users: batch, AccessKey: request.AccessKey, Reference: request.Reference, RequestReference: request.RequestReference}
 	})
 }
 
 // ErrResultsOmitted means that CancelErasuresOfKey has finished, but the results of an attempt were lost with its response.
-var ErrResultsOmitted = errors.New("no request of the access key is left, but the results omit what an attempt cancelled whose response was lost")
+var ErrResultsOmitted = errors.New("no selected request of the access key is left, but the results omit what an attempt cancelled whose response was lost")
 
 // CancelErasuresOfKey drops every waiting request of accessKeyID, and passes the
 // results to visit a page at a time. They name users only by subject.
 func (c *Client) CancelErasuresOfKey(ctx context.Context, accessKeyID, reference string, visit func([]Schedule) error) error {
+	return c.CancelErasuresOfAllUsers(ctx, CancellationsRequest{AccessKey: accessKeyID, Reference: reference}, visit)
+}
+
+// CancelErasuresOfAllUsers is CancelErasuresOfKey for the requests that request.AccessKey, which must be set,
+// and request.RequestReference select. request.Users must be empty.
+func (c *Client) CancelErasuresOfAllUsers(ctx context.Context, request CancellationsRequest, visit func([]Schedule) error) error {
 	var omission error
 	err := visitPages(visit, func(cursor string) (SchedulesResponse, error) {
-		page, err := postJSON[SchedulesResponse](ctx, c, "erasure-cancellations", CancellationsRequest{AccessKey: accessKeyID, Cursor: cursor, Reference: reference})
+		request.Cursor = cursor
+		page, err := postJSON[SchedulesResponse](ctx, c, "erasure-cancellations", request)
 		if page.IsRepeated {
 			omission = ErrResultsOmitted
 		}
@@ -56,9 +63,13 @@ func (c *Client) SetHolds(ctx context.Context, request HoldsRequest) ([]Schedule
 	return c.postSchedules(ctx, "holds", request.Users, func(batch []string) any { return HoldsRequest{Users: batch, Reference: request.Reference} })
 }
 
-// ReleaseHolds ends the users' holds, which starts the erasures that are due.
+// ReleaseHolds ends the holds that request selects. A result with IsHeld has another hold. The release of a
+// user's last hold starts the erasure if that is due. The error wraps ErrConflict, and the batch has changed nothing, if
+// request has neither Reference nor All and a user has several holds.
 func (c *Client) ReleaseHolds(ctx context.Context, request HoldsRequest) ([]Schedule, error) {
-	return c.postSchedules(ctx, "hold-releases", request.Users, func(batch []string) any { return HoldsRequest{Users: batch, Reference: request.Reference} })
+	return c.postSchedules(ctx, "hold-releases", request.Users, func(batch []string) any {
+		return HoldsRequest{Users: batch, Reference: request.Reference, All: request.All}
+	})
 }
 
 // ListScheduledErasures passes visit the users whose erasure has been requested and

@@ -206,6 +206,9 @@ type ScheduledRequest = adminapi.ScheduledRequest
 // ErasureNotRequested for a user who is only held.
 type Schedule = adminapi.Schedule
 
+// Hold is the legal hold of one reference.
+type Hold = adminapi.Hold
+
 // SchedulesResponse answers the requests of this file.
 type SchedulesResponse = adminapi.SchedulesResponse
 

@@ -25,8 +25,8 @@ func init() {
 
 type cancelOptions struct {
 	scheduleOptions
-	accessKeyID           string
-	isDryRun, isConfirmed bool
+	accessKeyID, requestReference              string
+	isDryRun, isConfirmed, selectsUnreferenced bool
 	// callerID is the command's own access key, as the cluster names it.
 	callerID string
 }
@@ -40,14 +40,19 @@ func newErasureCancelCommand() *cobra.Command {
 DeleteBucket closed. With the erase permission it cancels only the caller's own requests.
 With admin it cancels those of every key, and asks first if another key has one.
 --access-key selects the requests of one key, such as the key that sent a wrong file.
+--request-reference selects those that were made with one --reference.
 It fails for each user whose erasure has started, is still requested, or never was.`,
 		Example: `  shredstore erasure cancel halina
   shredstore erasure cancel --file wrong.csv --column user_id --dry-run
-  shredstore erasure cancel --access-key SKJ5V2N7QW4XK3M6PB2C`,
+  shredstore erasure cancel --access-key SKJ5V2N7QW4XK3M6PB2C
+  shredstore erasure cancel --access-key SKJ5V2N7QW4XK3M6PB2C --request-reference PURGE-12`,
 		RunE: options.run,
 	}
 	options.register(command, true)
 	command.Flags().StringVar(&options.accessKeyID, "access-key", "", "cancel only the requests of this `KEY`; without IDs, for all users")
+	command.Flags().StringVar(&options.requestReference, "request-reference", "", "cancel only the requests that were made with this `TEXT` as their reference")
+	command.Flags().BoolVar(&options.selectsUnreferenced, "without-reference", false, "cancel only the requests that have no reference")
+	command.MarkFlagsMutuallyExclusive("request-reference", "without-reference")
 	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "show the requests that would be cancelled, and change nothing")
 	command.Flags().BoolVarP(&options.isConfirmed, "yes", "y", false, "cancel the requests of other keys without confirmation")
 	return command
@@ -91,7 +96,7 @@ func (o *cancelOptions) run(command *cobra.Command, arguments []string) (err err
 			return o.cancelAllOfKey(command, cluster, report, visit)
 		}
 		return visitBatches(command, userIDs, func(batch []string) ([]client.Schedule, error) {
-			schedules, err := cluster.CancelErasures(command.Context(), client.CancellationsRequest{Users: batch, AccessKey: requesterID, Reference: o.reference})
+			schedules, err := cluster.CancelErasures(command.Context(), o.buildRequest(batch, requesterID))
 			otherKeys.addOtherKeys(schedules, o.callerID)
 			return schedules, err
 		}, visit)
@@ -102,20 +107,53 @@ func (o *cancelOptions) run(command *cobra.Command, arguments []string) (err err
 	return o.finishChange(command, report, "Cancelled erasures", "erasures were not cancelled: they have started, another access key requested them, or nobody did")
 }
 
+func (o *cancelOptions) selectsReference() bool {
+	return o.requestReference != "" || o.selectsUnreferenced
+}
+
+// isSelected reports whether request has the selected reference, and belongs to requesterID unless that is empty.
+func (o *cancelOptions) isSelected(request client.ScheduledRequest, requesterID string) bool {
+	switch {
+	case requesterID != "" && request.AccessKey != requesterID:
+		return false
+	case o.selectsUnreferenced:
+		return request.ReferenceHash == ""
+	}
+	// The text is missing for an ID that was never a user. The cluster compares hashes, so that request may be selected.
+	return o.requestReference == "" || request.Reference == o.requestReference || request.Reference == "" && request.ReferenceHash != ""
+}
+
+func (o *cancelOptions) buildRequest(userIDs []string, requesterID string) client.CancellationsRequest {
+	request := client.CancellationsRequest{Users: userIDs, AccessKey: requesterID, Reference: o.reference}
+	if o.selectsReference() {
+		request.RequestReference = &o.requestReference
+	}
+	return request
+}
+
 func (o *cancelOptions) cancelAllOfKey(command *cobra.Command, cluster *client.Client, report *changeReport, visit scheduleVisitor) error {
-	err := cluster.CancelErasuresOfKey(command.Context(), o.accessKeyID, o.reference, visit)
+	err := cluster.CancelErasuresOfAllUsers(command.Context(), o.buildRequest(nil, o.accessKeyID), visit)
 	switch {
 	case errors.Is(err, client.ErrResultsOmitted):
 		fmt.Fprintf(command.ErrOrStderr(), "Note: %v; `shredstore events` lists every cancellation.\n", err)
 		return nil
+	case err == nil && report.totalCount == 0 && o.selectsReference():
+		return fmt.Errorf("no waiting erasure request of access key %s has the selected reference, so nothing was cancelled", o.accessKeyID)
 	case err == nil && report.totalCount == 0:
 		return fmt.Errorf("access key %s has no waiting erasure request, so nothing was cancelled", o.accessKeyID)
 	}
 	return err
 }
 
-// isCancelled accepts the remaining requests of other keys if --access-key selected one.
+// isCancelled accepts the remaining requests of other keys if --access-key selected one, and those of other references.
 func (o *cancelOptions) isCancelled(schedule *client.Schedule) bool {
+	if o.selectsReference() && !schedule.State.HasStarted() {
+		isSelected := func(request client.ScheduledRequest) bool { return o.isSelected(request, o.accessKeyID) }
+		isLeft := func(request client.ScheduledRequest) bool {
+			return isSelected(request) && (o.selectsUnreferenced || request.Reference != "")
+		}
+		return slices.ContainsFunc(schedule.PastRequests, isSelected) && !slices.ContainsFunc(schedule.Requests, isLeft)
+	}
 	if o.accessKeyID == "" || schedule.State.HasStarted() {
 		return schedule.State == client.ErasureCancelled
 	}

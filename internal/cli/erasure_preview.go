@@ -36,8 +36,8 @@ func (c requestCounts) printCounts(output io.Writer, verb string) {
 func describeCancelledRequests(schedule *client.Schedule) string {
 	var descriptions []string
 	for _, request := range schedule.CancelledRequests {
-		descriptions = append(descriptions, fmt.Sprintf("the request of %s (made %s, due %s)",
-			request.AccessKey, formatTime(request.RequestedAt), formatTime(request.DueAt)))
+		descriptions = append(descriptions, fmt.Sprintf("the request of %s%s (made %s, due %s)",
+			request.AccessKey, describeReference(request.Reference), formatTime(request.RequestedAt), formatTime(request.DueAt)))
 	}
 	return strings.Join(descriptions, " and ")
 }
@@ -66,7 +66,7 @@ func (o *cancelOptions) previewCancellation(command *cobra.Command, cluster *cli
 		for index := range schedules {
 			schedule := &schedules[index]
 			for _, request := range schedule.Requests {
-				if !schedule.State.HasStarted() && (requesterID == "" || request.AccessKey == requesterID) {
+				if !schedule.State.HasStarted() && o.isSelected(request, requesterID) {
 					schedule.AddCancelledRequest(request, o.callerID)
 				}
 			}

@@ -95,6 +95,7 @@ func printSchedule(output io.Writer, schedule *client.Schedule) {
 	if !schedule.State.HasStarted() {
 		for _, request := range schedule.Requests {
 			fact := fmt.Sprintf("due %s by request of %s", formatTime(request.DueAt), request.AccessKey)
+			fact += describeReference(request.Reference)
 			if request.ClosesBucket {
 				fact += " (DeleteBucket)"
 			}
@@ -107,7 +108,11 @@ func printSchedule(output io.Writer, schedule *client.Schedule) {
 	if schedule.CancelledOtherKeys {
 		facts = append(facts, "dropped "+describeCancelledRequests(schedule))
 	}
-	if schedule.IsHeld {
+	holds := schedule.ListOpenHolds()
+	for _, hold := range holds {
+		facts = append(facts, "held since "+formatTime(hold.HeldAt)+describeReference(hold.Reference))
+	}
+	if schedule.IsHeld && len(holds) == 0 { // A cluster of release 0.5.0 lists no holds.
 		facts = append(facts, "held since "+formatTime(schedule.HeldAt))
 	} else if !schedule.ReleasedAt.IsZero() {
 		facts = append(facts, "hold released "+formatTime(schedule.ReleasedAt))
@@ -119,6 +124,14 @@ func printSchedule(output io.Writer, schedule *client.Schedule) {
 		facts = append(facts, "no such user")
 	}
 	fmt.Fprintf(output, "%s: %s\n", describeUser(schedule), strings.Join(facts, "; "))
+}
+
+// describeReference returns a suffix that quotes reference, or nothing if that is empty.
+func describeReference(reference string) string {
+	if reference == "" {
+		return ""
+	}
+	return fmt.Sprintf(" for %q", reference)
 }
 
 func describeUser(schedule *client.Schedule) string {

@@ -23,6 +23,7 @@ func (b *backend) listScheduleRoutes() []s3api.AdminRoute {
 			page, userIDs, err := handle(ctx, request)
 			response := adminapi.SchedulesResponse{Users: make([]adminapi.Schedule, len(page.Schedules)), Cursor: page.Cursor, IsRepeated: page.IsRepeated}
 			for index := range page.Schedules {
+				redactReferences(&page.Schedules[index].Schedule, request.AccessKey)
 				if response.Users[index] = page.Schedules[index].Schedule; len(userIDs) > 0 {
 					response.Users[index].User = userIDs[index]
 				}
@@ -39,6 +40,25 @@ func (b *backend) listScheduleRoutes() []s3api.AdminRoute {
 		newRoute(http.MethodPost, "erasure-cancellations", wire.PermissionErase|wire.PermissionAdmin, b.handleCancelErasures),
 		newAdminRoute(http.MethodPost, "erasure-policy", wire.PermissionAdmin, b.handleUpdateErasurePolicy),
 		{Method: http.MethodGet, Path: "events", Parameters: []string{"after", "wait"}, Permission: wire.PermissionAudit, Handle: b.handleListEvents},
+	}
+}
+
+// redactReferences removes the texts of other callers that accessKey has no permission to act on or to audit.
+func redactReferences(schedule *adminapi.Schedule, accessKey *wire.AccessKey) {
+	if accessKey.Permissions&(wire.PermissionHold|wire.PermissionAudit) == 0 {
+		for index := range schedule.Holds {
+			schedule.Holds[index].Reference = ""
+		}
+	}
+	if accessKey.Permissions&(wire.PermissionAdmin|wire.PermissionAudit) != 0 {
+		return
+	}
+	for _, requests := range [][]adminapi.ScheduledRequest{schedule.Requests, schedule.PastRequests, schedule.CancelledRequests} {
+		for index := range requests {
+			if requests[index].AccessKey != accessKey.ID {
+				requests[index].Reference = ""
+			}
+		}
 	}
 }
 
@@ -66,9 +86,12 @@ func (b *backend) newHoldChanger(isHeld bool) scheduleHandler {
 		if err = request.DecodeJSON(&body); err == nil {
 			err = validateUserIDs(body.Users, adminapi.MaxBatchUsers)
 		}
+		if err == nil && isHeld && body.All {
+			err = fmt.Errorf("all applies only to a release: %w", wire.ErrInvalid)
+		}
 		if err == nil {
 			change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
-			page, err = b.keyService.ChangeHolds(ctx, keyapi.HoldChange{UsersChange: change, IsHeld: isHeld})
+			page, err = b.keyService.ChangeHolds(ctx, keyapi.HoldChange{UsersChange: change, IsHeld: isHeld, ReleasesAll: body.All})
 		}
 		return page, body.Users, err
 	}
@@ -85,9 +108,14 @@ func (b *backend) handleCancelErasures(ctx context.Context, request *s3api.Admin
 			err = fmt.Errorf("cursor applies only to a request without users: %w", wire.ErrInvalid)
 		}
 	}
+	if err == nil && body.RequestReference != nil { // An older key node would ignore the field, and cancel every request.
+		err = b.getClusterVersion().Require(wire.ClusterVersion5, "a cancellation by reference")
+	}
 	if err == nil {
-		change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
-		page, err = b.keyService.CancelErasures(ctx, keyapi.Cancellation{UsersChange: change, RequesterID: body.AccessKey, Cursor: body.Cursor})
+		page, err = b.keyService.CancelErasures(ctx, keyapi.Cancellation{
+			UsersChange: keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference},
+			RequesterID: body.AccessKey, Cursor: body.Cursor, RequestReference: body.RequestReference,
+		})
 	}
 	return page, body.Users, err
 }

@@ -35,6 +35,8 @@ var erasureSteps = []step{
 		conditions: []condition{hasRecords, hasUser(isCancellable)}, execute: cancelWithoutConfirmation},
 	{name: "cancel all requests", weight: 3, commands: []string{"erasure cancel --dry-run", "erasure cancel --yes"},
 		conditions: []condition{hasRecords, hasUser(isCancellable)}, execute: cancelAllRequests},
+	{name: "cancel by reference", weight: 2, commands: []string{"erasure cancel --request-reference"},
+		conditions: []condition{hasRecords, hasUser(isCancellable)}, execute: cancelByReference},
 	{name: "set the minimum delay", weight: 1, commands: []string{"policy --minimum-erasure-delay"}, execute: func(r *run) {
 		delay := chooseOne(r, 0, 0, 12*time.Hour, 36*time.Hour)
 		r.waitForKeyNodeClocks()
@@ -43,6 +45,8 @@ var erasureSteps = []step{
 	}},
 	{name: "set a hold", weight: 5, commands: []string{"hold set"}, conditions: []condition{hasRecords}, execute: setHold},
 	{name: "release a hold", weight: 2, commands: []string{"hold release"}, conditions: []condition{hasRecords, hasUser(isHeld)}, execute: releaseHold},
+	{name: "release another case", weight: 2, commands: []string{"hold release --reference"},
+		conditions: []condition{hasRecords, hasUser(isHeld)}, execute: releaseAnotherCase},
 	{name: "compare holds", weight: 6, isInEverySeed: true, commands: []string{"hold list", "hold export"},
 		conditions: []condition{hasRecords, hasUser(isHeld)}, execute: compareHolds},
 	{name: "verify receipts", weight: 1.5, conditions: []condition{hasRecords, hasUser(wasErasedAsUser)}, execute: verifyReceipts,
@@ -156,6 +160,26 @@ func setHold(r *run) {
 		u.isHeld = true
 		r.eventCounts["hold_set"]++
 	}
+}
+
+// releaseAnotherCase leaves the user's own hold, and the versions that it has kept.
+func releaseAnotherCase(r *run) {
+	u := r.chooseUser(isHeld)
+	r.runCLI(0, "hold set --reference other-case", u.id)
+	r.runCLI(1, "hold release --yes", u.id)
+	r.runCLI(0, "hold release --yes --reference other-case", u.id)
+	r.eventCounts["hold_set"]++
+	r.eventCounts["hold_released"]++
+}
+
+// cancelByReference leaves the user's other requests, also those of the same key.
+func cancelByReference(r *run) {
+	u := r.chooseUser(isCancellable)
+	r.waitForKeyNodeClocks()
+	r.runCLI(0, "erase --yes --after 1h --reference mistake", u.id)
+	r.runCLI(0, "erasure cancel --request-reference mistake", u.id)
+	u.wasCancelled, u.cancelledKeyIDs = true, append(slices.Clip(u.cancelledKeyIDs), r.adminKey.id)
+	r.eventCounts["erasure_cancelled"]++
 }
 
 func releaseHold(r *run) {

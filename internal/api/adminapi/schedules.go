@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"slices"
 	"time"
 )
 
@@ -16,6 +17,22 @@ type ScheduledRequest struct {
 	ClosesBucket bool `json:"closes_bucket,omitempty"`
 	// Suspends marks a request with ErasuresRequest.Suspend.
 	Suspends bool `json:"suspends,omitempty"`
+	// Reference is as in Hold, but needs the admin or audit permission, or the key that made the request.
+	Reference     string `json:"reference,omitempty"`
+	ReferenceHash string `json:"reference_hash,omitempty"`
+	// CancelledAt is set in Schedule.PastRequests.
+	CancelledAt time.Time `json:"cancelled_at,omitzero"`
+}
+
+// Hold is the legal hold of one reference.
+type Hold struct {
+	// Reference needs the hold or audit permission, and is gone once the erasure has started. ReferenceHash
+	// remains. Both are empty for a hold that was set without a reference, or before cluster version 5.
+	Reference     string    `json:"reference,omitempty"`
+	ReferenceHash string    `json:"reference_hash,omitempty"`
+	HeldAt        time.Time `json:"held_at"`
+	// ReleasedAt is zero while the hold is in force.
+	ReleasedAt time.Time `json:"released_at,omitzero"`
 }
 
 // Schedule is what precedes, or preceded, the erasure of one user. Its State is
@@ -27,17 +44,26 @@ type Schedule struct {
 	CancelledAt time.Time          `json:"cancelled_at,omitzero"`
 	// CancelledAccessKeys have had a request cancelled. Cancellations before cluster version 4 are missing.
 	CancelledAccessKeys []string `json:"cancelled_access_keys,omitempty"`
+	// PastRequests are the last 16 requests that were cancelled at cluster version 5 or later.
+	PastRequests []ScheduledRequest `json:"past_requests,omitempty"`
+	// Holds has every hold that is in force, and the last 16 that were released.
+	Holds []Hold `json:"holds,omitempty"`
 	// IsHoldPending means that the hold already stops erasures, but has not reached the user's partition.
 	IsHoldPending bool `json:"hold_pending,omitempty"`
 
 	IsHeld bool `json:"held"`
-	// HeldAt and ReleasedAt describe the latest hold.
+	// HeldAt and ReleasedAt describe the latest period with at least one hold.
 	HeldAt     time.Time `json:"held_at,omitzero"`
 	ReleasedAt time.Time `json:"released_at,omitzero"`
 	// CancelledRequests are the requests that a cancellation dropped. Only its own reply has them,
 	// and not that of a retry. CancelledOtherKeys means that one of them was not the caller's.
 	CancelledRequests  []ScheduledRequest `json:"cancelled_requests,omitempty"`
 	CancelledOtherKeys bool               `json:"cancelled_other_keys,omitempty"`
+}
+
+// ListOpenHolds returns the holds that are in force.
+func (s *Schedule) ListOpenHolds() []Hold {
+	return slices.DeleteFunc(slices.Clone(s.Holds), func(hold Hold) bool { return !s.IsHeld || !hold.ReleasedAt.IsZero() })
 }
 
 // AddCancelledRequest records that the access key callerID has cancelled request.
@@ -57,8 +83,12 @@ type SchedulesResponse struct {
 
 // HoldsRequest is the body of POST holds and POST hold-releases.
 type HoldsRequest struct {
-	Users     []string `json:"users"`
-	Reference string   `json:"reference,omitempty"`
+	Users []string `json:"users"`
+	// Reference names the case. A user has one hold for each reference. A release without
+	// one ends a user's only hold, and is refused if any of the users has several.
+	Reference string `json:"reference,omitempty"`
+	// All makes a release end every hold of the users. Reference is then only logged.
+	All bool `json:"all,omitempty"`
 }
 
 // CancellationsRequest is the body of POST erasure-cancellations.
@@ -68,7 +98,10 @@ type CancellationsRequest struct {
 	// all users, one page at a time.
 	AccessKey string `json:"access_key,omitempty"`
 	Cursor    string `json:"cursor,omitempty"`
+	// Reference is the cancellation's own text for the event log.
 	Reference string `json:"reference,omitempty"`
+	// RequestReference, if set, selects the requests that were made with this reference or, if it is empty, with none.
+	RequestReference *string `json:"request_reference,omitempty"`
 }
 
 // ErasurePolicy answers POST erasure-policy.

@@ -39,12 +39,16 @@ type Cancellation struct {
 	// RequesterID and Cursor are AccessKey and Cursor of adminapi.CancellationsRequest.
 	RequesterID string `json:"requester_id,omitempty"`
 	Cursor      string `json:"cursor,omitempty"`
+	// RequestReference is that of adminapi.CancellationsRequest. It needs wire.ClusterVersion5.
+	RequestReference *string `json:"request_reference,omitempty"`
 }
 
 // HoldChange is the payload of MethodChangeHolds.
 type HoldChange struct {
 	UsersChange
 	IsHeld bool `json:"is_held"`
+	// ReleasesAll is adminapi.HoldsRequest.All.
+	ReleasesAll bool `json:"releases_all,omitempty"`
 }
 
 // Schedule is a adminapi.Schedule without a User, with the fields that only nodes need.

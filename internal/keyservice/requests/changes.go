@@ -6,9 +6,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -41,14 +43,14 @@ func (l *Leader) describeOutcome(change state.ScheduleChange, outcome state.Sche
 	for index := 0; index < len(outcome.Records) && err == nil; index++ {
 		record, target := &outcome.Records[index], &change.Targets[index]
 		described := &page.Schedules[index]
-		*described = describeRecord(record.Subject, &record.Record)
+		isKept := func(request schedule.Request) bool { return record.FindRequest(request) >= 0 }
+		dropped := slices.DeleteFunc(slices.Clone(outcome.PreviousRequests[record.Subject]), isKept)
+		if *described, err = l.describeRecord(record.Subject, &record.Record, dropped...); err != nil {
+			break
+		}
+		described.CancelledOtherKeys = slices.ContainsFunc(dropped, func(request schedule.Request) bool { return request.AccessKeyID != change.Actor.AccessKeyID })
 		described.IsHoldPending = false // ChangeHolds answers only once the partitions have the change.
 		described.Existed, described.ReferenceHash = len(target.StorageID) > 0, hex.EncodeToString(target.Reference.Hash)
-		for _, request := range outcome.PreviousRequests[record.Subject] {
-			if !record.HasRequest(request.AccessKeyID) {
-				described.AddCancelledRequest(describeRequest(request), change.Actor.AccessKeyID)
-			}
-		}
 		if record.IsStarted {
 			_, err = l.applyTombstone(record.Subject, &described.Erasure)
 		}
@@ -56,15 +58,28 @@ func (l *Leader) describeOutcome(change state.ScheduleChange, outcome state.Sche
 	return page, err
 }
 
+// buildSelector returns what cancellation selects among the requests for subject.
+func (l *Leader) buildSelector(cancellation keyapi.Cancellation, subject wire.Subject) schedule.RequestSelector {
+	selector := schedule.RequestSelector{AccessKeyID: cancellation.RequesterID}
+	if reference := cancellation.RequestReference; reference != nil {
+		selector.HasReference, selector.ReferenceHash = true, l.hashReference(subject, *reference)
+	}
+	return selector
+}
+
 // CancelErasures answers keyclient.Client.CancelErasures.
 func (l *Leader) CancelErasures(ctx context.Context, cancellation keyapi.Cancellation) (page keyapi.SchedulePage, err error) {
 	if err := cmp.Or(l.requireVersion("a cancellation"), validateChange(cancellation.UsersChange)); err != nil {
 		return page, err
 	}
+	selectsReference := cancellation.RequestReference != nil
+	if err := l.State.View().Version.Require(wire.ClusterVersion5, "a cancellation by reference"); err != nil && selectsReference {
+		return page, err
+	}
 	subjects, cursor := l.Unlocked.DeriveSubjects(cancellation.Users), ""
 	if len(subjects) == 0 {
 		cursor, err = visitPage(l.State.ListActiveSchedules, cancellation.Cursor, func(listed *state.SubjectSchedule) {
-			if listed.HasRequest(cancellation.RequesterID) {
+			if slices.ContainsFunc(listed.Requests, l.buildSelector(cancellation, listed.Subject).Matches) {
 				subjects = append(subjects, listed.Subject)
 			}
 		})
@@ -77,7 +92,12 @@ func (l *Leader) CancelErasures(ctx context.Context, cancellation keyapi.Cancell
 		return page, err
 	}
 	coversAllUsers := len(cancellation.Users) == 0 && l.State.View().Version >= wire.ClusterVersion4
-	value, err := l.ProposeOnce(ctx, &state.CancelErasures{ScheduleChange: change, RequesterID: cancellation.RequesterID, CoversAllUsers: coversAllUsers})
+	for index, subject := range subjects {
+		change.Targets[index].SelectedHash = l.buildSelector(cancellation, subject).ReferenceHash
+	}
+	value, err := l.ProposeOnce(ctx, &state.CancelErasures{
+		ScheduleChange: change, RequesterID: cancellation.RequesterID, CoversAllUsers: coversAllUsers, SelectsReference: selectsReference,
+	})
 	if err == nil {
 		err = l.Host.WaitUntilArchived(ctx)
 	}
@@ -106,7 +126,7 @@ func (l *Leader) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (pa
 	if err != nil {
 		return page, err
 	}
-	value, err := l.ProposeOnce(ctx, &state.ChangeHolds{ScheduleChange: change, IsHeld: request.IsHeld})
+	value, err := l.ProposeOnce(ctx, &state.ChangeHolds{ScheduleChange: change, IsHeld: request.IsHeld, ReleasesAll: request.ReleasesAll})
 	if err != nil {
 		return page, err
 	}

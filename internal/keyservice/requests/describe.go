@@ -11,15 +11,38 @@ import (
 )
 
 // describeRecord describes a user who has no tombstone, except for Existed.
-func describeRecord(subject wire.Subject, record *schedule.Record) keyapi.Schedule {
+// dropped are the requests that the current call has cancelled.
+func (l *Leader) describeRecord(subject wire.Subject, record *schedule.Record, dropped ...schedule.Request) (keyapi.Schedule, error) {
 	described := keyapi.Schedule{IsClosed: record.IsClosed(), CancelledClosure: record.CancelledClosure, Schedule: adminapi.Schedule{
 		Erasure:     adminapi.Erasure{Subject: hex.EncodeToString(subject[:]), State: adminapi.ErasureNotRequested, DueAt: convertTime(record.GetDueMillis())},
 		CancelledAt: convertTime(record.CancelledAtMillis), CancelledAccessKeys: record.CancelledKeyIDs,
 		IsHeld: record.IsHeld(), HeldAt: convertTime(record.Hold.SetAtMillis), ReleasedAt: convertTime(record.Hold.ReleasedAtMillis),
 	}}
 	described.IsSuspended, described.IsHoldPending = record.IsSuspended(), record.IsHoldPending()
-	for _, request := range record.Requests {
-		described.Requests = append(described.Requests, describeRequest(request))
+	var references []sealedReference
+	describeRequests := func(requests []schedule.Request) []adminapi.ScheduledRequest {
+		listed := make([]adminapi.ScheduledRequest, len(requests))
+		for index, request := range requests {
+			listed[index] = describeRequest(request)
+			references = append(references, sealedReference{request.Reference, &listed[index].Reference})
+		}
+		return listed
+	}
+	described.Requests, described.CancelledRequests = describeRequests(record.Requests), describeRequests(dropped)
+	described.PastRequests = make([]adminapi.ScheduledRequest, len(record.CancelledRequests))
+	for index, cancelled := range record.CancelledRequests {
+		past := &described.PastRequests[index]
+		*past = describeRequest(cancelled.Request)
+		past.CancelledAt = convertTime(cancelled.CancelledAtMillis)
+		references = append(references, sealedReference{cancelled.Reference, &past.Reference})
+	}
+	cases := record.ListCases()
+	described.Holds = make([]adminapi.Hold, len(cases))
+	for index, held := range cases {
+		described.Holds[index] = adminapi.Hold{
+			ReferenceHash: hex.EncodeToString(held.Reference.Hash), HeldAt: convertTime(held.SetAtMillis), ReleasedAt: convertTime(held.ReleasedAtMillis),
+		}
+		references = append(references, sealedReference{held.Reference, &described.Holds[index].Reference})
 	}
 	switch {
 	case record.IsScheduled() && record.IsHeld():
@@ -29,13 +52,13 @@ func describeRecord(subject wire.Subject, record *schedule.Record) keyapi.Schedu
 	case record.CancelledAtMillis != 0:
 		described.State = adminapi.ErasureCancelled
 	}
-	return described
+	return described, l.openReferences(subject, references...)
 }
 
 func describeRequest(request schedule.Request) adminapi.ScheduledRequest {
 	return adminapi.ScheduledRequest{
 		AccessKey: request.AccessKeyID, RequestedAt: convertTime(request.RequestedAtMillis), DueAt: convertTime(request.DueAtMillis),
-		ClosesBucket: request.Closure != 0, Suspends: request.SuspensionPosition != 0,
+		ClosesBucket: request.Closure != 0, Suspends: request.SuspensionPosition != 0, ReferenceHash: hex.EncodeToString(request.Reference.Hash),
 	}
 }
 
@@ -57,7 +80,9 @@ func (l *Leader) describeSchedule(subject wire.Subject) (described keyapi.Schedu
 	if err != nil {
 		return described, err
 	}
-	described = describeRecord(subject, &record)
+	if described, err = l.describeRecord(subject, &record); err != nil {
+		return described, err
+	}
 	if described.Existed, err = l.State.Tree().Contains(subject); err == nil {
 		_, err = l.applyTombstone(subject, &described.Erasure)
 	}
@@ -112,14 +137,18 @@ func visitPage(listRecords recordLister, cursor string, visit func(*state.Subjec
 
 // ListSchedules answers keyclient.Client.ListSchedules.
 func (l *Leader) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.SchedulePage, err error) {
-	var subjects []wire.Subject
+	var selected []state.SubjectSchedule
 	page.Cursor, err = visitPage(l.State.ListActiveSchedules, query.Cursor, func(listed *state.SubjectSchedule) {
 		if (query.ListsHolds && listed.IsHeld()) || (!query.ListsHolds && listed.IsScheduled()) {
-			subjects, page.Schedules = append(subjects, listed.Subject), append(page.Schedules, describeRecord(listed.Subject, &listed.Record))
+			selected = append(selected, *listed)
 		}
 	})
-	for index := 0; index < len(subjects) && err == nil; index++ {
-		page.Schedules[index].Existed, err = l.State.Tree().Contains(subjects[index])
+	page.Schedules = make([]keyapi.Schedule, len(selected))
+	for index := 0; index < len(selected) && err == nil; index++ {
+		subject := selected[index].Subject
+		if page.Schedules[index], err = l.describeRecord(subject, &selected[index].Record); err == nil {
+			page.Schedules[index].Existed, err = l.State.Tree().Contains(subject)
+		}
 	}
 	return page, err
 }

@@ -51,7 +51,7 @@ func (l *Leader) ListEvents(cursor string) (page adminapi.EventsResponse, err er
 		if entry := event.Entry; entry != nil {
 			described.Subject, described.DueAt = hex.EncodeToString(entry.Subject[:]), convertTime(entry.DueAtMillis)
 			described.ReferenceHash = hex.EncodeToString(entry.Reference.Hash)
-			described.Reference, err = l.openReference(entry)
+			err = l.openReferences(entry.Subject, sealedReference{entry.Reference, &described.Reference})
 		}
 	}
 	return page, err

@@ -2,6 +2,7 @@ package requests
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -48,22 +49,32 @@ func (l *Leader) inspectUser(subject wire.Subject, reference string) (user inspe
 	return user, nil
 }
 
-// openReference returns an empty text once the user's erasure has started.
-func (l *Leader) openReference(entry *events.Entry) (string, error) {
-	ciphertext := entry.Reference.Ciphertext
-	if len(ciphertext) < keymem.NonceSize {
-		return "", nil
+// sealedReference is a stored reference, and the field of a reply that gets its text.
+type sealedReference struct {
+	events.Reference
+	text *string
+}
+
+// openReferences leaves the texts empty once the erasure of subject has started.
+func (l *Leader) openReferences(subject wire.Subject, references ...sealedReference) error {
+	references = slices.DeleteFunc(references, func(reference sealedReference) bool { return len(reference.Ciphertext) < keymem.NonceSize })
+	if len(references) == 0 {
+		return nil
 	}
-	key, userState, err := l.Unlocked.LookupUser(entry.Subject)
+	key, userState, err := l.Unlocked.LookupUser(subject)
 	defer key.Destroy()
 	if err != nil || userState != keyapi.UserExists {
-		return "", err
+		return err
 	}
 	cipher := key.DeriveCipher(referenceCipherLabel)
 	defer cipher.Destroy()
-	plaintext, err := cipher.Open(nil, ciphertext[:keymem.NonceSize], ciphertext[keymem.NonceSize:], entry.Reference.Hash)
-	if err != nil {
-		return "", fmt.Errorf("open the reference of subject %x: %w", entry.Subject[:], wire.ErrCorrupt)
+	for _, reference := range references {
+		nonce, ciphertext := reference.Ciphertext[:keymem.NonceSize], reference.Ciphertext[keymem.NonceSize:]
+		plaintext, err := cipher.Open(nil, nonce, ciphertext, reference.Hash)
+		if err != nil {
+			return fmt.Errorf("open a reference of subject %x: %w", subject[:], wire.ErrCorrupt)
+		}
+		*reference.text = string(plaintext)
 	}
-	return string(plaintext), nil
+	return nil
 }

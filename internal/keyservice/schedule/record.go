@@ -5,13 +5,27 @@
 package schedule
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/events"
 )
 
-// Request is what one access key has asked for one user.
+const (
+	// maxHistoryCount bounds the released holds, and the cancelled requests, that a Record keeps.
+	maxHistoryCount = 16
+	// maxReferenceCount bounds the references under which one access key has requests for one user.
+	maxReferenceCount = 16
+)
+
+// trimHistory drops the oldest elements beyond maxHistoryCount.
+func trimHistory[Element any](history []Element) []Element {
+	return history[max(len(history)-maxHistoryCount, 0):]
+}
+
+// Request is what one access key has asked for one user under one reference.
 type Request struct {
 	AccessKeyID       string
 	RequestedAtMillis int64
@@ -21,9 +35,37 @@ type Request struct {
 	// SuspensionPosition, unless it is zero, marks a request that suspends the user. A gateway
 	// that has applied the revocation feed up to this position no longer serves the user.
 	SuspensionPosition uint64
+	// Reference is empty before wire.ClusterVersion5.
+	Reference events.Reference
 }
 
-// Hold is a user's latest legal hold.
+// includes reports whether other asks for nothing that r does not.
+func (r Request) includes(other Request) bool {
+	return r.DueAtMillis <= other.DueAtMillis && r.Closure >= other.Closure && (r.SuspensionPosition != 0 || other.SuspensionPosition == 0)
+}
+
+// CancelledRequest is the history of a Request. It keeps no Closure or SuspensionPosition.
+type CancelledRequest struct {
+	Request
+	CancelledAtMillis int64
+}
+
+// RequestSelector selects requests. The zero value selects all.
+type RequestSelector struct {
+	// AccessKeyID, unless it is empty, selects the requests of that key.
+	AccessKeyID string
+	// HasReference selects the requests with ReferenceHash. An empty hash is that of a request without a reference.
+	HasReference  bool
+	ReferenceHash []byte
+}
+
+// Matches reports whether s selects request.
+func (s RequestSelector) Matches(request Request) bool {
+	matchesKey := s.AccessKeyID == "" || request.AccessKeyID == s.AccessKeyID
+	return matchesKey && (!s.HasReference || bytes.Equal(request.Reference.Hash, s.ReferenceHash))
+}
+
+// Hold is the latest period in which a user had at least one legal hold.
 type Hold struct {
 	StorageID                     wire.StorageID
 	SetAtMillis, ReleasedAtMillis int64
@@ -32,8 +74,8 @@ type Hold struct {
 	UnconfirmedPosition uint64
 }
 
-// Record is everything that precedes one user's erasure. Keeping one request for each
-// access key lets the requests of a stolen key be cancelled without losing others.
+// Record is everything that precedes one user's erasure. Keeping one request for each access
+// key and reference lets those of a stolen key or a wrong file be cancelled without losing others.
 type Record struct {
 	Requests          []Request
 	CancelledAtMillis int64
@@ -42,6 +84,9 @@ type Record struct {
 	// CancelledKeyIDs are the access keys whose requests were cancelled at wire.ClusterVersion4 or later.
 	CancelledKeyIDs []string
 	Hold            Hold
+	// Cases and CancelledRequests need wire.ClusterVersion5. Read Cases through ListCases.
+	Cases             []Case
+	CancelledRequests []CancelledRequest
 	// IsStarted means that the user has a tombstone. The record no longer changes.
 	IsStarted bool
 }
@@ -98,59 +143,69 @@ func (r *Record) GetStartMillis() int64 {
 }
 
 // HasRequest reports whether the record holds a request of accessKeyID.
-func (r *Record) HasRequest(accessKeyID string) bool { return r.findRequest(accessKeyID) >= 0 }
+func (r *Record) HasRequest(accessKeyID string) bool { return r.countRequests(accessKeyID) > 0 }
 
-func (r *Record) findRequest(accessKeyID string) int {
-	return slices.IndexFunc(r.Requests, func(request Request) bool { return request.AccessKeyID == accessKeyID })
+func (r *Record) countRequests(accessKeyID string) (count int) {
+	for _, request := range r.Requests {
+		if request.AccessKeyID == accessKeyID {
+			count++
+		}
+	}
+	return count
 }
 
-// AddRequest reports whether added changed the record. It never postpones an erasure
-// or ends a suspension.
+// FindRequest returns the index of the request with the access key and reference of other, or -1.
+func (r *Record) FindRequest(other Request) int {
+	return slices.IndexFunc(r.Requests, func(request Request) bool {
+		return request.AccessKeyID == other.AccessKeyID && bytes.Equal(request.Reference.Hash, other.Reference.Hash)
+	})
+}
+
+// IsRepetition reports whether added has no reference, and only repeats a request of its access key.
+// AddRequest still keeps it, so that it survives the cancellation of that request by its reference.
+func (r *Record) IsRepetition(added Request) bool {
+	isRepeated := func(request Request) bool { return request.AccessKeyID == added.AccessKeyID && request.includes(added) }
+	return len(added.Reference.Hash) == 0 && slices.ContainsFunc(r.Requests, isRepeated)
+}
+
+// AddRequest reports whether added changed the record. It never postpones an erasure or ends a
+// suspension. A request beyond maxReferenceCount is not refused, but counts as one without a reference.
 func (r *Record) AddRequest(added Request) bool {
-	index := r.findRequest(added.AccessKeyID)
+	if r.FindRequest(added) < 0 && r.countRequests(added.AccessKeyID) >= maxReferenceCount {
+		added.Reference = events.Reference{}
+	}
+	index := r.FindRequest(added)
 	if index < 0 {
 		r.Requests = append(slices.Clip(r.Requests), added)
 		return true
 	}
 	merged := r.Requests[index]
-	merged.DueAtMillis, merged.Closure = min(merged.DueAtMillis, added.DueAtMillis), max(merged.Closure, added.Closure)
-	merged.SuspensionPosition = cmp.Or(merged.SuspensionPosition, added.SuspensionPosition)
-	if merged == r.Requests[index] {
+	if merged.includes(added) {
 		return false
 	}
+	merged.DueAtMillis, merged.Closure = min(merged.DueAtMillis, added.DueAtMillis), max(merged.Closure, added.Closure)
+	merged.SuspensionPosition = cmp.Or(merged.SuspensionPosition, added.SuspensionPosition)
 	r.Requests = slices.Clone(r.Requests)
 	r.Requests[index] = merged
 	return true
 }
 
-// CancelRequests drops the request of accessKeyID, or all if that is empty, and
-// reports whether there was one.
-func (r *Record) CancelRequests(accessKeyID string, nowMillis int64, version wire.ClusterVersion) bool {
+// CancelRequests drops the selected requests, and reports whether there was one.
+func (r *Record) CancelRequests(selector RequestSelector, nowMillis int64, version wire.ClusterVersion) bool {
 	previousCount := len(r.Requests)
 	r.Requests = slices.DeleteFunc(slices.Clone(r.Requests), func(request Request) bool {
-		isCancelled := accessKeyID == "" || request.AccessKeyID == accessKeyID
-		if isCancelled {
-			r.CancelledAtMillis, r.CancelledClosure = nowMillis, max(r.CancelledClosure, request.Closure)
+		if !selector.Matches(request) {
+			return false
 		}
-		if isCancelled && version >= wire.ClusterVersion4 && !slices.Contains(r.CancelledKeyIDs, request.AccessKeyID) {
+		r.CancelledAtMillis, r.CancelledClosure = nowMillis, max(r.CancelledClosure, request.Closure)
+		if version >= wire.ClusterVersion4 && !slices.Contains(r.CancelledKeyIDs, request.AccessKeyID) {
 			r.CancelledKeyIDs = append(slices.Clip(r.CancelledKeyIDs), request.AccessKeyID)
 		}
-		return isCancelled
+		if version >= wire.ClusterVersion5 {
+			request.Closure, request.SuspensionPosition = 0, 0
+			r.CancelledRequests = trimHistory(append(slices.Clip(r.CancelledRequests), CancelledRequest{request, nowMillis}))
+		}
+		return true
 	})
 	return len(r.Requests) < previousCount
-}
-
-// ChangeHold sets or releases the hold by the command at position, and reports
-// whether that is a change.
-func (r *Record) ChangeHold(isHeld bool, storageID wire.StorageID, nowMillis int64, position uint64) bool {
-	switch {
-	case isHeld == r.IsHeld():
-		return false
-	case isHeld:
-		r.Hold = Hold{StorageID: storageID, SetAtMillis: nowMillis}
-	default:
-		r.Hold.ReleasedAtMillis = nowMillis
-	}
-	r.Hold.UnconfirmedPosition = position
-	return true
 }

@@ -2,12 +2,14 @@ package schedule
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/events"
 )
 
 func TestMinorityOfClocksShortensNoDelay(t *testing.T) {
@@ -80,7 +82,7 @@ func TestRecordSurvivesEncodingAndRefusesTruncation(t *testing.T) {
 	var record Record
 	record.AddRequest(Request{AccessKeyID: "a", RequestedAtMillis: 1, DueAtMillis: 20})
 	record.AddRequest(Request{AccessKeyID: "b", RequestedAtMillis: 2, DueAtMillis: 10, Closure: 7})
-	record.CancelRequests("b", 3, wire.ClusterVersion3)
+	record.CancelRequests(RequestSelector{AccessKeyID: "b"}, 3, wire.ClusterVersion3)
 	record.ChangeHold(true, wire.StorageID{4}, 5, 6)
 	record.ChangeHold(false, wire.StorageID{4}, 8, 9)
 	if record.GetStartMillis() != 20 || record.IsClosed() || record.CancelledClosure != 7 {
@@ -97,10 +99,28 @@ func TestRecordSurvivesEncodingAndRefusesTruncation(t *testing.T) {
 	}
 	record.AddRequest(Request{AccessKeyID: "b", RequestedAtMillis: 10, DueAtMillis: 30})
 	for index, expected := range [][]string{{"b"}, {"b", "a"}} {
-		record.CancelRequests(expected[index], 11, wire.ClusterVersion4)
+		record.CancelRequests(RequestSelector{AccessKeyID: expected[index]}, 11, wire.ClusterVersion4)
 		decoded, err := DecodeRecord(record.AppendTo(nil))
-		if err != nil || !slices.Equal(decoded.CancelledKeyIDs, expected) || !slices.Equal(decoded.Requests, record.Requests) {
+		if err != nil || !slices.Equal(decoded.CancelledKeyIDs, expected) || fmt.Sprint(decoded.Requests) != fmt.Sprint(record.Requests) {
 			t.Errorf("decoded %+v, %v, expected %+v with the cancelled keys %v", decoded, err, record, expected)
 		}
+	}
+}
+
+func TestRequestsBeyondTheReferenceLimitAreKeptWithoutOne(t *testing.T) {
+	var record Record
+	for index := range int64(2 * maxReferenceCount) {
+		reference := events.Reference{Hash: []byte{byte(index)}, Ciphertext: []byte("ciphertext")}
+		record.AddRequest(Request{AccessKeyID: "a", RequestedAtMillis: 1, DueAtMillis: 100 - index, Reference: reference})
+	}
+	record.CancelRequests(RequestSelector{HasReference: true, ReferenceHash: []byte{3}}, 2, wire.ClusterVersion5)
+	if len(record.Requests) != maxReferenceCount || record.GetDueMillis() != 101-2*maxReferenceCount || len(record.CancelledRequests) != 1 {
+		t.Fatalf("record = %+v, expected %d requests, the last due time and one cancellation", record, maxReferenceCount)
+	}
+	if _, err := record.SetHold(HoldChange{Reference: events.Reference{Hash: []byte{1}}, AtMillis: 3, Position: 4}); err != nil {
+		t.Fatal(err)
+	}
+	if decoded, err := DecodeRecord(record.AppendTo(nil)); err != nil || !reflect.DeepEqual(decoded, record) {
+		t.Errorf("decoded %+v, %v, expected %+v", decoded, err, record)
 	}
 }

@@ -152,7 +152,7 @@ func (c *ApplyOnce) applyFirstCopy(tx *transaction, outcomes outcomeSet) (any, e
 			return nil, err
 		}
 	}
-	requested, conflicting := listChangeIDs(c.Command)
+	requested, conflicting := listChangeIDs(c.Command, tx.next.Version)
 	if err := c.checkOrder(tx, conflicting); err != nil {
 		return nil, err
 	}

@@ -18,6 +18,9 @@ const (
 	changeRequesterCancellation
 	changePolicy
 	changeBySigner
+	// These two concern the hold of one reference, and need wire.ClusterVersion5.
+	changeCaseHold
+	changeCaseRelease
 )
 
 // encodeChangeID returns the key of the RequestOutcome that has the wire.RequestTime of the latest change of one kind to target.
@@ -42,11 +45,11 @@ func encodeSignerChangeID(changeID wire.RequestID, accessKeyID string) wire.Requ
 // preventsErasure selects the changes that get a record of their signer. Hosts may share an access key,
 // and one whose clock is ahead must not delay the holds and cancellations of the others.
 func (k changeKind) preventsErasure() bool {
-	return k == changeCancellation || k == changeRequesterCancellation || k == changeHold
+	return k == changeCancellation || k == changeRequesterCancellation || k == changeHold || k == changeCaseHold
 }
 
 // listChangeIDs returns the changes that command requests, and those that it could undo.
-func listChangeIDs(command Command) (requested, conflicting []wire.RequestID) {
+func listChangeIDs(command Command, version wire.ClusterVersion) (requested, conflicting []wire.RequestID) {
 	switch c := command.(type) {
 	case *RequestErasures:
 		for index := range c.Targets {
@@ -63,14 +66,33 @@ func listChangeIDs(command Command) (requested, conflicting []wire.RequestID) {
 			requested = append(requested, encodeRequesterCancellationID(c.RequesterID))
 		}
 	case *ChangeHolds:
-		if requested, conflicting = c.encodeChangeIDs(changeHold), c.encodeChangeIDs(changeRelease); !c.IsHeld {
-			return conflicting, requested
+		holdIDs, releaseIDs := c.listHoldIDs(version)
+		if c.IsHeld {
+			return holdIDs, releaseIDs
 		}
+		return releaseIDs, holdIDs
 	case *UpdateErasurePolicy:
 		requested = []wire.RequestID{encodeChangeID(changePolicy, nil)}
 		conflicting = requested
 	}
 	return requested, conflicting
+}
+
+// listHoldIDs orders the release of a reference only against the holds of that reference,
+// and any other release against all holds of the user.
+func (c *ChangeHolds) listHoldIDs(version wire.ClusterVersion) (holdIDs, releaseIDs []wire.RequestID) {
+	for _, target := range c.Targets {
+		namesCase := version >= wire.ClusterVersion5 && len(target.Reference.Hash) > 0 && !c.ReleasesAll
+		if namesCase { // The hash depends on the subject.
+			holdIDs = append(holdIDs, encodeChangeID(changeCaseHold, target.Reference.Hash))
+			releaseIDs = append(releaseIDs, encodeChangeID(changeCaseRelease, target.Reference.Hash))
+		}
+		if c.IsHeld || !namesCase {
+			holdIDs = append(holdIDs, encodeChangeID(changeHold, target.Subject))
+			releaseIDs = append(releaseIDs, encodeChangeID(changeRelease, target.Subject))
+		}
+	}
+	return holdIDs, releaseIDs
 }
 
 func (c *ScheduleChange) encodeChangeIDs(kind changeKind) []wire.RequestID {

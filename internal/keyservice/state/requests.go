@@ -128,6 +128,8 @@ type plannedErasure struct {
 	before, after *schedule.Record
 	// dueAtMillis is that of the event.
 	dueAtMillis int64
+	// isRepeated means that the request is stored, but is no event; see schedule.Record.IsRepetition.
+	isRepeated bool
 }
 
 // requestPlan holds the effects of a RequestErasures, which may still be rejected.
@@ -154,7 +156,7 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 	}
 	batch := &events.Batch{
 		Type: adminapi.EventErasureRequested, AtMillis: c.RequestedAtMillis, Actor: keyapi.Actor{AccessKeyID: c.AccessKeyID, Source: plan.Source},
-		Entries: make([]events.Entry, len(plan.erasures)),
+		Entries: make([]events.Entry, 0, len(plan.erasures)),
 	}
 	if plan.Origin != OriginCaller {
 		batch.Type = adminapi.EventErasureStarted
@@ -168,16 +170,20 @@ func (c *RequestErasures) apply(tx *transaction) (any, error) {
 	for _, storageID := range plan.restricted {
 		tx.appendRestriction(storageID)
 	}
-	for index, erasure := range plan.erasures {
+	for _, erasure := range plan.erasures {
 		if erasure.after != nil {
 			tx.updateSchedule(erasure.Subject, erasure.before, erasure.after)
 		}
 		if erasure.after == nil || erasure.after.IsStarted {
 			tx.acceptErasure(*erasure.ErasureTarget, c.RequestedAtMillis)
 		}
-		batch.Entries[index] = events.Entry{Subject: erasure.Subject, DueAtMillis: erasure.dueAtMillis, Reference: erasure.Reference}
+		if !erasure.isRepeated {
+			batch.Entries = append(batch.Entries, events.Entry{Subject: erasure.Subject, DueAtMillis: erasure.dueAtMillis, Reference: erasure.Reference})
+		}
 	}
-	tx.appendEvents(batch)
+	if len(batch.Entries) > 0 {
+		tx.appendEvents(batch)
+	}
 	return plan.skipped, nil
 }
 
@@ -248,6 +254,9 @@ func (p *requestPlan) deferTarget(tx *transaction, target *ErasureTarget, record
 	}
 	request, changed := p.request, record
 	request.DueAtMillis = cmp.Or(request.DueAtMillis, request.RequestedAtMillis)
+	if tx.next.Version >= wire.ClusterVersion5 {
+		request.Reference = target.Reference
+	}
 	restricted := p.restricted
 	restrictsAccess := p.Suspends || request.Closure != 0 && tx.next.Version >= wire.ClusterVersion3
 	if restrictsAccess && target.StorageID != (wire.StorageID{}) {
@@ -258,7 +267,9 @@ func (p *requestPlan) deferTarget(tx *transaction, target *ErasureTarget, record
 	}
 	if err == nil && changed.AddRequest(request) {
 		p.restricted = restricted
-		p.addErasure(plannedErasure{ErasureTarget: target, before: &record, after: &changed, dueAtMillis: request.DueAtMillis}, &record)
+		p.addErasure(plannedErasure{
+			ErasureTarget: target, before: &record, after: &changed, dueAtMillis: request.DueAtMillis, isRepeated: record.IsRepetition(request),
+		}, &record)
 	}
 	return err
 }

@@ -19,6 +19,8 @@ type ScheduleTarget struct {
 	// StorageID is needed for a hold. It is empty if the user has no key.
 	StorageID []byte           `json:"i,omitempty"`
 	Reference events.Reference `json:"r,omitzero"`
+	// SelectedHash is the hash of the reference that CancelErasures.SelectsReference selects.
+	SelectedHash []byte `json:"h,omitempty"`
 }
 
 // ScheduleChange holds the fields that CancelErasures and ChangeHolds share.
@@ -43,8 +45,11 @@ type ScheduleOutcome struct {
 	PreviousRequests map[wire.Subject][]schedule.Request
 }
 
-// changeRecords calls edit, which reports a change, for each target that has no tombstone.
-func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit func(*schedule.Record, ScheduleTarget) bool) (any, error) {
+// recordEditor reports whether it changed the record. An error rejects the whole command.
+type recordEditor = func(*schedule.Record, ScheduleTarget) (isChanged bool, _ error)
+
+// changeRecords calls edit for each target that has no tombstone.
+func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit recordEditor) (any, error) {
 	outcome := ScheduleOutcome{Position: tx.next.GetPosition(), IsProvisional: tx.next.NeedsFenceScan, Records: make([]SubjectSchedule, len(c.Targets))}
 	outcome.PreviousRequests = map[wire.Subject][]schedule.Request{}
 	batch := &events.Batch{Type: eventType, AtMillis: c.AtMillis, Actor: c.Actor}
@@ -66,11 +71,14 @@ func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit f
 		if err == nil && !before.IsActive() {
 			_, before.IsStarted, err = tx.GetTombstone(subject)
 		}
+		after, isChanged := before, false
+		if err == nil && !before.IsStarted {
+			isChanged, err = edit(&after, target)
+		}
 		if err != nil {
 			return nil, err
 		}
-		after := before
-		if !before.IsStarted && edit(&after, target) {
+		if isChanged {
 			tx.updateSchedule(subject, &before, &after)
 			outcome.PreviousRequests[subject] = before.Requests
 			batch.Entries = append(batch.Entries, events.Entry{Subject: subject, Reference: target.Reference})
@@ -84,7 +92,7 @@ func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit f
 }
 
 func (c *ScheduleChange) answerRepetition(tx *transaction, _ RequestOutcome) (any, error) {
-	value, err := c.changeRecords(tx, "", func(*schedule.Record, ScheduleTarget) bool { return false })
+	value, err := c.changeRecords(tx, "", func(*schedule.Record, ScheduleTarget) (bool, error) { return false, nil })
 	outcome, _ := value.(ScheduleOutcome)
 	outcome.IsRepeated = true
 	return outcome, err
@@ -103,6 +111,8 @@ type CancelErasures struct {
 	RequesterID string `json:"requester_id,omitempty"`
 	// CoversAllUsers means that the caller named no user, so Targets is a page of the requests of RequesterID.
 	CoversAllUsers bool `json:"covers_all_users,omitempty"`
+	// SelectsReference selects the requests with the SelectedHash of each target. It needs wire.ClusterVersion5.
+	SelectsReference bool `json:"selects_reference,omitempty"`
 }
 
 func (c *CancelErasures) apply(tx *transaction) (any, error) {
@@ -113,8 +123,9 @@ func (c *CancelErasures) apply(tx *transaction) (any, error) {
 		}
 		requesterID = actorID
 	}
-	return c.changeRecords(tx, adminapi.EventErasureCancelled, func(record *schedule.Record, _ ScheduleTarget) bool {
-		return record.CancelRequests(requesterID, c.AtMillis, tx.next.Version)
+	return c.changeRecords(tx, adminapi.EventErasureCancelled, func(record *schedule.Record, target ScheduleTarget) (bool, error) {
+		selector := schedule.RequestSelector{AccessKeyID: requesterID, HasReference: c.SelectsReference, ReferenceHash: target.SelectedHash}
+		return record.CancelRequests(selector, c.AtMillis, tx.next.Version), nil
 	})
 }
 
@@ -123,6 +134,8 @@ func (c *CancelErasures) apply(tx *transaction) (any, error) {
 type ChangeHolds struct {
 	ScheduleChange
 	IsHeld bool `json:"is_held"`
+	// ReleasesAll is the argument of schedule.Record.ReleaseHolds. Before wire.ClusterVersion5 every release ends all holds.
+	ReleasesAll bool `json:"releases_all,omitempty"`
 }
 
 func (c *ChangeHolds) apply(tx *transaction) (any, error) {
@@ -133,8 +146,20 @@ func (c *ChangeHolds) apply(tx *transaction) (any, error) {
 	if c.IsHeld {
 		eventType = adminapi.EventHoldSet
 	}
-	return c.changeRecords(tx, eventType, func(record *schedule.Record, target ScheduleTarget) bool {
-		return len(target.StorageID) > 0 && record.ChangeHold(c.IsHeld, wire.StorageID(target.StorageID), c.AtMillis, tx.next.GetPosition())
+	return c.changeRecords(tx, eventType, func(record *schedule.Record, target ScheduleTarget) (bool, error) {
+		if len(target.StorageID) == 0 {
+			return false, nil
+		}
+		change := schedule.HoldChange{
+			Reference: target.Reference, StorageID: wire.StorageID(target.StorageID), AtMillis: c.AtMillis, Position: tx.next.GetPosition(),
+		}
+		switch {
+		case tx.next.Version < wire.ClusterVersion5:
+			return record.ChangeHold(c.IsHeld, change.StorageID, change.AtMillis, change.Position), nil
+		case c.IsHeld:
+			return record.SetHold(change)
+		}
+		return record.ReleaseHolds(change, c.ReleasesAll)
 	})
 }
 
