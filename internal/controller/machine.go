@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -20,7 +21,8 @@ import (
 
 const commandVersion = 1
 
-// command is a log entry of the controller group, in JSON.
+// command is a log entry of the controller group, in JSON. Apply refuses an unknown field at any depth. So a new
+// field must be omitted until the cluster version supports it, and a released field must stay for old logs.
 type command struct {
 	Version int       `json:"version"`
 	Time    time.Time `json:"time"`
@@ -82,7 +84,10 @@ func (m *machine) Apply(entries []multiraft.Entry) error {
 		entry := &entries[index]
 		decoded := command{Version: commandVersion}
 		if len(entry.Data) > 0 {
-			if err := json.Unmarshal(entry.Data, &decoded); err != nil {
+			decoder := json.NewDecoder(bytes.NewReader(entry.Data))
+			// A replica that skipped a field of a later release would silently diverge from the others.
+			decoder.DisallowUnknownFields()
+			if err := decoder.Decode(&decoded); err != nil {
 				return fmt.Errorf("decode controller entry %d: %w", entry.Index, err)
 			}
 		}
