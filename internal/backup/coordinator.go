@@ -21,7 +21,7 @@ import (
 const stallTimeout = 2 * time.Minute
 
 // ErrCanceled is the cause with which an administrator's request ends a job's context.
-var ErrCanceled = errors.New("canceled by an administrator")
+var ErrCanceled = errors.New(adminapi.CanceledJobError)
 
 // Lineage identifies the history within which a partition's log indexes compare.
 type Lineage = layers.Lineage

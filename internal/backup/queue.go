@@ -246,7 +246,7 @@ func (j Job) conflictsWith(other Job) bool {
 func (q *Queue) GetLastFinished(operation adminapi.BackupOperation) Job {
 	for _, job := range slices.Backward(q.Jobs) {
 		if request := job.Request; job.IsFinished && request.Operation == operation && !request.DryRun &&
-			request.Rolling == (operation == adminapi.BackupVerify) && job.Error != ErrCanceled.Error() {
+			request.Rolling == (operation == adminapi.BackupVerify) && !job.IsCanceled() {
 			return job
 		}
 	}

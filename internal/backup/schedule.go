@@ -25,7 +25,7 @@ func (q *Queue) FindDueJob(policy adminapi.Policy, isLastBackupMissing bool, now
 		return due
 	}
 	if last != nil && last.isScheduledBackup() {
-		needsEarlyBackup = needsEarlyBackup && last.Error != ErrCanceled.Error()
+		needsEarlyBackup = needsEarlyBackup && !last.IsCanceled()
 		// A repository that damages every backup must not get a new one each hour.
 		needsEarlyBackup = needsEarlyBackup && (last.Error != "" || q.LastBackupID == "" || (!last.Request.Full && !last.IsRepair))
 	}
@@ -53,7 +53,7 @@ func (q *Queue) getScheduledTimes() (attemptedAt, endedAt time.Time) {
 	endedAt = q.CreatedAt
 	for index := range q.Jobs {
 		if job := &q.Jobs[index]; job.isScheduledBackup() {
-			if attemptedAt = job.getTime(); job.Error == "" || job.Error == ErrCanceled.Error() {
+			if attemptedAt = job.getTime(); job.Error == "" || job.IsCanceled() {
 				endedAt = attemptedAt
 			}
 		}
@@ -70,7 +70,7 @@ func (q *Queue) findFollowUpJob() *Submission {
 			last = &q.Jobs[index]
 		}
 	}
-	if last == nil || last.Error == ErrCanceled.Error() {
+	if last == nil || last.IsCanceled() {
 		return nil
 	}
 	// A prune that waited for a verify would block all later backups and restores.

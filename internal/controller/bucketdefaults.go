@@ -33,7 +33,7 @@ func (l *leader) postponeNewGeneration(next, previous string) string {
 	if err != nil || previousErr != nil {
 		return next
 	}
-	now := slices.MinFunc([]time.Time{l.clusterClock.GetTime(), time.Now()}, time.Time.Compare)
+	now := slices.MinFunc([]time.Time{l.clusterClock.GetTime(), l.clock.Now()}, time.Time.Compare)
 	return history.PostponeNewGeneration(previousHistory, now).String()
 }
 

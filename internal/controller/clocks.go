@@ -43,7 +43,7 @@ func (l *leader) getClusterTime() time.Time {
 	if now := l.clusterClock.GetTime(); !now.IsZero() || l.getClusterVersion() >= wire.ClusterVersion3 {
 		return now.UTC()
 	}
-	return time.Now().UTC()
+	return l.clock.Now().UTC()
 }
 
 // listGatewayContacts returns the latest contact of each gateway that is up.

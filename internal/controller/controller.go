@@ -20,6 +20,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 const tickInterval = 50 * time.Millisecond
@@ -55,6 +56,7 @@ type Config struct {
 
 // Controller is a running replica of the controller group.
 type Controller struct {
+	clock   *clock.Clock
 	config  Config
 	machine *machine
 	group   *multiraft.Group
@@ -75,7 +77,7 @@ func Start(config Config) (*Controller, error) {
 	if config.Metrics == nil {
 		config.Metrics = prometheus.NewRegistry()
 	}
-	c := &Controller{config: config, keys: keyclient.New(config.Endpoint)}
+	c := &Controller{config: config, clock: config.Endpoint.GetClock(), keys: keyclient.New(config.Endpoint)}
 	var err error
 	if c.machine, err = openMachine(config.Directory, config.Settings.PartitionCount); err != nil {
 		return nil, fmt.Errorf("open controller state in %s: %w", config.Directory, err)

@@ -147,7 +147,7 @@ func (l *leader) initializeState(ctx context.Context) error {
 // propose returns the result of a command once it has been applied. Of the commands that are
 // proposed with one wire.RequestIdentity in ctx, only the first takes effect.
 func (l *leader) propose(ctx context.Context, c command) (any, error) {
-	c.Version, c.Time = commandVersion, cmp.Or(c.Time, l.clusterClock.GetTime(), time.Now()).UTC()
+	c.Version, c.Time = commandVersion, cmp.Or(c.Time, l.clusterClock.GetTime(), l.clock.Now()).UTC()
 	// A split names its generation and a job its own request ID, so a late copy of either changes nothing.
 	if c.Request == nil && c.Splits == nil && c.SubmitJob == nil {
 		c.Request = l.describeRequest(ctx, c.listSettings()...)

@@ -77,7 +77,7 @@ func (l *leader) scanReferences(ctx context.Context, retirements map[blobapi.Vol
 		for _, id := range referenced {
 			delete(retirements, id)
 			if addsUnknown && state.GetRecord(id) == nil {
-				lost = append(lost, volumes.NewLostRecord(id, time.Now()))
+				lost = append(lost, volumes.NewLostRecord(id, l.clock.Now()))
 			}
 		}
 		if err := l.volumes.CommitChanges(ctx, lost); err != nil {

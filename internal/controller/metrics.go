@@ -70,7 +70,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	if l.getRepositoryLocation(o.Policy) != "" {
-		emit(backupAgeGauge, time.Since(cmp.Or(o.Jobs.GetLastBackupTime(), o.Jobs.CreatedAt)).Abs().Seconds())
+		emit(backupAgeGauge, l.clock.Now().Sub(cmp.Or(o.Jobs.GetLastBackupTime(), o.Jobs.CreatedAt)).Abs().Seconds())
 		emit(backupIncompleteGauge, float64(o.Jobs.GetLastFinished(adminapi.BackupCreate).Result.DamagedObjects))
 		emit(backupDamagedGauge, indicator[o.Jobs.HasDamage() || l.getProbeError(&o.Jobs) != nil])
 		for _, operation := range []adminapi.BackupOperation{adminapi.BackupCreate, adminapi.BackupPrune, adminapi.BackupVerify} {

@@ -66,7 +66,7 @@ func (l *leader) replaceLostPartitions(ctx context.Context, request adminapi.Bac
 	l.config.Logger.Warn("re-creating lost partitions for a restore", "partition_count", len(ids))
 	creation := &topology.Creation{Incarnation: l.allocateIncarnation(), Partitions: moves}
 	if l.getClusterVersion() >= wire.ClusterVersion4 {
-		creation.OriginIndex = placement.NewOriginIndex(time.Now())
+		creation.OriginIndex = placement.NewOriginIndex(l.clock.Now())
 	}
 	return ids, l.changeTopology(ctx, topology.Command{Create: creation})
 }

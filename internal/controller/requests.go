@@ -136,7 +136,7 @@ func (l *leader) admitRequest(ctx context.Context) error {
 	if isRepeated, err := l.findOutcome(ctx); isRepeated || !hasIdentity {
 		return err
 	}
-	nowMillis := cmp.Or(l.clusterClock.GetTime(), time.Now()).UnixMilli()
+	nowMillis := cmp.Or(l.clusterClock.GetTime(), l.clock.Now()).UnixMilli()
 	if err := cmp.Or(identity.CheckAge(nowMillis), identity.CheckOrder(l.machine.getRebuildTime(), nowMillis)); err != nil {
 		return err
 	}

@@ -124,7 +124,7 @@ func describeJobSubmission(_ *s3api.AdminRequest, response any) (keyapi.Event, e
 // describeJobCancellation skips the requests that a client repeats while the job runs.
 func describeJobCancellation(_ *s3api.AdminRequest, response any) (keyapi.Event, error) {
 	job, err := decodeResponse[adminapi.BackupJob](response)
-	if !strings.Contains(job.Error, backup.ErrCanceled.Error()) {
+	if !job.IsCanceled() {
 		return keyapi.Event{}, err
 	}
 	return keyapi.Event{Type: adminapi.EventBackupJobCancelled, Details: map[string]string{"job": job.ID}}, err

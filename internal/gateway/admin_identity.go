@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
@@ -18,7 +17,7 @@ func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRe
 	}
 	// The offset is zero while the cluster's time is unknown. A positive one is ignored, because
 	// the gateway's copy of that time lags when all clocks step forward.
-	clockOffset, _ := b.config.Placement.GetClockOffset(time.Now())
+	clockOffset, _ := b.config.Placement.GetClockOffset(b.clock.Now())
 	clockOffset = min(clockOffset, 0)
 	identity := wire.RequestIdentity{
 		ID: deriveRequestID(request), AccessKeyID: request.AccessKey.ID,

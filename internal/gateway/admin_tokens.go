@@ -53,7 +53,7 @@ func (b *backend) handleCreateToken(ctx context.Context, request *s3api.AdminReq
 	if err := request.DecodeJSON(&body); err != nil {
 		return nil, err
 	}
-	record, err := buildTokenRecord(body)
+	record, err := buildTokenRecord(body, b.clock.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (b *backend) handleCreateToken(ctx context.Context, request *s3api.AdminReq
 	return response, err
 }
 
-func buildTokenRecord(request adminapi.CreateTokenRequest) (record pki.TokenRecord, err error) {
+func buildTokenRecord(request adminapi.CreateTokenRequest, now time.Time) (record pki.TokenRecord, err error) {
 	if record.Role, err = wire.ParseRole(request.Role); err != nil {
 		return record, err
 	}
@@ -85,7 +85,7 @@ func buildTokenRecord(request adminapi.CreateTokenRequest) (record pki.TokenReco
 			lifetimeSeconds, maxDescriptionBytes, wire.ErrInvalid)
 	}
 	if record.Description = request.Description; lifetimeSeconds > 0 {
-		record.ExpiresAt = time.Now().UTC().Add(time.Duration(lifetimeSeconds) * time.Second).Truncate(time.Millisecond)
+		record.ExpiresAt = now.UTC().Add(time.Duration(lifetimeSeconds) * time.Second).Truncate(time.Millisecond)
 	}
 	return record, nil
 }

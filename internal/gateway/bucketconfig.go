@@ -233,13 +233,13 @@ func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.Buc
 func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, change s3api.SettingChange) error {
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {
 		r.settleClock()
-		clockOffset, _ := r.storage.GetClockOffset(time.Now()) // It is zero after an error.
+		clockOffset, _ := r.storage.GetClockOffset(b.clock.Now()) // It is zero after an error.
 		if _, err := r.loadOpenConfig(); err != nil {
 			return err
 		}
 		return r.transactConfig(storageapi.Commit{}, func(config *bucketConfig) error {
 			previous := config.BucketConfig
-			if err := config.applySettingChange(change, time.Now(), clockOffset); err != nil {
+			if err := config.applySettingChange(change, b.clock.Now(), clockOffset); err != nil {
 				return err
 			}
 			hasHistory := len(config.ruleHistory) > 0 || b.storage.StoresRuleGenerations()

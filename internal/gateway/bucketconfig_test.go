@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestSettingChangesAreOrderedByArrival(t *testing.T) {
 		if err != nil {
 			config.BucketConfig = previous // The caller commits nothing.
 		}
-		if wire.IsOutOfOrder(err) != step.isRefused {
+		if errors.Is(err, wire.ErrOutOfOrder) != step.isRefused {
 			t.Errorf("%s: error = %v, expected a refusal: %t", step.name, err, step.isRefused)
 		}
 	}

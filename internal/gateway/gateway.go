@@ -26,6 +26,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 	"github.com/harbornote/shredstore/internal/sys/heap"
 )
 
@@ -73,6 +74,7 @@ type Config struct {
 // backend implements s3api.Backend and the admin routes.
 type backend struct {
 	config        Config
+	clock         *clock.Clock
 	keyService    timedKeyService
 	storage       *storageclient.Client
 	keys          *keycache.Cache
@@ -119,6 +121,7 @@ func Run(ctx context.Context, config Config) error {
 		TLSKeyFile:         config.TLSKeyFile,
 		DrainDelay:         config.DrainDelay,
 		IsReady:            func() bool { return b.keys.CheckLease() == nil && !config.Placement.IsClockOutlier() },
+		Clock:              b.clock,
 		GetGrantTime:       b.getWriteTime,
 		CheckWritable:      b.keys.CheckWritable,
 		Logger:             config.Logger,
@@ -152,6 +155,7 @@ func newBackend(config Config) *backend {
 	config = config.withDefaultCacheSizes(heap.ReadMemoryLimit())
 	b := &backend{
 		config:            config,
+		clock:             config.Endpoint.GetClock(),
 		keyService:        newTimedKeyService(keyclient.New(config.Endpoint)),
 		storage:           storageclient.New(config.Endpoint, config.Placement),
 		listings:          listing.NewCache(config.ListingCacheBytes),
@@ -165,6 +169,7 @@ func newBackend(config Config) *backend {
 	b.keys = keycache.New(keycache.Config{
 		KeyService:   b.keyService,
 		LeaseSession: keyapi.NewSession(config.PeerAddress),
+		ReadClock:    b.clock.EstimateBootTime,
 		Plaintext:    b.listings,
 		Capacity:     config.KeyCacheUsers,
 		SetReady:     config.SetReady,

@@ -26,7 +26,7 @@ type clockStep struct {
 // getTime returns the time by which versions expire and rules change: the cluster time, within clockTolerance.
 // If that is unknown or over wire.MaxClockOffset behind, it returns the local time, which checkExpiryTime refuses.
 func (b *backend) getTime() time.Time {
-	now := time.Now()
+	now := b.clock.Now()
 	offset, _ := b.storage.GetClockOffset(now) // It is zero after an error.
 	if offset.Abs() <= clockTolerance || offset > wire.MaxClockOffset {
 		return now
@@ -37,7 +37,7 @@ func (b *backend) getTime() time.Time {
 // getWriteTime returns the time from which an age counts. It is the later of the local and the
 // cluster time, so nothing expires early unless both are behind.
 func (b *backend) getWriteTime() time.Time {
-	now := time.Now()
+	now := b.clock.Now()
 	offset, _ := b.storage.GetClockOffset(now) // It is zero after an error.
 	return now.Add(-min(offset, 0))
 }
@@ -46,7 +46,7 @@ func (b *backend) getWriteTime() time.Time {
 // the last reading may have been delayed or may precede a step.
 func (r *userRequest) settleClock() {
 	now := time.Now()
-	offset, _ := r.storage.GetClockOffset(now) // It is zero after an error.
+	offset, _ := r.storage.GetClockOffset(r.clock.ToWallTime(now)) // It is zero after an error.
 	step := r.lastClockStep.Load()
 	if step == nil || (step.offset-offset).Abs() > clockTolerance {
 		step = &clockStep{offset, now}
@@ -68,7 +68,7 @@ func (r *userRequest) checkExpiryTime(now int64) error {
 // checkCreationTime returns wire.ErrUnavailable if the cluster time is unknown, or the local
 // clock is more than wire.MaxClockOffset behind it.
 func (r *userRequest) checkCreationTime() error {
-	return r.checkClockOffset(time.Now().Unix(), func(offset time.Duration) bool { return offset >= -wire.MaxClockOffset })
+	return r.checkClockOffset(r.clock.Now().Unix(), func(offset time.Duration) bool { return offset >= -wire.MaxClockOffset })
 }
 
 func (r *userRequest) checkClockOffset(now int64, isAcceptable func(time.Duration) bool) error {

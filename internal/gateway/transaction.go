@@ -115,7 +115,7 @@ func (r *userRequest) transact(object envelope.ObjectID, plan func(*transaction)
 		if err := r.attemptCommit(plan); !errors.Is(err, wire.ErrConflict) {
 			return err
 		}
-		if r.transaction.storesPassedDefault(time.Now().Add(wire.MaxClockOffset).Unix()) {
+		if r.transaction.storesPassedDefault(r.clock.Now().Add(wire.MaxClockOffset).Unix()) {
 			_ = unconfirmedDefaultsBackoff.Sleep(r.ctx, attemptIndex) // The loop ends with r.ctx.
 		}
 	}

@@ -88,7 +88,7 @@ func (c leaderCall) storeApprovedKey(request keyapi.AdminKeyRequest, approvers [
 	}
 	details := map[string]string{"id": request.AccessKeyID, "description": description, "approvers": strings.Join(approvers, ",")}
 	if request.GatewayToken != nil {
-		now := time.Now().UTC()
+		now := c.scheduler.GetWallTime().UTC()
 		token := pki.TokenRecord{
 			PublicKey: request.GatewayToken, Role: wire.RoleGateway, Description: description, ExpiresAt: now.Add(approvalLifetime), MaxUses: 1,
 		}

@@ -82,7 +82,7 @@ func (a *archiver) skipDiscardedPositions(ctx context.Context) error {
 	if view := a.term.state.View(); view.Archive.Conflict == "" || view.Version < wire.ClusterVersion4 {
 		return nil
 	}
-	_, err := a.term.propose(ctx, &state.SkipPositions{AtMillis: time.Now().UnixMilli()})
+	_, err := a.term.propose(ctx, &state.SkipPositions{AtMillis: a.term.scheduler.GetWallTime().UnixMilli()})
 	return err
 }
 

@@ -53,7 +53,7 @@ func (t *term) maintainAuthority() {
 
 // advanceAuthority commits the next step toward the target generation, if one is due.
 func (t *term) advanceAuthority() (err error) {
-	view, now := t.state.View(), time.Now().UTC()
+	view, now := t.state.View(), t.scheduler.GetWallTime().UTC()
 	chain := view.Credentials.Authorities
 	switch trust := t.Endpoint.GetCredentials().GetTrust(); {
 	case view.Version < wire.ClusterVersion2:

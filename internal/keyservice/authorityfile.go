@@ -29,7 +29,7 @@ type authorityFile struct {
 func (t *term) maintainAuthorityFile() {
 	for delay := authorityCheckInterval; t.Settings.BackupRepository != "" && waitForEvent(t.ctx, delay, nil); {
 		credentials := &t.state.View().Credentials
-		if credentials.Authorities.GetGeneration() < pki.AcceptedGenerationCount || credentials.GetInitialKeyTokenID(time.Now()) != "" {
+		if credentials.Authorities.GetGeneration() < pki.AcceptedGenerationCount || credentials.GetInitialKeyTokenID(t.scheduler.GetWallTime()) != "" {
 			continue
 		}
 		err := t.storeAuthorityFile(credentials.Authorities[:pki.AcceptedGenerationCount+1])

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -24,12 +23,13 @@ const (
 // alone starts at once.
 func gateCalls(maxActiveCount int64, handle transport.Handler) transport.Handler {
 	var activeCount atomic.Int64
+	createdAt := time.Now()
 	return func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
 		defer activeCount.Add(-1)
 		if count := activeCount.Add(1); count > maxActiveCount {
 			return nil, fmt.Errorf("concurrent calls at limit %d: %w", maxActiveCount, wire.ErrOverloaded)
 		} else if count > 1 {
-			waitForEvent(ctx, callAlignment-keyapi.ReadBootClock()%callAlignment, nil)
+			waitForEvent(ctx, callAlignment-time.Since(createdAt)%callAlignment, nil)
 		}
 		return handle(ctx, peer, payload)
 	}

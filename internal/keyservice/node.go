@@ -36,6 +36,7 @@ const (
 // node is a running key node. It has at most one replica at a time.
 type node struct {
 	Config
+	scheduler  systemScheduler
 	record     *recordFile
 	watermarks watermarkTable
 	peerClocks peerClockTable
@@ -105,6 +106,8 @@ func newNode(config Config) (n *node, err error) {
 		config.SetReady = func(bool) {}
 	}
 	n = &node{Config: config, leader: transport.NewLeaderClient(config.Endpoint), problemLogTimes: map[string]time.Time{}, storeTimeout: defaultStoreTimeout}
+	n.scheduler = newSystemScheduler(config.Endpoint.GetClock())
+	n.peerClocks.scheduler = n.scheduler
 	if config.Settings.GetKeyArchive() != "" {
 		if n.archive, err = openArchive(config.Settings); err != nil {
 			return nil, err
@@ -124,7 +127,7 @@ func newNode(config Config) (n *node, err error) {
 }
 
 func (n *node) getEnvironment() driver.Environment {
-	return driver.Environment{Scheduler: systemScheduler{}, Network: network{n}, Record: n.record, Logger: n.Logger, ReportProblem: n.reportProblem}
+	return driver.Environment{Scheduler: n.scheduler, Network: network{n}, Record: n.record, Logger: n.Logger, ReportProblem: n.reportProblem}
 }
 
 func checkStoreCluster(store *seal.Store, expected wire.ClusterID) error {

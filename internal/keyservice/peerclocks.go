@@ -18,7 +18,8 @@ const maxSigningSkew = time.Second
 // is down still counts. The zero value is empty, and it is safe for concurrent use.
 type peerClockTable struct {
 	// origins maps a wire.NodeID to that peer's wall time at this process's monotonic time zero.
-	origins sync.Map
+	origins   sync.Map
+	scheduler systemScheduler
 }
 
 // recordTime takes the monotonic time sentAt of the probe, so that no estimate is too early.
@@ -34,7 +35,7 @@ func (t *peerClockTable) limitTime(view *state.View, own time.Time) time.Time {
 	var times []time.Time
 	for _, member := range view.Members {
 		if origin, isKnown := t.origins.Load(member.Node); isKnown {
-			times = append(times, origin.(time.Time).Add(systemScheduler{}.GetMonotonicTime()))
+			times = append(times, origin.(time.Time).Add(t.scheduler.GetMonotonicTime()))
 		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
@@ -47,12 +48,12 @@ func (t *peerClockTable) limitTime(view *state.View, own time.Time) time.Time {
 // getSigningTime implements erasure.Member.GetSigningTime. A receipt with a bare majority of
 // cosignatures gets the latest of their times, so only a clock that is ahead needs a correction.
 func (n *node) getSigningTime(view *state.View) (time.Time, error) {
-	if now := time.Now(); n.peerClocks.limitTime(view, now).Equal(now) {
+	if now := n.scheduler.GetWallTime(); n.peerClocks.limitTime(view, now).Equal(now) {
 		return now, nil
 	}
 	// Every clock may have stepped since the last probe.
 	if count := len(network{n}.ProbePeers(context.Background())); count < view.Majority()-1 {
 		return time.Time{}, fmt.Errorf("this node's clock seems to be ahead, and %d other key nodes told their time, expected %d", count, view.Majority()-1)
 	}
-	return n.peerClocks.limitTime(view, time.Now()), nil
+	return n.peerClocks.limitTime(view, n.scheduler.GetWallTime()), nil
 }

@@ -82,7 +82,7 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 // identifyNode returns a command that names the request's token only if the node has
 // proved nothing else: a member's signing key, its identity key, or its certificate.
 func (c leaderCall) identifyNode(request *keyapi.EnrollRequest) (*state.EnrollNode, error) {
-	use := &state.EnrollNode{Name: request.Node.Name, Role: request.Node.Role, Time: time.Now().UTC()}
+	use := &state.EnrollNode{Name: request.Node.Name, Role: request.Node.Role, Time: c.scheduler.GetWallTime().UTC()}
 	use.Process = state.NodeProcess{Address: request.Node.Address, CertificateKey: request.PublicKey}
 	isKnown := c.peer.Role == use.Role && c.peer.ID == request.Node.ID()
 	switch use.Role {
@@ -125,7 +125,7 @@ func validateToken(token pki.TokenRecord, now time.Time) error {
 func (c leaderCall) createToken(record pki.TokenRecord) (token pki.Token, err error) {
 	credentials, err := c.getCredentials()
 	if err == nil {
-		err = validateToken(record, time.Now())
+		err = validateToken(record, c.scheduler.GetWallTime())
 	}
 	if err != nil {
 		return token, err
@@ -137,7 +137,7 @@ func (c leaderCall) createToken(record pki.TokenRecord) (token pki.Token, err er
 			token.Settings.KeyNodes[index].Address = peer.Address
 		}
 	}
-	_, err = c.propose(c.ctx, &state.CreateToken{Token: record, Time: time.Now().UTC()})
+	_, err = c.propose(c.ctx, &state.CreateToken{Token: record, Time: c.scheduler.GetWallTime().UTC()})
 	return token, err
 }
 
@@ -146,7 +146,7 @@ func (c leaderCall) listTokens(struct{}) ([]pki.TokenRecord, error) {
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(slices.Clone(credentials.Tokens), func(token pki.TokenRecord) bool { return token.IsExpired(time.Now()) }), nil
+	return slices.DeleteFunc(slices.Clone(credentials.Tokens), func(token pki.TokenRecord) bool { return token.IsExpired(c.scheduler.GetWallTime()) }), nil
 }
 
 // commitRevocation returns nil once the key archive holds command, so that a
@@ -164,7 +164,7 @@ func (c leaderCall) commitRevocation(command state.Command) error {
 
 func (c leaderCall) revokeToken(id string) (struct{}, error) {
 	credentials := &c.state.View().Credentials
-	initialID := credentials.GetInitialKeyTokenID(time.Now())
+	initialID := credentials.GetInitialKeyTokenID(c.scheduler.GetWallTime())
 	// The state no longer describes a token whose revocation is repeated.
 	mayBeInitial := id == initialID || (initialID == "" && !credentials.HasToken(id))
 	err := c.verifyNotFound(c.commitRevocation(&state.RevokeToken{ID: id}))
@@ -201,6 +201,6 @@ func (c leaderCall) checkCandidateToken(signer receipt.Member) error {
 	if c.peer.TokenID == "" {
 		return fmt.Errorf("key node %s was replaced, and needs a join token to become a member again: %w", signer.Name, wire.ErrDenied)
 	}
-	use := state.EnrollNode{TokenID: c.peer.TokenID, Name: signer.Name, Role: wire.RoleKey, Time: time.Now()}
+	use := state.EnrollNode{TokenID: c.peer.TokenID, Name: signer.Name, Role: wire.RoleKey, Time: c.scheduler.GetWallTime()}
 	return use.Check(&view.Credentials)
 }

@@ -43,7 +43,7 @@ func (c leaderCall) releaseLease(request keyapi.LeaseRequest) (_ struct{}, err e
 }
 
 func (t *term) storeAccessKey(ctx context.Context, key wire.AccessKey) error {
-	command, err := accesskeys.BuildCreation(t.unlocked.SubjectKey(), key, time.Now())
+	command, err := accesskeys.BuildCreation(t.unlocked.SubjectKey(), key, t.scheduler.GetWallTime())
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (c leaderCall) checkAccessKey(accessKeyID string) (struct{}, error) {
 
 func (c leaderCall) listAccessKeys(struct{}) ([]keyapi.AccessKeyInfo, error) {
 	return mapUntilError(c.state.View().AccessKeys, func(stored state.AccessKey) (keyapi.AccessKeyInfo, error) {
-		count, err := c.state.CountErasuresToday(stored.Key.ID, time.Now().UnixMilli())
+		count, err := c.state.CountErasuresToday(stored.Key.ID, c.scheduler.GetWallTime().UnixMilli())
 		return keyapi.AccessKeyInfo{Key: stored.Key, CreatedAt: time.UnixMilli(stored.CreatedAtMillis).UTC(), ErasuresToday: count}, err
 	})
 }

@@ -4,19 +4,27 @@ import (
 	"context"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
-
-var processStart = keyapi.ReadBootClock()
 
 // systemScheduler implements driver.Scheduler. Its monotonic time includes a suspend,
 // which must end the leader's lease.
-type systemScheduler struct{}
+type systemScheduler struct {
+	clock *clock.Clock
+	// startedAt is the boot time at which the monotonic time was zero.
+	startedAt time.Duration
+}
 
-func (systemScheduler) GetWallTime() time.Time { return time.Now() }
+func newSystemScheduler(nodeClock *clock.Clock) systemScheduler {
+	return systemScheduler{clock: nodeClock, startedAt: nodeClock.ReadBootTime()}
+}
 
-func (systemScheduler) GetMonotonicTime() time.Duration { return keyapi.ReadBootClock() - processStart }
+func (s systemScheduler) GetWallTime() time.Time { return s.clock.Now() }
+
+func (s systemScheduler) GetMonotonicTime() time.Duration {
+	return s.clock.ReadBootTime() - s.startedAt
+}
 
 func (systemScheduler) Go(task func()) { go task() }
 

@@ -39,7 +39,7 @@ type term struct {
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {
 	t := &term{replica: r, logic: logic, ctx: logic.Context, state: logic.State, receiptSlots: newReceiptSlots(), electedAt: time.Now()}
 	t.archiver.initialize(t)
-	return t, pacing.NewEpochSchedule(systemScheduler{}, t.state.Tree().Shape())
+	return t, pacing.NewEpochSchedule(r.scheduler, t.state.Tree().Shape())
 }
 
 func (t *term) Start() bool {

@@ -67,7 +67,7 @@ func (o *storeOwner) answerProbe(_ context.Context, peer transport.Peer, reporte
 		running = r.logic
 	}
 	status := o.logic.DescribeSelf(running)
-	status.WallTimeMillis = time.Now().UnixMilli()
+	status.WallTimeMillis = o.scheduler.GetWallTime().UnixMilli()
 	if status.Watermark = o.watermarks.recordPosition(peer.ID, reported); reported != nil {
 		status.Bootstrap = nil // The peer runs a replica already.
 	}
@@ -86,7 +86,7 @@ func (n *node) probePeers(ctx context.Context, getWatermark func(wire.NodeID) *m
 		if peer.ID == n.Endpoint.ID() {
 			continue
 		}
-		watermark, sentAt := getWatermark(peer.ID), systemScheduler{}.GetMonotonicTime()
+		watermark, sentAt := getWatermark(peer.ID), n.scheduler.GetMonotonicTime()
 		calls.Go(func() {
 			status, err := transport.CallJSON[membership.PeerStatus](ctx, n.Endpoint.To(peer.ID), transport.LaneControl, methodProbe, watermark)
 			mutex.Lock()

@@ -152,6 +152,12 @@ type BackupJob struct {
 	Result BackupResult `json:"result"`
 }
 
+// CanceledJobError is the whole BackupJob.Error of a canceled job. It is stored and sent as a code, so it must not change.
+const CanceledJobError = "canceled by an administrator"
+
+// IsCanceled reports whether an administrator's request ended the job.
+func (j *BackupJob) IsCanceled() bool { return j.Error == CanceledJobError }
+
 // Backup describes a finished backup.
 type Backup struct {
 	ID        string    `json:"id"`

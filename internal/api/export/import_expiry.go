@@ -71,7 +71,7 @@ func (im *importer) getClusterTime(ctx context.Context) (time.Time, error) {
 	}
 	now, err := im.client.GetClusterTime()
 	if err != nil && !im.client.StoresRuleGenerations() {
-		return time.Now(), nil
+		return im.client.GetClock().Now(), nil
 	}
 	return now, err
 }
@@ -137,7 +137,7 @@ func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObj
 	if err != nil {
 		return false, err
 	}
-	now := min(clusterTime.Unix(), time.Now().Unix())
+	now := min(clusterTime.Unix(), im.client.GetClock().Now().Unix())
 	stored := im.newStoredRecords(object)
 	var records []storageapi.Record
 	for hasMore := true; hasMore; hasMore = stored.page.More {

@@ -29,7 +29,7 @@ type Client struct {
 
 // New returns a client of the key nodes in the directory of endpoint.
 func New(endpoint *transport.Endpoint) *Client {
-	c := &Client{leader: transport.NewLeaderClient(endpoint), credentials: endpoint.GetCredentials(), startedAt: keyapi.ReadBootClock()}
+	c := &Client{leader: transport.NewLeaderClient(endpoint), credentials: endpoint.GetCredentials(), startedAt: endpoint.GetClock().ReadBootTime()}
 	c.changes = transport.ForwardRequestIdentity(c.leader)
 	c.leasedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeysUnderLease))
 	c.confirmedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeys))

@@ -6,15 +6,19 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 var errNoClusterTime = fmt.Errorf("the controller has not reported the time of a majority of the key nodes: %w", wire.ErrUnavailable)
+
+// GetClock returns this node's clock.
+func (w *Watcher) GetClock() *clock.Clock { return w.config.Endpoint.GetClock() }
 
 // GetClusterTime returns a time that the clocks of a majority of the key nodes have reached, so
 // that no deletion depends on a minority of clocks. A static watcher returns the local time.
 func (w *Watcher) GetClusterTime() (time.Time, error) {
 	if w.client == nil {
-		return time.Now(), nil
+		return w.GetClock().Now(), nil
 	}
 	if now := w.clusterClock.GetTime(); !now.IsZero() {
 		return now, nil
@@ -37,7 +41,7 @@ func (w *Watcher) GetClockOffset(now time.Time) (time.Duration, error) {
 
 // CheckClock returns an error unless this node's wall clock is close to GetClusterTime.
 func (w *Watcher) CheckClock() error {
-	offset, err := w.GetClockOffset(time.Now())
+	offset, err := w.GetClockOffset(w.GetClock().Now())
 	if err != nil {
 		return err
 	}

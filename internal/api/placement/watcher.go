@@ -170,7 +170,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		request.Disk = w.config.Disk.GetHealth()
 	}
 	requestedAt := time.Now()
-	if offset, _ := w.GetClockOffset(requestedAt); wire.CheckClockOffset(offset) != nil {
+	if offset, _ := w.GetClockOffset(w.GetClock().Now()); wire.CheckClockOffset(offset) != nil {
 		request.ClockOffsetSeconds = int64(offset.Seconds())
 	}
 	update, err := transport.CallJSON[Update](ctx, w.client, lane, MethodFetchUpdate, request)

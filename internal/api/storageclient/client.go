@@ -17,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 const requestTimeout = 10 * time.Second
@@ -47,3 +48,6 @@ type Client struct {
 func New(endpoint *transport.Endpoint, watcher *placement.Watcher) *Client {
 	return &Client{endpoint: endpoint, placement: watcher, pacer: pacer{delayPerRequest: getDelayPerRequest(runtime.GOMAXPROCS(0))}}
 }
+
+// GetClock returns this node's clock.
+func (c *Client) GetClock() *clock.Clock { return c.endpoint.GetClock() }

@@ -60,3 +60,15 @@ func TestStorageIDsCoverEveryPartition(t *testing.T) {
 		t.Error("storage IDs do not map onto 10 equal ranges")
 	}
 }
+
+func TestOutOfOrderErrorSurvivesEncodingWithAnyText(t *testing.T) {
+	for class, expected := range map[error]int64{ErrOutOfOrder: 0, &OutOfOrderError{MinSigningTime: 1700}: 1700} {
+		decoded := NewDecoder(AppendError(nil, &remoteError{message: "reworded", class: class})).RemoteError()
+		if !errors.Is(decoded, ErrOutOfOrder) || !errors.Is(decoded, ErrStale) || GetMinSigningTime(decoded) != expected {
+			t.Errorf("decoded = %#v, expected ErrOutOfOrder with minimum signing time %d", decoded, expected)
+		}
+	}
+	if decoded := NewDecoder(AppendError(nil, ErrStale)).RemoteError(); errors.Is(decoded, ErrOutOfOrder) {
+		t.Error("ErrStale decodes as ErrOutOfOrder")
+	}
+}

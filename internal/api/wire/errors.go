@@ -48,6 +48,9 @@ const (
 	lostInBackupDetail = 1
 )
 
+// outOfOrderDetail plus OutOfOrderError.MinSigningTime marks an encoded ErrStale as ErrOutOfOrder.
+const outOfOrderDetail = 1
+
 // errorClasses is indexed by the encoded error code; append only.
 var errorClasses = []error{
 	nil, ErrNotLeader, ErrUnavailable, ErrOverloaded, ErrNotFound, ErrErased,
@@ -110,6 +113,8 @@ func AppendError(buffer []byte, err error) []byte {
 		detail = diskFullDetail
 	} else if errors.Is(errorClasses[code], ErrCorrupt) && errors.Is(err, ErrLostInBackup) {
 		detail = lostInBackupDetail
+	} else if errors.Is(errorClasses[code], ErrStale) && errors.Is(err, ErrOutOfOrder) {
+		detail = outOfOrderDetail + uint64(max(GetMinSigningTime(err), 0))
 	}
 	buffer = AppendUvarint(append(buffer, code), detail)
 	return AppendString(buffer, err.Error())
@@ -132,6 +137,10 @@ func (d *Decoder) RemoteError() error {
 		decoded.class = ErrDiskFull
 	case errors.Is(decoded.class, ErrCorrupt) && detail == lostInBackupDetail:
 		decoded.class = ErrLostInBackup
+	case errors.Is(decoded.class, ErrStale) && detail >= outOfOrderDetail:
+		decoded.class = &OutOfOrderError{MinSigningTime: int64(detail - outOfOrderDetail)}
+	case errors.Is(decoded.class, ErrStale):
+		decoded.class = decodeLegacyStaleError(message)
 	}
 	return decoded
 }

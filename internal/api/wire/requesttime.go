@@ -3,8 +3,6 @@ package wire
 import (
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 )
 
@@ -13,23 +11,27 @@ import (
 const maxRequestTimeLead = 5 * time.Second
 
 // ErrOutOfOrder refuses an attempt that may have been abandoned. A client that still waits repeats it.
+// errors.Is recognizes it across an RPC.
 var ErrOutOfOrder = fmt.Errorf("a later change came first, or the client's clock is behind; nothing was changed, so sign and send the request again: %w", ErrStale)
 
-// IsOutOfOrder also recognizes an ErrOutOfOrder from another node, of which only the class and the text arrive.
-func IsOutOfOrder(err error) bool {
-	return errors.Is(err, ErrStale) && strings.Contains(err.Error(), ErrOutOfOrder.Error())
+// OutOfOrderError is an ErrOutOfOrder that tells the client how to repeat the request.
+type OutOfOrderError struct {
+	// MinSigningTime is the earliest signing time, in Unix seconds, that passes the check. It is 0 if unknown.
+	MinSigningTime int64
 }
 
-// minSigningTimeLabel precedes the result of ParseMinSigningTime in the text of an error.
-const minSigningTimeLabel = "; minimum signing time "
+func (e *OutOfOrderError) Error() string {
+	return fmt.Sprintf("%v; minimum signing time %d s", ErrOutOfOrder, e.MinSigningTime)
+}
 
-// ParseMinSigningTime returns the signing time, in Unix seconds, that passes the CheckOrder which
-// returned err on any node. It returns 0 for other errors.
-func ParseMinSigningTime(err error) int64 {
-	_, suffix, _ := strings.Cut(err.Error(), minSigningTimeLabel)
-	digits, _, _ := strings.Cut(suffix, " ")
-	seconds, _ := strconv.ParseInt(digits, 10, 64)
-	return seconds
+func (e *OutOfOrderError) Unwrap() error { return ErrOutOfOrder }
+
+// GetMinSigningTime returns OutOfOrderError.MinSigningTime, or 0 for other errors.
+func GetMinSigningTime(err error) int64 {
+	if refusal, ok := errors.AsType[*OutOfOrderError](err); ok {
+		return refusal.MinSigningTime
+	}
+	return 0
 }
 
 // RequestTime orders an attempt of a request against conflicting requests.
@@ -47,7 +49,7 @@ func (t RequestTime) isAhead(nowMillis int64) bool {
 // CheckOrder fails with ErrOutOfOrder if t precedes latest, which is a result of AddRequest.
 func (t RequestTime) CheckOrder(latest RequestTime, nowMillis int64) error {
 	if !latest.isAhead(nowMillis) && (t.ReceivedAtMillis < latest.ReceivedAtMillis || t.SignedAtMillis < latest.SignedAtMillis) {
-		return fmt.Errorf("%w%s%d s", ErrOutOfOrder, minSigningTimeLabel, time.UnixMilli(latest.SignedAtMillis).Unix())
+		return &OutOfOrderError{MinSigningTime: time.UnixMilli(latest.SignedAtMillis).Unix()}
 	}
 	return nil
 }

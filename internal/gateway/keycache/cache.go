@@ -18,6 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 const shardCount = 64
@@ -76,7 +77,7 @@ type Statistics struct {
 // New returns an empty cache without a lease.
 func New(config Config) *Cache {
 	if config.ReadClock == nil {
-		config.ReadClock = keyapi.EstimateBootClock
+		config.ReadClock = (*clock.Clock)(nil).EstimateBootTime
 	}
 	cache := &Cache{config: config, seed: maphash.MakeSeed()}
 	cache.revocations.reset(0)

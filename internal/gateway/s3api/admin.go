@@ -183,7 +183,7 @@ func (x *exchange) getArrivalTime() time.Time {
 	}
 	const inputAgeErrorBound = 20 * time.Millisecond // The kernel counts in ticks of up to 10 ms.
 	inputAge := x.request.Control.GetInputAge() - inputAgeErrorBound
-	return x.receivedAt.Add(min(time.Since(x.receivedAt)-inputAge, 0))
+	return x.receivedAt.Add(min(time.Since(x.startedAt)-inputAge, 0))
 }
 
 // getSigningTime returns the value of AdminRequest.SignedAt.

@@ -101,7 +101,7 @@ func (x *exchange) authenticateLegacyURL() error {
 // getGrantTime returns Config.GetGrantTime as of the request's arrival.
 func (x *exchange) getGrantTime() time.Time {
 	if getTime := x.handler.config.GetGrantTime; getTime != nil {
-		return getTime().Add(-time.Since(x.receivedAt))
+		return getTime().Add(-time.Since(x.startedAt))
 	}
 	return x.receivedAt
 }

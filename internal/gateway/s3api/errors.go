@@ -128,7 +128,7 @@ func classifyError(err error) *Error {
 	if response, ok := errors.AsType[*Error](err); ok {
 		return response
 	}
-	if wire.IsOutOfOrder(err) {
+	if errors.Is(err, wire.ErrOutOfOrder) {
 		return &Error{http.StatusServiceUnavailable, adminapi.OutOfOrderCode, wire.ErrOutOfOrder.Error()}
 	}
 	for _, mapping := range errorMappings {

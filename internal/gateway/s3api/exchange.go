@@ -32,11 +32,13 @@ type exchange struct {
 
 type requestState struct {
 	target
-	ctx           context.Context
-	handler       *Handler
-	backend       Backend
-	request       *httpserver.Request
-	response      *httpserver.Response
+	ctx      context.Context
+	handler  *Handler
+	backend  Backend
+	request  *httpserver.Request
+	response *httpserver.Response
+	// startedAt measures durations. receivedAt is the same instant on the node's wall clock.
+	startedAt     time.Time
 	receivedAt    time.Time
 	operationName string
 	requestID     string
@@ -199,7 +201,7 @@ func (x *exchange) writeError(err error) {
 		x.handler.logFailure(x.operationName, strings.Clone(x.requestID), err)
 	}
 	if failure.Code == adminapi.OutOfOrderCode {
-		x.response.AddHeader(adminapi.MinSigningTimeHeader, strconv.FormatInt(max(wire.ParseMinSigningTime(err), x.receivedAt.Unix()), 10))
+		x.response.AddHeader(adminapi.MinSigningTimeHeader, strconv.FormatInt(max(wire.GetMinSigningTime(err), x.receivedAt.Unix()), 10))
 	}
 	switch x.operationName {
 	case assumeRoleOperationName:

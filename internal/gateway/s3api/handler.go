@@ -97,9 +97,10 @@ func delayCancellation(parent context.Context, delay time.Duration) context.Cont
 // ServeRequest implements httpserver.Handler.
 func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request, response *httpserver.Response) {
 	x, _ := h.exchanges.Get().(*exchange)
+	now := time.Now()
 	x.requestState = requestState{
 		ctx: ctx, handler: h, backend: h.config.Backend, request: request, response: response,
-		receivedAt: time.Now(), operationName: "Unknown",
+		startedAt: now, receivedAt: h.config.Clock.ToWallTime(now), operationName: "Unknown",
 	}
 	x.markMigration()
 	err := x.serveWithRecovery()
@@ -112,7 +113,7 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 		x.writeError(err)
 	}
 	x.retainResponseMemory()
-	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.receivedAt))
+	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.startedAt))
 	x.releaseResources()
 	h.exchanges.Put(x)
 	time.Sleep(h.refusals.RecordResponse(err != nil && classifyError(err) == errSlowDown))

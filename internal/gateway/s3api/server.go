@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 // Config configures Serve.
@@ -32,6 +33,8 @@ type Config struct {
 	TLSCertificateFile, TLSKeyFile string
 	// IsReady decides the answer of /readyz. Nil means always ready.
 	IsReady func() bool
+	// Clock gives the time at which a request is received.
+	Clock *clock.Clock
 	// GetGrantTime returns the time by which presigned URLs, forms and temporary credentials expire. Nil selects the local time.
 	GetGrantTime func() time.Time
 	// CheckWritable, unless it is nil, returns the error with which S3 operations other than reads are refused.
@@ -94,6 +97,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	limits := handler.config.Limits
 	serverConfig := httpserver.Config{
 		Handler:         handler,
+		Clock:           config.Clock,
 		Logger:          handler.config.Logger,
 		MaxConnections:  limits.MaxConnections,
 		ClientTimeout:   limits.ClientTimeout,

@@ -35,6 +35,7 @@ type Host struct {
 	nodeID wire.NodeID
 	// instanceID lets peers notice that the host was opened again.
 	instanceID       uint64
+	openedAt         time.Time
 	log              *wal.Log
 	workers          *workerPool
 	detector         *peerhealth.Detector
@@ -100,6 +101,7 @@ func newHost(config Config) *Host {
 		config:            config,
 		nodeID:            config.Endpoint.ID(),
 		instanceID:        rand.Uint64() | 1,
+		openedAt:          time.Now(),
 		workers:           newWorkerPool(),
 		pacer:             newCatchUpPacer(),
 		clock:             hostClock{requests: make(chan struct{}, 1)},

@@ -189,11 +189,9 @@ func (e groupEnvironment) isStopped(node wire.NodeID) bool {
 	return e.host.config.Endpoint.GetHealth(node).IsStopped(time.Now())
 }
 
-var processStartTime = time.Now()
+func (e groupEnvironment) getUptime() time.Duration { return time.Since(e.host.openedAt) }
 
-func (groupEnvironment) getUptime() time.Duration { return time.Since(processStartTime) }
-
-func (groupEnvironment) getWallTime() time.Time { return time.Now() }
+func (e groupEnvironment) getWallTime() time.Time { return e.host.config.Endpoint.GetClock().Now() }
 
 func (e groupEnvironment) startFetch(firstIndex uint64, slots []entrySlot) {
 	e.background.Go(func() {

@@ -22,6 +22,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 // Lane selects one of the connections to a peer, so that bulk transfers do not
@@ -58,6 +59,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// Dial defaults to NewTCPDialer(nil).
 	Dial DialFunc
+	// Clock is the result of Endpoint.GetClock.
+	Clock *clock.Clock
 	// PingTimeout is how long a peer may leave a ping unanswered before calls
 	// to it fail. It defaults to 300 ms.
 	PingTimeout time.Duration
@@ -106,6 +109,14 @@ func (e *Endpoint) ID() wire.NodeID { return e.config.Credentials.Identity().ID 
 
 // Role returns this node's role.
 func (e *Endpoint) Role() wire.Role { return e.config.Credentials.Identity().Role }
+
+// GetClock returns this node's clock, or the system's if e is nil.
+func (e *Endpoint) GetClock() *clock.Clock {
+	if e == nil {
+		return nil
+	}
+	return e.config.Clock
+}
 
 // GetHealth returns this process's knowledge of the health of node.
 func (e *Endpoint) GetHealth(node wire.NodeID) *peerhealth.Peer { return e.health.GetPeer(node) }

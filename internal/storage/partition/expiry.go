@@ -88,7 +88,8 @@ func (r *replica) expireIdleState(now time.Time) {
 
 // startLeaderWork finds the leader's open and dead uploads, and deletes expired records.
 func (r *replica) startLeaderWork(now time.Time, entryBudget int) {
-	report, err := r.partition.FindWork(r.ctx, engine.WorkRequest{Now: now, EntryBudget: entryBudget, HandleExpired: func(items []engine.Item) error {
+	wallTime := r.server.config.Endpoint.GetClock().ToWallTime(now)
+	report, err := r.partition.FindWork(r.ctx, engine.WorkRequest{Now: wallTime, EntryBudget: entryBudget, HandleExpired: func(items []engine.Item) error {
 		if r.isIncomplete() {
 			return nil // The holds of the users may not have been reapplied yet.
 		}

@@ -39,7 +39,7 @@ func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mu
 // before their rules were superseded. The others wait until a gateway has evaluated them again.
 func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) {
 	var histories storageapi.RuleHistories
-	passedSeconds := now.Unix()
+	passedSeconds := r.server.config.Endpoint.GetClock().ToWallTime(now).Unix()
 	if client := r.server.config.Client; client != nil {
 		if histories.Defaults, err = client.FetchDefaultRuleHistory(r.ctx, now); err != nil {
 			return err

@@ -101,7 +101,7 @@ func (r *replica) readFoundRecord(found *lookup, scratch *[]byte) (record storag
 		}
 		return record, err
 	}
-	if err := found.checkLostSpans(); err != nil {
+	if err := found.checkLostSpans(r.server.config.Endpoint.GetClock()); err != nil {
 		return record, err
 	}
 	return r.readRecord(&found.Item, true, scratch)

@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 // A gateway's commit can arrive long after the gateway read the clock and the default lifecycle
@@ -28,8 +29,8 @@ const (
 
 // storesDueDefault reports whether command stores a time from the default rules that may have
 // passed. Such a time would stand even if those rules have been replaced meanwhile.
-func storesDueDefault(command *storageapi.Command) bool {
-	return storesDefaultTime(command, func(*storageapi.Expiry) int64 { return time.Now().Add(wire.MaxClockOffset).Unix() })
+func storesDueDefault(command *storageapi.Command, nodeClock *clock.Clock) bool {
+	return storesDefaultTime(command, func(*storageapi.Expiry) int64 { return nodeClock.Now().Add(wire.MaxClockOffset).Unix() })
 }
 
 // storesDefaultTime reports whether command stores a time from the default rules that is not after the result of getLimit.
@@ -65,6 +66,7 @@ func isClientConfigChange(command *storageapi.Command) bool {
 
 // lifecycleState is what the leader knows just before it proposes a batch.
 type lifecycleState struct {
+	clock *clock.Clock
 	// defaults is the history of the default rules, if isConfirmed.
 	defaults    storageapi.RuleHistory
 	isConfirmed bool
@@ -114,7 +116,7 @@ func (s *Server) handleFetchDefaultsGeneration(_ context.Context, _ transport.Pe
 
 // fetchLifecycleState asks the controller for the defaults and the cluster time if needsUpdate is set.
 func (r *replica) fetchLifecycleState(needsUpdate bool) lifecycleState {
-	client, state := r.server.config.Client, lifecycleState{getConfig: r.partition.GetConfig}
+	client, state := r.server.config.Client, lifecycleState{clock: r.server.config.Endpoint.GetClock(), getConfig: r.partition.GetConfig}
 	if needsUpdate {
 		history, err := r.server.defaults.fetchHistory(r.ctx, client.FetchDefaultRuleHistory)
 		state.defaults, state.isConfirmed = history, err == nil
@@ -122,7 +124,7 @@ func (r *replica) fetchLifecycleState(needsUpdate bool) lifecycleState {
 	// With the earlier time, no single wrong clock prolongs a removed rule.
 	if clusterTime, err := client.GetClusterTime(); err == nil {
 		state.clusterTime = clusterTime
-		state.now = slices.MinFunc([]time.Time{clusterTime, time.Now()}, time.Time.Compare)
+		state.now = slices.MinFunc([]time.Time{clusterTime, state.clock.Now()}, time.Time.Compare)
 	}
 	return state
 }
@@ -153,7 +155,7 @@ func (s lifecycleState) amendBatch(payload []byte) []byte {
 // isTooLate reports whether command would undo an expiry, or apply default rules that have been replaced.
 func (s lifecycleState) isTooLate(command *storageapi.Command) bool {
 	isPastDeadline := len(command.Mutations) > 0 && storageapi.HasPassed(command.Deadline, s.clusterTime.Unix())
-	return isPastDeadline || s.hasMissedDefaults(command) || storesDueDefault(command) && storesDefaultTime(command, s.getReplacementTime)
+	return isPastDeadline || s.hasMissedDefaults(command) || storesDueDefault(command, s.clock) && storesDefaultTime(command, s.getReplacementTime)
 }
 
 // hasMissedDefaults reports whether the default rules have changed since command was planned, so that they may
@@ -175,7 +177,7 @@ func (s lifecycleState) hasMissedDefaults(command *storageapi.Command) bool {
 // Later times are harmless, because gateways evaluate them again. Unconfirmed rules may have been replaced just now.
 func (s lifecycleState) getReplacementTime(expiry *storageapi.Expiry) int64 {
 	if !s.isConfirmed {
-		return max(s.clusterTime.Unix(), time.Now().Unix()) + 1
+		return max(s.clusterTime.Unix(), s.clock.Now().Unix()) + 1
 	}
 	if index, _ := slices.BinarySearch(s.defaults, expiry.DefaultsGeneration+1); index < len(s.defaults) {
 		return storageapi.GetGenerationTime(s.defaults[index])

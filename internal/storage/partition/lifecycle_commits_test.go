@@ -116,7 +116,7 @@ func TestDelayedChangeIsDatedAtItsProposal(t *testing.T) {
 		mutation := storageapi.Mutation{Operation: test.operation, Key: newKey(0), Expiry: storageapi.Expiry{ChangedAtMillis: test.sent}}
 		commit := storageapi.Commit{User: newUser(1), IsInternal: test.isInternal, Mutations: []storageapi.Mutation{mutation}}
 		command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit}
-		batch, err := summarizeBatch(command.Append(storageapi.BatchHeader{}.Append(nil)))
+		batch, err := summarizeBatch(command.Append(storageapi.BatchHeader{}.Append(nil)), nil)
 		if expected := test.sent != test.expected; err != nil || server.needsAmendment(&batch) != expected {
 			t.Errorf("%s: summary = %+v, error = %v, expected needsAmendment = %t", name, batch, err, expected)
 		}

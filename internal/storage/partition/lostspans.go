@@ -3,17 +3,17 @@ package partition
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 // This file keeps a partition from denying the existence of a record or config in storageapi.Fill.LostSpans.
 // Readers get the spans before they read the index, because a restore removes a span after it has written the records.
 
 // checkLostSpans fails if the answer for a record depends on what the lost spans may hold.
-func (found *lookup) checkLostSpans() error {
+func (found *lookup) checkLostSpans(nodeClock *clock.Clock) error {
 	lostSpans := found.lostSpans
 	if len(lostSpans) == 0 {
 		return nil
@@ -21,7 +21,7 @@ func (found *lookup) checkLostSpans() error {
 	mayBeLost := found.Revision == 0 && lostSpans.Overlaps(storageapi.NewPrefixSpan(found.User, found.Key))
 	// After the grace period of the restore, the bucket's rules decide whether the record has expired.
 	needsLostRules := found.configRevision == 0 && lostSpans.Overlaps(storageapi.NewConfigSpan(found.User)) &&
-		storageapi.HasPassed(found.Expiry.NotBefore, time.Now().Add(wire.MaxClockOffset).Unix())
+		storageapi.HasPassed(found.Expiry.NotBefore, nodeClock.Now().Add(wire.MaxClockOffset).Unix())
 	if mayBeLost || needsLostRules {
 		return wire.ErrLostInBackup
 	}

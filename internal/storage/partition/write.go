@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 var batchDecoderPool = sync.Pool{New: func() any { return new(storageapi.BatchDecoder) }}
@@ -30,7 +31,7 @@ type batchSummary struct {
 	changedAtMillis int64
 }
 
-func summarizeBatch(payload []byte) (batchSummary, error) {
+func summarizeBatch(payload []byte, nodeClock *clock.Clock) (batchSummary, error) {
 	decoder := batchDecoderPool.Get().(*storageapi.BatchDecoder)
 	defer batchDecoderPool.Put(decoder)
 	decoder.Reset(payload)
@@ -40,7 +41,7 @@ func summarizeBatch(payload []byte) (batchSummary, error) {
 		summary.permittedRoles &= decoder.Command.GetPermittedRoles()
 		summary.hasOnlyPins = summary.hasOnlyPins && decoder.Command.Kind.IsPin()
 		summary.hasPut = summary.hasPut || decoder.Command.HasPut()
-		summary.storesDueDefault = summary.storesDueDefault || storesDueDefault(&decoder.Command)
+		summary.storesDueDefault = summary.storesDueDefault || storesDueDefault(&decoder.Command, nodeClock)
 		summary.changesConfig = summary.changesConfig || isClientConfigChange(&decoder.Command)
 		summary.deadline = storageapi.FindNextTime(0, summary.deadline, decoder.Command.Deadline)
 		for expiry := range listChangedExpiries(&decoder.Command) {
@@ -65,7 +66,7 @@ func (s *Server) handleDeletions(request transport.Request) {
 
 func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 	var r *replica
-	batch, err := summarizeBatch(request.Payload)
+	batch, err := summarizeBatch(request.Payload, s.config.Endpoint.GetClock())
 	if err == nil {
 		r, err = s.admitWrite(request, &batch, reservedBytes)
 	}
@@ -106,7 +107,7 @@ func (s *Server) mayHavePassed(deadline int64) bool {
 		return false
 	}
 	clusterTime, _ := s.config.Client.GetClusterTime() // It is zero after an error.
-	return deadline <= max(clusterTime.Unix(), time.Now().Unix())
+	return deadline <= max(clusterTime.Unix(), s.config.Endpoint.GetClock().Now().Unix())
 }
 
 func (s *Server) proposeAmendedBatch(request transport.Request, batch batchSummary) {

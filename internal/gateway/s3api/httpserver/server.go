@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 const (
@@ -32,6 +34,8 @@ const (
 
 // Config configures a Server. Only TLS, IsBusy and DrainDelay are optional.
 type Config struct {
+	// Clock gives the Date header.
+	Clock   *clock.Clock
 	Handler Handler
 	TLS     *tls.Config
 	Logger  *slog.Logger
@@ -80,7 +84,7 @@ func New(config Config) *Server {
 	return server
 }
 
-func (s *Server) updateDate() { s.date.Store(new(time.Now().UTC().Format(http.TimeFormat))) }
+func (s *Server) updateDate() { s.date.Store(new(s.config.Clock.Now().UTC().Format(http.TimeFormat))) }
 
 // CountConnections returns the number of open connections.
 func (s *Server) CountConnections() int {

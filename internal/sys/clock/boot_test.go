@@ -1,4 +1,4 @@
-package keyapi
+package clock
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ func TestEstimateStaysNearTheBootClock(t *testing.T) {
 	for _, anchorAge := range []time.Duration{time.Hour, -time.Hour} {
 		latestAnchor.Store(&clockAnchor{takenAt: time.Now().Round(0).Add(-anchorAge), bootTime: -2 * time.Hour})
 		for range 10_000 {
-			before, estimate, after := ReadBootClock(), EstimateBootClock(), ReadBootClock()
+			before, estimate, after := readSystemBootTime(), estimateSystemBootTime(), readSystemBootTime()
 			if estimate < before-maxExtrapolation || estimate > after+maxExtrapolation {
 				t.Fatalf("estimate = %s, expected %s to %s", estimate, before, after)
 			}
@@ -19,7 +19,7 @@ func TestEstimateStaysNearTheBootClock(t *testing.T) {
 }
 
 func BenchmarkBootClock(b *testing.B) {
-	for name, readClock := range map[string]func() time.Duration{"read": ReadBootClock, "estimate": EstimateBootClock} {
+	for name, readClock := range map[string]func() time.Duration{"read": readSystemBootTime, "estimate": estimateSystemBootTime} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				readClock()

@@ -1,4 +1,4 @@
-package keyapi
+package clock
 
 import (
 	"fmt"
@@ -19,9 +19,7 @@ type clockAnchor struct {
 
 var latestAnchor atomic.Pointer[clockAnchor]
 
-// ReadBootClock returns CLOCK_BOOTTIME, which measures leases and orders the
-// processes of a session.
-func ReadBootClock() time.Duration {
+func readSystemBootTime() time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
 		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
@@ -29,17 +27,17 @@ func ReadBootClock() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// EstimateBootClock returns ReadBootClock within maxExtrapolation, usually without a
+// estimateSystemBootTime returns readSystemBootTime within maxExtrapolation, usually without a
 // system call. A suspend stops the monotonic clock but advances the wall clock, so a
 // recent reading is reused only while both clocks say that it is recent.
-func EstimateBootClock() time.Duration {
+func estimateSystemBootTime() time.Duration {
 	now := time.Now()
 	if anchor := latestAnchor.Load(); anchor != nil {
 		if elapsed := now.Sub(anchor.takenAt); isRecent(elapsed) && isRecent(now.Round(0).Sub(anchor.takenAt)) {
 			return anchor.bootTime + elapsed
 		}
 	}
-	anchor := &clockAnchor{takenAt: now, bootTime: ReadBootClock()}
+	anchor := &clockAnchor{takenAt: now, bootTime: readSystemBootTime()}
 	latestAnchor.Store(anchor)
 	return anchor.bootTime
 }
