@@ -26,3 +26,13 @@ func (s *Store) CopySeed(id KeyID) []byte {
 	index, _ := s.findKey(id)
 	return s.records[index].encode()[secretOffset:checksumOffset]
 }
+
+// OpenLegacyTPM opens a store at the NV indexes of release 0.5.0.
+func OpenLegacyTPM(path string) (*Store, error) {
+	device, err := openTPMDevice(path)
+	if err != nil {
+		return nil, err
+	}
+	device.firstIndex = legacyFirstIndex
+	return Open(device)
+}

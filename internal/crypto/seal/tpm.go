@@ -20,13 +20,8 @@ import (
 	"github.com/harbornote/shredstore/receipt"
 )
 
-const (
-	// firstNVIndex is in the range that the TCG reserves for the TPM's owner.
-	firstNVIndex = 0x01353300
-
-	// maxTPMRetryCount delays of tpmBackoff take about 5 s.
-	maxTPMRetryCount = 9
-)
+// maxTPMRetryCount delays of tpmBackoff take about 5 s.
+const maxTPMRetryCount = 9
 
 var tpmBackoff = wait.Backoff{MinDelay: 10 * time.Millisecond, MaxDelay: 3 * time.Second}
 
@@ -43,6 +38,8 @@ type tpmDevice struct {
 	lockedFile *os.File
 	sleep      func(time.Duration)
 	isEmulator bool
+	// firstIndex is the NV index of slot 0.
+	firstIndex tpm2.TPMHandle
 	// endorsementKeyName is nil unless an emulator reported it.
 	endorsementKeyName []byte
 	// checksums are those that an emulator is expected to hold.
@@ -68,6 +65,9 @@ func openTPMStore(path string, isReadOnly bool) (*Store, error) {
 		if err := lockOrClose(device.lockedFile); err != nil {
 			return nil, err
 		}
+	}
+	if device.firstIndex, err = device.findFirstIndex(); err != nil {
+		return nil, errors.Join(fmt.Errorf("find seal store: %w", err), device.Close())
 	}
 	storeType := receipt.StoreTPM
 	if device.isEmulator {
@@ -134,14 +134,14 @@ func (d *tpmDevice) execute(command func() error) (err error) {
 
 // getNVHandle returns the handle of a slot. go-tpm requires a name, but a
 // password session does not use its value.
-func getNVHandle(index int) tpm2.AuthHandle {
-	handle := tpm2.TPMHandle(firstNVIndex + index)
+func (d *tpmDevice) getNVHandle(index int) tpm2.AuthHandle {
+	handle := d.firstIndex + tpm2.TPMHandle(index)
 	return tpm2.AuthHandle{Handle: handle, Name: tpm2.HandleName(handle), Auth: tpm2.PasswordAuth(nil)}
 }
 
 func (d *tpmDevice) readIndex(index int, data []byte) error {
 	return d.execute(func() error {
-		response, err := tpm2.NVRead{AuthHandle: getNVHandle(index), NVIndex: getNVHandle(index), Size: SlotBytes}.Execute(d.tpm)
+		response, err := tpm2.NVRead{AuthHandle: d.getNVHandle(index), NVIndex: d.getNVHandle(index), Size: SlotBytes}.Execute(d.tpm)
 		if err == nil {
 			copy(data, response.Data.Buffer)
 		}
@@ -177,7 +177,7 @@ func (d *tpmDevice) writeIndex(index int, data []byte) error {
 	switch {
 	case errors.Is(err, tpm2.TPMRCHandle):
 		if err := d.defineIndex(index); err != nil {
-			return fmt.Errorf("define NV index %#x: %w", firstNVIndex+index, err)
+			return fmt.Errorf("define NV index %#x: %w", uint32(d.getNVHandle(index).Handle), err)
 		}
 	case errors.Is(err, tpm2.TPMRCNVUninitialized):
 	case err != nil:
@@ -186,7 +186,7 @@ func (d *tpmDevice) writeIndex(index int, data []byte) error {
 		return nil
 	}
 	return d.execute(func() error {
-		handle := getNVHandle(index)
+		handle := d.getNVHandle(index)
 		_, err := tpm2.NVWrite{AuthHandle: handle, NVIndex: handle, Data: tpm2.TPM2BMaxNVBuffer{Buffer: data}}.Execute(d.tpm)
 		return err
 	})
@@ -194,9 +194,9 @@ func (d *tpmDevice) writeIndex(index int, data []byte) error {
 
 func (d *tpmDevice) defineIndex(index int) error {
 	public := tpm2.TPMSNVPublic{
-		NVIndex:    getNVHandle(index).Handle,
+		NVIndex:    d.getNVHandle(index).Handle,
 		NameAlg:    tpm2.TPMAlgSHA256,
-		Attributes: tpm2.TPMANV{NT: tpm2.TPMNTOrdinary, AuthRead: true, AuthWrite: true, NoDA: true, WriteAll: true},
+		Attributes: slotAttributes,
 		DataSize:   SlotBytes,
 	}
 	return d.execute(func() error {

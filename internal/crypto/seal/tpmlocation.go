@@ -26,7 +26,12 @@ func (d *tpmDevice) Locate(mayChangeMedium bool) (Device, error) {
 	if !mayChangeMedium {
 		return nil, errors.Join(fmt.Errorf("%w: the socket reaches another TPM", ErrDetached), err)
 	}
-	d.endorsementKeyName, d.checksums = name, checksums
+	firstIndex, err := d.findFirstIndex()
+	if err != nil {
+		return nil, err
+	}
+	d.firstIndex, d.endorsementKeyName = firstIndex, name
+	d.checksums, _ = d.readChecksums() // After an error, the next call compares the endorsement keys again.
 	return nil, errMediumChanged
 }
 
