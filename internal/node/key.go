@@ -33,6 +33,9 @@ type KeyOptions struct {
 	RoundInterval    time.Duration
 	RetainedLogBytes int64
 	CachedUserCount  int
+
+	// stopGuard is set by RunProcess.
+	stopGuard *stopGuard
 }
 
 // Validate checks that exactly one seal store is chosen.
@@ -79,6 +82,9 @@ func (n *instance) runKeyNode(ctx context.Context, disk *diskprobe.Monitor) erro
 		return err
 	}
 	defer store.Close()
+	if n.Key.stopGuard != nil {
+		n.Key.stopGuard.store.Store(store)
+	}
 	stopCredentials, err := n.startKeyCredentials(ctx, store)
 	if err != nil {
 		return err

@@ -16,11 +16,15 @@ const (
 )
 
 // RunProcess is Run for a caller that exits afterwards. It fails without waiting for Run
-// if the shutdown does not end, as when a system call blocks on a hung mount.
+// if the shutdown does not end, as when a system call blocks on a hung mount. A key node
+// starts its shutdown only once a restart would find its seal keys.
 func RunProcess(ctx context.Context, config Config) error {
 	timeout := defaultShutdownTimeout + config.Gateway.DrainDelay
 	if config.Token.Role == wire.RoleKey {
-		timeout = keyShutdownTimeout
+		timeout, config.Key.stopGuard = keyShutdownTimeout, &stopGuard{logger: config.Logger}
+		var cancel context.CancelFunc
+		ctx, cancel = config.Key.stopGuard.deferCancellation(ctx)
+		defer cancel()
 	}
 	return runWithShutdownTimeout(ctx, timeout, func() error { return Run(ctx, config) })
 }
