@@ -27,8 +27,9 @@ type recoverOptions struct {
 	dataDirectory string
 	sealStore     node.KeyOptions
 	isCheck       bool
-	allowsGap     bool
-	isJSON        bool
+	// config holds the flags that accept a risk.
+	config keyservice.RecoveryConfig
+	isJSON bool
 }
 
 func newRecoverCommand() *cobra.Command {
@@ -53,7 +54,9 @@ state in the temporary directory, checks this host's share, and deletes the stat
 	flags.StringVar(&options.tokenFile, "token-file", "", "the key nodes' join token, which names the backup repository")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "the key node's data directory, which must hold no replica")
 	flags.BoolVar(&options.isCheck, "check", false, "only check that this host could recover")
-	flags.BoolVar(&options.allowsGap, "allow-gap", false, "accept the loss of every change after a missing archive file")
+	flags.BoolVar(&options.config.AllowsGap, "allow-gap", false, "accept the loss of every change after a missing archive file")
+	flags.BoolVar(&options.config.AllowsRollback, "allow-rollback", false, "accept a repository that was rolled back; newer changes may be lost")
+	flags.BoolVar(&options.config.AllowsUnsigned, "allow-unsigned", false, "accept an archive whose signers this seal store does not know, as of release 0.2.0")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	addKeyArchiveFlag(flags, &options.keyArchive)
 	flags.AddFlagSet(newSealStoreFlags(&options.sealStore))
@@ -79,23 +82,31 @@ func (o *recoverOptions) run(command *cobra.Command) error {
 		run = o.checkRecovery
 	}
 	progress := console.NewProgressLine(command)
-	recovery, err := run(command, keyservice.RecoveryConfig{Settings: token.Settings, RestoreOptions: archive.RestoreOptions{
-		AllowsGap: o.allowsGap,
-		ReportProgress: func(doneBytes, totalBytes int64) {
-			progress.Update("Read %d of %d MiB of the key archive", doneBytes>>20, totalBytes>>20)
-		},
-	}})
-	progress.Clear()
-	if errors.Is(err, archive.ErrGap) {
-		return fmt.Errorf("%w; put the file back, or pass --allow-gap", err)
-	} else if err != nil {
-		return err
+	o.config.Settings = token.Settings
+	o.config.ReportProgress = func(doneBytes, totalBytes int64) {
+		progress.Update("Read %d of %d MiB of the key archive", doneBytes>>20, totalBytes>>20)
+	}
+	recovery, err := run(command, o.config)
+	if progress.Clear(); err != nil {
+		return addRecoveryAdvice(err)
 	}
 	if o.isJSON {
 		return printJSON(command, recovery)
 	}
 	o.printRecovery(command, recovery)
 	return nil
+}
+
+func addRecoveryAdvice(err error) error {
+	switch {
+	case errors.Is(err, archive.ErrGap):
+		return fmt.Errorf("%w; put the file back, or pass --allow-gap", err)
+	case errors.Is(err, archive.ErrRolledBack):
+		return fmt.Errorf("%w; mount the current repository or, if there is none, pass --allow-rollback", err)
+	case errors.Is(err, keyservice.ErrUnsigned):
+		return fmt.Errorf("%w; if you trust the repository, pass --allow-unsigned", err)
+	}
+	return err
 }
 
 func (o *recoverOptions) recoverDirectory(command *cobra.Command, config keyservice.RecoveryConfig) (keyservice.Recovery, error) {

@@ -102,6 +102,9 @@ func (a *archiver) writeArchive() error {
 	source := archive.Source{
 		State: a.term.state, Buffer: a.term.machine.unarchived, Sign: a.term.signArchiveFile, HasArchive: a.hadArchive,
 		ListVoters: func() []wire.ReplicaID { return a.term.logic.GetGroupStatus().Voters },
+		ReportUndeleted: func(fileCount int, err error) {
+			a.term.Logger.Warn("the key archive keeps files that a new base has replaced", "file_count", fileCount, "error", err)
+		},
 	}
 	writer, err := a.term.archive.OpenWriter(ctx, source)
 	if errors.Is(err, archive.ErrDiverged) {

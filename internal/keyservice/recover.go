@@ -20,6 +20,10 @@ import (
 
 var errNoArchive = fmt.Errorf("the token names no backup repository, and --key-archive is not given: %w", wire.ErrInvalid)
 
+// ErrUnsigned means that a recovery cannot authenticate the key archive.
+var ErrUnsigned = fmt.Errorf("the seal store has recorded no signers of the key archive, as in a cluster of release 0.2.0, "+
+	"so anybody who can write the repository may have changed the archive: %w", wire.ErrDenied)
+
 // ConfirmArchive accepts the key archive's repository as this host sees it, even if
 // it is empty or rolled back. It returns nil once the leader has written a new base
 // there. If ctx ends first, the confirmation stays in effect.
@@ -60,6 +64,8 @@ type RecoveryConfig struct {
 	SealStore *seal.Store
 	// DataDirectory must not hold a replica.
 	DataDirectory string
+	// AllowsUnsigned and AllowsRollback accept the archive instead of ErrUnsigned and archive.ErrRolledBack.
+	AllowsUnsigned, AllowsRollback bool
 	archive.RestoreOptions
 }
 
@@ -120,6 +126,12 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 	}
 	if err != nil {
 		return Recovery{}, err
+	}
+	if config.Pin == (seal.SignersPin{}) && !config.AllowsUnsigned {
+		return Recovery{}, ErrUnsigned
+	}
+	if restored.IsUnconfirmed && !config.AllowsRollback {
+		return Recovery{}, archive.ErrRolledBack
 	}
 	file, err := openRecordFile(config.DataDirectory, config.Settings, member.Signer.Name)
 	if err != nil && !isRecordAbsent(err) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -21,6 +23,7 @@ func (c *testCluster) removeDataDirectories(nodes ...*testNode) {
 func (c *testCluster) recoverNode(node *testNode) error {
 	_, err := Recover(c.ctx, RecoveryConfig{
 		Settings: c.settings, SealStore: c.openStore(node), DataDirectory: node.dataDirectory,
+		AllowsUnsigned: true, // A store records the signers up to a second after the cluster's creation.
 	})
 	return err
 }
@@ -130,4 +133,27 @@ func TestReceiptWaitsForTheArchive(t *testing.T) {
 	c.stopNodes(c.nodes...)
 	c.removeDataDirectories(c.nodes[0])
 	testutil.RequireNoError(t, c.recoverNode(c.nodes[0]))
+}
+
+func TestRecoveryRefusesARolledBackOrUnsignedArchive(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.waitForPins(c.nodes...)
+	c.stopNodes(c.nodes...)
+	c.removeDataDirectories(c.nodes...)
+	config := RecoveryConfig{Settings: c.settings, SealStore: c.openStore(c.nodes[0]), DataDirectory: c.nodes[0].dataDirectory}
+	flagPath := filepath.Join(c.settings.BackupRepository, "keys", c.settings.ClusterID.String(), "unconfirmed")
+	testutil.RequireNoError(t, os.WriteFile(flagPath, nil, 0o600))
+	_, err := Recover(c.ctx, config)
+	requireErrorClass(t, err, archive.ErrRolledBack)
+
+	config.AllowsRollback = true
+	testutil.RequireNoError(t, config.SealStore.PinSigners(seal.SignersPin{}))
+	_, err = Recover(c.ctx, config)
+	requireErrorClass(t, err, ErrUnsigned)
+
+	config.AllowsUnsigned = true
+	if recovery := testutil.RequireValue(Recover(c.ctx, config)); recovery.IsAuthenticated || !recovery.IsUnconfirmed {
+		t.Errorf("recovery = %+v, expected one that is neither authenticated nor confirmed", recovery)
+	}
 }

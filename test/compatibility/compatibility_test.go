@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -95,8 +96,17 @@ func checkRestoredCluster(f *fixture) {
 		harness.RequireNoError(f.t, os.RemoveAll(node.DataDirectory))
 	}
 	for _, node := range f.ListNodes(wire.RoleKey) {
-		f.RunCLI("key-service", "recover", "--token-file", filepath.Join(f.Directory, "tokens", "key.token"),
-			"--data-dir", node.DataDirectory, "--seal-store", "file", "--seal-dir", node.SealDirectory)
+		arguments := []string{
+			"key-service", "recover", "--token-file", filepath.Join(f.Directory, "tokens", "key.token"),
+			"--data-dir", node.DataDirectory, "--seal-store", "file", "--seal-dir", node.SealDirectory,
+		}
+		if isUnsigned := filepath.Base(f.t.Name()) < "0.3"; isUnsigned {
+			if result := f.TryCLI(arguments...); result.ExitCode != 1 || !strings.Contains(result.Stderr, "--allow-unsigned") {
+				f.t.Fatalf("recovery from an unsigned archive = %+v, expected a refusal that names --allow-unsigned", result)
+			}
+			arguments = append(arguments, "--allow-unsigned")
+		}
+		f.RunCLI(arguments...)
 	}
 	f.StartNodes(f.ListNodes(wire.AllRoles)...)
 	f.RunCLI("backup", "restore", f.expected.LastBackup.ID, "--all", "--yes")

@@ -41,7 +41,7 @@ func (w *Writer) NeedsBase() bool {
 }
 
 // WriteBase archives snapshot, which must not change, and then deletes the files
-// that it replaces. It calls pace for each part.
+// that it replaces, if the repository allows that. It calls pace for each part.
 func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace func(partBytes int)) error {
 	view, err := state.ReadView(snapshot)
 	if err != nil {
@@ -65,19 +65,26 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	w.advanceArchivedSequence()
 	w.mutex.Unlock()
 	if found.isDamaged && !isDamaged {
-		if err := w.archive.clearDamage(ctx); err != nil {
+		if err := w.archive.clearFlag(ctx, w.archive.getDamageName()); err != nil {
 			return err
 		}
 	}
-	if !w.IsOriginal() {
-		return nil
-	}
-	for _, replaced := range listReplaced(found.files, manifest, view.Archive) {
-		if err := w.archive.Repository.Delete(ctx, replaced.getName(w.archive.Cluster)); err != nil {
-			return err
-		}
+	if w.IsOriginal() {
+		w.deleteFiles(ctx, listReplaced(found.files, manifest, view.Archive))
 	}
 	return nil
+}
+
+// deleteFiles stops at the first failure. The remaining files only take space, and the next base tries again.
+func (w *Writer) deleteFiles(ctx context.Context, files []file) {
+	for index, replaced := range files {
+		if err := w.archive.Repository.Delete(ctx, replaced.getName(w.archive.Cluster)); err != nil {
+			if w.source.ReportUndeleted != nil {
+				w.source.ReportUndeleted(len(files)-index, err)
+			}
+			return
+		}
+	}
 }
 
 // writeParts returns once no part is being written. Their order does not matter, because
@@ -126,11 +133,11 @@ func (w *Writer) completeBase(ctx context.Context, manifest file) (found listing
 	if err != nil || !w.isConfirming {
 		return found, err
 	}
-	if err := w.archive.Repository.Delete(ctx, w.archive.getUnconfirmedName()); err != nil {
+	if err := w.archive.clearFlag(ctx, w.archive.getUnconfirmedName()); err != nil {
 		return found, err
 	}
 	found.isUnconfirmed = false
-	return found, w.archive.Repository.Delete(ctx, w.archive.getConfirmationName())
+	return found, w.archive.clearFlag(ctx, w.archive.getConfirmationName())
 }
 
 // listReplaced returns the files whose every command the base of manifest holds. An

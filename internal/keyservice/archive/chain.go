@@ -77,7 +77,13 @@ func (a Archive) listFiles(ctx context.Context) (found listing, err error) {
 			found.segmentBytes += stored.SizeBytes
 		}
 	}
-	return found, nil
+	if found.isUnconfirmed {
+		found.isUnconfirmed, err = a.readFlag(ctx, a.getUnconfirmedName())
+	}
+	if found.hasConfirmation && err == nil {
+		found.hasConfirmation, err = a.HasConfirmation(ctx)
+	}
+	return found, err
 }
 
 // findUnusedFile returns the earliest file with changes that the chain lacks, if any.

@@ -16,23 +16,12 @@ const firstReadTimeout, secondReadTimeout = 10 * time.Second, 30 * time.Second
 // getDamageName names the file that tells later writers that the archive needs a new base.
 func (a Archive) getDamageName() string { return getClusterPrefix(a.Cluster) + "damaged" }
 
-// repairNote replaces the content of the file of getDamageName in a repository that refuses its deletion.
-const repairNote = "A new base has replaced the damaged file.\n"
-
-// clearDamage reverts recordDamage for later writers.
-func (a Archive) clearDamage(ctx context.Context) error {
-	if a.Repository.Delete(ctx, a.getDamageName()) == nil {
-		return nil
-	}
-	return a.Repository.Put(ctx, a.getDamageName(), []byte(repairNote))
-}
-
-// hasRepairNote returns false after a read error, so that the caller writes a new base.
-func (a Archive) hasRepairNote(ctx context.Context) bool {
+// hasDamageFlag returns true after a read error, so that the caller writes a new base.
+func (a Archive) hasDamageFlag(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, firstReadTimeout)
 	defer cancel()
-	content, err := a.Repository.Get(ctx, a.getDamageName())
-	return err == nil && string(content) == repairNote
+	isSet, err := a.readFlag(ctx, a.getDamageName())
+	return isSet || err != nil
 }
 
 // classifyRead fails with wire.ErrCorrupt if read fails before and after the repository has answered

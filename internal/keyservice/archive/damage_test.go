@@ -96,7 +96,7 @@ func TestRepairedArchiveIsReliedOnIfDeletionsFail(t *testing.T) {
 		leader.scrubArchive()
 		testutil.RequireNoError(t, leader.openWriter())
 		leader.requireArchivedSequence(0)
-		testutil.RequireError(t, leader.writer.WriteBase(t.Context(), leader.store, func(int) {}), syscall.EACCES)
+		leader.writeBase()
 		testutil.RequireNoError(t, leader.openWriter())
 		leader.requireArchivedSequence(6)
 		requireRestoredSequence(t, leader.archive, 6)

@@ -39,11 +39,7 @@ func (a Archive) Confirm(ctx context.Context) error {
 
 // HasConfirmation reports whether the leader has yet to complete a call of Confirm.
 func (a Archive) HasConfirmation(ctx context.Context) (bool, error) {
-	_, err := a.Repository.Get(ctx, a.getConfirmationName())
-	if errors.Is(err, wire.ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
+	return a.readFlag(ctx, a.getConfirmationName())
 }
 
 // Source is the history that a Writer archives.
@@ -57,6 +53,8 @@ type Source struct {
 	// HasArchive means that the archive exists even if State has no record of it, as
 	// in a cluster that an earlier release created.
 	HasArchive bool
+	// ReportUndeleted, if set, learns that a base could not delete the files that it replaces.
+	ReportUndeleted func(fileCount int, err error)
 }
 
 // getExpectedSequence returns a sequence that the archive is known to have held. It
@@ -149,7 +147,7 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 	w := &Writer{
 		archive: a, source: source, incarnation: view.Incarnation, tail: found.latest,
 		isUnconfirmed: found.isUnconfirmed, isConfirming: found.hasConfirmation, isCopy: isCopy,
-		isDamaged: found.isDamaged && !a.hasRepairNote(ctx),
+		isDamaged: found.isDamaged && a.hasDamageFlag(ctx),
 	}
 	if found.manifest.incarnation == view.Incarnation {
 		w.baseSequence, w.baseBytes = found.manifest.end.Sequence, found.baseBytes

@@ -19,6 +19,9 @@ const maxFetchCount = 32
 // ErrGap means that the archive has files that follow a missing one.
 var ErrGap = fmt.Errorf("the key archive has a gap: %w", wire.ErrNotFound)
 
+// ErrRolledBack means that the repository lacks files that it once held.
+var ErrRolledBack = fmt.Errorf("the repository was rolled back, so a newer key archive may exist: %w", wire.ErrStale)
+
 // RestoreOptions configure Restore.
 type RestoreOptions struct {
 	// AllowsGap accepts the state before a missing file, instead of ErrGap.

@@ -1,0 +1,27 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// A flag is a file whose existence says something about the archive. In a repository that refuses
+// deletions, this content clears it. Release 0.5.0 wrote the same text into the flag for damage.
+const clearedFlagContent = "A new base has replaced the damaged file.\n"
+
+func (a Archive) readFlag(ctx context.Context, name string) (isSet bool, _ error) {
+	content, err := a.Repository.Get(ctx, name)
+	if errors.Is(err, wire.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && string(content) != clearedFlagContent, err
+}
+
+func (a Archive) clearFlag(ctx context.Context, name string) error {
+	if a.Repository.Delete(ctx, name) == nil {
+		return nil
+	}
+	return a.Repository.Put(ctx, name, []byte(clearedFlagContent))
+}
