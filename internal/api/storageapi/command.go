@@ -97,6 +97,8 @@ const (
 	commitIgnoreConfigFlag byte = 1 << iota
 	commitInternalFlag
 	commitDeadlineFlag
+	// commitExpiryFlag announces IsExpiry, ChecksDefaults and DefaultsGeneration.
+	commitExpiryFlag
 	// commitFlagLimit exceeds every valid set of flags.
 	commitFlagLimit
 )
@@ -111,12 +113,18 @@ func (c *Commit) encodeFlags() (flags byte) {
 	if c.Deadline != 0 {
 		flags |= commitDeadlineFlag
 	}
+	if c.IsExpiry || c.ChecksDefaults {
+		flags |= commitExpiryFlag
+	}
 	return flags
 }
 
 func (c *Command) appendCommit(buffer []byte) []byte {
 	if buffer = append(buffer, c.encodeFlags()); c.Deadline != 0 {
 		buffer = wire.AppendUvarint(buffer, uint64(c.Deadline))
+	}
+	if c.IsExpiry || c.ChecksDefaults {
+		buffer = wire.AppendUvarint(wire.AppendBool(wire.AppendBool(buffer, c.IsExpiry), c.ChecksDefaults), uint64(c.DefaultsGeneration))
 	}
 	buffer = wire.AppendUvarint(buffer, c.ConfigRevision)
 	buffer = wire.AppendUvarint(wire.AppendBytes(buffer, c.NewConfig), uint64(len(c.Conditions)))
@@ -235,6 +243,9 @@ func (c *Command) decodeCommit(decoder *wire.Decoder, flags byte) {
 	c.IgnoreConfig, c.IsInternal = flags&commitIgnoreConfigFlag != 0, flags&commitInternalFlag != 0
 	if flags&commitDeadlineFlag != 0 {
 		c.Deadline = int64(decoder.Uvarint())
+	}
+	if flags&commitExpiryFlag != 0 {
+		c.IsExpiry, c.ChecksDefaults, c.DefaultsGeneration = decoder.Bool(), decoder.Bool(), int64(decoder.Uvarint())
 	}
 	c.ConfigRevision, c.NewConfig = decoder.Uvarint(), decoder.Bytes()
 	for range decoder.Count(minConditionBytes) {

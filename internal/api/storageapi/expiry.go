@@ -1,12 +1,6 @@
 package storageapi
 
 import (
-	"math"
-	"slices"
-	"strconv"
-	"strings"
-	"time"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -24,17 +18,25 @@ const (
 	SourceFixed
 )
 
-// Expiry is what lifecycle rules have decided about a record. Its times are Unix times in
+// DueAtOnce is a time that has passed by every clock.
+const DueAtOnce = 1
+
+// Expiry tells storage nodes when to propose the expiry of a record. Its times are Unix times in
 // seconds, and zero means never. Every field but At needs wire.ClusterVersion3.
 type Expiry struct {
-	// At is when the record ceases to exist. Storage nodes delete it later.
+	// At is when the record is due for deletion.
 	At int64
-	// MarkerAt is when a current version becomes noncurrent, below an implicit delete marker.
+	// MarkerAt is when a current version is due to become noncurrent below a delete marker, which only a gateway can write.
 	MarkerAt int64
-	// ValueAt is when the version below that marker ceases to exist. Storage nodes later
-	// drop the record's Value and Blobs, and set HasNoValue.
+	// ValueAt is when the version below that marker is due. Storage nodes then drop the record's
+	// Value and Blobs, and set HasNoValue. From then on the record stands only for the marker.
 	ValueAt    int64
 	HasNoValue bool
+	// IsMarker means that At applies only while the object has no noncurrent version. It needs IsHint.
+	IsMarker bool
+	// IsHint means that the times are void once their rules have been replaced. It needs wire.ClusterVersion5.
+	// Without it, a time stands if it passed before that, because release 0.5.0 hid the version from then on.
+	IsHint bool
 	// NotBefore is the earliest time that any rules may give a restored record.
 	NotBefore int64
 
@@ -45,7 +47,7 @@ type Expiry struct {
 	// times hold only up to then.
 	SupersededAt int64
 	// ChangedAtMillis is the cluster time, in Unix milliseconds, of the last write or tag change, or zero if that
-	// is unknown. Rules that had ended by then do not apply. It needs wire.ClusterVersion4.
+	// is unknown. No expiry is dated earlier. It needs wire.ClusterVersion4.
 	ChangedAtMillis int64
 	// PayloadRevision is zero unless an internal commit has followed the last change by a client.
 	// See Record.GetChangeRevision. Reads do not return it.
@@ -54,6 +56,18 @@ type Expiry struct {
 
 // HasTimes reports whether anything ever expires.
 func (e *Expiry) HasTimes() bool { return e.At != 0 || e.MarkerAt != 0 || e.ValueAt != 0 }
+
+// GetFirstTime returns the earliest of the times, or zero.
+func (e *Expiry) GetFirstTime() int64 { return FindNextTime(0, e.At, e.MarkerAt, e.ValueAt) }
+
+// GetFixedTimes returns e with only those of its times that no rules can change.
+func (e *Expiry) GetFixedTimes() Expiry {
+	fixed := *e
+	if e.Source != SourceFixed {
+		fixed.ClearTimesAfter(e.SupersededAt)
+	}
+	return fixed
+}
 
 // HasPassed reports whether expiresAt, which is zero for never, is at or before now.
 func HasPassed(expiresAt, now int64) bool { return expiresAt != 0 && expiresAt <= now }
@@ -92,9 +106,10 @@ func (e *Expiry) GetDueTime() int64 {
 	return e.At
 }
 
-// FindDueOperation returns the operation that frees what had expired at limit, if any.
+// FindDueOperation returns the operation that frees what is due at limit, if any. With
+// IsMarker, the caller of OperationDelete must require the absence of noncurrent versions.
 func (e *Expiry) FindDueOperation(limit int64) (operation Operation, isDue bool) {
-	if HasPassed(e.At, limit) {
+	if hasValueBelowMarker := e.IsMarker && e.MarkerAt != 0 && !e.HasNoValue; HasPassed(e.At, limit) && !hasValueBelowMarker {
 		return OperationDelete, true
 	}
 	return OperationDropValue, HasPassed(e.GetDueTime(), limit)
@@ -108,6 +123,8 @@ const extendedExpiryCode = 127
 const (
 	expiryNoValueFlag byte = 1 << iota
 	expiryChangeTimeFlag
+	expiryHintFlag
+	expiryMarkerFlag
 )
 
 func (e *Expiry) encodeFlags() (flags byte) {
@@ -116,6 +133,12 @@ func (e *Expiry) encodeFlags() (flags byte) {
 	}
 	if e.ChangedAtMillis != 0 {
 		flags |= expiryChangeTimeFlag
+	}
+	if e.IsHint {
+		flags |= expiryHintFlag
+	}
+	if e.IsMarker {
+		flags |= expiryMarkerFlag
 	}
 	return flags
 }
@@ -145,8 +168,9 @@ func DecodeExpiry(decoder *wire.Decoder) (expiry Expiry) {
 		return expiry
 	}
 	expiry.Source = RuleSource(decoder.Byte())
-	flags := decoder.Flags(expiryNoValueFlag | expiryChangeTimeFlag)
+	flags := decoder.Flags(expiryNoValueFlag | expiryChangeTimeFlag | expiryHintFlag | expiryMarkerFlag)
 	expiry.HasNoValue = flags&expiryNoValueFlag != 0
+	expiry.IsHint, expiry.IsMarker = flags&expiryHintFlag != 0, flags&expiryMarkerFlag != 0
 	for _, field := range expiry.listTimes() {
 		*field = int64(decoder.Uvarint())
 	}
@@ -154,144 +178,4 @@ func DecodeExpiry(decoder *wire.Decoder) (expiry Expiry) {
 		expiry.ChangedAtMillis = int64(decoder.Uvarint())
 	}
 	return expiry
-}
-
-const (
-	// NotSuperseded is the time of supersession of the rules that are in effect.
-	NotSuperseded int64 = math.MaxInt64
-
-	maxGenerationCount = 64
-	// maxPropagationSeconds bounds how long a node that serves requests can be unaware of
-	// a generation. An older one that it does not know was lost in a recovery.
-	maxPropagationSeconds = 60
-)
-
-// RuleHistory lists the recent generations of a set of lifecycle rules in ascending order.
-// A generation is the Unix time in milliseconds at which the rules were set, and the first ever is
-// zero. The empty history has only that one.
-type RuleHistory []int64
-
-// GetGeneration returns the generation in effect.
-func (h RuleHistory) GetGeneration() int64 {
-	if len(h) == 0 {
-		return 0
-	}
-	return h[len(h)-1]
-}
-
-// AddGeneration returns the history after a change of the rules at now.
-func (h RuleHistory) AddGeneration(now time.Time) RuleHistory {
-	if len(h) == 0 {
-		h = RuleHistory{0}
-	}
-	kept := h[max(len(h)+1-maxGenerationCount, 0):]
-	return append(slices.Clone(kept), max(now.UnixMilli(), h.GetGeneration()+1))
-}
-
-// CanAddGeneration reports whether another generation, and then one more for the removal of all rules, would
-// drop only generations that no record names. No complete pass has followed the last unappliedCount changes.
-// If there are few enough of those, RuleHistories.AreNearlyFull was true for the last pass.
-func (h RuleHistory) CanAddGeneration(unappliedCount int) bool {
-	const addedCount = 2
-	return len(h)+addedCount <= maxGenerationCount || unappliedCount+addedCount < maxGenerationCount/2
-}
-
-// PostponeNewGeneration returns h, in which a generation after those of previous starts no earlier than the second of now.
-// That prolongs the previous rules, so it ignores a delay of over wire.MaxClockOffset, which suggests a wrong clock.
-func (h RuleHistory) PostponeNewGeneration(previous RuleHistory, now time.Time) RuleHistory {
-	delay := time.Duration(now.Unix()-GetGenerationTime(h.GetGeneration())) * time.Second
-	if h.GetGeneration() <= previous.GetGeneration() || delay <= 0 || delay > wire.MaxClockOffset {
-		return h
-	}
-	return append(slices.Clone(h[:len(h)-1]), now.UnixMilli())
-}
-
-// getSupersededAt returns the start of generation if that is unknown, so that no later time holds.
-func (h RuleHistory) getSupersededAt(generation, now int64) int64 {
-	current := h.GetGeneration()
-	if generation == current || generation > current && now < GetGenerationTime(generation)+maxPropagationSeconds {
-		return NotSuperseded
-	}
-	if index, isKnown := slices.BinarySearch(h, generation); isKnown {
-		return GetGenerationTime(h[index+1])
-	}
-	return GetGenerationTime(generation)
-}
-
-// GetGenerationTime returns the Unix time in seconds at which generation began.
-func GetGenerationTime(generation int64) int64 { return time.UnixMilli(generation).Unix() }
-
-// String returns the generations, separated by spaces.
-func (h RuleHistory) String() string {
-	texts := make([]string, len(h))
-	for index, generation := range h {
-		texts[index] = strconv.FormatInt(generation, 10)
-	}
-	return strings.Join(texts, " ")
-}
-
-// ParseRuleHistory reads the output of RuleHistory.String.
-func ParseRuleHistory(text string) (history RuleHistory, _ error) {
-	for field := range strings.FieldsSeq(text) {
-		generation, err := strconv.ParseInt(field, 10, 64)
-		if err != nil {
-			return nil, err
-		}
-		history = append(history, generation)
-	}
-	return history, nil
-}
-
-// RuleHistories are the two histories that concern one user.
-type RuleHistories struct{ Bucket, Defaults RuleHistory }
-
-// AreNearlyFull reports whether further changes will soon drop a generation, whose passed times then no longer stand.
-func (h RuleHistories) AreNearlyFull() bool {
-	return max(len(h.Bucket), len(h.Defaults)) > maxGenerationCount/2
-}
-
-// GetSupersededAt returns when the rules that expiry names were replaced, or NotSuperseded.
-// Its times up to then hold for good. A gateway must evaluate the later ones again.
-func (h RuleHistories) GetSupersededAt(expiry *Expiry, now int64) int64 {
-	switch {
-	case expiry.Source == SourceFixed:
-		return NotSuperseded
-	case expiry.SupersededAt != 0:
-		return expiry.SupersededAt
-	}
-	supersededAt := h.Bucket.getSupersededAt(expiry.BucketGeneration, now)
-	if expiry.Source == SourceBucketRules {
-		return supersededAt
-	}
-	return min(supersededAt, h.Defaults.getSupersededAt(expiry.DefaultsGeneration, now))
-}
-
-// FindDueOperation is Expiry.FindDueOperation for the times that hold at now.
-func (h RuleHistories) FindDueOperation(expiry *Expiry, now int64) (operation Operation, isDue bool) {
-	return expiry.FindDueOperation(min(now, h.GetSupersededAt(expiry, now)))
-}
-
-// JoinConfig returns the value of a UserConfig. It starts with the history of the bucket's
-// rules, which storage nodes must be able to read. No ciphertext starts with a zero byte.
-func JoinConfig(history RuleHistory, ciphertext []byte) []byte {
-	if len(history) == 0 {
-		return ciphertext
-	}
-	value := wire.AppendUvarint([]byte{0}, uint64(len(history)))
-	for _, generation := range history {
-		value = wire.AppendUvarint(value, uint64(generation))
-	}
-	return append(value, ciphertext...)
-}
-
-// SplitConfig is the inverse of JoinConfig.
-func SplitConfig(value []byte) (history RuleHistory, ciphertext []byte, _ error) {
-	if len(value) == 0 || value[0] != 0 {
-		return nil, value, nil
-	}
-	decoder := wire.NewDecoder(value[1:])
-	for range decoder.Count(1) {
-		history = append(history, int64(decoder.Uvarint()))
-	}
-	return history, value[1+decoder.Offset():], decoder.Err()
 }

@@ -78,6 +78,8 @@ const (
 	StatusWrongRange
 	// StatusAwaitingRestore stands for ErrAwaitingRestore.
 	StatusAwaitingRestore
+	// StatusDefaultsDiffer stands for ErrDefaultsDiffer.
+	StatusDefaultsDiffer
 )
 
 // AppendPartition encodes the start of a request.

@@ -153,8 +153,13 @@ type Commit struct {
 	// deletion that it writes gets the Expiry.PayloadRevision of its mutation or, if that is zero, keeps its
 	// Record.GetChangeRevision. It needs wire.ClusterVersion4.
 	IsInternal bool
+	// IsExpiry marks a gateway's commit of an expiry. In a re-created or recovered partition it retains what it
+	// replaces, as a hold does. With ChecksDefaults it fails with ErrDefaultsDiffer unless DefaultsGeneration is
+	// the partition's generation of the default lifecycle rules. All three need wire.ClusterVersion5.
+	IsExpiry, ChecksDefaults bool
+	DefaultsGeneration       int64
 	// Deadline, unless zero, is the Unix time at which a record that the caller has read expires. From that cluster
-	// time on, the leader makes a condition of a gateway's commit fail. It needs wire.ClusterVersion4.
+	// time on, the leader makes a condition of a gateway's commit fail. It is used only at wire.ClusterVersion4.
 	Deadline int64
 	// NewConfig replaces the user's config unless it is empty.
 	NewConfig  []byte

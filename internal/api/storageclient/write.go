@@ -102,6 +102,8 @@ func convertStatus(status storageapi.Status) error {
 		return storageapi.ErrBlobUnavailable
 	case storageapi.StatusAwaitingRestore:
 		return storageapi.ErrAwaitingRestore
+	case storageapi.StatusDefaultsDiffer:
+		return storageapi.ErrDefaultsDiffer
 	case storageapi.StatusNotFound:
 		return wire.ErrNotFound
 	case storageapi.StatusTooManyUploads:

@@ -51,6 +51,8 @@ type State struct {
 	RecordsDeletions bool
 	// TimeMillis is the time of the last dated batch, in Unix milliseconds. See AdvanceTime.
 	TimeMillis int64
+	// DefaultsGeneration is the highest argument of storageapi.CommandSetDefaultsGeneration.
+	DefaultsGeneration int64
 	// EvictionIndex is the highest EntryIndex of a forgotten session.
 	EvictionIndex  uint64
 	Sessions       map[uint64]BatchOutcome

@@ -13,6 +13,8 @@ const (
 	extensionRecordsDeletions byte = 1
 	// extensionTime has State.TimeMillis, and each session's that has one. It needs wire.ClusterVersion5.
 	extensionTime byte = 2
+	// extensionDefaults has State.DefaultsGeneration. It needs wire.ClusterVersion5.
+	extensionDefaults byte = 3
 )
 
 func (s *State) encodeExtensions(buffer []byte) []byte {
@@ -21,6 +23,9 @@ func (s *State) encodeExtensions(buffer []byte) []byte {
 	}
 	if s.TimeMillis != 0 {
 		buffer = s.encodeTime(append(buffer, extensionTime))
+	}
+	if s.DefaultsGeneration != 0 {
+		buffer = wire.AppendUvarint(append(buffer, extensionDefaults), uint64(s.DefaultsGeneration))
 	}
 	return buffer
 }
@@ -32,6 +37,8 @@ func (s *State) decodeExtensions(decoder *wire.Decoder) error {
 			s.RecordsDeletions = true
 		case extensionTime:
 			s.decodeTime(decoder)
+		case extensionDefaults:
+			s.DefaultsGeneration = int64(decoder.Uvarint())
 		default:
 			return fmt.Errorf("replica state has the unknown extension %d: %w", tag, wire.ErrCorrupt)
 		}

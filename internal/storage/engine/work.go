@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -82,6 +83,9 @@ func (w *workTracker) addHints(changes *writeBuffer) {
 		}
 		if section(change.key[0]) == sectionRecords && entry.decode(change.value) == nil && len(entry.Blobs) == 0 {
 			hint.dueAt, hint.keyHash = entry.getDueTime(), hashRecordKey(change.key[userKeyBytes:])
+			if _, isNoncurrent := storageapi.ParseNoncurrentKey(change.key[userKeyBytes:]); isNoncurrent && entry.Deleted {
+				hint.dueAt = 0 // The object's delete marker may be due now.
+			}
 		}
 		w.hints = append(w.hints, hint)
 	}

@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -58,6 +60,8 @@ type workSearch struct {
 	report          WorkReport
 	expired         []Item
 	deadUploadCount int
+	// dueMarker, unless nil, is a delete marker that is due unless the scan finds an older version of its object.
+	dueMarker *Item
 }
 
 // scanSpan returns a span of the first of users, and its end.
@@ -80,11 +84,17 @@ func (s *workSearch) scanSpan(users wire.Range) (_ span, end wire.StorageID, err
 			return s.addRecord(&scanned, item)
 		}
 	})
+	if err == nil {
+		err = s.resolveMarker(&scanned, nil)
+	}
 	slices.Sort(scanned.ownerHashes)
 	return scanned, end, err
 }
 
 func (s *workSearch) addRecord(scanned *span, item *Item) error {
+	if err := s.resolveMarker(scanned, item); err != nil {
+		return err
+	}
 	dueAt := item.getDueTime()
 	if item.Kind == KindRetained {
 		// The hold may be newer than the view. Its flush then makes the span due again.
@@ -95,11 +105,37 @@ func (s *workSearch) addRecord(scanned *span, item *Item) error {
 	} else if len(item.Blobs) > 0 {
 		scanned.ownerHashes = append(scanned.ownerHashes, hashRecordKey(item.Key))
 	}
-	scanned.dueAt = min(scanned.dueAt, dueAt)
 	if dueAt >= s.Now.Unix() {
+		scanned.dueAt = min(scanned.dueAt, dueAt)
 		return nil
 	}
-	s.expired = append(s.expired, item.Clone())
+	if operation, _ := item.Expiry.FindDueOperation(dueAt); item.Kind == KindRecord && item.Expiry.IsMarker && operation == storageapi.OperationDelete {
+		s.dueMarker = new(item.Clone())
+		return nil
+	}
+	return s.addExpired(scanned, item.Clone())
+}
+
+// resolveMarker decides about dueMarker, given the record that follows it, or nil at the end of the span. A marker that
+// stays leaves its span idle. The keys of an object's uploads lie between those of its current and its older versions.
+func (s *workSearch) resolveMarker(scanned *span, next *Item) error {
+	marker := s.dueMarker
+	if marker == nil {
+		return nil
+	}
+	if next == nil || next.Kind != KindRecord || next.User != marker.User || !bytes.HasPrefix(next.Key, marker.Key) {
+		s.dueMarker = nil
+		return s.addExpired(scanned, *marker)
+	}
+	if !storageapi.IsUploadKey(next.Key) {
+		s.dueMarker = nil
+	}
+	return nil
+}
+
+func (s *workSearch) addExpired(scanned *span, item Item) error {
+	scanned.dueAt = 0
+	s.expired = append(s.expired, item)
 	if len(s.expired) < expiredBatchSize {
 		return nil
 	}

@@ -128,6 +128,8 @@ func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (st
 	case storageapi.CommandRecordDeletions:
 		a.transaction.GetState().RecordsDeletions = true
 		return storageapi.StatusOK, nil
+	case storageapi.CommandSetDefaultsGeneration:
+		return a.setDefaultsGeneration(int64(command.Argument)), nil
 	case storageapi.CommandFence:
 		if !user.IsFenced() {
 			a.transaction.Fence(command.User, revision)

@@ -37,8 +37,11 @@ func (a *applier) applyUserCommit(command *storageapi.Command, configRevision, r
 	if !isFill && !command.IgnoreConfig && (command.ConfigRevision != configRevision || a.assumesLostConfig(command)) {
 		return storageapi.StatusConfigChanged, nil
 	}
-	status, err := a.applyCommit(command, revision)
 	state := a.transaction.GetState()
+	if command.ChecksDefaults && command.DefaultsGeneration != state.DefaultsGeneration {
+		return storageapi.StatusDefaultsDiffer, nil
+	}
+	status, err := a.applyCommit(command, revision)
 	if err != nil || status != storageapi.StatusOK || isFill || (state.Incarnation == 0 && !state.RecordsDeletions) {
 		return status, err
 	}

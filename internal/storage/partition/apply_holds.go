@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -17,15 +18,20 @@ func (a *applier) applyHold(command *storageapi.Command, revision uint64) (stora
 }
 
 // retainRecord keeps the record at key, which the caller is about to replace, if its
-// user is held. The payload and the chunks stay where they are, so this takes only
+// user is held or an expiry replaces it too early for a restore. The payload and the chunks stay where they are, so this takes only
 // one index entry, and works on a full disk.
 func (a *applier) retainRecord(user wire.StorageID, key []byte, revision uint64) error {
-	if !a.transaction.GetUser(user).IsHeld() {
+	isHeld := a.transaction.GetUser(user).IsHeld()
+	if !isHeld && !a.isExpiryAfterLoss() {
 		return nil
 	}
 	entry, err := a.transaction.Get(user, key)
-	if err != nil || entry.Revision == 0 || entry.Expiry.HasNoValue {
+	if err != nil || entry.Revision == 0 || entry.Expiry.HasNoValue || !isHeld && !a.mayBeNeededByRestore(&entry) {
 		return err
+	}
+	if !isHeld {
+		// isNeededByRestore compares the revision of the write.
+		entry.Expiry.PayloadRevision = cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision))
 	}
 	entry.Revision = revision
 	a.transaction.PutEntry(engine.KindRetained, user, newRetainedKey(key, &entry), &entry)

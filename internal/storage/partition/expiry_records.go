@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -11,6 +12,27 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
+
+func (a *applier) setDefaultsGeneration(generation int64) storageapi.Status {
+	state := a.transaction.GetState()
+	if generation < state.DefaultsGeneration {
+		return storageapi.StatusDefaultsDiffer
+	}
+	state.DefaultsGeneration = generation
+	return storageapi.StatusOK
+}
+
+// isExpiryAfterLoss reports whether the command is a gateway's expiry in a re-created or recovered partition.
+// Unlike the leader, a gateway cannot wait until the restore has ended, because a client's read depends on it.
+func (a *applier) isExpiryAfterLoss() bool {
+	return a.decoder.Command.IsExpiry && a.transaction.GetState().Incarnation != 0
+}
+
+// mayBeNeededByRestore reports whether the user's hold may still be reapplied, or an earlier replica may refer to the chunks of entry.
+func (a *applier) mayBeNeededByRestore(entry *engine.Entry) bool {
+	fill := &a.transaction.GetState().Fill
+	return fill.IsActive || fill.IsRecovering || len(entry.Blobs) > 0
+}
 
 // applyExpiryChange applies storageapi.OperationSetExpiry and storageapi.OperationDropValue.
 func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mutation, payloadRevision int64, revision uint64) error {
@@ -35,8 +57,8 @@ func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mu
 	return a.replaceRecord(user, mutation.Key, &entry)
 }
 
-// deleteExpired frees those of items whose time had passed at now and on most key nodes, and did so
-// before their rules were superseded. The others wait until a gateway has evaluated them again.
+// deleteExpired frees those of items whose time had passed at now and on most key nodes, and was given
+// by the current rules. The others wait until a gateway has evaluated them again.
 func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) {
 	var histories storageapi.RuleHistories
 	passedSeconds := r.server.config.Endpoint.GetClock().ToWallTime(now).Unix()
@@ -63,6 +85,10 @@ func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) 
 	if len(commands) == 0 {
 		return nil
 	}
+	if r.server.ordersDefaults() {
+		// A re-created or recovered partition may lack the generation, and so does one that no expiry has concerned yet.
+		commands = slices.Insert(commands, 0, *r.newPartitionCommand(storageapi.CommandSetDefaultsGeneration, uint64(histories.Defaults.GetGeneration())))
+	}
 	// Waiting paces the deletions by what the group can apply.
 	applied := make(chan error, 1)
 	r.group.Propose(multiraft.Proposal{Data: r.encodeCommands(commands), Done: func(_ any, err error) { applied <- err }})
@@ -86,13 +112,27 @@ func (r *replica) planExpiry(item *engine.Item, histories storageapi.RuleHistori
 		commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDeleteRetained, Key: item.Key}}
 		return commit, nil
 	}
-	config, _, err := r.partition.GetConfig(item.User)
+	config, configRevision, err := r.partition.GetConfig(item.User)
 	if err == nil {
 		histories.Bucket, _, err = storageapi.SplitConfig(config)
 	}
-	if operation, isDue := histories.FindDueOperation(&item.Expiry, now); isDue && err == nil {
-		commit.Conditions = []storageapi.Condition{{Key: item.Key, Revision: item.Revision}}
-		commit.Mutations = []storageapi.Mutation{{Operation: operation, Key: item.Key}}
+	operation, isDue := histories.FindDueOperation(&item.Expiry, now)
+	if !isDue || err != nil {
+		return commit, err
 	}
-	return commit, err
+	if item.Expiry.IsHint && item.Expiry.Source != storageapi.SourceFixed {
+		commit.IgnoreConfig, commit.ConfigRevision = false, configRevision
+		commit.ChecksDefaults, commit.DefaultsGeneration = item.Expiry.Source != storageapi.SourceBucketRules, item.Expiry.DefaultsGeneration
+	}
+	commit.Conditions = []storageapi.Condition{{Key: item.Key, Revision: item.Revision}}
+	if item.Expiry.IsMarker && operation == storageapi.OperationDelete {
+		commit.Conditions = append(commit.Conditions, storageapi.Condition{Key: storageapi.NewNoncurrentPrefix(item.Key), Prefix: true})
+	}
+	commit.Mutations = []storageapi.Mutation{{Operation: operation, Key: item.Key}}
+	return commit, nil
+}
+
+// ordersDefaults reports whether partitions know storageapi.CommandSetDefaultsGeneration.
+func (s *Server) ordersDefaults() bool {
+	return s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion5
 }

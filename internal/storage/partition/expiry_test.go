@@ -1,17 +1,20 @@
 package partition
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestSupersededExpiryWaitsForItsEvaluation(t *testing.T) {
 	t.Parallel()
 	c, user, now := newTestCluster(t, 1, newSmallConfig()), newUser(1), time.Now()
-	history := storageapi.RuleHistory{}.AddGeneration(now.Add(-time.Hour))
+	history := storageapi.RuleHistory{0, now.Add(-time.Hour).UnixMilli()}
 	c.commit(storageapi.Commit{User: user, NewConfig: storageapi.JoinConfig(history, []byte("config"))})
 	before, after := now.Add(-2*time.Hour).Unix(), now.Add(-time.Minute).Unix()
 	mutate := func(mutation storageapi.Mutation) {
@@ -36,4 +39,133 @@ func TestSupersededExpiryWaitsForItsEvaluation(t *testing.T) {
 	evaluated := storageapi.Expiry{At: after, Source: storageapi.SourceBucketRules, BucketGeneration: history.GetGeneration()}
 	mutate(storageapi.Mutation{Operation: storageapi.OperationSetExpiry, Key: newKey(0), Expiry: evaluated})
 	waitForRecord(0, "the record is deleted after its evaluation", isDeleted)
+}
+
+func (c *testCluster) putWithExpiry(user wire.StorageID, key []byte, expiry storageapi.Expiry) {
+	commit := newPut(user, key, []byte("value"))
+	commit.IgnoreConfig, commit.Mutations[0].Expiry = true, expiry
+	c.commit(commit)
+}
+
+// listDueKeys returns the keys for which a complete search of the leader proposes an expiry.
+func (c *testCluster) listDueKeys() (keys []string) {
+	leader, _ := c.findLeader()
+	testutil.RequireNoError(c.t, leader.server.engine.Flush())
+	request := engine.WorkRequest{Now: time.Now(), EntryBudget: leaderEntryBudget, HandleExpired: func(items []engine.Item) error {
+		for _, item := range items {
+			keys = append(keys, string(item.Key))
+		}
+		return nil
+	}}
+	testutil.RequireValue(leader.getReplica().partition.FindWork(c.t.Context(), request))
+	return keys
+}
+
+func TestHintOfReplacedRulesIsVoid(t *testing.T) {
+	t.Parallel()
+	c, user, now := newTestCluster(t, 1, newSmallConfig()), newUser(1), time.Now()
+	current := now.Add(-time.Hour).UnixMilli()
+	c.commit(storageapi.Commit{User: user, NewConfig: storageapi.JoinConfig(storageapi.RuleHistory{0, current}, []byte("config"))})
+	hint := storageapi.Expiry{IsHint: true, At: now.Add(-2 * time.Hour).Unix(), Source: storageapi.SourceBucketRules}
+	c.putWithExpiry(user, newKey(0), hint)
+	hint.BucketGeneration = current
+	c.putWithExpiry(user, newKey(1), hint)
+	c.waitUntilAbsent(user, newKey(1))
+	c.expectValue(user, newKey(0), []byte("value"))
+}
+
+func TestLeaderExpiryIsRefusedAfterAChangeOfTheRules(t *testing.T) {
+	t.Parallel()
+	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	const dueAt = 1 << 40
+	c.putWithExpiry(user, newKey(0), storageapi.Expiry{IsHint: true, At: dueAt, Source: storageapi.SourceDefaultRules})
+	stored := testutil.RequireValue(c.client.Get(t.Context(), user, newKey(0))).Record
+	leader, _ := c.findLeader()
+	item := engine.Item{User: user, Key: stored.Key, Entry: engine.Entry{Revision: stored.Revision, Expiry: stored.Expiry}}
+	planned := testutil.RequireValue(leader.getReplica().planExpiry(&item, storageapi.RuleHistories{}, dueAt))
+
+	testutil.RequireNoError(t, c.client.SetDefaultsGeneration(t.Context(), user, 1))
+	_, err := c.client.Commit(t.Context(), &planned)
+	testutil.RequireError(t, err, storageapi.ErrDefaultsDiffer)
+	c.commit(storageapi.Commit{User: user, NewConfig: []byte("config")})
+	_, err = c.client.Commit(t.Context(), &planned)
+	testutil.RequireError(t, err, wire.ErrStale)
+}
+
+func TestMarkerStaysUntilItsOlderVersionsAreDeleted(t *testing.T) {
+	t.Parallel()
+	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	olderKey := storageapi.NewNoncurrentKey(newKey(0), storageapi.VersionID{1})
+	c.putWithExpiry(user, olderKey, storageapi.Expiry{})
+	c.putWithExpiry(user, newKey(0), storageapi.Expiry{IsHint: true, IsMarker: true, At: 1, MarkerAt: 1, ValueAt: 1, Source: storageapi.SourceDefaultRules})
+	testutil.WaitUntil(t, waitTimeout, "the value below the marker is dropped", func() bool {
+		result, err := c.client.Get(t.Context(), user, newKey(0))
+		return err == nil && result.Record.Expiry.HasNoValue
+	})
+	if keys := c.listDueKeys(); len(keys) > 0 {
+		t.Fatalf("due keys = %q, expected none while an older version exists", keys)
+	}
+	c.commit(newDelete(user, olderKey))
+	c.waitUntilAbsent(user, newKey(0))
+}
+
+func TestDefaultsGenerationReachesTheChildrenOfSplits(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, newSmallConfig())
+	commitExpiry := func(user wire.StorageID, generation int64) error {
+		commit := newDelete(user, newKey(0))
+		commit.IsExpiry, commit.ChecksDefaults, commit.DefaultsGeneration = true, true, generation
+		_, err := c.client.Commit(t.Context(), &commit)
+		return err
+	}
+	testutil.RequireNoError(t, c.client.BroadcastDefaultsGeneration(t.Context(), 1))
+	pending := c.beginSplit(0, 1, middleKey)
+	testutil.WaitUntil(t, waitTimeout, "the split is applied", func() bool { return c.proposeSplit(pending) })
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if err := c.client.BroadcastDefaultsGeneration(ctx, 2); err == nil {
+		t.Fatal("the broadcast succeeded before the map had the child")
+	}
+	c.finishSplit(pending)
+	testutil.RequireNoError(t, commitExpiry(upperUser, 1))
+
+	testutil.RequireNoError(t, c.client.BroadcastDefaultsGeneration(t.Context(), 3))
+	testutil.RequireNoError(t, c.client.BroadcastDefaultsGeneration(t.Context(), 2))
+	for _, node := range c.nodes {
+		testutil.RequireNoError(t, node.server.engine.Flush())
+		c.stopNode(node)
+	}
+	c.startNodes()
+	for _, user := range []wire.StorageID{lowerUser, upperUser} {
+		testutil.RequireError(t, commitExpiry(user, 2), storageapi.ErrDefaultsDiffer)
+		testutil.RequireNoError(t, commitExpiry(user, 3))
+	}
+}
+
+// The user's hold is reapplied only at the end of a fill.
+func TestGatewayExpiryDuringAFillRetainsTheRecord(t *testing.T) {
+	t.Parallel()
+	f, user := newFillFixture(t), newUser(1)
+	revision := f.beginFill("backup")
+	testutil.RequireNoError(t, f.importCommit(newPut(user, newKey(1), []byte("restored")), revision))
+	testutil.RequireNoError(t, f.changeFill(storageapi.CommandMarkFilled, user, revision))
+	deletion := newDelete(user, newKey(1))
+	deletion.IsInternal, deletion.IsExpiry = true, true
+	f.commit(deletion)
+	f.expectRetained(user, "restored")
+}
+
+func TestGatewayExpiryKeepsTheChunksOfMissingReplicas(t *testing.T) {
+	t.Parallel()
+	f, user := newFillFixture(t), newUser(1)
+	revision := f.beginFill("backup")
+	testutil.RequireNoError(t, f.importCommit(newBlobPut(user, newKey(1), f.uploadChunks(user, []byte("photo"))), revision))
+	testutil.RequireNoError(t, f.changeFill(storageapi.CommandMarkFilled, user, revision))
+	testutil.RequireNoError(t, f.changeFill(storageapi.CommandFinishFill, user, revision))
+	deletion := newDelete(user, newKey(1))
+	deletion.IsInternal, deletion.IsExpiry = true, true
+	f.commit(deletion)
+	f.putWithExpiry(user, newKey(2), storageapi.Expiry{At: 1})
+	f.waitUntilAbsent(user, newKey(2))
+	f.expectRetained(user, "manifest+photo")
 }

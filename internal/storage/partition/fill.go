@@ -50,8 +50,9 @@ func (r *replica) isPartOfEarlierReplicas(upload engine.UserUpload) bool {
 // replica may have completed the upload of a part, or have given a version a later expiry.
 func (r *replica) isNeededByRestore(item *engine.Item) bool {
 	if item.Kind == engine.KindRetained {
-		_, isStaging := r.stagingPrefixes.Load(string(item.Key[:storageapi.ObjectIDBytes]))
-		return isStaging
+		if _, isStaging := r.stagingPrefixes.Load(string(item.Key[:storageapi.ObjectIDBytes])); isStaging || item.Expiry.IsStaged() {
+			return isStaging
+		}
 	}
 	record := storageapi.Record{Revision: item.Revision, Expiry: item.Expiry}
 	return len(item.Blobs) > 0 && r.isSharedWithEarlierReplicas(record.GetChangeRevision())
