@@ -103,12 +103,15 @@ type Request struct {
 	waitsForCapacity bool
 	// header is sent with every attempt.
 	header http.Header
+	// wasDelivered means that mayTakeEffect holds for one of the attempts so far.
+	wasDelivered bool
 }
 
 // Call sends request and decodes a 2xx answer into response, unless that is
 // nil. While the cluster is unavailable it tries every endpoint in rounds, with
 // backoff, until Config.RetryTimeout; the error then wraps ErrUnavailable and
-// the outcome is unknown. Any other error response is returned as an *Error.
+// the outcome is unknown. Any other error response is returned as an *Error. If a change
+// may have reached the cluster and got no final answer, the error also wraps ErrOutcomeUnknown.
 // An endpoint with a wrong certificate or clock is skipped, unless all have one.
 // All attempts share one idempotency key, so the cluster applies at most one of them.
 func (c *Client) Call(ctx context.Context, request Request, response any) error {
@@ -126,23 +129,32 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 	if request.Method != http.MethodGet && !request.AtMostOnce {
 		request.header.Set(adminapi.IdempotencyKeyHeader, cryptorand.Text())
 	}
-	responseBody, err := c.sendWithRetries(ctx, request, requestBody)
-	if err != nil || response == nil {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := json.Unmarshal(responseBody, response); err != nil {
-		return fmt.Errorf("decode response body: %w", err)
+	change := describeChange(request, requestBody)
+	responseBody, err := c.sendWithRetries(ctx, &request, requestBody)
+	if err == nil && response != nil {
+		if err = json.Unmarshal(responseBody, response); err != nil {
+			err = fmt.Errorf("decode response body: %w", err)
+		}
 	}
-	return nil
+	if err == nil {
+		reportChange(ctx, change)
+	} else if change != "" && request.wasDelivered && !isFinalRefusal(err) {
+		return newOutcomeError(change, err)
+	}
+	return err
 }
 
-func (c *Client) sendWithRetries(ctx context.Context, request Request, requestBody []byte) ([]byte, error) {
+func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestBody []byte) ([]byte, error) {
 	deadline := time.Now().Add(c.config.RetryTimeout)
 	firstIndex, overloadedRound := int(c.preferredIndex.Load()), -1
 	var unavailableErr error
 	for attempt := 0; ; attempt++ {
 		endpointIndex := (firstIndex + attempt) % len(c.endpoints)
-		responseBody, err := c.sendOnce(ctx, c.endpoints[endpointIndex], request, requestBody)
+		responseBody, err := c.sendOnce(ctx, c.endpoints[endpointIndex], *request, requestBody)
+		request.wasDelivered = request.wasDelivered || mayTakeEffect(err)
 		switch {
 		case isMisconfigured(err):
 		case !isUnavailable(err):

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -132,6 +133,28 @@ func TestMalformedEndpointsAreRejected(t *testing.T) {
 	for _, endpoint := range []string{"", "127.0.0.1:9000", "ftp://127.0.0.1", "http://", "http://127.0.0.1/path"} {
 		if _, err := (client.Config{Endpoints: []string{endpoint}}).ParseEndpoints(); err == nil {
 			t.Errorf("endpoint %q was accepted", endpoint)
+		}
+	}
+}
+
+func TestOutcomeIsUnknownOnlyIfAChangeMayHaveArrived(t *testing.T) {
+	unavailable, denied := &fixedResponse{statusCode: http.StatusServiceUnavailable}, &fixedResponse{statusCode: http.StatusForbidden}
+	for _, test := range []struct {
+		responses []*fixedResponse
+		expected  bool
+	}{
+		{[]*fixedResponse{unavailable}, true},
+		{[]*fixedResponse{{statusCode: http.StatusOK, body: "truncated"}}, true},
+		{[]*fixedResponse{unavailable, denied}, true},
+		{[]*fixedResponse{denied}, false},
+		{[]*fixedResponse{unavailable, {statusCode: http.StatusBadRequest}}, false},
+	} {
+		var requestCount atomic.Int64
+		cluster := newTestClient(t, client.Config{RetryTimeout: time.Nanosecond}, slices.Repeat([]http.Handler{http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			test.responses[requestCount.Add(1)-1].ServeHTTP(w, r)
+		})}, len(test.responses))...)
+		if _, err := cluster.RequestErasures(t.Context(), "halina"); err == nil || errors.Is(err, client.ErrOutcomeUnknown) != test.expected {
+			t.Errorf("error = %v, expected an unknown outcome: %t", err, test.expected)
 		}
 	}
 }

@@ -96,30 +96,3 @@ func printAccessKeys(command *cobra.Command, keys []client.AccessKey) error {
 	}
 	return table.Flush()
 }
-
-func newAccessKeyRevokeCommand() *cobra.Command {
-	var isJSON bool
-	command := &cobra.Command{
-		Use:     "revoke ACCESS_KEY_ID",
-		Short:   "Revoke an access key",
-		Example: "  shredstore access-key revoke SK4ZJ7QW2M5XKD3TRB6N",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, err := newClient()
-			if err != nil {
-				return err
-			}
-			defer cluster.Close()
-			if err := cluster.RevokeAccessKey(command.Context(), arguments[0]); err != nil {
-				return err
-			}
-			if isJSON {
-				return printJSON(command, map[string]string{"revoked": arguments[0]})
-			}
-			fmt.Fprintln(command.OutOrStdout(), "Revoked", arguments[0])
-			return nil
-		},
-	}
-	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
-	return command
-}

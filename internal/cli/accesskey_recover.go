@@ -73,6 +73,9 @@ func (o *adminRecoveryOptions) run(command *cobra.Command) (err error) {
 		key.GatewayToken = gatewayToken.NewRecord("").PublicKey
 	}
 	approval, authorities, err := node.ApproveAdminKey(command.Context(), o.config, store, key)
+	if err != nil && !wire.IsFinalOutcome(err) {
+		return fmt.Errorf("no final answer arrived, so this node's approval of access key %s may be in force: %w", key.AccessKeyID, err)
+	}
 	if err == nil && o.gatewayTokenFile != "" {
 		gatewayToken.Settings, gatewayToken.AuthorityCertificate, gatewayToken.Authorities = o.config.Token.Settings, authorities[0], authorities
 		err = node.WriteTokenFile(o.gatewayTokenFile, gatewayToken)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -152,8 +153,11 @@ func requestErasures(command *cobra.Command, cluster *client.Client, request cli
 	erasures := make([]client.Erasure, 0, len(userIDs))
 	for request.Users = range slices.Chunk(userIDs, client.MaxBatchUsers) {
 		accepted, err := cluster.ScheduleErasures(command.Context(), request)
+		if errors.Is(err, client.ErrOutcomeUnknown) {
+			err = fmt.Errorf("%w. These users may be erased; `shredstore erasure list` with the same IDs shows their state", err)
+		}
 		if err != nil {
-			return nil, fmt.Errorf("stopped after %d of %d erasure requests (rerunning is safe): %w", len(erasures), len(userIDs), err)
+			return nil, newBatchError(err, len(erasures), len(request.Users), len(userIDs))
 		}
 		erasures = append(erasures, accepted...)
 		progress.Update("Requested %d of %d erasures", len(erasures), len(userIDs))

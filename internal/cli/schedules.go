@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -46,7 +47,7 @@ func visitBatches(command *cobra.Command, userIDs []string, fetch func(batch []s
 	for batch := range slices.Chunk(userIDs, client.MaxBatchUsers) {
 		schedules, err := fetch(batch)
 		if err != nil {
-			return fmt.Errorf("stopped after %d of %d users (rerunning is safe): %w", doneCount, len(userIDs), err)
+			return newBatchError(err, doneCount, len(batch), len(userIDs))
 		}
 		progress.Clear()
 		if err := visit(schedules); err != nil {
@@ -56,6 +57,15 @@ func visitBatches(command *cobra.Command, userIDs []string, fetch func(batch []s
 		progress.Update("Finished %d of %d users", doneCount, len(userIDs))
 	}
 	return nil
+}
+
+// newBatchError describes a command that has finished doneCount of totalCount users, and failed for the next batchCount.
+func newBatchError(err error, doneCount, batchCount, totalCount int) error {
+	if !errors.Is(err, client.ErrOutcomeUnknown) {
+		return fmt.Errorf("stopped after %d of %d users (rerunning is safe): %w", doneCount, totalCount, err)
+	}
+	return fmt.Errorf("the outcome is unknown for %d of %d users; %d before them are done, and %d were not sent (rerunning is safe): %w",
+		batchCount, totalCount, doneCount, totalCount-doneCount-batchCount, err)
 }
 
 // printSchedules streams what produce visits, as JSON or with one line for each user

@@ -56,7 +56,7 @@ func createUsers(command *cobra.Command, userIDs []string) ([]client.User, error
 	for batch := range slices.Chunk(userIDs, client.MaxBatchUsers) {
 		created, err := cluster.CreateUsers(command.Context(), batch...)
 		if err != nil {
-			return nil, fmt.Errorf("stopped after %d of %d users (rerunning is safe): %w", len(users), len(userIDs), err)
+			return nil, newBatchError(err, len(users), len(batch), len(userIDs))
 		}
 		users = append(users, created...)
 		progress.Update("Created %d of %d users", len(users), len(userIDs))

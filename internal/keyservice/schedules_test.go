@@ -180,3 +180,15 @@ func TestGatewaysRestrictAUserWhoseHoldIsPending(t *testing.T) {
 		t.Error("the user is served before the partition has the hold")
 	}
 }
+
+func TestLateCancellationIsNotCalledInForceWithoutTheArchive(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.createUser("halina")
+	testutil.RequireNoError(t, os.Rename(c.settings.BackupRepository, c.settings.BackupRepository+".unmounted"))
+	c.requestUnarchivedErasure("halina")
+	c.requireRefusal("came too late and changed nothing", func(ctx context.Context) error {
+		_, err := c.client.Client.CancelErasures(ctx, keyapi.Cancellation{UsersChange: c.newChange("halina")})
+		return err
+	})
+}

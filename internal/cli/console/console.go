@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -68,7 +69,9 @@ func Run(ctx context.Context, root *cobra.Command, arguments []string, stdin io.
 	// Cobra does not classify its errors; those before RunE are usage errors.
 	hasStarted := false
 	observeStart(root, &hasStarted)
-	command, err := root.ExecuteContextC(context.WithValue(ctx, argumentsKey{}, arguments))
+	var changes changeList
+	ctx = client.WithChangeObserver(context.WithValue(ctx, argumentsKey{}, arguments), changes.addChange)
+	command, err := root.ExecuteContextC(ctx)
 	if writeErr := output.err.Load(); err == nil && writeErr != nil {
 		err, hasStarted = fmt.Errorf("the command has run, but its output is incomplete: %w", *writeErr), true
 	}
@@ -76,6 +79,7 @@ func Run(ctx context.Context, root *cobra.Command, arguments []string, stdin io.
 		return ExitSuccess
 	}
 	fmt.Fprintln(stderr, "shredstore:", err)
+	changes.printInForce(ctx, stderr, err)
 	if _, isUsage := errors.AsType[usageError](err); isUsage || !hasStarted {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return ExitUsage

@@ -36,7 +36,7 @@ func (l *Leader) buildChange(request keyapi.UsersChange, subjects []wire.Subject
 // whether the command or the start of an erasure came first.
 func (l *Leader) describeOutcome(change state.ScheduleChange, outcome state.ScheduleOutcome) (page keyapi.SchedulePage, err error) {
 	if outcome.IsProvisional {
-		return page, fmt.Errorf("the change is in force, but its outcome is %w until every partition has reported "+
+		return page, fmt.Errorf("the change is recorded, but may have come too late; its outcome is %w until every partition has reported "+
 			"the erasures that started before the recovery", wire.ErrUnavailable)
 	}
 	page.Schedules = make([]keyapi.Schedule, len(outcome.Records))
@@ -56,6 +56,31 @@ func (l *Leader) describeOutcome(change state.ScheduleChange, outcome state.Sche
 		}
 	}
 	return page, err
+}
+
+// qualifyFailure takes the error of a step after the command, whose text says that the change is in force.
+// That does not hold for a user whose erasure started first, or for one whom a cancellation leaves scheduled.
+func qualifyFailure(err error, outcome state.ScheduleOutcome) error {
+	startedCount, waitingCount := 0, 0
+	for _, record := range outcome.Records {
+		if record.IsStarted {
+			startedCount++
+		} else if record.GetStartMillis() != 0 {
+			waitingCount++
+		}
+	}
+	switch startedCount {
+	case 0:
+	case len(outcome.Records):
+		return fmt.Errorf("the request came too late and changed nothing, because every erasure had started; "+
+			"that cannot be confirmed while the key archive is %w", wire.ErrUnavailable)
+	default:
+		err = fmt.Errorf("the request came too late for %d users whose erasure had started; for the others %w", startedCount, err)
+	}
+	if waitingCount > 0 {
+		err = fmt.Errorf("%w; the erasure of %d users is still requested, and starts when it is due", err, waitingCount)
+	}
+	return err
 }
 
 // buildSelector returns what cancellation selects among the requests for subject.
@@ -98,13 +123,13 @@ func (l *Leader) CancelErasures(ctx context.Context, cancellation keyapi.Cancell
 	value, err := l.ProposeOnce(ctx, &state.CancelErasures{
 		ScheduleChange: change, RequesterID: cancellation.RequesterID, CoversAllUsers: coversAllUsers, SelectsReference: selectsReference,
 	})
-	if err == nil {
-		err = l.Host.WaitUntilArchived(ctx)
-	}
 	if err != nil {
 		return page, err
 	}
 	outcome := value.(state.ScheduleOutcome)
+	if err := l.Host.WaitUntilArchived(ctx); err != nil {
+		return page, qualifyFailure(err, outcome)
+	}
 	if outcome.IsRepeated && len(cancellation.Users) == 0 {
 		if len(subjects) > 0 {
 			// The first copy has shortened the list, so this page has subjects that it did not reach.
@@ -149,7 +174,7 @@ func (l *Leader) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (pa
 		err = l.Host.WaitUntilArchived(ctx)
 	}
 	if err != nil {
-		return page, err
+		return page, qualifyFailure(err, outcome)
 	}
 	return l.describeOutcome(change, outcome)
 }

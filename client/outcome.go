@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+)
+
+// ErrOutcomeUnknown accompanies the error of a change that was sent and got no final answer, whether
+// the cluster was unavailable or the context ended. The change may be in force, or take effect later.
+var ErrOutcomeUnknown = errors.New("may be in force, or take effect later")
+
+// changeDescriptions names the change of a route by its method and path, or the first segment of
+// that. A route with an empty description changes nothing.
+var changeDescriptions = map[string]string{
+	"POST user-states": "", "POST receipts": "", "POST schedules": "", "POST receipt-log": "",
+	"POST nodes/safe-to-stop": "", "POST backup-drills": "", "POST damage-checks": "",
+
+	"POST users":                       "the creation of the users",
+	"POST erasures":                    "the erasure request",
+	"POST erasure-cancellations":       "the cancellation",
+	"POST holds":                       "the hold",
+	"POST hold-releases":               "the release of the holds",
+	"POST erasure-policy":              "the change of the minimum erasure delay",
+	"POST policy":                      "the change of the policy",
+	"POST preferred-zone":              "the change of the preferred zone",
+	"POST bucket-defaults":             "the change of the bucket defaults",
+	"POST backup-repository":           "the change of the backup repository",
+	"POST access-keys":                 "the creation of an access key",
+	"DELETE access-keys":               "the revocation of the access key",
+	"POST tokens":                      "the creation of a join token",
+	"DELETE tokens":                    "the revocation of the token",
+	"POST tokens/retire-legacy":        "the retirement of the legacy tokens",
+	"POST authority/rotate":            "the rotation of the authority",
+	"POST nodes/drain":                 "the change of the node's drain",
+	"POST nodes/remove":                "the removal of the node",
+	"POST nodes/confirm":               "the confirmation of the node",
+	"POST partitions/split":            "the split of the partition",
+	"POST partitions/recover":          "the recovery of the partitions",
+	"POST partitions/returned/discard": "the discarding of the returned replicas",
+	"POST backup-jobs":                 "the submission of the job",
+	"POST backup-cancellations":        "the cancellation of the job",
+	"POST damage-deletions":            "the deletion of the damaged records",
+	"POST migrations":                  "the start of a user's migration",
+}
+
+// describeChange returns a name for what request changes, or "" if it only reads.
+func describeChange(request Request, requestBody []byte) string {
+	if request.Method == http.MethodGet {
+		return ""
+	}
+	switch request.Path {
+	case "policy", "erasure-policy":
+		if body := string(requestBody); body == "{}" || body == "null" {
+			return ""
+		}
+	case "partitions/recover":
+		if body, isKnown := request.Body.(RecoveryRequest); isKnown && len(body.Survivors) == 0 {
+			return ""
+		}
+	}
+	firstSegment, _, _ := strings.Cut(request.Path, "/")
+	for _, path := range []string{request.Path, firstSegment} {
+		if description, isListed := changeDescriptions[request.Method+" "+path]; isListed {
+			return description
+		}
+	}
+	return "the request " + request.Method + " " + firstSegment
+}
+
+// mayTakeEffect reports whether an attempt that ended with err can have changed the cluster, or still can.
+func mayTakeEffect(err error) bool {
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
+		return refusal.StatusCode >= http.StatusInternalServerError && refusal.Code != adminapi.OutOfOrderCode
+	}
+	return !isDialError(err) && !isMisconfigured(err)
+}
+
+// isFinalRefusal reports whether err is the outcome of every attempt of a call. A gateway
+// refuses a credential by itself, so ErrDenied says nothing about an earlier attempt.
+func isFinalRefusal(err error) bool {
+	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) || errors.Is(err, ErrQuota)
+}
+
+func newOutcomeError(change string, cause error) error {
+	return fmt.Errorf("no final answer arrived, so %s %w: %w", change, ErrOutcomeUnknown, cause)
+}
+
+type changeObserverKey struct{}
+
+// WithChangeObserver returns a context whose calls pass observe a description of each change that the
+// cluster acknowledges. A program that fails in a later step can then report what is already in force.
+func WithChangeObserver(ctx context.Context, observe func(description string)) context.Context {
+	return context.WithValue(ctx, changeObserverKey{}, observe)
+}
+
+func reportChange(ctx context.Context, change string) {
+	if observe, isSet := ctx.Value(changeObserverKey{}).(func(string)); isSet && change != "" {
+		observe(change)
+	}
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// revocation is the JSON output of `access-key revoke`.
+type revocation struct {
+	AccessKeyID string `json:"revoked"`
+	// Erasures have only the requests of the revoked key. They are nil if they could not be listed.
+	Erasures []client.Schedule `json:"scheduled_erasures"`
+}
+
+func newAccessKeyRevokeCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "revoke ACCESS_KEY_ID",
+		Short: "Revoke an access key",
+		Long: `Revoke an access key at once. The erasures that it has scheduled still run, so the command
+lists them; 'shredstore erasure cancel --access-key KEY' cancels them.`,
+		Example: "  shredstore access-key revoke SK4ZJ7QW2M5XKD3TRB6N",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := newClient()
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			storedID := wire.GetStoredAccessKeyID(arguments[0])
+			if err := cluster.RevokeAccessKey(command.Context(), arguments[0]); err != nil {
+				return fmt.Errorf("%w. No revocation cancels the erasures that a key has scheduled", err)
+			}
+			// The listing follows the revocation, so that it neither delays that nor misses a last request.
+			erasures, err := listErasuresOfKey(command, cluster, storedID)
+			if !isJSON {
+				fmt.Fprintln(command.OutOrStdout(), "Revoked", arguments[0])
+			}
+			if err != nil { // A key that has revoked itself can list nothing.
+				fmt.Fprintf(command.ErrOrStderr(), "Any erasures that the key has scheduled will still run, and listing them failed: %v\n", err)
+			} else if len(erasures) > 0 {
+				printErasuresOfKey(command.ErrOrStderr(), erasures)
+			}
+			if err != nil || len(erasures) > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "To cancel them: shredstore erasure cancel --access-key %s (--dry-run lists them)\n", storedID)
+			}
+			if isJSON {
+				return printJSON(command, revocation{AccessKeyID: arguments[0], Erasures: erasures})
+			}
+			return nil
+		},
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
+	return command
+}
+
+// listErasuresOfKey returns the users for whom accessKeyID has a waiting request, the earliest first.
+func listErasuresOfKey(command *cobra.Command, cluster *client.Client, accessKeyID string) ([]client.Schedule, error) {
+	erasures := []client.Schedule{}
+	err := cluster.ListScheduledErasures(command.Context(), func(schedules []client.Schedule) error {
+		for _, schedule := range schedules {
+			schedule.Requests = slices.DeleteFunc(schedule.Requests, func(request client.ScheduledRequest) bool { return request.AccessKey != accessKeyID })
+			if len(schedule.Requests) > 0 {
+				erasures = append(erasures, schedule)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(erasures, func(left, right client.Schedule) int { return left.DueAt.Compare(right.DueAt) })
+	return erasures, nil
+}
+
+func printErasuresOfKey(output io.Writer, erasures []client.Schedule) {
+	fmt.Fprintf(output, "Erasures that the key has scheduled, and that will still run: %d. The first is due %s.\n", len(erasures), formatTime(erasures[0].DueAt))
+	for index := range erasures[:min(len(erasures), maxPrintedUsers)] {
+		printSchedule(output, &erasures[index])
+	}
+	if len(erasures) > maxPrintedUsers {
+		fmt.Fprintf(output, "... and %d more\n", len(erasures)-maxPrintedUsers)
+	}
+}
