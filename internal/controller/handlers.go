@@ -27,6 +27,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodCheckSuperseded, wire.RoleStorage, (*leader).checkSuperseded)
 	handleOnLeader(c, placement.MethodAssessCopies, wire.RoleStorage, (*leader).assessCopies)
 	handleOnLeader(c, placement.MethodAssessStores, wire.RoleStorage, (*leader).assessStores)
+	handleOnLeader(c, placement.MethodListGateways, wire.RoleStorage, (*leader).listGateways)
 	handleAdminRequest(c, placement.MethodListReturned, (*leader).describeReturned)
 	handleAdminRequest(c, placement.MethodDiscardReturned, (*leader).discardReturned)
 	handleAdminRequest(c, placement.MethodListPartitions, (*leader).listPartitions)

@@ -166,6 +166,7 @@ func newBackend(config Config) *backend {
 		controller:        placement.NewClient(config.Endpoint),
 	}
 	b.storage.SetVolumes(config.Volumes)
+	b.storage.StartWitness(config.Logger)
 	b.keys = keycache.New(keycache.Config{
 		KeyService:   b.keyService,
 		LeaseSession: keyapi.NewSession(config.PeerAddress),

@@ -58,7 +58,7 @@ var (
 	raftMethods   = append([]wire.Method{methodOfferSnapshot, methodSnapshotChunk}, oneWayMethods...)
 )
 
-// methodGroups lists every RPC. A gateway serves none.
+// methodGroups lists every RPC.
 var methodGroups = []methodGroup{
 	{"discovery and enrollment", wire.RoleKey, wire.AnyCaller, []wire.Method{
 		methodListKeyNodes, methodGetAuthorities, methodCountRevokedKeys, methodEnrollLegacy, keyapi.MethodEnroll,
@@ -100,7 +100,7 @@ var methodGroups = []methodGroup{
 	}},
 	{"registration and heartbeats", wire.RoleKey, wire.RoleStorage, []wire.Method{
 		placement.MethodRegisterStore, placement.MethodHeartbeat, placement.MethodCheckReleased, placement.MethodReportReplicas,
-		placement.MethodAssessCopies, placement.MethodAssessStores,
+		placement.MethodAssessCopies, placement.MethodAssessStores, placement.MethodListGateways,
 		placement.MethodCheckSuperseded, placement.MethodGetRepositoryAccess, blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
 	}},
 
@@ -116,6 +116,8 @@ var methodGroups = []methodGroup{
 	}},
 	{"takeovers and pings", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodRequestTakeover, storageapi.MethodPing}},
 	{"generation of the defaults", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodFetchDefaultsGeneration}},
+	{"check of a witnessed entry", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodCheckWitnessedEntry}},
+	{"witnessed entries", wire.RoleGateway, wire.RoleStorage, []wire.Method{storageapi.MethodListWitnessedEntries}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
 		storageapi.MethodListReferencedVolumes,

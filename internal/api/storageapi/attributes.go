@@ -2,7 +2,7 @@ package storageapi
 
 import "github.com/harbornote/shredstore/internal/api/wire"
 
-// CommitTime, as the ModifiedMillis of a Mutation, stands for the time that the partition gives to its batch.
+// CommitTime in the ModifiedMillis of a Mutation stands for the time that the partition gives to its batch.
 const CommitTime = 1
 
 // WriteAttributes is what a partition stores about the write of a record, outside the encrypted payload. Whatever

@@ -33,6 +33,9 @@ type Client struct {
 	userCosts [classCount]admission.OwnerTable
 	// roundTripMeters maps a wire.NodeID to its *roundTripMeter.
 	roundTripMeters sync.Map
+	// witness is nil except on a gateway. hasLostHistory means that its lostHistories is not empty.
+	witness        *witness
+	hasLostHistory atomic.Bool
 	// volumes is nil on a node that reads and writes no blobs.
 	volumes        *blobclient.Client
 	adoptionOutage outageTimer

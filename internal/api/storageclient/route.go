@@ -33,6 +33,8 @@ type route struct {
 	previousSuccessor wire.NodeID
 	// seen is the latest position in any reply.
 	seen storageapi.PartitionPosition
+	// witnessed is the latest entry in any reply to a gateway.
+	witnessed storageapi.CommittedEntry
 }
 
 // leaderReply is a leader's answer.
@@ -71,6 +73,9 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 	seen := r.getSeenPosition()
 	isOutcomeUnknown := false
 	for attempt := 0; ; attempt++ {
+		if err := r.checkHistory(); err != nil {
+			return leaderReply{}, err
+		}
 		node := r.selectNode()
 		reply, err := r.callNode(ctx, node, lane, method, payload, seen)
 		if err == nil {
@@ -120,13 +125,17 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 		return leaderReply{}, err
 	}
 	decoder := wire.NewDecoder(answer)
-	position := storageapi.PartitionPosition{Incarnation: seen.Incarnation, Index: decoder.Uvarint()}
+	entry, index := storageapi.DecodeReplyPrefix(decoder)
+	position := storageapi.PartitionPosition{Incarnation: seen.Incarnation, Index: index}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.witnessEntryLocked(ctx, node, entry); err != nil {
+		return leaderReply{}, err
+	}
 	if position.Index < seen.Index {
 		return leaderReply{}, fmt.Errorf("node %s is at index %d, behind index %d that was already seen: %w",
 			node, position.Index, seen.Index, wire.ErrUnavailable)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	r.leader, r.redirects = node, failedRedirects{}
 	if r.seen.Incarnation == position.Incarnation {
 		r.seen.Index = max(r.seen.Index, position.Index)

@@ -48,7 +48,8 @@ type recoveryState struct {
 	isFirstStart    bool
 	followsCrash    bool
 	// hasSkippedTerms means that skipUnknownTerms has raised the term.
-	hasSkippedTerms bool
+	hasSkippedTerms    bool
+	hasWarnedOfWitness bool
 }
 
 type peerReport struct {
@@ -116,7 +117,7 @@ func (r *replica) canVoteFor(position entryID) bool {
 			return false
 		}
 	}
-	return true
+	return !r.mayLackWitnessedEntry(position)
 }
 
 // skipUnknownTerms ends the first election in which a restarted replica would vote without every
@@ -185,7 +186,12 @@ func (r *replica) mayHideCommittedEntries(position entryID) bool {
 }
 
 func (r *replica) tickRecovery() {
-	if r.recovery.elapsedTicks++; !r.log.mayLackEntries {
+	r.recovery.elapsedTicks++
+	if r.recovery.elapsedTicks == comparisonTimeoutTicks {
+		// This starts the query of the witnesses, so that its timeout overlaps the wait for silent voters.
+		r.mayLackWitnessedEntry(r.log.getLastPosition())
+	}
+	if !r.log.mayLackEntries {
 		return
 	}
 	switch state := r.recovery; {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/returned"
@@ -52,6 +53,7 @@ type session struct {
 func (a *agent) openStore(opened *store, metrics prometheus.Registerer) (*partition.Server, error) {
 	return partition.Open(partition.Config{
 		Directory: a.stores.getPinnedPath(opened), Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
+		Witnesses:             &storageclient.WitnessQuery{Endpoint: a.Endpoint, Controller: a.controller},
 		InitialPartitionCount: a.Settings.PartitionCount, FS: a.FS,
 	})
 }

@@ -48,7 +48,7 @@ func TestLeaderDatesWriteWhenItArrives(t *testing.T) {
 		reply, err := sender.Call(t.Context(), leader.replica.Node(), 0, storageapi.MethodWrite, command.Append(header.Append(nil)))
 		testutil.RequireNoError(t, err)
 		decoder := wire.NewDecoder(reply)
-		decoder.Uvarint()
+		storageapi.DecodeReplyPrefix(decoder)
 		timeMillis, endMillis := int64(decoder.Uvarint()), time.Now().UnixMilli()
 		if timeMillis < startMillis || timeMillis > endMillis {
 			t.Fatalf("client offset %s: time = %d, expected %d to %d", clientOffset, timeMillis, startMillis, endMillis)

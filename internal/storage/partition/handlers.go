@@ -68,6 +68,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 		storageapi.MethodFetchRecord:        {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
 
 		storageapi.MethodListReferencedVolumes: {wire.RoleKey, s.limits.scans, true, (*replica).serveListReferencedVolumes},
+		storageapi.MethodCheckWitnessedEntry:   {wire.RoleGateway, s.limits.gets, false, (*replica).serveCheckWitnessedEntry},
 	}
 }
 
@@ -141,7 +142,11 @@ func (c *call) computeReply(ctx context.Context, finish func()) {
 		return
 	}
 	defer func() { <-c.handler.limit.running }()
-	*c.buffer, c.err = c.handler.serve(c.replica, &c.decoder, (*c.buffer)[:0])
+	reply := (*c.buffer)[:0]
+	if c.handler.isLinearizable {
+		reply = c.replica.appendReplyPrefix(reply, c.request.Peer.Role)
+	}
+	*c.buffer, c.err = c.handler.serve(c.replica, &c.decoder, reply)
 	if ctx.Err() != nil || c.replica.server.failure.Err() != nil {
 		// The client must ask another replica instead of reporting this one's errors.
 		c.err = errStopping

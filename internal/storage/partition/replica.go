@@ -9,13 +9,14 @@ import (
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
 // replica connects a partition of the engine to its Raft group. It implements
-// multiraft.StateMachine and multiraft.PromotionGate.
+// multiraft.StateMachine, multiraft.PromotionGate and multiraft.Witness.
 type replica struct {
 	server    *Server
 	id        wire.ReplicaID
@@ -49,6 +50,7 @@ type replica struct {
 	deletions deletionQueue
 	usage     usageMeter
 	repairs   repairQueue
+	witness   witnessState
 }
 
 func newReplica(server *Server, config ReplicaConfig) *replica {
@@ -83,12 +85,15 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 
 func (r *replica) applyBatches(entries []multiraft.Entry) error {
 	last := &entries[len(entries)-1]
+	applied := &storageapi.CommittedEntry{Term: last.Term, Index: last.Index}
 	err := r.partition.Update(last.Index, func(transaction engine.Transaction) error {
+		applied.Incarnation = transaction.GetState().Incarnation
 		return r.applier.applyEntries(transaction, entries)
 	})
 	if err != nil {
 		return fmt.Errorf("apply to partition %d up to index %d: %w", r.partition.ID(), last.Index, err)
 	}
+	r.witness.applied.Store(applied)
 	if r.isRecovering.Load() {
 		r.refreshRecovering()
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	// Client reaches the volumes, and the partitions of this node. Without one that has
 	// volumes, the server keeps blobs in chunk files.
 	Client *storageclient.Client
+	// Witnesses, unless nil, asks the gateways which entries they have seen committed.
+	Witnesses WitnessQuery
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// SegmentBytes is the size of a log segment: 64 MiB by default.

@@ -123,7 +123,7 @@ func (s *Server) proposeAmendedBatch(request transport.Request, batch batchSumma
 func (r *replica) proposeRequest(request transport.Request, payload []byte) {
 	r.group.Propose(multiraft.Proposal{Data: payload, Done: func(result any, err error) {
 		reply, _ := result.([]byte)
-		request.Reply(reply, err)
+		request.Reply(append(r.appendReplyPrefix(make([]byte, 0, 64), request.Peer.Role), reply...), err)
 	}})
 }
 

@@ -1,0 +1,137 @@
+package partition
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+// electionWindow exceeds the time after which a bare majority elects a leader.
+const electionWindow = 3 * time.Second
+
+// witnessFixture is a cluster whose client is a witness. Its nodes are stopped. holder and restarted have
+// acknowledged the value "new", and stale has only "old".
+type witnessFixture struct {
+	*testCluster
+	holder, restarted, stale *testNode
+	// oldDirectory is a copy of the directory of restarted from before "new".
+	oldDirectory string
+	gateways     []placement.Gateway
+}
+
+func newWitnessFixture(t *testing.T) *witnessFixture {
+	c := newChunkFileCluster(t, Config{})
+	f := &witnessFixture{testCluster: c, holder: c.nodes[0], restarted: c.nodes[1], stale: c.nodes[2], oldDirectory: t.TempDir()}
+	c.client = f.addGateway("witness")
+	c.commit(newPut(newUser(1), newKey(1), []byte("old")))
+	c.transferLeadership(f.stale)
+	c.transferLeadership(f.holder)
+	f.stopProcess(f.stale)
+	f.stopProcess(f.restarted)
+	testutil.RequireNoError(t, os.CopyFS(f.oldDirectory, os.DirFS(f.restarted.config.Directory)))
+	c.startNode(f.restarted)
+	c.commit(newPut(newUser(1), newKey(1), []byte("new")))
+	f.stopProcess(f.holder)
+	f.stopProcess(f.restarted)
+	return f
+}
+
+func (f *witnessFixture) addGateway(name string) *storageclient.Client {
+	endpoint := f.network.AddEndpoint(name, wire.RoleGateway)
+	client := storageclient.New(endpoint, f.watcher)
+	client.StartWitness(slog.New(slog.DiscardHandler))
+	info, _ := endpoint.GetPeer(endpoint.ID())
+	f.gateways = append(f.gateways, placement.Gateway{Node: placement.Node{Name: name, Role: wire.RoleGateway, Address: info.Address}})
+	return client
+}
+
+func (f *witnessFixture) ListGateways(context.Context) ([]placement.Gateway, error) {
+	return f.gateways, nil
+}
+
+// stopProcess also makes the node's address refuse connections.
+func (f *witnessFixture) stopProcess(node *testNode) {
+	f.stopNode(node)
+	node.config.Endpoint.Close()
+}
+
+// startBareMajority starts every node but the holder. They ask the gateways.
+func (f *witnessFixture) startBareMajority() {
+	for _, node := range []*testNode{f.restarted, f.stale} {
+		query := &storageclient.WitnessQuery{Controller: f}
+		node.config.Witnesses = queryFunction(func(ctx context.Context, partitions []wire.PartitionID) witnessedEntries {
+			query.Endpoint = node.config.Endpoint
+			return query.CollectWitnessedEntries(ctx, partitions)
+		})
+		f.startNode(node)
+	}
+}
+
+type witnessedEntries = map[wire.PartitionID][]storageapi.CommittedEntry
+
+// queryFunction defers the use of the endpoint, which each start replaces.
+type queryFunction func(context.Context, []wire.PartitionID) witnessedEntries
+
+func (f queryFunction) CollectWitnessedEntries(ctx context.Context, partitions []wire.PartitionID) witnessedEntries {
+	return f(ctx, partitions)
+}
+
+func (f *witnessFixture) expectUnavailable(client *storageclient.Client) {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(f.t.Context(), electionWindow)
+	defer cancel()
+	_, err := client.Get(ctx, newUser(1), newKey(1))
+	testutil.RequireError(f.t, err, wire.ErrUnavailable)
+}
+
+func TestRolledBackReplicaWaitsForTheHolderOfAWitnessedEntry(t *testing.T) {
+	t.Parallel()
+	f := newWitnessFixture(t)
+	uninformed := f.addGateway("uninformed")
+	f.restarted.config.Directory = f.oldDirectory
+	f.startBareMajority()
+	f.expectUnavailable(uninformed)
+	f.startNode(f.holder)
+	f.findLeader()
+	f.expectValue(newUser(1), newKey(1), []byte("new"))
+}
+
+func TestIntactBareMajorityResumesWithoutEveryGateway(t *testing.T) {
+	t.Parallel()
+	f := newWitnessFixture(t)
+	f.addGateway("stopped")
+	f.network.AddEndpoint("stopped", wire.RoleGateway).Close()
+	f.addGateway("silent")
+	f.network.Isolate(wire.NewNodeID("silent"))
+	f.gateways[len(f.gateways)-1].IsDown = true
+	f.startBareMajority()
+	f.findLeader()
+	f.expectValue(newUser(1), newKey(1), []byte("new"))
+}
+
+func TestGatewayRefusesPartitionThatLostAWitnessedEntry(t *testing.T) {
+	t.Parallel()
+	f := newWitnessFixture(t)
+	witness := f.client
+	f.client = f.addGateway("uninformed")
+	f.restarted.config.Directory = f.oldDirectory
+	f.startBareMajority()
+	for _, node := range []*testNode{f.restarted, f.stale} {
+		node.config.Endpoint.DenyPeer(f.holder.replica.Node()) // The operator gives up the entry.
+	}
+	f.findLeader()
+	f.expectValue(newUser(1), newKey(1), []byte("old"))
+	// The new history passes the index that the witness has seen.
+	for number := range 20 {
+		f.commit(newPut(newUser(2), newKey(number), nil))
+	}
+	f.expectUnavailable(witness)
+}
