@@ -119,10 +119,11 @@ func (s SignedCheckpoint) String() string {
 func (s SignedCheckpoint) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // UnmarshalText accepts the output of MarshalText, with its signature lines in any
-// order. It verifies no signature.
+// order, also if a code page has converted their dashes. It verifies no signature.
 func (s *SignedCheckpoint) UnmarshalText(text []byte) error {
 	const minLineCount = bodyLineCount + 2 // The separator, and the end of the text.
-	lines := strings.SplitN(string(text), "\n", minLineCount+maxSignatureCount)
+	note := restoreDashes(string(text))
+	lines := strings.SplitN(note, "\n", minLineCount+maxSignatureCount)
 	if len(lines) >= minLineCount {
 		// A field that fails to decode also fails the comparison below.
 		var parsed SignedCheckpoint
@@ -137,10 +138,14 @@ func (s *SignedCheckpoint) UnmarshalText(text []byte) error {
 				parsed.addSignature(signature)
 			}
 		}
-		if string(canonical) == string(text) {
+		if string(canonical) == note {
 			*s = parsed
 			return nil
 		}
+	}
+	if len(lines) > minLineCount && !strings.Contains(note, signaturePrefix) {
+		return fmt.Errorf("%w: no signature line of the checkpoint starts with a dash (U+2014), as after several conversions "+
+			"between code pages; save the file again with `shredstore receipt get`", ErrMalformed)
 	}
 	return fmt.Errorf("%w: %.60q is not a signed checkpoint in canonical form", ErrMalformed, text)
 }

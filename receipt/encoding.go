@@ -84,6 +84,7 @@ func decodeDocument(data []byte, document any) error {
 	if err := json.Unmarshal(data, document); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
+	restoreCheckpoints(actual)
 	canonical, err := json.Marshal(document)
 	if err != nil || json.Unmarshal(canonical, &expected) != nil ||
 		!reflect.DeepEqual(actual, expected) || countMembers(data) != countMembers(canonical) {

@@ -137,3 +137,22 @@ func BenchmarkVerifyJSON(b *testing.B) {
 		}
 	}
 }
+
+func TestReceiptSavedThroughACodePageIsAccepted(t *testing.T) {
+	s := newScenario(t)
+	s.replaceMembers(1)
+	original, verifier := encodeJSON(t, s.Receipt), receipt.NewVerifier(s.issuer.Trust)
+	for dash, isAccepted := range map[string]bool{
+		"\x97": true, "?": true, "???": true, "-": true, // Saved in Windows-1252, ASCII or code page 437.
+		"ΓÇö": true, "ÔÇö": true, "â€”": true, "вЂ”": true, `\u0393\u00c7\u00f6`: true, // Read in 437, 850, 1252 or 1251.
+		"": false, "x": false, "–": false,
+	} {
+		if _, err := verifier.VerifyJSON(bytes.ReplaceAll(original, []byte("—"), []byte(dash))); (err == nil) != isAccepted {
+			t.Errorf("error for the dash %q = %v, expected acceptance: %t", dash, err, isAccepted)
+		}
+	}
+	var saved receipt.SignedCheckpoint
+	if err := saved.UnmarshalText(bytes.ReplaceAll([]byte(s.Checkpoint.String()), []byte("—"), []byte{0x97})); err != nil || saved.String() != s.Checkpoint.String() {
+		t.Errorf("checkpoint in Windows-1252 = %q, %v, expected %q", saved, err, s.Checkpoint)
+	}
+}
