@@ -76,7 +76,7 @@ func (o *reconcileOptions) loadInputs(command *cobra.Command, arguments []string
 	if err != nil {
 		return err
 	}
-	o.config.UserIDs, o.config.ClosedAtMillis = list.UserIDs, list.ClosedAtMillis
+	o.config.UserIDs, o.config.ClosedAtMillis, o.config.ClosureSpanMillis = list.UserIDs, list.ClosedAtMillis, list.ClosureSpanMillis
 	if o.config.Trust, err = o.trustFile.read(command); err != nil {
 		return err
 	}

@@ -108,6 +108,14 @@ func (c *dateColumn) parseDate(cell string, options DateOptions) (time.Time, err
 	return time.Time{}, errors.New("is not a date with a four-digit year; write YYYY-MM-DD, or a time such as 2027-01-04T09:30:00Z")
 }
 
+// measureSpanMillis takes the last result of parseDate, and returns its List.ClosureSpanMillis.
+func (c *dateColumn) measureSpanMillis(closedAt time.Time) int32 {
+	if c.layouts[0].hasTime {
+		return 0
+	}
+	return int32(closedAt.Sub(closedAt.AddDate(0, 0, -1)).Milliseconds() - 1)
+}
+
 // selectDateColumn resolves DateOptions.Column, once the header is known.
 func (p *parser) selectDateColumn() error {
 	name := strings.TrimSpace(p.options.Dates.Column)
@@ -150,6 +158,7 @@ func (p *parser) addDate(current row, userIndex int) error {
 		return newLineError(current.line, "the closure date %.80q %v", cell, err)
 	case userIndex == len(p.list.ClosedAtMillis):
 		p.list.ClosedAtMillis = append(p.list.ClosedAtMillis, closedAt.UnixMilli())
+		p.list.ClosureSpanMillis = append(p.list.ClosureSpanMillis, p.dates.measureSpanMillis(closedAt))
 	case p.list.ClosedAtMillis[userIndex] != closedAt.UnixMilli():
 		return newLineError(current.line, "%q is listed above with a closure date other than %.80q; keep one of the rows", p.list.UserIDs[userIndex], cell)
 	}

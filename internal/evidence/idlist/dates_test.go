@@ -70,3 +70,11 @@ func TestAmbiguousDateIsRefusedWithItsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADateWithoutATimeSpansItsDay(t *testing.T) {
+	input := "id,closed\nu1,2027-01-04\nu2,2027-01-04T23:59:59.999Z\n"
+	list, err := Read(strings.NewReader(input), Options{Column: "id", Dates: DateOptions{Column: "closed"}})
+	if expected := []int32{86_399_999, 0}; err != nil || !slices.Equal(list.ClosureSpanMillis, expected) {
+		t.Errorf("spans = %v, error = %v, expected %v", list.ClosureSpanMillis, err, expected)
+	}
+}

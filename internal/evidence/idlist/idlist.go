@@ -51,6 +51,8 @@ type List struct {
 	// ClosedAtMillis has the closure time of each ID, if Options.Dates names a column.
 	// A date without a time of day stands for the last millisecond of that day.
 	ClosedAtMillis []int64
+	// ClosureSpanMillis has the time from the start of each such day to its ClosedAtMillis, and 0 for a time of day.
+	ClosureSpanMillis []int32
 	// DuplicateCount is the number of rows that repeated an earlier ID.
 	DuplicateCount int
 	// SkippedLines are the numbers of the title, header and comment lines.

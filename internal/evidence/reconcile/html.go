@@ -105,7 +105,7 @@ func (r *Report) listTables() []htmlTable {
 		unknownTitle = "unknown (accepted)"
 	}
 	return []htmlTable{
-		newTable(StatusMissing, ExplanationNone, "missing (unexplained)", "The export has no evidence that the erasure of these accounts has started, and no waiting or cancelled request explains that."),
+		newTable(StatusMissing, ExplanationNone, "missing (unexplained)", "The export has no evidence that the erasure of these accounts has started, and no waiting or cancelled request covers the time since their closure."),
 		newTable(StatusUnknown, ExplanationNone, unknownTitle, "These IDs were never a user, so nothing was erased. The data may be stored under another ID."),
 		newTable(StatusPending, ExplanationNone, "pending", "The erasure has started, and has no receipt yet."),
 		newTable(StatusLate, ExplanationNone, "late (unexplained)", "These accounts are erased, but the receipt was issued after the deadline."),

@@ -35,6 +35,8 @@ type Config struct {
 	ListName string
 	// ClosedAtMillis is nil, or has the closure time of each of UserIDs.
 	ClosedAtMillis []int64
+	// ClosureSpanMillis is nil, or idlist.List.ClosureSpanMillis.
+	ClosureSpanMillis []int32
 	// Earlier is a checkpoint that the auditor saved, which the signed log must
 	// extend. It may be zero.
 	Earlier receipt.Checkpoint

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -130,7 +131,7 @@ Trust file fingerprint: d2e3 5922 74fb 7e1a f4ce 53cd 8b07 e56f 1bb9 6555 6ace 0
 		t.Errorf("CSV and text output:\n%s\nexpected:\n%s", &text, expected)
 	}
 	var decoded struct{ Users []Row }
-	if err := json.Unmarshal(jsonText.Bytes(), &decoded); err != nil || !slices.Equal(decoded.Users, slices.Collect(report.ListRows())) {
+	if err := json.Unmarshal(jsonText.Bytes(), &decoded); err != nil || !reflect.DeepEqual(decoded.Users, slices.Collect(report.ListRows())) {
 		t.Errorf("JSON output %s does not match the rows (error: %v)", &jsonText, err)
 	}
 }

@@ -36,6 +36,9 @@ type Row struct {
 	// ClosedAt is from the auditor's list.
 	ClosedAt  time.Time `json:"closed_at,omitzero"`
 	Statement Statement `json:"unsigned_statement,omitzero"`
+
+	// closureSpan is how long before ClosedAt the account may have been closed.
+	closureSpan time.Duration
 }
 
 // getDeadlineStart returns the earlier of the closure and the request, so that a
@@ -48,12 +51,7 @@ func (r Row) getDeadlineStart() time.Time {
 }
 
 // getEarliestClosure returns the start of the day if ClosedAt is a date, which the list gives as the day's last millisecond.
-func (r Row) getEarliestClosure() time.Time {
-	if next := r.ClosedAt.Add(time.Millisecond); next.Truncate(15 * time.Minute).Equal(next) {
-		return next.Add(-day)
-	}
-	return r.ClosedAt
-}
+func (r Row) getEarliestClosure() time.Time { return r.ClosedAt.Add(-r.closureSpan) }
 
 // GetTimeToReceipt returns what is compared with the deadline. It requires a CompletedAt.
 func (r Row) GetTimeToReceipt() time.Duration { return r.CompletedAt.Sub(r.getDeadlineStart()) }
@@ -95,6 +93,8 @@ type Report struct {
 	erasures []erasureState
 	// statements is nil if there are none.
 	statements []packedStatement
+	// earlierWaits has the Statement.EarlierWaits of the few users who have any.
+	earlierWaits map[int32][]Wait
 }
 
 func newReport(config Config) *Report {
@@ -123,6 +123,10 @@ func (r *Report) getRow(index int) Row {
 	}
 	if r.statements != nil {
 		row.Statement = r.statements[index].unpack()
+		row.Statement.EarlierWaits = r.earlierWaits[int32(index)]
+	}
+	if r.config.ClosureSpanMillis != nil {
+		row.closureSpan = time.Duration(r.config.ClosureSpanMillis[index]) * time.Millisecond
 	}
 	if state.isRequested {
 		row.Status, row.RequestedAt = StatusPending, time.UnixMilli(state.requestedAtMillis).UTC()
@@ -145,11 +149,11 @@ func (r *Report) isException(status Status) bool {
 }
 
 func (r *Report) explainRow(row Row) Explanation {
-	switch {
-	case row.Status == StatusMissing:
-		return row.Statement.explainMissing(row.getEarliestClosure(), r.Summary.CheckpointAt.Add(-r.config.Deadline))
-	case row.Status == StatusLate && row.GetTimeToReceipt()-row.Statement.measureWait(row.getDeadlineStart(), row.CompletedAt) <= r.config.Deadline:
-		return ExplanationDelayed
+	switch row.Status {
+	case StatusMissing:
+		return explainMissing(row, r.Summary.CheckpointAt, r.config.Deadline)
+	case StatusLate:
+		return explainLate(row, r.config.Deadline)
 	}
 	return ExplanationNone
 }
@@ -159,7 +163,7 @@ func (r *Report) countStatuses() {
 	r.Summary.StatusCounts = map[Status]int{StatusComplete: 0, StatusLate: 0, StatusPending: 0, StatusMissing: 0, StatusUnknown: 0}
 	for row := range r.ListRows() {
 		r.Summary.StatusCounts[row.Status]++
-		if row.Statement != (Statement{}) {
+		if !row.Statement.IsZero() {
 			r.Summary.StatementCount++
 		}
 		if r.isException(row.Status) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -19,13 +20,22 @@ var errSchedulesUnavailable = errors.New("the export has no schedules or holds")
 // Statement is the operator's account of what delayed an erasure. Nobody signs
 // it, so it never changes a Status.
 type Statement struct {
-	// ScheduledAt and DueAt are those of the earliest request that had to wait.
+	// ScheduledAt and DueAt are those of the request that is due first.
 	ScheduledAt time.Time `json:"scheduled_at,omitzero"`
 	DueAt       time.Time `json:"due_at,omitzero"`
 	CancelledAt time.Time `json:"cancelled_at,omitzero"`
-	// HeldAt and ReleasedAt describe the latest hold. ReleasedAt is zero while it lasts.
+	// HeldAt and ReleasedAt describe the latest period with a hold. ReleasedAt is zero while it lasts.
 	HeldAt     time.Time `json:"held_at,omitzero"`
 	ReleasedAt time.Time `json:"released_at,omitzero"`
+	// EarlierWaits are the requests and holds that began before those above.
+	EarlierWaits []Wait `json:"earlier_waits,omitempty"`
+}
+
+// IsZero reports whether the operator states nothing.
+func (s Statement) IsZero() bool {
+	isSet := func(field *time.Time) bool { return !field.IsZero() }
+	fields := s.listFields()
+	return !slices.ContainsFunc(fields[:], isSet) && len(s.EarlierWaits) == 0
 }
 
 // Explanation is the reason that a Statement gives for a missing or late erasure.
@@ -41,38 +51,14 @@ const (
 	ExplanationScheduled Explanation = "scheduled"
 )
 
-// explainMissing returns why the erasure has not started. A hold explains nothing without a
-// request, and neither does a request that was due before overdueAt, or cancelled before closedAt.
-func (s Statement) explainMissing(closedAt, overdueAt time.Time) Explanation {
-	isRequested, isHeld := !s.DueAt.IsZero(), !s.HeldAt.IsZero() && s.ReleasedAt.IsZero()
-	switch {
-	case isRequested && isHeld:
-		return ExplanationHeld
-	case isRequested && (s.DueAt.After(overdueAt) || s.ReleasedAt.After(overdueAt)):
-		return ExplanationScheduled
-	case !isRequested && !s.CancelledAt.IsZero() && !s.CancelledAt.Before(closedAt):
-		return ExplanationCancelled
-	}
-	return ExplanationNone
-}
-
-// measureWait returns how much of the time from start to end the schedule or the hold covers.
-func (s Statement) measureWait(start, end time.Time) time.Duration {
-	measureOverlap := func(starts, ends []time.Time) time.Duration {
-		return max(0, slices.MinFunc(append(ends, end), time.Time.Compare).Sub(slices.MaxFunc(append(starts, start), time.Time.Compare)))
-	}
-	return measureOverlap([]time.Time{s.ScheduledAt}, []time.Time{s.DueAt}) + measureOverlap([]time.Time{s.HeldAt}, []time.Time{s.ReleasedAt}) -
-		measureOverlap([]time.Time{s.ScheduledAt, s.HeldAt}, []time.Time{s.DueAt, s.ReleasedAt})
-}
-
 // statementLine is a line of schedulesFileName.
 type statementLine struct {
 	User string `json:"user"`
 	Statement
 }
 
-// packedStatement is a Statement in Unix seconds, with 0 for a zero time.
-type packedStatement [5]uint32
+// packedStatement holds the times of a Statement in Unix milliseconds, with 0 for a zero time.
+type packedStatement [5]int64
 
 func (s *Statement) listFields() [5]*time.Time {
 	return [...]*time.Time{&s.ScheduledAt, &s.DueAt, &s.CancelledAt, &s.HeldAt, &s.ReleasedAt}
@@ -83,7 +69,7 @@ func (s Statement) pack() (packed packedStatement, err error) {
 		if field.IsZero() {
 			continue
 		}
-		if packed[index] = uint32(field.Unix()); int64(packed[index]) != field.Unix() {
+		if packed[index] = field.UnixMilli(); field.Unix() <= 0 || field.Unix() > math.MaxUint32 {
 			return packed, fmt.Errorf("time %s is out of range", formatTime(*field))
 		}
 	}
@@ -93,7 +79,7 @@ func (s Statement) pack() (packed packedStatement, err error) {
 func (p packedStatement) unpack() (statement Statement) {
 	for index, field := range statement.listFields() {
 		if p[index] != 0 {
-			*field = time.Unix(int64(p[index]), 0).UTC()
+			*field = time.UnixMilli(p[index]).UTC()
 		}
 	}
 	return statement
@@ -104,11 +90,28 @@ func newStatement(schedule client.Schedule) Statement {
 	if !schedule.IsHeld {
 		statement.ReleasedAt = schedule.ReleasedAt
 	}
+	for _, request := range schedule.PastRequests {
+		statement.EarlierWaits = append(statement.EarlierWaits, Wait{WaitCancelled, request.RequestedAt, selectEarlier(request.DueAt, request.CancelledAt)})
+	}
 	if len(schedule.Requests) > 0 {
-		earliest := slices.MinFunc(schedule.Requests, func(left, right client.ScheduledRequest) int { return left.DueAt.Compare(right.DueAt) })
-		statement.ScheduledAt, statement.DueAt = earliest.RequestedAt, earliest.DueAt
+		dueFirst := slices.MinFunc(schedule.Requests, func(left, right client.ScheduledRequest) int { return left.DueAt.Compare(right.DueAt) })
+		madeFirst := slices.MinFunc(schedule.Requests, func(left, right client.ScheduledRequest) int { return left.RequestedAt.Compare(right.RequestedAt) })
+		statement.ScheduledAt, statement.DueAt = dueFirst.RequestedAt, dueFirst.DueAt
+		if !madeFirst.RequestedAt.IsZero() && madeFirst.RequestedAt.Before(dueFirst.RequestedAt) { // The later request has brought it forward.
+			statement.EarlierWaits = append(statement.EarlierWaits, Wait{WaitSchedule, madeFirst.RequestedAt, dueFirst.DueAt})
+		}
+	}
+	for _, hold := range schedule.Holds {
+		if hold.HeldAt.Before(schedule.HeldAt) && !hold.ReleasedAt.IsZero() {
+			statement.EarlierWaits = append(statement.EarlierWaits, Wait{WaitHold, hold.HeldAt, hold.ReleasedAt})
+		}
 	}
 	return statement
+}
+
+// waitDescriptions precede the times of an earlier wait.
+var waitDescriptions = map[WaitKind]string{
+	WaitSchedule: "scheduled by an earlier request", WaitCancelled: "scheduled by a cancelled request", WaitHold: "under an earlier legal hold",
 }
 
 // describe returns the statement in words, or nothing if it is zero.
@@ -125,6 +128,9 @@ func (s Statement) describe(format func(time.Time) string) string {
 	} else if !s.HeldAt.IsZero() {
 		clauses = append(clauses, "under a legal hold since "+format(s.HeldAt))
 	}
+	for _, wait := range s.EarlierWaits {
+		clauses = append(clauses, waitDescriptions[wait.Kind]+" from "+format(wait.From)+" to "+format(wait.Until))
+	}
 	return strings.Join(clauses, "; ")
 }
 
@@ -137,7 +143,7 @@ func (e *exporter) writeSchedules(ctx context.Context, output io.Writer) error {
 		}
 		var lines []statementLine
 		for _, schedule := range schedules {
-			if statement := newStatement(schedule); statement != (Statement{}) {
+			if statement := newStatement(schedule); !statement.IsZero() {
 				lines = append(lines, statementLine{schedule.User, statement})
 			}
 		}
@@ -153,12 +159,22 @@ func (e *exporter) writeSchedules(ctx context.Context, output io.Writer) error {
 // loadStatements accepts an export without schedules, such as one of 0.2.0.
 func (r *reconciler) loadStatements(ctx context.Context, userIndexes map[string]int32) error {
 	err := readLines(ctx, r.Config, schedulesFileName, func(line statementLine) (err error) {
-		if index, isListed := userIndexes[line.User]; isListed {
-			if r.report.statements == nil {
-				r.report.statements = make([]packedStatement, len(r.UserIDs))
-			}
-			r.report.statements[index], err = line.pack()
+		index, isListed := userIndexes[line.User]
+		if !isListed {
+			return nil
 		}
+		if r.report.statements == nil {
+			r.report.statements, r.report.earlierWaits = make([]packedStatement, len(r.UserIDs)), map[int32][]Wait{}
+		}
+		for _, wait := range line.EarlierWaits {
+			if waitDescriptions[wait.Kind] == "" || wait.From.IsZero() || wait.Until.IsZero() {
+				return fmt.Errorf("an earlier wait of kind %.40q is unknown, or lacks from or until", wait.Kind)
+			}
+		}
+		if len(line.EarlierWaits) > 0 {
+			r.report.earlierWaits[index] = line.EarlierWaits
+		}
+		r.report.statements[index], err = line.pack()
 		return err
 	})
 	if errors.Is(err, fs.ErrNotExist) {
