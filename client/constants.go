@@ -75,6 +75,8 @@ const (
 	EventBackupJobCancelled  = adminapi.EventBackupJobCancelled
 	EventDamageDeleted       = adminapi.EventDamageDeleted
 	EventPartitionsRecovered = adminapi.EventPartitionsRecovered
+	// EventReplicasAdopted has the details node_count and replica_count.
+	EventReplicasAdopted = adminapi.EventReplicasAdopted
 	// EventReplicasDiscarded counts returned replicas.
 	EventReplicasDiscarded   = adminapi.EventReplicasDiscarded
 	EventKeyServiceRecovered = adminapi.EventKeyServiceRecovered

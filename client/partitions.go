@@ -19,6 +19,11 @@ func (c *Client) RecoverPartitions(ctx context.Context, request RecoveryRequest)
 	return postJSON[RecoveryPlan](ctx, c, "partitions/recover", request)
 }
 
+// AdoptReplicas returns the stopped replicas that ClusterStatus.NeedsAdoption refers to, and starts them if request confirms their nodes.
+func (c *Client) AdoptReplicas(ctx context.Context, request AdoptionRequest) (AdoptionPlan, error) {
+	return postJSON[AdoptionPlan](ctx, c, "partitions/adopt", request)
+}
+
 // ListReturnedReplicas describes the returned replicas. BackupRequest.FromReturned recovers their objects.
 func (c *Client) ListReturnedReplicas(ctx context.Context) (ReturnedReplicasResponse, error) {
 	return getJSON[ReturnedReplicasResponse](ctx, c, "partitions/returned")

@@ -172,6 +172,15 @@ type SkippedPartition = adminapi.SkippedPartition
 // RecoveryPlan describes the partitions that have no majority.
 type RecoveryPlan = adminapi.RecoveryPlan
 
+// AdoptionPlan describes the stopped replicas that an adoption starts.
+type AdoptionPlan = adminapi.AdoptionPlan
+
+// AdoptionNode is one storage node of an AdoptionPlan.
+type AdoptionNode = adminapi.AdoptionNode
+
+// AdoptionRequest confirms that Nodes run on their latest data directories. Without any it only asks for the plan.
+type AdoptionRequest = adminapi.AdoptionRequest
+
 // RecoveryRequest confirms the Survivors of a RecoveryPlan. Without any it only asks for the plan.
 type RecoveryRequest = adminapi.RecoveryRequest
 

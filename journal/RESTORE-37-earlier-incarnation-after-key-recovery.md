@@ -33,8 +33,8 @@ The same tester showed a second trigger: one old disk made the rebuilt controlle
 - **Tests:** `TestRecoveredPartitionServesOnlyOnceTheKeyArchiveHasIt` in test/backup; `TestRestoreProceedsOnlyOnceTheKeyArchiveHasItsIncarnation` in internal/controller.
 - **Cost:** one write of the archive for each restore or recovery. While the archive cannot be written, those partitions stay unavailable: a recovery copies its survivor and then waits, and a restore fails after 2 minutes. No format changes.
 
-## Open
+## What this fix left open
 
 Release 0.4.0 archives no incarnations; the first upgraded controller leader adds them. After a recovery from an archive that is older than that, the first group to elect a leader still wins. Start the nodes with the current replicas first.
 Only the rejected takeover would help, because nothing but the absent disks records that the later incarnation exists. `--allow-gap` can likewise give up the record, with the other changes after the gap.
-The case is `outdated-archive-revives-replaced-replicas` in test/knownissues.
+That remainder is closed by [a later decision](permission-and-incarnations.md).

@@ -20,7 +20,7 @@ A tester of the fix found that it also removed such a node without `--force`, al
 A tester of that fix found that `node drain` and `node safe-to-stop` answered 404 for such a node, as did `node remove --force` at cluster version 3.
 `safe-to-stop` now assesses it like any node that is down, and the other two are refused with the reason. The same test covers the first two.
 
-## Open
+## What this fix left open
 
 An archive of release 0.4.0 names no storage node, and one that lags may lack the newest. `status` then omits a dead node. If no partition lists it, it gets 404, because its name cannot be told from a typing error.
-The case is `status-omits-node-that-archive-lacks` in test/knownissues.
+That remainder is closed by [a later decision](permission-and-incarnations.md).

@@ -8,8 +8,8 @@
 - **Cost:** a range of which only abandoned replicas survive gets 503 until a restore. The key service logs the controller's state again whenever a rebuilt controller has placed more ranges. That state has a new field, which earlier releases ignore.
 - **Regression, kept:** an independent tester repeated a key recovery after the open case of RESTORE-37, this time with the right disks. Their incarnation counted as abandoned, and got 503 until a restore and `returned recover` brought the writes back. The silent stale reads before the fix were worse.
 
-## Open
+## What this fix left open
 
 The adopted group serves before the archive has the bound. If the key data directories are lost again before that, the abandoned replicas can still win.
 Holding every partition back until the archive is written would close that window, but would keep a whole recovered cluster down during a repository outage. It was not tried.
-The case is `abandoned-recovery-wins-after-unarchived-adoption` in test/knownissues.
+That remainder is closed by [a later decision](permission-and-incarnations.md).

@@ -6,4 +6,4 @@
 - **Test:** `TestAdoptionReusesNoReplicaID` in internal/controller. In one run of the tester's script no replica diverged, but neither did one in a run without the fix.
 - **Cost:** log entries with membership reports have a new field at cluster version 4. After a key recovery, the generation of each new replica takes up to four bytes in a Raft message, instead of two.
 
-A controller that is rebuilt from an archive of release 0.4.0 adopts at version 3, without the range. That belongs to the open part of RESTORE-37.
+A controller that is rebuilt from an archive of release 0.4.0 adopts at version 3, without the range. `partition adopt` [now raises the version first](permission-and-incarnations.md).

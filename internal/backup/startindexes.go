@@ -68,14 +68,9 @@ func (j *Job) IsStarting() bool {
 	return j.State == nil || len(listUnstarted(j.listSelectedRanges(), j.State.StartIndexes)) > 0
 }
 
-// subtractRanges returns the parts of ranges that are not in removed.
-func subtractRanges(ranges, removed []wire.Range) []wire.Range {
-	return wire.Range{}.ListGaps(append(wire.Range{}.ListGaps(ranges), removed...))
-}
-
 // listUnstarted returns the parts of ranges that have none of indexes.
 func listUnstarted(ranges []wire.Range, indexes map[wire.Range]uint64) []wire.Range {
-	return subtractRanges(ranges, slices.Collect(maps.Keys(indexes)))
+	return wire.SubtractRanges(ranges, slices.Collect(maps.Keys(indexes)))
 }
 
 // ReadStart returns the Submission.Start of a restore, or nil if submission needs none or has to wait for another restore.
@@ -132,7 +127,7 @@ func (r *jobRun) beginRestoreOfIntact(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.beginRestore(ctx, subtractRanges(selected, replaced))
+	return r.beginRestore(ctx, wire.SubtractRanges(selected, replaced))
 }
 
 // beginRestore commits JobState.StartIndexes for those of ranges that have none.
@@ -211,7 +206,7 @@ func (r *jobRun) collectStartIndexes(ctx context.Context, ranges []wire.Range, t
 				})
 			}
 		}
-		idle = subtractRanges(idle, started)
+		idle = wire.SubtractRanges(idle, started)
 	}
 	for startAttempts(); len(missing) > 0; {
 		select {

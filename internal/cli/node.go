@@ -67,9 +67,10 @@ func newNodeRemoveCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	isForced := command.Flags().Bool("force", false, "remove a storage node even if it is in use or partitions lose their majority, which loses data")
+	isUnlisted := command.Flags().Bool("unlisted", false, "with --force, accept a storage node that the cluster has not known since key-service recover")
 	return clusterReport[client.NodeStatus]{
 		fetch: func(cluster *client.Client, arguments []string) (client.NodeStatus, error) {
-			return cluster.RemoveNode(command.Context(), client.RemoveRequest{Node: arguments[0], Force: *isForced})
+			return cluster.RemoveNode(command.Context(), client.RemoveRequest{Node: arguments[0], Force: *isForced, IsUnlisted: *isUnlisted})
 		},
 		printText: printNodeState,
 	}.attachTo(command)

@@ -17,7 +17,7 @@ import (
 func init() {
 	registerCommand(func() *cobra.Command {
 		return newCommandGroup("partition", "List, split and recover partitions", newPartitionListCommand(), newPartitionSplitCommand(), newPartitionRecoverCommand(),
-			newPartitionReturnedCommand())
+			newPartitionAdoptCommand(), newPartitionReturnedCommand())
 	})
 }
 

@@ -39,6 +39,10 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 	counts := status.Partitions
 	fmt.Fprintf(output, "Cluster:\t%s, version %d, controller leader %s\n", status.ClusterID, status.ClusterVersion, status.ControllerLeader)
 	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)
+	if status.NeedsAdoption {
+		fmt.Fprintln(output, "Stopped replicas:\tthe key archive may lack restores and storage nodes, so the list of nodes may be incomplete; "+
+			"start every storage node on its latest data directory, and run `shredstore partition adopt`")
+	}
 	if count := status.PartitionsWithMissingReplicas; count > 0 {
 		fmt.Fprintf(output, "Missing replicas:\t%d partitions keep unreferenced chunks for them; if no lost disk will return, "+
 			"run `shredstore partition returned discard --missing`\n", count)

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -63,6 +64,9 @@ func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest)
 	l.adminMutex.Lock()
 	defer l.adminMutex.Unlock()
 	node, isRegistered, err := l.findKnownNode(ctx, request.Node)
+	if errors.Is(err, wire.ErrNotFound) && l.machine.takeSnapshot().Records.IsRebuilt {
+		node, err = describeUnlistedNode(request)
+	}
 	removal := topology.Command{Remove: request.Node}
 	if err == nil && !isRegistered {
 		removal.UnregisteredNode = &node.Node

@@ -201,9 +201,9 @@ func (c *testCluster) checkRecords() {
 
 func TestStateIsRebuiltFromStorageNodes(t *testing.T) {
 	c := startTestCluster(t)
+	c.archiveStorageNodes()
 	c.wipeNodes("storage-3")
-	c.wipeNodes(keyNodeNames...)
-	c.startControllers(true)
+	c.rebuildControllers()
 	c.waitForPartitions(testPartitionCount)
 	c.checkRecords()
 	c.startStorageNode("storage-3")
@@ -214,9 +214,9 @@ func TestStateIsRebuiltFromStorageNodes(t *testing.T) {
 
 func TestNodeThatHasNotRegisteredSinceARebuildIsRemovedOnlyByForce(t *testing.T) {
 	c := startTestCluster(t)
+	c.archiveStorageNodes()
 	c.wipeNodes("storage-3")
-	c.wipeNodes(keyNodeNames...)
-	c.startControllers(true)
+	c.rebuildControllers()
 	c.waitForPartitions(testPartitionCount)
 	testutil.WaitUntil(t, testTimeout, "the removal is refused", func() bool {
 		_, err := transport.CallJSON[any](c.ctx, c.admin, transport.LaneControl, placement.MethodRemoveNode, adminapi.RemoveRequest{Node: "storage-3"})

@@ -23,6 +23,10 @@ func (l *leader) assessCopies(ctx context.Context, _ transport.Peer, copies []pl
 	if _, err := l.group.ReadIndexAndWait(ctx); err != nil {
 		return nil, err
 	}
+	if !l.adoptionMutex.TryRLock() {
+		return nil, fmt.Errorf("an adoption of stopped replicas is in progress: %w", wire.ErrUnavailable)
+	}
+	defer l.adoptionMutex.RUnlock()
 	records := l.machine.takeSnapshot().Records
 	var partitions []*topology.Partition
 	for _, stored := range copies {
@@ -106,7 +110,10 @@ func (l *leader) assessStores(ctx context.Context, peer transport.Peer, query pl
 	if err != nil {
 		return placement.StoreVerdict{}, err
 	}
-	return o.assessStores(peer.ID, query), nil
+	verdict := o.assessStores(peer.ID, query)
+	isAdoptable, err := l.hasAdoptableReplicas(ctx, query.Stopped)
+	verdict.IsCurrentDispensable = verdict.IsCurrentDispensable && !isAdoptable
+	return verdict, err
 }
 
 func (o *observation) assessStores(node wire.NodeID, query placement.StoreQuery) placement.StoreVerdict {

@@ -23,6 +23,7 @@ func TestDivergedReplicaIsKeptAndRebuilt(t *testing.T) {
 		c.stoppers[name]()
 		c.network.AddEndpoint(name, wire.RoleStorage).Close() // Its address then refuses connections.
 	}
+	c.archiveStorageNodes()
 	stopNode(stale)
 	stopNode(rolledBack)
 	directory, oldCopy := filepath.Join(c.directory, rolledBack), t.TempDir()
@@ -33,9 +34,9 @@ func TestDivergedReplicaIsKeptAndRebuilt(t *testing.T) {
 	}
 	stopNode(diverged)
 	// A rebuilt controller has no watermark that would reveal the rollback.
-	c.wipeNodes(append([]string{rolledBack}, keyNodeNames...)...)
+	c.wipeNodes(rolledBack)
 	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(oldCopy)))
-	c.startControllers(true)
+	c.rebuildControllers()
 	c.startStorageNode(rolledBack)
 	c.startStorageNode(stale)
 	c.waitForPartitions(testPartitionCount)

@@ -33,6 +33,7 @@ func (c *Controller) registerHandlers() {
 	handleAdminRequest(c, placement.MethodListPartitions, (*leader).listPartitions)
 	handleAdminRequest(c, placement.MethodSplitPartition, (*leader).splitPartition)
 	handleAdminRequest(c, placement.MethodRecoverPartitions, (*leader).recoverPartitions)
+	handleAdminRequest(c, placement.MethodAdoptReplicas, (*leader).adoptReplicas)
 	handleAdminRequest(c, placement.MethodGetStatus, (*leader).getStatus)
 	handleAdminRequest(c, placement.MethodGetNode, (*leader).getNode)
 	handleAdminRequest(c, placement.MethodDrainNode, (*leader).drainNode)
@@ -150,12 +151,12 @@ func (l *leader) registerStore(ctx context.Context, peer transport.Peer, registr
 	if err := validateDescription(peer, registration.Node); err != nil {
 		return version, err
 	}
-	superseded, err := l.findSupersededReplicas(ctx, peer.ID, registration.Incarnations)
+	unpermitted, err := l.findUnpermittedReplicas(ctx, peer.ID, registration.Incarnations)
 	if err != nil {
 		return version, err
 	}
 	registration.Incarnations = nil
-	maps.DeleteFunc(registration.Replicas, func(id wire.PartitionID, _ wire.ReplicaID) bool { return superseded[id] })
+	maps.DeleteFunc(registration.Replicas, func(id wire.PartitionID, _ wire.ReplicaID) bool { return unpermitted[id] })
 	latestWatermark := l.contacts.getContact(peer.ID).getWatermark(peer.ID)
 	err = l.changeTopology(ctx, topology.Command{
 		Watermarks: []topology.Watermark{latestWatermark}, Register: &registration, AcceptsUnseenStore: l.getClusterVersion() >= wire.ClusterVersion4,

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -73,8 +74,21 @@ func TestRestoreByARebuiltControllerOfVersion3ReusesNoReplicaID(t *testing.T) {
 	}
 }
 
+// archiveStorageNodes returns once the key archive names the storage nodes, as it does within a second in a real cluster.
+func (c *testCluster) archiveStorageNodes() {
+	c.t.Helper()
+	c.waitUntilLeaderSatisfies("the key archive names the storage nodes", func(l *leader) bool {
+		if len(c.archive.getArchivedState().StorageNodes) >= len(storageNodeNames) {
+			return true
+		}
+		_ = errors.Join(l.saveRecoveryState(c.ctx), l.keys.WaitUntilArchived(c.ctx)) // The next call checks the result.
+		return false
+	})
+}
+
 // rebuildControllers replaces the controllers by those of the next key incarnation, at wire.ClusterVersion4.
 func (c *testCluster) rebuildControllers() {
+	c.archiveStorageNodes()
 	c.wipeNodes(keyNodeNames...)
 	c.settings.InitialVersion = wire.ClusterVersion4
 	c.startControllers(true)
@@ -94,13 +108,14 @@ func (c *testCluster) waitForAdoption() (partitions []*topology.Partition) {
 func TestIncarnationThatLostARebuildDoesNotRunAfterTheNext(t *testing.T) {
 	c := startTestCluster(t)
 	c.rebuildControllers()
-	c.waitForAdoption()
+	c.archive.isFailing.Store(true) // The archive never learns which group has won.
+	c.waitForPartitions(0)
 	c.wipeNodes(storageNodeNames...)
 	c.rebuildControllers()
 	// The adopted incarnation, one that the first controller began, and one that the second began.
 	stored := placement.StoredIncarnations{0: {}, 1: {Order: placement.NewIncarnation(1, 100)}, 2: {Order: placement.NewIncarnation(2, 1)}}
 	c.waitUntilLeaderSatisfies("the replicas are assessed", func(l *leader) bool {
-		superseded, err := l.findSupersededReplicas(c.ctx, 1, stored)
+		superseded, err := l.findUnpermittedReplicas(c.ctx, 1, stored)
 		if expected := (map[wire.PartitionID]bool{1: true}); err == nil && !maps.Equal(superseded, expected) {
 			t.Fatalf("superseded = %v, expected %v", superseded, expected)
 		}

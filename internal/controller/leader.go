@@ -45,6 +45,8 @@ type leader struct {
 	activities        sync.WaitGroup
 	watermarksSavedAt time.Time
 	archive           *archive
+	// adoptionMutex keeps assessCopies from permitting a deletion during adoptReplicas.
+	adoptionMutex sync.RWMutex
 	// recoveryStateLock guards savedRecoveryState, which the key service is known to have.
 	recoveryStateLock  chan struct{}
 	savedRecoveryState recoveryState

@@ -23,12 +23,12 @@ func (l *leader) recordReplicas(ctx context.Context, peer transport.Peer, report
 	}) {
 		return version, fmt.Errorf("node %s reported a replica of another node, or one that never split: %w", peer.ID, wire.ErrInvalid)
 	}
-	superseded, err := l.findSupersededReplicas(ctx, peer.ID, report.Incarnations)
+	unpermitted, err := l.findUnpermittedReplicas(ctx, peer.ID, report.Incarnations)
 	if err != nil {
 		return version, err
 	}
 	report.Incarnations = nil
-	report.Replicas = slices.DeleteFunc(report.Replicas, func(stored placement.StoredReplica) bool { return superseded[stored.Partition] })
+	report.Replicas = slices.DeleteFunc(report.Replicas, func(stored placement.StoredReplica) bool { return unpermitted[stored.Partition] })
 	err = l.changeTopology(ctx, topology.Command{Replicas: &report})
 	l.machine.read(func() { version = l.machine.topology.GetViewVersion(peer.ID) })
 	return version, err

@@ -66,10 +66,14 @@ func (l *leader) planRecovery(ctx context.Context) (plan adminapi.RecoveryPlan, 
 			ID: uint32(partition.Partition), Reason: "its majority is on nodes that are down; start those, or run `node remove --force` on the ones that are lost",
 		})
 	}
+	var stoppedReason string
+	if l.checkStoppedReplicas(ctx) != nil {
+		stoppedReason = "no replica runs, but storage nodes may keep stopped ones; see `partition adopt --dry-run`"
+	}
 	for _, partition := range damage.Lost {
 		best, err := topology.ChooseSurvivor(partition, states)
 		if errors.Is(err, wire.ErrNotFound) || (partition.IsRestoring && partition.RecoveredReplica == 0) {
-			plan.Skipped = append(plan.Skipped, adminapi.SkippedPartition{ID: uint32(partition.Partition), Reason: l.describeLoss(records, partition)})
+			plan.Skipped = append(plan.Skipped, adminapi.SkippedPartition{ID: uint32(partition.Partition), Reason: cmp.Or(stoppedReason, l.describeLoss(records, partition))})
 			continue
 		} else if err != nil {
 			return plan, recovery, fmt.Errorf("partition %d: %w", partition.Partition, err)

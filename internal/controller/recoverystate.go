@@ -38,17 +38,25 @@ type recoveryState struct {
 	BackupDamage layers.DamageList `json:"backup_damage,omitempty"`
 	// MinIncarnations keeps the replicas from before a restore or recovery from running. Release 0.4.0 omits it.
 	MinIncarnations topology.MinIncarnations `json:"min_incarnations,omitempty"`
-	// MinSuccessors lists the earliest incarnations that may replace those of MinIncarnations. Release 0.4.0 omits it.
-	MinSuccessors topology.MinIncarnations `json:"min_successors,omitempty"`
+	// UnconfirmedRanges may have had a later incarnation than MinIncarnations. None of their replicas runs before `partition adopt`.
+	UnconfirmedRanges []wire.Range `json:"unconfirmed_ranges,omitempty"`
 	// StorageNodes are sorted by name, and not removed. Release 0.4.0 omits them.
 	StorageNodes []placement.Node `json:"storage_nodes,omitempty"`
+
+	// mayBeOutdated is that of the keyapi.ControllerState.
+	mayBeOutdated bool
+}
+
+// mayLackIncarnations also holds for a state of release 0.4.0 or earlier, which names neither incarnations nor storage nodes.
+func (s *recoveryState) mayLackIncarnations() bool {
+	return s.mayBeOutdated || len(s.StorageNodes) == 0
 }
 
 // isEqual compares the removed nodes by their count, since removals are permanent.
 func (s *recoveryState) isEqual(other *recoveryState) bool {
 	return reflect.DeepEqual(s.Policy, other.Policy) && len(s.RemovedNodes) == len(other.RemovedNodes) &&
 		slices.Equal(s.BackupDamage, other.BackupDamage) && slices.Equal(s.MinIncarnations, other.MinIncarnations) &&
-		slices.Equal(s.MinSuccessors, other.MinSuccessors) && slices.Equal(s.StorageNodes, other.StorageNodes)
+		slices.Equal(s.UnconfirmedRanges, other.UnconfirmedRanges) && slices.Equal(s.StorageNodes, other.StorageNodes)
 }
 
 // indexedRecoveryState is the recoveryState after the entry at logIndex.
@@ -89,7 +97,7 @@ func (l *leader) saveRecoveryState(ctx context.Context) error {
 		return err
 	}
 	current := l.getRecoveryState()
-	current.MinIncarnations, current.MinSuccessors = minIncarnations.MinIncarnations, minIncarnations.minSuccessors
+	current.MinIncarnations, current.UnconfirmedRanges = minIncarnations.MinIncarnations, minIncarnations.unconfirmed
 	if current.isEqual(&l.savedRecoveryState) {
 		return nil
 	}
@@ -137,6 +145,7 @@ func (l *leader) fetchRecoveryState(ctx context.Context) (fetched recoveryState,
 	if saved.Document != nil {
 		err = json.Unmarshal(saved.Document, &fetched)
 	}
+	fetched.mayBeOutdated = saved.MayBeOutdated
 	return fetched, saved.Document != nil, err
 }
 

@@ -114,6 +114,9 @@ func (l *leader) checkRecreation(ctx context.Context, records *topology.Records,
 	if request.DiscardMinority {
 		return nil
 	}
+	if err := l.checkStoppedReplicas(ctx); err != nil {
+		return err
+	}
 	if !damage.MayHoldData {
 		states, err := l.describeReplicas(ctx, records, damage.Lost)
 		if err != nil {

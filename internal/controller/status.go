@@ -190,6 +190,9 @@ func (o *observation) describeNodes() []adminapi.NodeStatus {
 	for _, node := range o.unregisteredNodes {
 		nodes = append(nodes, o.describeRecord(node.ID(), topology.Node{Node: node}))
 	}
+	for _, id := range o.listUnnamedNodes() {
+		nodes = append(nodes, o.describeRecord(id, topology.Node{Node: placement.Node{Name: "unknown-" + id.String(), Role: wire.RoleStorage}}))
+	}
 	// Comparing lengths puts storage-9 before storage-10.
 	slices.SortFunc(nodes, func(a, b adminapi.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
@@ -217,6 +220,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterSta
 		},
 	}
 	status.Volumes.IsLostCountPartial = mayLackLostVolumes
+	status.NeedsAdoption = l.needsAdoption()
 	status.ReturnedReplicas = o.Records.CountReturnedReplicas()
 	status.PartitionsWithMissingReplicas = len(o.Records.ListWithMissingReplicas())
 	for _, job := range o.Jobs.ListUnfinished() {

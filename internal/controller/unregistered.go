@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -22,6 +23,17 @@ func (l *leader) listUnregisteredNodes(records *topology.Records) (nodes []place
 		}
 	}
 	return nodes
+}
+
+// listUnnamedNodes returns the nodes of which only a partition lists the ID, because the key archive lacks them too.
+func (o *observation) listUnnamedNodes() (ids []wire.NodeID) {
+	for id := range o.replicaCounts {
+		_, isRecorded := o.Records.Nodes[id]
+		if !isRecorded && !slices.ContainsFunc(o.unregisteredNodes, func(node placement.Node) bool { return node.ID() == id }) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // listCurrentStorageNodes returns the value of recoveryState.StorageNodes.
@@ -55,6 +67,15 @@ func (l *leader) findKnownNode(ctx context.Context, name string) (node topology.
 		}
 	})
 	return node, false, err
+}
+
+// describeUnlistedNode returns a storage node that rebuilt records know nothing of, if request confirms that its name is no typing error.
+func describeUnlistedNode(request adminapi.RemoveRequest) (topology.Node, error) {
+	if !request.IsUnlisted || request.Node == "" || len(request.Node) > maxDescriptionBytes {
+		return topology.Node{}, fmt.Errorf("node %.64q is unknown; if it is a storage node that the key archive lacked at `key-service recover`, "+
+			"lock it out with --force --unlisted: %w", request.Node, wire.ErrNotFound)
+	}
+	return topology.Node{Node: placement.Node{Name: request.Node, Role: wire.RoleStorage}}, nil
 }
 
 // newUnregisteredError refuses a change of the unregistered node called name.

@@ -29,8 +29,8 @@ func TestNodeThatIsDownDuringARebuildIsListedAndRemovable(t *testing.T) {
 		c.waitUntilLeaderSatisfies("the node is listed and archived", func(l *leader) bool {
 			return isListed(l, adminapi.NodeActive) && l.saveRecoveryState(c.ctx) == nil && l.keys.WaitUntilArchived(c.ctx) == nil
 		})
-		c.wipeNodes(append([]string{name}, keyNodeNames...)...)
-		c.startControllers(true)
+		c.wipeNodes(name)
+		c.rebuildControllers()
 		c.waitForVersion4()
 	}
 	for node, expected := range map[string]string{name: "has not registered since", "blobs-2": wire.ErrNotFound.Error()} {

@@ -48,9 +48,7 @@ func (l *leader) raiseClusterVersion(ctx context.Context) error {
 // They lack the IDs of its replicas, and only commands of wire.ClusterVersion4 skip those. Nodes that are down do not
 // prevent it, since they may be lost; they are refused until they are upgraded. If isDryRun, it only checks the nodes.
 func (l *leader) requireVersionForUnusedIDs(ctx context.Context, isDryRun bool) error {
-	var isRebuilding bool
-	l.machine.read(func() { isRebuilding = l.machine.topology.IsRebuilding() })
-	if !isRebuilding || l.getClusterVersion() >= wire.ClusterVersion4 {
+	if !l.isRebuilding() || l.getClusterVersion() >= wire.ClusterVersion4 {
 		return nil
 	}
 	o, err := l.observeRecent(ctx)
@@ -59,7 +57,7 @@ func (l *leader) requireVersionForUnusedIDs(ctx context.Context, isDryRun bool) 
 	}
 	for id, latest := range o.contacts {
 		if !latest.Build.Supports(wire.ClusterVersion4) {
-			return fmt.Errorf("after `key-service recover`, replacing a partition needs cluster version %d; upgrade node %q first: %w",
+			return fmt.Errorf("after `key-service recover`, replacing or adopting a partition needs cluster version %d; upgrade node %q first: %w",
 				wire.ClusterVersion4, o.Records.Nodes[id].Name, wire.ErrConflict)
 		}
 	}

@@ -46,6 +46,7 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 		forward(http.MethodPost, "partitions/returned/discard", admin, placement.MethodDiscardReturned, decodeBody[adminapi.DiscardReturnedRequest]),
 		forward(http.MethodPost, "partitions/split", admin, placement.MethodSplitPartition, decodeBody[adminapi.SplitRequest]),
 		forward(http.MethodPost, "partitions/recover", admin, placement.MethodRecoverPartitions, decodeBody[adminapi.RecoveryRequest]),
+		forward(http.MethodPost, "partitions/adopt", admin, placement.MethodAdoptReplicas, decodeBody[adminapi.AdoptionRequest]),
 		forward(http.MethodPost, "policy", admin, placement.MethodUpdatePolicy, decodeBody[map[string]int64]),
 		forward(http.MethodGet, "backups", adminOrAudit, placement.MethodListBackups, ignoreBody),
 		forward(http.MethodPost, "backup-jobs", admin, placement.MethodSubmitBackupJob, b.buildSubmission),
@@ -77,6 +78,8 @@ func isChange(payload any) bool {
 		return false
 	case *adminapi.RecoveryRequest:
 		return len(body.Survivors) > 0
+	case *adminapi.AdoptionRequest:
+		return len(body.Nodes) > 0
 	case *map[string]int64:
 		return len(*body) > 0
 	}

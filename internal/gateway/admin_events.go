@@ -50,6 +50,7 @@ var recordedRoutes = map[string]recordedRoute{
 	"POST backup-jobs":                 {describe: describeJobSubmission},
 	"POST backup-cancellations":        {describe: describeJobCancellation},
 	"POST partitions/recover":          {describe: describePartitionRecovery},
+	"POST partitions/adopt":            {describe: describeAdoption},
 	"POST partitions/returned/discard": {describe: describeDiscardedReplicas},
 	"POST policy":                      {eventType: adminapi.EventPolicyChanged, copiesRequest: true},
 }
@@ -141,6 +142,18 @@ func describePartitionRecovery(request *s3api.AdminRequest, _ any) (keyapi.Event
 	return keyapi.Event{Type: adminapi.EventPartitionsRecovered, Details: map[string]string{
 		"partition_count": fmt.Sprint(len(partitions)), "partitions": strings.Join(partitions[:min(len(partitions), maxListedCount)], ","),
 	}}, nil
+}
+
+// describeAdoption skips a request without nodes, which only asks for the plan.
+func describeAdoption(request *s3api.AdminRequest, response any) (keyapi.Event, error) {
+	var body adminapi.AdoptionRequest
+	if err := request.DecodeJSON(&body); err != nil || len(body.Nodes) == 0 {
+		return keyapi.Event{}, err
+	}
+	plan, err := decodeResponse[adminapi.AdoptionPlan](response)
+	return keyapi.Event{Type: adminapi.EventReplicasAdopted, Details: map[string]string{
+		"node_count": fmt.Sprint(len(plan.Nodes)), "replica_count": fmt.Sprint(plan.ReplicaCount),
+	}}, err
 }
 
 func describeDiscardedReplicas(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {

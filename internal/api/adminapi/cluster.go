@@ -99,6 +99,9 @@ type ClusterStatus struct {
 	KeyServiceError string          `json:"key_service_error,omitempty"`
 	// ReturnedReplicas wait for an administrator to recover or discard them.
 	ReturnedReplicas int `json:"returned_replicas,omitempty"`
+	// NeedsAdoption means that the key service was recovered from an archive that may lack restores, recoveries and
+	// storage nodes. Some partitions then wait for an AdoptionRequest or a restore, and Nodes may be incomplete.
+	NeedsAdoption bool `json:"needs_adoption,omitempty"`
 	// PartitionsWithMissingReplicas were restored or recovered, and keep the chunks that their lost replicas may refer to.
 	PartitionsWithMissingReplicas int `json:"partitions_with_missing_replicas,omitempty"`
 }
@@ -115,6 +118,8 @@ type RemoveRequest struct {
 	Node string `json:"node"`
 	// Force removes a storage node even if that costs a partition its majority.
 	Force bool `json:"force,omitempty"`
+	// IsUnlisted, with Force, accepts the name of a storage node that the cluster has not known since `key-service recover`.
+	IsUnlisted bool `json:"unlisted,omitempty"`
 }
 
 // SafeToStopRequest is the body of POST nodes/safe-to-stop.

@@ -37,6 +37,8 @@ const (
 	EventBackupJobCancelled  = "backup_job_cancelled"
 	EventDamageDeleted       = "damage_deleted"
 	EventPartitionsRecovered = "partitions_recovered"
+	// EventReplicasAdopted has the details node_count and replica_count.
+	EventReplicasAdopted = "replicas_adopted"
 	// EventReplicasDiscarded counts returned replicas.
 	EventReplicasDiscarded   = "replicas_discarded"
 	EventKeyServiceRecovered = "key_service_recovered"

@@ -71,6 +71,24 @@ type RecoveryRequest struct {
 	Survivors []Survivor `json:"survivors"`
 }
 
+// AdoptionPlan describes the stopped replicas that an adoption starts.
+type AdoptionPlan struct {
+	// Nodes lists every storage node that has registered since the key service was recovered.
+	Nodes        []AdoptionNode `json:"nodes"`
+	ReplicaCount int            `json:"replica_count"`
+}
+
+// AdoptionNode is one storage node of an AdoptionPlan.
+type AdoptionNode struct {
+	Name         string `json:"name"`
+	ReplicaCount int    `json:"replica_count"`
+}
+
+// AdoptionRequest confirms that Nodes run on their latest data directories. Without any it only asks for the plan.
+type AdoptionRequest struct {
+	Nodes []string `json:"nodes"`
+}
+
 // ReturnedReplica is a replica that came back after its partition was re-created or recovered.
 type ReturnedReplica struct {
 	ID        string `json:"id"`

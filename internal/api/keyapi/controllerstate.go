@@ -20,6 +20,8 @@ const (
 type ControllerState struct {
 	// LogIndex is the controller's applied index. It orders the states of one incarnation.
 	LogIndex uint64 `json:"log_index"`
+	// MayBeOutdated means that the key service was recovered, since Document was saved, from an archive that lacked later changes.
+	MayBeOutdated bool `json:"may_be_outdated,omitempty"`
 	// Document is opaque to the key service.
 	Document json.RawMessage `json:"document,omitempty"`
 }

@@ -30,6 +30,8 @@ const (
 type StoreQuery struct {
 	// Replicas is the content of one retired store, or empty if that is unknown.
 	Replicas map[wire.PartitionID]wire.ReplicaID `json:"replicas,omitempty"`
+	// Stopped is the node's answer to MethodListStoppedReplicas, if its current store is open.
+	Stopped ReplicaReport `json:"stopped,omitzero"`
 	// PreviousOwner, unless zero, is the node that has written the stores.
 	PreviousOwner wire.NodeID `json:"previous_owner,omitempty"`
 }

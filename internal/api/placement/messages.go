@@ -42,6 +42,7 @@ const (
 	MethodGetRepositoryAccess
 	MethodAssessCopies
 	MethodAssessStores
+	MethodAdoptReplicas
 )
 
 // UpdateRequest asks for the changes after Since.

@@ -22,6 +22,9 @@ const (
 	MethodProbeReplicas
 	// MethodDialNode takes a Node, and returns the result of DialStorageNode. Nodes that hold only blobs serve it too.
 	MethodDialNode
+	// MethodListStoppedReplicas returns a ReplicaReport of the replicas with data that the node does not run. It is for
+	// rebuilt records of any cluster version, and only a node that supports wire.ClusterVersion5 answers.
+	MethodListStoppedReplicas
 )
 
 // SplitKeyRequest asks for the storage ID that divides a partition most evenly.

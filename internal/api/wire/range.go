@@ -114,5 +114,10 @@ func (r *Range) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// SubtractRanges returns the fewest sorted ranges that hold the IDs of ranges that are in none of removed.
+func SubtractRanges(ranges, removed []Range) []Range {
+	return Range{}.ListGaps(append(Range{}.ListGaps(ranges), removed...))
+}
+
 // JoinRanges returns the fewest sorted ranges that hold the IDs of ranges.
 func JoinRanges(ranges ...Range) []Range { return Range{}.ListGaps(Range{}.ListGaps(ranges)) }

@@ -79,23 +79,22 @@ func TestRecoveryAfterKeyServiceRecoveryReusesNoReplicaID(t *testing.T) {
 	}
 }
 
-func TestIncarnationIsAbandonedOnlyOnceAnotherGroupServes(t *testing.T) {
-	c := newPlacedCluster(t, 3, 3, 2)
-	c.recreatePartitions(1 << 40)
-	servingOrder, unarchivedOrder := c.Partitions[0].Incarnation, placement.NewIncarnation(1, 1000)
-	// The survivor of this recovery may store unarchivedOrder.
-	survivor := Survivor{Partition: 1, BaseIndex: c.Partitions[1].ModifiedIndex, Node: getNodeID(0)}
-	c.mustApply(Command{Recover: &Recovery{Incarnation: placement.NewIncarnation(2, c.nextIndex), Survivors: []Survivor{survivor}}})
-	minimums := MinIncarnations(nil).RaiseTo(c.Partitions, ReplicaCount)
-	successors := MinIncarnations(nil).RaiseSuccessors(c.Partitions, ReplicaCount, 2).RaiseSuccessors(NewState(2).Partitions, ReplicaCount, 3)
-	for stored, expected := range map[placement.RangeIncarnation]bool{
-		{Range: c.Partitions[0].Range, Order: servingOrder}:                   false,
-		{Range: c.Partitions[0].Range, Order: unarchivedOrder}:                true,
-		{Range: c.Partitions[0].Range, Order: placement.NewIncarnation(2, 1)}: false,
-		{Range: c.Partitions[1].Range, Order: unarchivedOrder}:                false,
+func TestUnarchivedIncarnationRunsOnlyInTheNextKeyIncarnation(t *testing.T) {
+	archivedOrder := placement.NewIncarnation(1, 100)
+	minimums := MinIncarnations{{Order: archivedOrder}}
+	for _, c := range []struct {
+		order, keyIncarnation uint64
+		isExpected            bool
+	}{
+		{0, 2, false},
+		{archivedOrder, 2, true},
+		{archivedOrder, 9, true},
+		{placement.NewIncarnation(1, 1000), 2, true},
+		{placement.NewIncarnation(1, 1000), 3, false},
+		{placement.NewIncarnation(2, 1), 3, true},
 	} {
-		if minimums.IsAbandoned(stored, successors) != expected {
-			t.Errorf("IsAbandoned(%v) = %t with minimums %v and successors %v", stored, !expected, minimums, successors)
+		if minimums.Permits(placement.RangeIncarnation{Order: c.order}, c.keyIncarnation) != c.isExpected {
+			t.Errorf("Permits(%x) = %t in key incarnation %d, expected %t", c.order, !c.isExpected, c.keyIncarnation, c.isExpected)
 		}
 	}
 }

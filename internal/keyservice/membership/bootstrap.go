@@ -15,6 +15,8 @@ import (
 type Origin struct {
 	Incarnation uint64     `json:"incarnation"`
 	Mark        state.Mark `json:"mark"`
+	// MayLackChanges means that the recovery has given up changes that the archive once had, as after a gap.
+	MayLackChanges bool `json:"may_lack_changes,omitempty"`
 }
 
 // Offer is a node's readiness to bootstrap a Raft group on Origin.
@@ -135,7 +137,9 @@ func (r *NodeRecord) ListInitialVoters() []wire.ReplicaID {
 func (b *Bootstrap) BuildFirstCommand(current *state.State, now time.Time) (state.Command, error) {
 	if b.Origin != (Origin{}) {
 		initialMembers := &state.Control{Members: b.InitialMembers}
-		return &state.StartIncarnation{Incarnation: b.Incarnation, Addresses: ListPeers(initialMembers), AtMillis: now.UnixMilli()}, nil
+		return &state.StartIncarnation{
+			Incarnation: b.Incarnation, Addresses: ListPeers(initialMembers), AtMillis: now.UnixMilli(), MayLackChanges: b.Origin.MayLackChanges,
+		}, nil
 	}
 	root, sealedRoot, err := erasure.GenerateRoot(current.Cluster(), b.InitialMembers)
 	if err != nil {

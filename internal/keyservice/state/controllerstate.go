@@ -23,6 +23,15 @@ func (c *SaveControllerState) apply(tx *transaction) (any, error) {
 	return nil, tx.setJSON([]byte{controllerStatePrefix}, controllerStateRecord{c.ControllerState, tx.next.Incarnation})
 }
 
+func (tx *transaction) markControllerStateOutdated() error {
+	saved, exists, err := readJSON[controllerStateRecord](tx.store, []byte{controllerStatePrefix})
+	if err != nil || !exists {
+		return err
+	}
+	saved.MayBeOutdated = true
+	return tx.setJSON([]byte{controllerStatePrefix}, saved)
+}
+
 // GetControllerState returns the state of the latest SaveControllerState, or zero.
 func (s *State) GetControllerState() (keyapi.ControllerState, error) {
 	saved, _, err := readJSON[controllerStateRecord](s.store, []byte{controllerStatePrefix})

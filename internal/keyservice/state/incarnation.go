@@ -64,11 +64,18 @@ type StartIncarnation struct {
 	// Addresses are those of the members that took part in the recovery.
 	Addresses []wire.NamedAddress `json:"addresses"`
 	AtMillis  int64               `json:"at_millis,omitempty"`
+	// MayLackChanges sets keyapi.ControllerState.MayBeOutdated.
+	MayLackChanges bool `json:"may_lack_changes,omitempty"`
 }
 
 func (c *StartIncarnation) apply(tx *transaction) (any, error) {
 	if tx.next.Incarnation == 0 || c.Incarnation <= tx.next.Incarnation {
 		return nil, fmt.Errorf("incarnation %d cannot follow %d: %w", c.Incarnation, tx.next.Incarnation, wire.ErrStale)
+	}
+	if c.MayLackChanges {
+		if err := tx.markControllerStateOutdated(); err != nil {
+			return nil, err
+		}
 	}
 	control := tx.editControl()
 	control.Archive.OriginIncarnation, control.Archive.OriginSequence = control.Incarnation, tx.View().Mark.Sequence

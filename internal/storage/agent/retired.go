@@ -93,7 +93,7 @@ func (s *session) superviseRetiredStores(ctx context.Context) error {
 	isLogged := false
 	for len(s.stores.retired) > 0 && wait.Sleep(ctx, minHeartbeatInterval) == nil {
 		fingerprints := s.stores.computeFingerprints()
-		verdict, err := s.assessStores(ctx, placement.StoreQuery{})
+		verdict, err := s.assessStores(ctx, placement.StoreQuery{Stopped: *s.stopped.Load()})
 		switch {
 		case err != nil:
 			_ = wait.Sleep(ctx, maxHeartbeatInterval) // The loop's condition notices the end of ctx.

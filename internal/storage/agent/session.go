@@ -46,6 +46,8 @@ type session struct {
 	isReplaced atomic.Bool
 	// stateQueries is from the last reply to a heartbeat.
 	stateQueries map[uint64][]wire.PartitionID
+	// stopped describes the replicas with data that do not run.
+	stopped atomic.Pointer[placement.ReplicaReport]
 	// end stops the session with a cause.
 	end context.CancelCauseFunc
 }
@@ -130,6 +132,9 @@ func (s *session) registerStore(ctx context.Context, current *store) (placement.
 // serve starts no replica until the controller has compared the store with its
 // watermark, and afterwards acts only on a map that a heartbeat has just confirmed.
 func (s *session) serve(ctx context.Context, opened *store) error {
+	s.publishStoppedReplicas()
+	transport.HandleJSON(s.Endpoint, placement.MethodListStoppedReplicas, wire.RoleKey, s.listStoppedReplicas)
+	defer s.Endpoint.RemoveHandler(placement.MethodListStoppedReplicas)
 	registered, err := s.registerStore(ctx, opened)
 	if err != nil {
 		return err
@@ -166,6 +171,9 @@ func (s *session) serve(ctx context.Context, opened *store) error {
 			}
 			if err := s.replicas.reconcile(current); err != nil {
 				return err
+			}
+			if s.replicas.undecidedCount > 0 || len(s.stopped.Load().Replicas) > 0 {
+				s.publishStoppedReplicas()
 			}
 			opened.hasRun = true
 			registerHandler()
