@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -84,4 +85,16 @@ func TestBenchReportCanBeMerged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "report.json")
 	assertCommandResult(t, "bench --bucket test --users 10 --rate 100 --duration 1s --warmup 0s --size 100..1KiB --report "+path, "", 0, "all checks passed")
 	assertCommandResult(t, "bench merge --window first=..1s "+path, "", 0, "Window first, seconds 0 to 1")
+}
+
+func TestEveryNumericIDIsCheckedForRemovedZeros(t *testing.T) {
+	userIDs := []string{"halina", "7", "007"}
+	for index := range client.MaxBatchUsers + 1 {
+		userIDs = append(userIDs, fmt.Sprint(1_000_000_000_000_000_000+index))
+	}
+	paddedIDs := slices.Concat(slices.Collect(listPaddedIDs(userIDs))...)
+	const expectedCount = 1 + (maxPaddedDigits - len("007")) + client.MaxBatchUsers + 1
+	if len(paddedIDs) != expectedCount || slices.Contains(paddedIDs, "007") || !slices.Contains(paddedIDs, "0"+userIDs[len(userIDs)-1]) {
+		t.Errorf("%d padded IDs, expected %d that include the last ID and no listed one", len(paddedIDs), expectedCount)
+	}
 }

@@ -1,14 +1,24 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/cli/console"
+)
+
+const (
+	// maxPaddedDigits is the length of the largest 64-bit number.
+	maxPaddedDigits         = 20
+	maxConcurrentZeroChecks = 4
 )
 
 // refuseUnknownUsers fails if any of userIDs was never a user. Such a list is
@@ -44,37 +54,61 @@ func refuseStrippedZeros(command *cobra.Command, cluster *client.Client, idFile 
 	if !idFile.MayBeReformatted() {
 		return nil
 	}
-	for batch := range slices.Chunk(listPaddedIDs(userIDs), client.MaxBatchUsers) {
-		users, err := cluster.GetSchedules(command.Context(), batch...)
-		if err != nil {
-			return fmt.Errorf("check the IDs for removed leading zeros (nothing was changed; --literal omits the check): %w", err)
+	progress := console.NewProgressLine(command)
+	defer progress.Clear()
+	checks, ctx := errgroup.WithContext(command.Context())
+	checks.SetLimit(maxConcurrentZeroChecks)
+	checkedCount := 0
+	for batch := range listPaddedIDs(userIDs) {
+		if ctx.Err() != nil {
+			break
 		}
-		if index := slices.IndexFunc(users, func(user client.Schedule) bool { return user.Existed }); index >= 0 {
-			return fmt.Errorf("the file lists the number of user %s with fewer leading zeros, which a spreadsheet may have removed. "+
-				"Nothing was changed. Export the IDs as text, or pass --literal if they are right", batch[index])
-		}
+		checks.Go(func() error { return refuseExistingUsers(ctx, cluster, batch) })
+		checkedCount += len(batch)
+		progress.Update("Checked %d IDs with leading zeros; --literal omits this check", checkedCount)
+	}
+	return cmp.Or(checks.Wait(), command.Context().Err())
+}
+
+func refuseExistingUsers(ctx context.Context, cluster *client.Client, paddedIDs []string) error {
+	users, err := cluster.GetSchedules(ctx, paddedIDs...)
+	if err != nil {
+		return fmt.Errorf("check the IDs for removed leading zeros (nothing was changed; --literal omits the check): %w", err)
+	}
+	if index := slices.IndexFunc(users, func(user client.Schedule) bool { return user.Existed }); index >= 0 {
+		return fmt.Errorf("the file lists the number of user %s with fewer leading zeros, which a spreadsheet may have removed. "+
+			"Nothing was changed. Export the IDs as text, or pass --literal if they are right", paddedIDs[index])
 	}
 	return nil
 }
 
-// listPaddedIDs returns the forms with more leading zeros of the numeric userIDs, except those in
-// userIDs. It takes the shortest IDs, since an ID that lost zeros is shorter than one that had none.
-func listPaddedIDs(userIDs []string) (paddedIDs []string) {
-	const maxCheckedIDs, maxDigits = 10_000, 20
-	numbers := slices.DeleteFunc(slices.Clone(userIDs), func(userID string) bool { return strings.Trim(userID, "0123456789") != "" })
-	slices.SortFunc(numbers, func(a, b string) int { return len(a) - len(b) })
-	isKnown := map[string]bool{}
-	for _, number := range numbers {
-		if number[0] == '0' {
-			isKnown[number] = true
+// listPaddedIDs yields batches of the forms with more leading zeros of the numeric userIDs, except those in userIDs.
+func listPaddedIDs(userIDs []string) iter.Seq[[]string] {
+	isListed := map[string]bool{}
+	for _, userID := range userIDs {
+		if userID[0] == '0' {
+			isListed[userID] = true
 		}
 	}
-	for _, number := range numbers[:min(len(numbers), maxCheckedIDs)] {
-		for padded := "0" + number; len(padded) <= maxDigits; padded = "0" + padded {
-			if !isKnown[padded] {
-				isKnown[padded], paddedIDs = true, append(paddedIDs, padded)
+	return func(yield func([]string) bool) {
+		var batch []string
+		for _, userID := range userIDs {
+			if strings.Trim(userID, "0123456789") != "" {
+				continue
+			}
+			// A listed form yields the longer ones in its own turn.
+			for padded := "0" + userID; len(padded) <= maxPaddedDigits && !isListed[padded]; padded = "0" + padded {
+				if batch = append(batch, padded); len(batch) < client.MaxBatchUsers {
+					continue
+				}
+				if !yield(batch) {
+					return
+				}
+				batch = nil
 			}
 		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
 	}
-	return paddedIDs
 }

@@ -18,6 +18,8 @@ type edges struct {
 	rowCount    int
 	// hasDigits means that some ID has a digit, and hasOtherWord that one other than first has none.
 	hasDigits, hasOtherWord bool
+	// otherShapes describes the IDs other than first.
+	otherShapes shapeSummary
 	// minLength and maxLength describe the IDs before last.
 	minLength, maxLength int
 }
@@ -36,6 +38,9 @@ func (e *edges) addRow(row listedID) {
 		e.hasDigits = true
 	} else if row.userID != e.first.userID {
 		e.hasOtherWord = true
+	}
+	if row.userID != e.first.userID {
+		e.otherShapes.addID(row.userID)
 	}
 	e.last = row
 }
@@ -60,6 +65,10 @@ func (e *edges) checkText(text []byte, hasHeader bool) error {
 	if e.hasDigits && !e.hasOtherWord && isWord(e.first.userID) && !hasHeader {
 		return newLineError(e.first.line, "%q is the only ID without a digit, so it could be a header; "+
 			"pass --column %[1]s if it is a header, or --literal if it is an ID", e.first.userID)
+	}
+	if reason := e.otherShapes.explainHeader(e.first.userID); reason != "" && !hasHeader {
+		return newLineError(e.first.line, "%q %s, so it could be a header; "+
+			"pass --column %[1]s if it is a header, or --literal if it is an ID", e.first.userID, reason)
 	}
 	if len(e.last.userID) < e.maxLength && bytes.HasSuffix(text, []byte(e.last.userID)) {
 		return newLineError(e.last.line, "the file ends in %q without a line break, so it could be truncated inside a longer ID; "+
