@@ -149,6 +149,11 @@ func (r *jobRun) runRepositoryPhase(ctx context.Context, name string, tasks []*T
 		if err != nil {
 			return r.recordFailure(task, err)
 		}
+		if result.DeniedDeletion != "" {
+			r.addFailedRange(task.Range, newDeniedDeletionError(result.DeniedDeletion))
+			r.updateState(func() { r.state.Result.DeletedBytes += result.DeletedBytes })
+			return nil // The range is not done, so a later attempt at the job reports it too.
+		}
 		r.updateState(func() { r.addResult(task.Range, &result) })
 		return nil
 	})

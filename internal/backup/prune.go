@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -34,11 +35,12 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was pruned: %w", err)
 	}
-	for _, stored := range expired {
-		if err := r.deleteManifest(ctx, stored.id); err != nil {
-			return err
-		}
+	undeleted, err := r.deleteManifests(ctx, expired)
+	if err != nil {
+		return err
 	}
+	kept = append(undeleted, kept...)
+	slices.SortFunc(kept, func(a, b storedBackup) int { return strings.Compare(a.id, b.id) })
 	var manifests []*Manifest
 	for _, stored := range slices.Backward(kept) {
 		if !stored.IsFormat1() {
@@ -183,6 +185,26 @@ func (r *jobRun) findDamagedFiles(ctx context.Context, manifest *Manifest, verif
 		}
 	}
 	return names, r.state.Damage, errors.Join(err, r.failure)
+}
+
+// deleteManifests returns the backups whose deletion the repository denies, and records that as the job's
+// failure. They are still listed, so their files must be kept.
+func (r *jobRun) deleteManifests(ctx context.Context, expired []storedBackup) (undeleted []storedBackup, _ error) {
+	for _, stored := range expired {
+		err := r.deleteManifest(ctx, stored.id)
+		if err == nil {
+			continue
+		} else if !repository.IsDenied(err) || stored.err != nil { // The files of an unreadable manifest are unknown.
+			return nil, err
+		}
+		r.updateState(func() { r.failure = newDeniedDeletionError(err.Error()) })
+		undeleted = append(undeleted, stored)
+	}
+	return undeleted, nil
+}
+
+func newDeniedDeletionError(message string) error {
+	return fmt.Errorf("the repository denied a deletion, so the prune has deleted only what it may: %s", message)
 }
 
 func (r *jobRun) deleteManifest(ctx context.Context, id string) error {

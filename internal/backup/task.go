@@ -124,6 +124,8 @@ type TaskResult struct {
 	IsQueued bool `json:"queued,omitempty"`
 	// DoneFraction is the part of all storage IDs that a running fill has completed.
 	DoneFraction *float64 `json:"done_fraction,omitempty"`
+	// DeniedDeletion is as in layers.InspectionResult.
+	DeniedDeletion string `json:"denied_deletion,omitempty"`
 	// TransferredBytes and RequestCount measure the task's use of the repository so far.
 	TransferredBytes int64 `json:"transferred_bytes,omitempty"`
 	RequestCount     int64 `json:"request_count,omitempty"`
@@ -196,6 +198,7 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 	}
 	return TaskResult{
 		VerifiedBytes: inspected.VerifiedBytes, DeletedBytes: inspected.DeletedBytes, Damage: inspected.Damage, OlderDamage: inspected.OlderDamage,
+		DeniedDeletion: inspected.DeniedDeletion,
 	}, err
 }
 

@@ -52,7 +52,7 @@ func runBackupJob(command *cobra.Command, cluster *client.Client, request client
 		progress.Clear()
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: backup %s is partial: %s\n", request.BackupID, partial)
 	}
-	if count := job.Result.DamagedObjects; err == nil && count > 0 {
+	if count := job.Result.DamagedObjects; err == nil && count > 0 && request.Operation != client.BackupCreate {
 		progress.Clear()
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: %d objects were left out, because no replica has an intact copy\n", count)
 	}
@@ -79,9 +79,22 @@ func newBackupCreateCommand() *cobra.Command {
 			return runBackupJob(command, cluster, request)
 		},
 		printText: func(output io.Writer, job client.BackupJob) {
-			fmt.Fprintf(output, "Backup %s is complete: %s written\n", job.ID, formatByteCount(job.Result.WrittenBytes))
+			state := "complete"
+			if job.Result.DamagedObjects > 0 {
+				state = "incomplete"
+			}
+			fmt.Fprintf(output, "Backup %s is %s: %s written\n", job.ID, state, formatByteCount(job.Result.WrittenBytes))
 		},
+		checkResult: checkOmittedObjects,
 	}.attachTo(command)
+}
+
+// checkOmittedObjects fails for a backup that lacks an object. Its job succeeds, because an earlier retry could not do better.
+func checkOmittedObjects(job client.BackupJob) error {
+	if count := job.Result.DamagedObjects; count > 0 {
+		return fmt.Errorf("backup %s lacks %d objects of which no replica has an intact copy, and holds all others; `shredstore damage list` names them", job.ID, count)
+	}
+	return nil
 }
 
 func newBackupListCommand() *cobra.Command {
@@ -108,7 +121,7 @@ func describeBackupState(backup client.Backup) string {
 	case backup.Partial != nil:
 		return "partial: " + backup.Partial.String()
 	case backup.DamagedObjects > 0:
-		return fmt.Sprintf("complete, without %d damaged objects", backup.DamagedObjects)
+		return fmt.Sprintf("incomplete: lacks %d damaged objects", backup.DamagedObjects)
 	case !backup.IsAuthenticated:
 		return "complete, not authenticated"
 	default:

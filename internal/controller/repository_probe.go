@@ -77,5 +77,8 @@ func (l *leader) describeBackupError(jobs *backup.Queue) string {
 	if err := l.getProbeError(jobs); err != nil {
 		return err.Error()
 	}
+	if last := jobs.GetLastFinished(adminapi.BackupCreate); jobs.LastError == "" && last.ID == jobs.LastBackupID && last.Result.DamagedObjects > 0 {
+		return fmt.Sprintf("backup %s lacks %d objects of which no replica has an intact copy; `shredstore damage list` names them", last.ID, last.Result.DamagedObjects)
+	}
 	return jobs.LastError
 }

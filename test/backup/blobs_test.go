@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
@@ -117,25 +119,36 @@ func TestRestoreRepairsLostBlobsAndChangesNothingElse(t *testing.T) {
 	}
 }
 
-func TestBlobThatNoBackupHasFailsRestoresButNoBackup(t *testing.T) {
+func TestBlobThatNoBackupHasIsReportedByBackupsAndRestores(t *testing.T) {
 	t.Parallel()
 	d, _ := startBlobDataset(t, 4)
 	d.putPhotos(d.userIDs[:3])
 	d.createBackup()
 	d.putPhotos(d.userIDs[3:])
 	d.wipeBlobDisks()
-	backup := d.createBackup()
-	if backup.Result.DamagedObjects != 1 {
-		t.Fatalf("backup result = %+v, expected 1 damaged object", backup.Result)
-	}
+	backup := d.createIncompleteBackup(1)
 	d.expectFailure("repaired 3 versions, but 1 still", "restore", backup.ID, "--all", "--lost-only", "--yes")
 
 	d.RunCLI("hold", "set", d.userIDs[3])
 	d.deleteObject(objectPath{d.userIDs[3], "photo"})
 	d.checkObjects()
-	if result := d.createBackup().Result; result.DamagedObjects != 1 {
-		t.Fatalf("backup result = %+v, expected the held version as a damaged object", result)
+	d.createIncompleteBackup(1) // The held version is the damaged object.
+}
+
+// createIncompleteBackup expects a backup that is written, but lacks omittedCount objects and says so.
+func (d *dataset) createIncompleteBackup(omittedCount uint64) (job client.BackupJob) {
+	d.t.Helper()
+	result, message := d.TryCLI("backup", "create", "--json"), fmt.Sprintf("lacks %d ", omittedCount)
+	harness.RequireNoError(d.t, json.Unmarshal([]byte(result.Stdout), &job))
+	if result.ExitCode != 1 || !strings.Contains(result.Stderr, message) || job.Error != "" || job.Result.DamagedObjects != omittedCount {
+		d.t.Fatalf("backup create = %+v, expected exit code 1 and %d damaged objects", result, omittedCount)
 	}
+	for _, output := range []string{d.RunCLI("backup", "list"), d.TryCLI("status").Stdout} {
+		if !strings.Contains(output, message) {
+			d.t.Fatalf("output = %q, expected %q", output, message)
+		}
+	}
+	return job
 }
 
 func TestRestoreOfLostRecordsAdoptsSurvivingChunks(t *testing.T) {

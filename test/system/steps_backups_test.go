@@ -2,6 +2,7 @@ package system
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/harbornote/shredstore/client"
@@ -50,16 +51,19 @@ func (r *run) compareBackupList(listed []client.Backup) {
 // createBackup runs command, and adds the newest listed backup to the model.
 func (r *run) createBackup(command string, isUnavailable func(version) bool) {
 	created, expected := r.buildBackup(isUnavailable)
-	if expected == mustSucceed {
-		r.runCLI(0, command)
-	} else {
-		result := r.tryCLI(command)
-		r.requireOutcome(command, result, expected)
-		created.isPartial = result.ExitCode != 0
-	}
+	result := r.tryCLI(command)
 	listed := r.listBackups()
-	if len(listed) > 0 {
-		created.id = listed[len(listed)-1].ID
+	if len(listed) == 0 {
+		r.t.Fatalf("%s = %+v, but no backup is listed", command, result)
+	}
+	newest := listed[len(listed)-1]
+	created.id, created.isPartial = newest.ID, newest.Partial != nil
+	r.requireExitCode(command, result, getExitCode(created.isPartial || newest.DamagedObjects > 0))
+	if expected != mayFail && created.isPartial != (expected == mustFail) {
+		r.t.Fatalf("%s = %+v, expected a partial backup: %t", command, result, expected == mustFail)
+	}
+	if !created.isPartial && newest.DamagedObjects == 0 && slices.Contains(slices.Collect(maps.Values(created.omissions)), mustFail) {
+		r.t.Fatalf("%s = %+v, expected it to report the objects that it lacks", command, result)
 	}
 	r.logf("created %s", created.id)
 	r.backups = append(r.backups, created)

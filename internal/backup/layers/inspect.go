@@ -30,6 +30,8 @@ type InspectionResult struct {
 	// Damage concerns the first of the backups, and OlderDamage only later ones.
 	Damage, OlderDamage         DamageList
 	VerifiedBytes, DeletedBytes int64
+	// DeniedDeletion is the error of a deletion that the repository denied, or empty.
+	DeniedDeletion string
 }
 
 func (n Inspection) listFiles(ctx context.Context, files repository.Repository) ([]repository.File, error) {
@@ -135,7 +137,8 @@ func (f *neededFile) verifyContent(ctx context.Context, files repository.Reposit
 }
 
 // Prune deletes the files for which isEligible holds and that no backup needs. Where
-// damage hides what a backup needs, or if isEligible fails, it deletes nothing.
+// damage hides what a backup needs, or if isEligible fails, it deletes nothing. A file whose
+// deletion is denied, as by a retention lock, does not keep it from deleting the others.
 func (n Inspection) Prune(ctx context.Context, files repository.Repository, isEligible func(jobID string) (bool, error), isDryRun bool) (InspectionResult, error) {
 	v, err := n.takeInventory(ctx, files)
 	if err != nil {
@@ -159,13 +162,28 @@ func (n Inspection) Prune(ctx context.Context, files repository.Repository, isEl
 			unneeded = append(unneeded, file)
 		}
 	}
+	err = v.deleteFiles(ctx, files, unneeded, isDryRun)
+	return v.result, err
+}
+
+func (v *inventory) deleteFiles(ctx context.Context, files repository.Repository, unneeded []repository.File, isDryRun bool) error {
 	deletions, ctx := errgroup.WithContext(ctx)
 	deletions.SetLimit(maxConcurrentDeletionCount)
+	var resultMutex sync.Mutex
 	for _, file := range unneeded {
-		v.result.DeletedBytes += file.SizeBytes
-		if !isDryRun {
-			deletions.Go(func() error { return files.Delete(ctx, file.Name) })
-		}
+		deletions.Go(func() (err error) {
+			if !isDryRun {
+				err = files.Delete(ctx, file.Name)
+			}
+			resultMutex.Lock()
+			defer resultMutex.Unlock()
+			if err == nil {
+				v.result.DeletedBytes += file.SizeBytes
+			} else if repository.IsDenied(err) {
+				v.result.DeniedDeletion, err = err.Error(), nil
+			}
+			return err
+		})
 	}
-	return v.result, deletions.Wait()
+	return deletions.Wait()
 }
