@@ -52,6 +52,11 @@ func (c *Client) SetBackupRepository(ctx context.Context, location string) (Poli
 	return postJSON[Policy](ctx, c, "backup-repository", BackupRepositoryRequest{Location: location})
 }
 
+// ForgetBackupRepository ends the reports about a former repository. It deletes nothing.
+func (c *Client) ForgetBackupRepository(ctx context.Context, location string) (Policy, error) {
+	return postJSON[Policy](ctx, c, "backup-repository", BackupRepositoryRequest{ForgottenLocation: location})
+}
+
 // RunDrillStep has a gateway decrypt some partitions of a backup with the current
 // keys, and discard the plaintext. It changes nothing.
 func (c *Client) RunDrillStep(ctx context.Context, request DrillRequest) (DrillResponse, error) {

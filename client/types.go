@@ -80,6 +80,9 @@ type SlowMove = adminapi.SlowMove
 // BackupStatus describes the data backups.
 type BackupStatus = adminapi.BackupStatus
 
+// FormerRepository is a location to which backups no longer go.
+type FormerRepository = adminapi.FormerRepository
+
 // ClusterStatus answers GET status.
 type ClusterStatus = adminapi.ClusterStatus
 

@@ -204,6 +204,14 @@ groups:
           summary: "The last backup left out {{ $value }} objects, of which no replica has an intact copy."
           runbook: "Run shredstore damage list. Restore those users from an earlier backup before it expires."
 
+      - alert: ShredstoreFormerRepositoryUnpruned
+        expr: max(shredstore_backup_unpruned_repositories) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A former repository holds backups beyond the retention, or cannot be listed."
+          runbook: "Run shredstore status, which names it. Delete its backups, or keep them and run shredstore policy --forget-repository."
+
       - alert: ShredstoreServerErrorRateHigh
         expr: >
           sum by (instance) (rate(shredstore_s3_request_duration_seconds_count{status=~"5..", status!="501"}[5m]))

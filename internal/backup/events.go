@@ -18,7 +18,7 @@ var jobEventTypes = map[adminapi.BackupOperation]struct{ requested, finished str
 }
 
 // NewSubmissionEvent returns the event of job's submission, which has no type if job needs none.
-// It names no user and no object.
+// It names no object, and the caller adds the Subjects.
 func NewSubmissionEvent(job adminapi.BackupJob) keyapi.Event {
 	request := job.Request
 	if request.DryRun {
@@ -31,6 +31,9 @@ func NewSubmissionEvent(job adminapi.BackupJob) keyapi.Event {
 	case request.Operation == adminapi.BackupRestore:
 		details["backup"], details["all"] = request.BackupID, fmt.Sprint(request.All)
 		details["overwrite"], details["lost_only"] = fmt.Sprint(request.Overwrite), fmt.Sprint(request.LostOnly)
+		if len(request.Ranges) > 0 {
+			details["ranges"] = strings.Join(request.Ranges, ",")
+		}
 	default:
 		details["keep_last"] = fmt.Sprint(request.KeepLast)
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -38,6 +39,11 @@ func (q *Queue) FindDueJob(policy adminapi.Policy, isLastBackupMissing bool, now
 		return nil
 	}
 	return newScheduledJob(adminapi.BackupCreate, q.LastCreateID)
+}
+
+// isScheduled reports whether the job is a result of newScheduledJob.
+func (j *Job) isScheduled() bool {
+	return strings.HasPrefix(j.Request.RequestID, newScheduledJob(j.Request.Operation, "").Request.RequestID)
 }
 
 func (j *Job) isScheduledBackup() bool {

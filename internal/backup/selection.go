@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
@@ -25,6 +26,8 @@ type Selection struct {
 	Users []wire.StorageID `json:"users,omitempty"`
 	// ObjectIDs, unless empty, is the concatenation of the sorted IDs of the objects to restore.
 	ObjectIDs []byte `json:"object_ids,omitempty"`
+	// Subjects names the selected users in the job's events. It needs wire.ClusterVersion5.
+	Subjects keyapi.SubjectList `json:"subjects,omitempty"`
 	// HasUnsweptUsers is as in export.ImportOptions. It needs wire.ClusterVersion4.
 	HasUnsweptUsers bool `json:"has_unswept_users,omitempty"`
 }

@@ -1,19 +1,21 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 )
 
-// Without a budget in the policy, a rolling verification reads 1/defaultVerifyRunCount
+// Without a budget in the policy, each day's rolling verifications read 1/defaultVerifyDayCount
 // of the repository, and at least minDefaultVerifyBytes.
 const (
-	defaultVerifyRunCount = 30
+	defaultVerifyDayCount = 30
 	minDefaultVerifyBytes = 64 << 30
 )
 
@@ -47,6 +49,16 @@ func (r *jobRun) verifyRanges(ctx context.Context, manifest *Manifest, ranges []
 	return r.runRepositoryPhase(ctx, phaseVerify, newInspections(TaskVerifyFiles, manifests, countPrefixDigits(manifests), wire.JoinRanges(extents...)))
 }
 
+// computeVerifyBudget returns the bytes that a rolling verification may read. The policy's budget is that of
+// a day. A scheduled verification follows each backup, so it gets the share of one backup interval.
+func (r *jobRun) computeVerifyBudget(totalBytes int64) float64 {
+	dailyBytes := float64(cmp.Or(r.policy.BackupVerifyBytes, max(totalBytes/defaultVerifyDayCount, minDefaultVerifyBytes)))
+	if !r.job.isScheduled() || r.policy.BackupIntervalSeconds == 0 {
+		return dailyBytes
+	}
+	return dailyBytes * float64(r.policy.BackupIntervalSeconds) / (24 * time.Hour).Seconds()
+}
+
 // verifyNextRange checks the files of every backup of format 2 for as many users after
 // the job's cursor as the budget allows. Storage IDs are uniform, so their share of the
 // IDs estimates their share of the bytes.
@@ -65,14 +77,11 @@ func (r *jobRun) verifyNextRange(ctx context.Context) error {
 	if len(manifests) == 0 {
 		return err
 	}
-	totalBytes, budgetBytes := max(manifests[len(manifests)-1].TotalBytes, 1), r.policy.BackupVerifyBytes
+	totalBytes := max(manifests[len(manifests)-1].TotalBytes, 1)
 	for _, manifest := range manifests[:len(manifests)-1] {
 		totalBytes += manifest.WrittenBytes
 	}
-	if budgetBytes == 0 {
-		budgetBytes = max(totalBytes/defaultVerifyRunCount, minDefaultVerifyBytes)
-	}
-	fraction, digitCount := min(float64(budgetBytes)/float64(totalBytes), 1), countPrefixDigits(manifests)
+	fraction, digitCount := min(r.computeVerifyBudget(totalBytes)/float64(totalBytes), 1), countPrefixDigits(manifests)
 	const minTaskCount = 16
 	for digitCount < layers.MaxPrefixDigits && fraction*float64(countPrefixes(digitCount)) < minTaskCount {
 		digitCount++

@@ -36,9 +36,10 @@ func newPolicyCommand() *cobra.Command {
 	flags.Duration("backup-offset", 0, "start of scheduled backups after midnight UTC")
 	flags.Duration("backup-retention", 0, "age after which a backup is pruned")
 	flags.Int64("backup-bytes-per-second", 0, "limit of each storage node's repository traffic")
-	flags.Int64("backup-verify-bytes", 0, "about how much is verified after each scheduled backup; 0 selects a thirtieth of the repository, and at least 64 GiB")
+	flags.Int64("backup-verify-bytes", 0, "about how much is verified each day; 0 selects a thirtieth of the repository, and at least 64 GiB")
 	flags.Duration("minimum-erasure-delay", 0, "least time from any request to its erasure; a reduction takes effect after the old delay")
 	location := flags.String("backup-repository", "", "directory or s3:// URL for later data backups; it must be empty, or a copy of the current repository")
+	flags.String(forgetRepositoryFlag, "", "former repository that status and the alerts should no longer report; nothing is deleted")
 	preferredZone := flags.String("preferred-zone", "", "zone that leads the partitions and the key service while it is up; \"\" removes the preference")
 	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation of a change that expires backups sooner, leaves them behind, or delays erasures by over 7 days")
 	return clusterReport[clusterPolicy]{

@@ -12,6 +12,8 @@ import (
 	"github.com/harbornote/shredstore/client"
 )
 
+const forgetRepositoryFlag = "forget-repository"
+
 const minimumDelayField = "minimum_erasure_delay_seconds"
 
 // clusterPolicy joins the settings that the controller and the key service hold.
@@ -45,6 +47,12 @@ func updatePolicies(command *cobra.Command, cluster *client.Client, changes map[
 			return policy, err
 		}
 		changedFields = append(changedFields, "backup_repository")
+	}
+	if flag := command.Flags().Lookup(forgetRepositoryFlag); flag.Changed {
+		if _, err = cluster.ForgetBackupRepository(command.Context(), flag.Value.String()); err != nil {
+			return policy, err
+		}
+		changedFields = append(changedFields, "former_repositories")
 	}
 	if policy.Policy, err = cluster.UpdatePolicy(command.Context(), changes); err != nil {
 		return policy, err

@@ -124,6 +124,13 @@ func printBackupStatus(output io.Writer, status client.BackupStatus) {
 		fmt.Fprintf(output, "Last backup:\t%s (%s)\n", status.LastID, humanize.Time(status.LastStartedAt))
 	}
 	printIfSet(output, "Backup error", status.LastError)
+	for _, former := range status.FormerRepositories {
+		state := fmt.Sprintf("holds %d backups that nothing prunes, %d of them beyond the retention", former.BackupCount, former.ExpiredBackupCount)
+		if former.Error != "" {
+			state = "cannot be listed: " + former.Error
+		}
+		fmt.Fprintf(output, "Former repository:\t%s %s\n", former.Location, state)
+	}
 	for _, job := range status.Jobs {
 		fmt.Fprintf(output, "Backup job:\t%s\n", describeBackupJob(job))
 	}

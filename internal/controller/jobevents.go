@@ -17,6 +17,7 @@ func (l *leader) recordOutcomeEvent(ctx context.Context, job backup.Job, outcome
 	if event.Type == "" || ctx.Err() != nil {
 		return
 	}
+	event.Subjects = job.Subjects
 	ctx, cancel := context.WithTimeout(ctx, eventTimeout)
 	defer cancel()
 	if err := l.keys.RecordEvent(ctx, event); err != nil {

@@ -38,6 +38,8 @@ type leader struct {
 	// runningJobs maps the ID of each job in progress to its client.BackupProgress.
 	runningJobs sync.Map
 	probe       repositoryProbe
+	// formerProbes measures the repositories to which backups no longer go.
+	formerProbes formerRepositoryProbes
 	// lastInheritedJobID is the last job that an earlier leader may have started.
 	lastInheritedJobID string
 	// adminMutex keeps two removals from both relying on the other's node.
@@ -108,6 +110,7 @@ func (l *leader) run(ctx context.Context) {
 		l.checkReachability,
 		l.startJobs,
 		l.probeRepository,
+		l.probeFormerRepositories,
 		l.followRecoveryState,
 		l.followRemovals,
 	}

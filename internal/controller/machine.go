@@ -41,6 +41,8 @@ type command struct {
 	// SaveJobState and SetRepository need wire.ClusterVersion2.
 	SaveJobState  *backup.JobState `json:"save_job_state,omitempty"`
 	SetRepository string           `json:"set_repository,omitempty"`
+	// FormerRepository may accompany SetRepository. It needs wire.ClusterVersion5.
+	FormerRepository *formerRepository `json:"former_repository,omitempty"`
 
 	SwapBucketDefaults *placement.BucketDefaultsSwap `json:"swap_bucket_defaults,omitempty"`
 	// SetPreferredZone needs wire.ClusterVersion2.
@@ -59,6 +61,8 @@ type machine struct {
 	policy       adminapi.Policy
 	jobs         backup.Queue
 	requests     requestOutcomes
+
+	formerRepositories formerRepositories
 
 	// fileMutex serializes the writers of the state file.
 	fileMutex     sync.Mutex
@@ -146,12 +150,8 @@ func (m *machine) applyChange(logIndex uint64, c *command) any {
 	case c.SaveJobState != nil:
 		m.jobs.SaveState(*c.SaveJobState)
 		return nil
-	case c.SetRepository != "":
-		err := m.jobs.ForgetRepository()
-		if err == nil {
-			m.policy.BackupRepository = c.SetRepository
-		}
-		return err
+	case c.SetRepository != "" || c.FormerRepository != nil:
+		return m.applyRepositoryChange(c)
 	case c.FinishJob != nil:
 		job := m.jobs.Finish(*c.FinishJob)
 		if job != nil && (job.Error == "" || c.FinishJob.IsRestoreComplete) && job.Request.Operation == adminapi.BackupRestore && job.Request.All && !job.Request.DryRun {

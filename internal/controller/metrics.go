@@ -25,6 +25,7 @@ var (
 	backupAgeGauge        = describeGauge("backup_age_seconds", "Time since the newest complete backup started, or else since the cluster was created.")
 	backupFailedGauge     = describeGauge("backup_job_failed", "1 if the last job of the operation, create, prune or rolling verify, failed.", "operation")
 	backupIncompleteGauge = describeGauge("backup_omitted_objects", "Objects that the last backup left out, because no replica had an intact copy.")
+	backupUnprunedGauge   = describeGauge("backup_unpruned_repositories", "Former repositories that hold a backup beyond the retention, or cannot be listed.")
 	backupDamagedGauge    = describeGauge("backup_damaged", "1 from when a job finds a damaged repository file until it is replaced, and while the last backup cannot be found.")
 )
 
@@ -34,7 +35,7 @@ type metricsCollector struct{ controller *Controller }
 func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, nodeUpGauge, diskGauge, diskFreeGauge, backupAgeGauge,
-		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge,
+		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge, backupUnprunedGauge,
 	} {
 		descriptions <- description
 	}
@@ -72,6 +73,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	if l.getRepositoryLocation(o.Policy) != "" {
 		emit(backupAgeGauge, l.clock.Now().Sub(cmp.Or(o.Jobs.GetLastBackupTime(), o.Jobs.CreatedAt)).Abs().Seconds())
 		emit(backupIncompleteGauge, float64(o.Jobs.GetLastFinished(adminapi.BackupCreate).Result.DamagedObjects))
+		emit(backupUnprunedGauge, float64(l.countUnprunedRepositories()))
 		emit(backupDamagedGauge, indicator[o.Jobs.HasDamage() || l.getProbeError(&o.Jobs) != nil])
 		for _, operation := range []adminapi.BackupOperation{adminapi.BackupCreate, adminapi.BackupPrune, adminapi.BackupVerify} {
 			emit(backupFailedGauge, indicator[o.Jobs.GetLastFinished(operation).Error != ""], string(operation))

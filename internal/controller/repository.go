@@ -82,6 +82,12 @@ func preventRetry(err error) error {
 }
 
 func (l *leader) setRepository(ctx context.Context, request adminapi.BackupRepositoryRequest) (adminapi.Policy, error) {
+	if request.ForgottenLocation != "" {
+		if request.Location != "" {
+			return l.getPolicy(), fmt.Errorf("location and forgotten_location exclude each other: %w", wire.ErrInvalid)
+		}
+		return l.getPolicy(), l.forgetRepository(ctx, request.ForgottenLocation)
+	}
 	var err error
 	if length := len(request.Location); length == 0 || length > maxLocationBytes {
 		err = fmt.Errorf("location has %d bytes, expected 1 to %d: %w", length, maxLocationBytes, wire.ErrInvalid)
@@ -94,8 +100,10 @@ func (l *leader) setRepository(ctx context.Context, request adminapi.BackupRepos
 	}
 	if err == nil {
 		change := command{SetRepository: request.Location}
-		if request.Location == l.getRepositoryLocation(l.getPolicy()) {
+		if current := l.getRepositoryLocation(l.getPolicy()); request.Location == current {
 			change = command{Request: l.describeRequest(ctx, change.listSettings()...)} // It only refuses earlier requests.
+		} else if current != "" && l.getClusterVersion() >= wire.ClusterVersion5 {
+			change.FormerRepository = &formerRepository{Location: current}
 		}
 		_, err = l.propose(ctx, change)
 	}

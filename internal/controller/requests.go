@@ -45,6 +45,8 @@ func (c *command) listSettings() []string {
 		return []string{"preferred_zone"}
 	case c.SetRepository != "":
 		return []string{"backup_repository"}
+	case c.FormerRepository != nil:
+		return []string{"former repository " + c.FormerRepository.Location}
 	case c.Drain != nil:
 		return []string{"node " + c.Drain.Name}
 	case c.Remove != "":

@@ -32,6 +32,8 @@ type snapshot struct {
 	Policy       adminapi.Policy   `json:"policy"`
 	Jobs         backup.Queue      `json:"jobs"`
 	Requests     requestOutcomes   `json:"requests,omitempty"`
+
+	FormerRepositories formerRepositories `json:"former_repositories,omitempty"`
 }
 
 func openMachine(directory string, partitionCount int) (*machine, error) {
@@ -67,6 +69,7 @@ func (m *machine) loadState(encoded []byte) error {
 	}
 	m.appliedIndex, m.topology, m.policy, m.jobs = loaded.AppliedIndex, state, loaded.Policy, loaded.Jobs
 	m.volumes, m.requests = cmp.Or(loaded.Volumes, new(volumes.State)), loaded.Requests
+	m.formerRepositories = loaded.FormerRepositories
 	m.durableIndex.Store(loaded.AppliedIndex)
 	return nil
 }
@@ -74,7 +77,10 @@ func (m *machine) loadState(encoded []byte) error {
 func (m *machine) takeSnapshot() *snapshot {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return &snapshot{AppliedIndex: m.appliedIndex, Records: m.topology.Clone(), Volumes: m.volumes, Policy: m.policy, Jobs: m.jobs, Requests: m.requests}
+	return &snapshot{
+		AppliedIndex: m.appliedIndex, Records: m.topology.Clone(), Volumes: m.volumes, Policy: m.policy, Jobs: m.jobs, Requests: m.requests,
+		FormerRepositories: m.formerRepositories,
+	}
 }
 
 // GetDurableIndex implements multiraft.StateMachine.

@@ -29,6 +29,8 @@ type recordedRoute struct {
 	responseFields []string
 	// describe, if set, replaces the other fields. It returns no type if nothing changed.
 	describe func(request *s3api.AdminRequest, response any) (keyapi.Event, error)
+	// findSubjects, if set, returns the users whom the event concerns.
+	findSubjects func(*backend, context.Context, *s3api.AdminRequest) (keyapi.SubjectList, error)
 }
 
 // recordedRoutes lists the changes that the key service does not log by itself. No
@@ -47,7 +49,7 @@ var recordedRoutes = map[string]recordedRoute{
 	"POST backup-repository":           {eventType: adminapi.EventPolicyChanged, copiesRequest: true},
 	"POST damage-deletions":            {eventType: adminapi.EventDamageDeleted},
 	"POST bucket-defaults":             {describe: describeDefaultsChange},
-	"POST backup-jobs":                 {describe: describeJobSubmission},
+	"POST backup-jobs":                 {describe: describeJobSubmission, findSubjects: (*backend).findRequestedSubjects},
 	"POST backup-cancellations":        {describe: describeJobCancellation},
 	"POST partitions/recover":          {describe: describePartitionRecovery},
 	"POST partitions/adopt":            {describe: describeAdoption},
@@ -69,9 +71,12 @@ func (b *backend) addEventRecording(routes []s3api.AdminRoute) []s3api.AdminRout
 				return status, response, exposeReason(err)
 			}
 			event, err := recorded.buildEvent(request, response)
+			ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+			defer cancel()
+			if err == nil && event.Type != "" && recorded.findSubjects != nil {
+				event.Subjects, err = recorded.findSubjects(b, ctx, request)
+			}
 			if err == nil && event.Type != "" {
-				ctx, cancel := context.WithTimeout(ctx, adminTimeout)
-				defer cancel()
 				event.Actor = getActor(request)
 				err = b.keyService.RecordEvent(ctx, event)
 			}

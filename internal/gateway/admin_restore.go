@@ -3,7 +3,9 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,6 +63,9 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 	if request.DryRun {
 		return submission, nil
 	}
+	if submission.Subjects, err = b.findSubjects(ctx, userIDs); err != nil {
+		return nil, err
+	}
 	return submission, b.scheduleRestoreSweep(ctx)
 }
 
@@ -101,6 +106,32 @@ func (b *backend) findRestoredUsers(ctx context.Context, userIDs []string) (stor
 		return nil, fmt.Errorf("no backup can restore this user: %w", wire.ErrErased)
 	}
 	return storageIDs, nil
+}
+
+// findSubjects returns the subjects of those of userIDs who are not erased, or none below wire.ClusterVersion5.
+func (b *backend) findSubjects(ctx context.Context, userIDs []string) (subjects keyapi.SubjectList, _ error) {
+	if len(userIDs) == 0 || b.getClusterVersion() < wire.ClusterVersion5 {
+		return nil, nil
+	}
+	page, err := b.keyService.GetSchedules(ctx, slices.Compact(slices.Sorted(slices.Values(userIDs))))
+	for _, schedule := range page.Schedules {
+		if err == nil && !schedule.State.HasStarted() {
+			subjects, err = hex.AppendDecode(subjects, []byte(schedule.Subject))
+		}
+	}
+	return subjects, err
+}
+
+// findRequestedSubjects is findSubjects for the users that the body of a valid POST backup-jobs names.
+func (b *backend) findRequestedSubjects(ctx context.Context, adminRequest *s3api.AdminRequest) (keyapi.SubjectList, error) {
+	var request adminapi.BackupRequest
+	if err := adminRequest.DecodeJSON(&request); err != nil {
+		return nil, err
+	}
+	if request.User != "" {
+		request.Users = []string{request.User}
+	}
+	return b.findSubjects(ctx, request.Users)
 }
 
 // findRestoredObjects returns backup.Selection.ObjectIDs for the objects of a backup whose names start with prefix.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/test/harness"
@@ -22,7 +24,7 @@ func TestRepositoryCanBeMoved(t *testing.T) {
 	t.Parallel()
 	d := startDataset(t, "", 4)
 	d.putPhotos(d.userIDs)
-	first := d.createBackup()
+	first, initial := d.createBackup(), d.BackupRepository
 	copied, occupied, empty := filepath.Join(t.TempDir(), "copy"), t.TempDir(), filepath.Join(t.TempDir(), "new")
 	harness.RequireNoError(t, os.WriteFile(filepath.Join(occupied, "file"), nil, 0o600))
 	for message, arguments := range map[string][]string{
@@ -54,9 +56,39 @@ func TestRepositoryCanBeMoved(t *testing.T) {
 	last := d.createBackup()
 	d.runJob("prune")
 	d.expectFailure("is missing", "verify", first.ID)
+	d.checkFormerRepositories(initial, copied)
 	d.eraseUsers(d.userIDs[0])
 	d.wipeStorageNodes(3)
 	d.restoreAndCheck(last)
+}
+
+// checkFormerRepositories expects both locations to be reported, until one is emptied and the other forgotten.
+func (d *dataset) checkFormerRepositories(forgotten, emptied string) {
+	waitForReports := func(expected ...string) {
+		d.t.Helper()
+		harness.WaitUntil(d.t, "status names the former repositories with expired backups", func() error {
+			status, err := d.Client.GetStatus(d.t.Context())
+			if !slices.EqualFunc(status.Backup.FormerRepositories, expected, func(former client.FormerRepository, location string) bool {
+				return former.Location == location && former.ExpiredBackupCount > 0
+			}) {
+				return fmt.Errorf("former repositories = %+v, expected %v", status.Backup.FormerRepositories, expected)
+			}
+			return err
+		})
+	}
+	d.RunCLI("policy", "--backup-retention", "1s", "--yes")
+	waitForReports(forgotten, emptied)
+	if output := d.TryCLI("status").Stdout; !strings.Contains(output, emptied+" holds 2 backups") {
+		d.t.Fatalf("status = %q, expected it to name %s", output, emptied)
+	}
+	if result := d.TryCLI("policy", "--forget-repository", emptied+"-other"); !strings.Contains(result.Stderr, "not a former repository") {
+		d.t.Fatalf("policy = %+v, expected a refusal", result)
+	}
+	d.RunCLI("policy", "--forget-repository", forgotten)
+	waitForReports(emptied)
+	harness.RequireNoError(d.t, os.RemoveAll(filepath.Join(emptied, "backups")))
+	d.RunCLI("policy", "--backup-retention", "2s", "--yes") // A change of the policy starts the next probe.
+	waitForReports()
 }
 
 func TestFullRepositoryIsPrunedAndBlocksNoReceipt(t *testing.T) {

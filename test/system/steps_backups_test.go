@@ -1,6 +1,7 @@
 package system
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,7 +34,31 @@ var backupSteps = []step{
 			r.runCLI(0, "policy --yes --backup-repository", r.server.getLocation(r.generateName("backups/moved")))
 			r.backups = nil
 			r.compareBackupList(r.listBackups())
+			r.forgetFormerRepositories()
 		}},
+}
+
+// forgetFormerRepositories follows a move, whose abandoned backups status must report until they are forgotten.
+func (r *run) forgetFormerRepositories() {
+	if !supportsCommand(r.cluster.Executable, "policy --forget-repository") {
+		return
+	}
+	listReported := func() []client.FormerRepository {
+		return parseJSON[client.ClusterStatus](r, r.tryCLI("status --json").Stdout).Backup.FormerRepositories
+	}
+	var reported []client.FormerRepository
+	harness.WaitUntil(r.t, "status reports the former repository", func() error {
+		if reported = listReported(); len(reported) == 0 {
+			return errors.New("status reports none")
+		}
+		return nil
+	})
+	for _, former := range reported {
+		r.runCLI(0, "policy --forget-repository", former.Location)
+		if slices.ContainsFunc(listReported(), func(other client.FormerRepository) bool { return other.Location == former.Location }) {
+			r.t.Fatalf("status still reports %s, expected it to be forgotten", former.Location)
+		}
+	}
 }
 
 func (r *run) listBackups() []client.Backup {

@@ -188,7 +188,9 @@ type BackupCancellation struct {
 
 // BackupRepositoryRequest is the body of POST backup-repository.
 type BackupRepositoryRequest struct {
-	Location string `json:"location"`
+	Location string `json:"location,omitempty"`
+	// ForgottenLocation, instead of Location, ends the reports about a FormerRepository.
+	ForgottenLocation string `json:"forgotten_location,omitempty"`
 }
 
 // DrillRequest is the body of POST backup-drills.

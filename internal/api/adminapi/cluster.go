@@ -81,6 +81,18 @@ type BackupStatus struct {
 	LastError string `json:"last_error,omitempty"`
 	// Jobs lists the unfinished jobs.
 	Jobs []BackupJob `json:"jobs,omitempty"`
+	// FormerRepositories lists the earlier repositories that still hold backups, or cannot be listed.
+	FormerRepositories []FormerRepository `json:"former_repositories,omitempty"`
+}
+
+// FormerRepository is a location to which backups no longer go, and which nothing prunes.
+type FormerRepository struct {
+	Location    string `json:"location"`
+	BackupCount int    `json:"backup_count"`
+	// ExpiredBackupCount counts those of the backups that are older than the retention.
+	ExpiredBackupCount int `json:"expired_backup_count"`
+	// Error says why the location could not be listed.
+	Error string `json:"error,omitempty"`
 }
 
 // ClusterStatus answers GET status.
@@ -151,8 +163,8 @@ type Policy struct {
 	BackupRetentionSeconds int64 `json:"backup_retention_seconds"`
 	// BackupBytesPerSecond bounds each storage node's repository traffic.
 	BackupBytesPerSecond int64 `json:"backup_bytes_per_second"`
-	// BackupVerifyBytes is about how much a rolling verification reads. Zero selects a
-	// thirtieth of the repository, and at least 64 GiB.
+	// BackupVerifyBytes is about how much the scheduled verifications read each day, and a manual rolling
+	// one reads. Zero selects a thirtieth of the repository, and at least 64 GiB.
 	BackupVerifyBytes int64 `json:"backup_verify_bytes,omitempty"`
 	// BackupRepository is empty unless SetBackupRepository has replaced the one of `init`.
 	BackupRepository string `json:"backup_repository,omitempty"`

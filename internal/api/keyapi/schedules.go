@@ -1,9 +1,11 @@
 package keyapi
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // Actor is the caller that an event names.
@@ -96,6 +98,20 @@ type Event struct {
 	Type    string            `json:"type"`
 	Actor   Actor             `json:"actor,omitzero"`
 	Details map[string]string `json:"details,omitempty"`
+	// Subjects, unless empty, makes it one event for each of those users. It needs wire.ClusterVersion5.
+	Subjects SubjectList `json:"subjects,omitempty"`
+}
+
+// SubjectList is the concatenation of up to MaxBatchUserCount values of wire.Subject.
+type SubjectList []byte
+
+// Validate returns why the list is malformed, or nil.
+func (l SubjectList) Validate() error {
+	const subjectBytes = len(wire.Subject{})
+	if len(l)%subjectBytes != 0 || len(l) > MaxBatchUserCount*subjectBytes {
+		return fmt.Errorf("%d bytes are not a list of at most %d subjects: %w", len(l), MaxBatchUserCount, wire.ErrInvalid)
+	}
+	return nil
 }
 
 // EventQuery is the payload of MethodListEvents.

@@ -22,9 +22,16 @@ func (l *Leader) RecordEvent(ctx context.Context, event keyapi.Event) error {
 	if err := l.requireVersion("the event log"); err != nil {
 		return err
 	}
+	if err := event.Subjects.Validate(); err != nil {
+		return err
+	}
 	command := &state.RecordEvent{Event: event, AtMillis: l.getTimestampMillis()}
+	command.Subjects = nil // They have a limit of their own, and a replica of release 0.5.0 would omit them.
 	if sizeBytes := len(state.Encode(command)); event.Type == "" || sizeBytes > maxEventBytes {
 		return fmt.Errorf("event of %d bytes has no type or exceeds %d bytes: %w", sizeBytes, maxEventBytes, wire.ErrInvalid)
+	}
+	if l.State.View().Version >= wire.ClusterVersion5 {
+		command.Subjects = event.Subjects
 	}
 	_, err := l.ProposeOnce(ctx, command)
 	return err

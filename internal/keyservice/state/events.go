@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -24,7 +25,11 @@ type RecordEvent struct {
 }
 
 func (c *RecordEvent) apply(tx *transaction) (any, error) {
-	tx.appendEvents(&events.Batch{Type: c.Type, AtMillis: c.AtMillis, Actor: c.Actor, Details: c.Details})
+	batch := &events.Batch{Type: c.Type, AtMillis: c.AtMillis, Actor: c.Actor, Details: c.Details}
+	for subject := range slices.Chunk(c.Subjects, len(wire.Subject{})) {
+		batch.Entries = append(batch.Entries, events.Entry{Subject: wire.Subject(subject)})
+	}
+	tx.appendEvents(batch)
 	return nil, nil
 }
 
