@@ -30,7 +30,8 @@ test-tools:
 test: test-tools
 	$(WITH_TOOLS) scripts/test.sh
 
-lint: test-tools build-offline
+lint: test-tools
+	for platform in $(OFFLINE_PLATFORMS); do GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o /dev/null ./cmd/shredstore || exit; done
 	go build ./...
 	go vet ./...
 	go -C experiments vet ./...

@@ -6,6 +6,11 @@ set -euo pipefail
 tools_directory=$1
 export PATH="$tools_directory/bin:$PATH"
 
+# The linters and the tests of one CI run both call this script.
+mkdir -p "$(dirname "$tools_directory")"
+exec 9>"$tools_directory.lock"
+flock 9
+
 has_programs() {
   for program in "$@"; do
     command -v "$program" >/dev/null || return 1
@@ -73,15 +78,18 @@ fi
 node_source=$(dirname "$0")/../tools/node
 node_directory=$tools_directory/node
 mkdir -p "$node_directory" "$tools_directory/bin"
-cp "$node_source"/{*.cjs,package.json} "$node_directory"
+for source in "$node_source"/{*.cjs,package.json}; do
+  cmp --silent "$source" "$node_directory/${source##*/}" || cp "$source" "$node_directory"
+done
 if ! cmp --silent "$node_source/package-lock.json" "$node_directory/installed-lock.json"; then
   cp "$node_source/package-lock.json" "$node_directory"
   npm ci --prefix "$node_directory" --ignore-scripts --no-audit --no-fund
   cp "$node_source/package-lock.json" "$node_directory/installed-lock.json"
 fi
-cat >"$tools_directory/bin/with-node-tools" <<'END'
+cat >"$tools_directory/bin/with-node-tools.new" <<'END'
 #!/bin/sh
 directory=$(dirname "$0")/../node
 NODE_PATH=$directory:$directory/node_modules PATH=$directory/node_modules/.bin:$PATH exec "$@"
 END
-chmod +x "$tools_directory/bin/with-node-tools"
+chmod +x "$tools_directory/bin/with-node-tools.new"
+mv "$tools_directory/bin/with-node-tools"{.new,}

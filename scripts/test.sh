@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
-# Runs the package tests, and then the tests over real processes. Each of those
-# starts clusters of ten processes, so few of their packages run at once.
+# Builds each binary once, and runs every test through one machine-wide scheduler. Arguments go to runtests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-mapfile -t packages < <(go list ./... | grep -v /shredstore/test/)
-go test -timeout 30m "${packages[@]}"
-# The rolling upgrades of test/cluster write as much as a disk can take, which would slow every sync of another package.
-go test -timeout 60m -count 1 ./test/cluster
-mapfile -t packages < <(go list ./test/... | grep -v /shredstore/test/cluster$)
-go test -timeout 60m -count 1 -p "$(($(nproc) / 16 + 1))" "${packages[@]}"
+SHREDSTORE_TEST_BINARY_DIRECTORY=$(mktemp -d)
+export SHREDSTORE_TEST_BINARY_DIRECTORY
+trap 'rm -rf "$SHREDSTORE_TEST_BINARY_DIRECTORY"' EXIT
+
+# The race detector skips the tests over real processes, and the simulators that run one goroutine at a time.
+race_packages=$(go list ./... | awk '!/\/shredstore\/test\// || /\/shredstore\/test\/simulation$/' |
+  grep -vE '/(keyservice/(erasure|sim)|controller/(topology|volumes))$')
+go run ./test/scheduler/runtests -race "$race_packages" "$@" ./...

@@ -25,6 +25,7 @@ type devRun struct {
 }
 
 func startDev(t *testing.T, executable, directory string) *devRun {
+	harness.ReserveMachine(t)
 	basePort, err := devcluster.FindFreePorts()
 	harness.RequireNoError(t, err)
 	run := &devRun{t: t, executable: executable, directory: directory}
@@ -118,5 +119,6 @@ func TestPlainGoInstallRunsTheMainJob(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	harness.ReserveMachine(t)
 	runProgram(t, "../..", "make", "demo")
 }

@@ -73,6 +73,7 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	t.Run("from 0.3.0", func(t *testing.T) { runRollingUpgrade(t, harness.PreviousRelease, wire.ClusterVersion2) })
 	t.Run("from 0.4.0", func(t *testing.T) { runRollingUpgrade(t, harness.Version3Release, wire.ClusterVersion3) })
+	t.Run("from 0.5.0", func(t *testing.T) { runRollingUpgrade(t, harness.Version4Release, wire.ClusterVersion4) })
 }
 
 func runRollingUpgrade(t *testing.T, release *harness.Release, releaseVersion wire.ClusterVersion) {

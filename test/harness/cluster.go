@@ -20,13 +20,13 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/devcluster"
+	"github.com/harbornote/shredstore/test/scheduler"
 )
 
 const (
 	// Timeout bounds every wait. It is generous because tests assert no speed.
 	Timeout = 2 * time.Minute
 
-	coresPerCluster = 4
 	// maxLongRunClusterCount bounds the disk usage of a long run, in which a cluster needs about 4 GB.
 	maxLongRunClusterCount = 2
 	failureLogBytes        = 3000
@@ -37,20 +37,6 @@ const (
 	metricsPort     = "7002"
 	s3Port          = "7003"
 )
-
-// clusterSlots bounds the tests of one package that run clusters at once.
-var (
-	clusterSlots = make(chan struct{}, countClusterSlots())
-	slotHolders  sync.Map // testing.TB to struct{}
-)
-
-func countClusterSlots() int {
-	slotCount := max(runtime.NumCPU()/coresPerCluster, 1)
-	if IsLongRun() {
-		return min(slotCount, maxLongRunClusterCount)
-	}
-	return slotCount
-}
 
 // hostOctets holds the inclusive range of the last IP octet of each role's nodes.
 var hostOctets = map[wire.Role]struct{ first, last int }{
@@ -105,7 +91,7 @@ func Start(t testing.TB, options Options) *Cluster {
 // New is like Start, but starts no process and writes no trust file.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	acquireClusterSlot(t)
+	ReserveMachine(t)
 	c := &Cluster{t: t, ipPrefix: reserveIPPrefix(t)}
 	if options.Partitionable {
 		c.Network = newNetwork(t, options.ZoneRoundTrip)
@@ -134,10 +120,13 @@ func New(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-func acquireClusterSlot(t testing.TB) {
-	if _, holdsSlot := slotHolders.LoadOrStore(t, struct{}{}); !holdsSlot {
-		clusterSlots <- struct{}{}
-		t.Cleanup(func() { <-clusterSlots })
+// ReserveMachine waits until the machine has the resources for the cluster of t. New calls it.
+func ReserveMachine(t testing.TB) {
+	t.Helper()
+	if IsLongRun() {
+		scheduler.ReserveAtLeast(t, float64(runtime.NumCPU())/maxLongRunClusterCount)
+	} else {
+		scheduler.Reserve(t)
 	}
 }
 

@@ -3,54 +3,11 @@ package harness
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"testing"
 )
-
-var binaryDirectory string
-
-var buildDefaultExecutable = sync.OnceValues(func() (string, error) { return BuildExecutable("shredstore") })
-
-// BuildExecutable builds this tree with extra flags for go build, and returns the
-// path of a file called name, which Main deletes.
-func BuildExecutable(name string, flags ...string) (string, error) {
-	if binaryDirectory == "" {
-		return "", errors.New("the test package's TestMain must call harness.Main")
-	}
-	path := filepath.Join(binaryDirectory, name)
-	build := exec.Command("go", "build", "-o", path)
-	build.Args = append(append(build.Args, flags...), "github.com/harbornote/shredstore/cmd/shredstore")
-	build.Env = append([]string{"CGO_ENABLED=0", "GOEXPERIMENT=runtimesecret"}, os.Environ()...)
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build shredstore: %w\n%s", err, output)
-	}
-	return path, nil
-}
-
-// Main is the body of TestMain in a package that uses the harness.
-func Main(m *testing.M) {
-	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "shredstore-test-binary-"); err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(binaryDirectory) }()
-	m.Run()
-}
-
-// GetExecutable returns the path of a shredstore binary built from this tree.
-func GetExecutable(t testing.TB) string {
-	t.Helper()
-	path, err := buildDefaultExecutable()
-	RequireNoError(t, err)
-	return path
-}
 
 // Result is the outcome of a command.
 type Result struct {

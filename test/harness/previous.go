@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -33,13 +32,15 @@ var (
 
 func newRelease(commit, executableVariable string) *Release {
 	return &Release{commit, executableVariable, sync.OnceValues(func() (string, error) {
-		source, path := filepath.Join(binaryDirectory, "source-"+commit), filepath.Join(binaryDirectory, "shredstore-"+commit)
-		const script = `mkdir "$1" && git -C "$(git rev-parse --show-toplevel)" archive "$2" | tar -x -C "$1" &&
-		go -C "$1" build -trimpath -buildvcs=false -o "$3" ./cmd/shredstore`
-		build := exec.Command("bash", "-o", "pipefail", "-c", script, "bash", source, commit, path)
-		build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOEXPERIMENT=runtimesecret")
-		if output, err := build.CombinedOutput(); err != nil {
-			return "", fmt.Errorf("build commit %s, which %s can replace: %w\n%s", commit, executableVariable, err, output)
+		path, err := buildOnce("shredstore-"+commit, func(outputPath string) *exec.Cmd {
+			const script = `mkdir -p "$1" && git -C "$(git rev-parse --show-toplevel)" archive "$2" | tar -x -C "$1" &&
+			go -C "$1" build -trimpath -buildvcs=false -o "$3" ./cmd/shredstore`
+			build := exec.Command("bash", "-o", "pipefail", "-c", script, "bash", outputPath+".source", commit, outputPath)
+			build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOEXPERIMENT=runtimesecret")
+			return build
+		})
+		if err != nil {
+			return "", fmt.Errorf("commit %s, which %s can replace: %w", commit, executableVariable, err)
 		}
 		return path, nil
 	})}

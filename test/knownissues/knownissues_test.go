@@ -73,6 +73,7 @@ func TestExpectedFailures(t *testing.T) {
 			t.Parallel()
 			basePort := <-basePorts
 			defer func() { basePorts <- basePort }()
+			harness.ReserveMachine(t)
 			known.expectFault(t, basePort)
 		})
 	}
@@ -85,6 +86,7 @@ func (c knownCase) expectFault(t *testing.T, basePort int) {
 	command.Env = slices.Concat(os.Environ(), c.environment, []string{
 		"BINARY=" + harness.GetExecutable(t), fmt.Sprint("BASE_PORT=", basePort),
 		"PREVIOUS_BINARY=" + harness.GetPreviousExecutable(t), "VERSION3_BINARY=" + harness.Version3Release.GetExecutable(t),
+		"VERSION4_BINARY=" + harness.Version4Release.GetExecutable(t),
 	})
 	// After SIGTERM a script stops its nodes.
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, time.Minute

@@ -76,8 +76,9 @@ func (f *fixture) expectRefusedUpgrade(name string, release *harness.Release, ex
 	previous := hashFiles(f.t, node)
 	node.UseCurrentRelease()
 	node.RequireRefusedStart(expectedMessage)
-	if !maps.Equal(hashFiles(f.t, node), previous) {
-		f.t.Errorf("the refused start has changed the files of %s", name)
+	if current := hashFiles(f.t, node); !maps.Equal(current, previous) {
+		maps.DeleteFunc(current, func(path string, hash [sha256.Size]byte) bool { return previous[path] == hash })
+		f.t.Errorf("the refused start has changed the files of %s; new or changed: %v", name, slices.Sorted(maps.Keys(current)))
 	}
 	node.UseRelease(release)
 	f.StartNodes(node)

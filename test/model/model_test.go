@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/test/harness"
+	"github.com/harbornote/shredstore/test/scheduler"
 )
 
 //go:embed seal_rounds.pml
@@ -110,6 +111,7 @@ func (c modelCase) checkModel(t *testing.T, model []byte) {
 		t.Skip("spin is not installed; `make test` installs it")
 	}
 	t.Parallel()
+	scheduler.Reserve(t)
 	output := c.runVerifier(t, model)
 	if !regexp.MustCompile(c.expected).MatchString(output) || (c.bug == "" && incompleteSearch.MatchString(output)) {
 		t.Fatalf("expected %q from a complete search:\n%s", c.expected, output)

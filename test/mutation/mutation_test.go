@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/scheduler"
 )
 
 const (
@@ -110,6 +111,7 @@ func TestRemovingAnySafetyCheckFailsATest(t *testing.T) {
 	for testName, covered := range checksByTest {
 		t.Run(testName, func(t *testing.T) {
 			t.Parallel()
+			scheduler.Reserve(t)
 			binary, exists := binaries[testName]
 			if !exists {
 				t.Fatalf("no package of %v has this test", testPackages)

@@ -66,7 +66,7 @@ func (s *Socket) Initialize(socket net.Conn) {
 }
 
 func (s *Socket) isDirect(buffer []byte) bool {
-	return s.raw != nil && len(buffer) > 0 && len(buffer) <= maxDirectBytes
+	return !isRaceDetectorEnabled && s.raw != nil && len(buffer) > 0 && len(buffer) <= maxDirectBytes
 }
 
 func (s *Socket) Read(buffer []byte) (int, error) {

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+)
+
+const (
+	modulePrefix  = "github.com/harbornote/shredstore/"
+	schedulerPath = modulePrefix + "test/scheduler"
+)
+
+// testPackage is a built test binary.
+type testPackage struct {
+	// directory is relative to the module's root.
+	directory, executable            string
+	usesRaceDetector, reservesByTest bool
+}
+
+func (p testPackage) getName() string {
+	if p.usesRaceDetector {
+		return p.directory + "+race"
+	}
+	return p.directory
+}
+
+func (r *runner) buildPackages(patterns, racePatterns []string) ([]testPackage, error) {
+	var plain, instrumented []testPackage
+	var plainError, instrumentedError error
+	var builds sync.WaitGroup
+	builds.Go(func() { plain, plainError = r.buildVariant(patterns, false) })
+	if len(racePatterns) > 0 {
+		builds.Go(func() { instrumented, instrumentedError = r.buildVariant(racePatterns, true) })
+	}
+	builds.Wait()
+	return slices.Concat(plain, instrumented), errors.Join(plainError, instrumentedError)
+}
+
+// buildVariant compiles all packages with one command, so that none is compiled twice, and then links each.
+func (r *runner) buildVariant(patterns []string, usesRaceDetector bool) ([]testPackage, error) {
+	output, err := runGo(usesRaceDetector, "list", append([]string{"-test", "-export", "-json=ImportPath,Deps"}, patterns...)...)
+	if err != nil {
+		return nil, err
+	}
+	var packages []testPackage
+	for decoder := json.NewDecoder(bytes.NewReader(output)); decoder.More(); {
+		var listed struct {
+			ImportPath string
+			Deps       []string
+		}
+		if err := decoder.Decode(&listed); err != nil {
+			return nil, fmt.Errorf("decode the output of go list: %w", err)
+		}
+		if importPath, isTestBinary := strings.CutSuffix(listed.ImportPath, ".test"); isTestBinary {
+			found := testPackage{directory: strings.TrimPrefix(importPath, modulePrefix), usesRaceDetector: usesRaceDetector}
+			found.executable = filepath.Join(r.directory, strings.ReplaceAll(found.getName(), "/", "_")+".test")
+			found.reservesByTest = slices.Contains(listed.Deps, schedulerPath) && strings.HasPrefix(found.directory, "test/")
+			packages = append(packages, found)
+		}
+	}
+	linkErrors := make([]error, len(packages))
+	var links sync.WaitGroup
+	for index, linked := range packages {
+		r.linkSlots <- struct{}{}
+		links.Go(func() {
+			defer func() { <-r.linkSlots }()
+			_, linkErrors[index] = runGo(usesRaceDetector, "test", "-c", "-vet=off", "-ldflags=-w", "-o", linked.executable, "./"+linked.directory)
+		})
+	}
+	links.Wait()
+	return packages, errors.Join(linkErrors...)
+}
+
+func runGo(usesRaceDetector bool, subcommand string, arguments ...string) ([]byte, error) {
+	command := exec.Command("go", subcommand)
+	if usesRaceDetector {
+		command.Args, command.Env = append(command.Args, "-race"), append(os.Environ(), "CGO_ENABLED=1")
+	}
+	command.Args, command.Stderr = append(command.Args, arguments...), os.Stderr
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", command, err)
+	}
+	return output, nil
+}
