@@ -80,6 +80,8 @@ func (c *testCluster) WaitForArchivedUsers(context.Context) (keyapi.ArchivedUser
 
 func (c *testCluster) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
 
+func (c *testCluster) GetCoverage(wire.Range) storageapi.Coverage { return nil }
+
 func (c *testCluster) GetTerm() uint64                     { return 1 }
 func (c *testCluster) GetIndex() uint64                    { return 1 }
 func (c *testCluster) KnowsChangesSince(index uint64) bool { return index <= 1 }

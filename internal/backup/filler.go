@@ -110,7 +110,7 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 		if entry.UnavailableObjects > 0 || len(index.IncompleteUsers) > 0 {
 			partialRanges = append(partialRanges, entry.Range)
 		}
-		change.Sources = append(change.Sources, listFillSources(&index, f.worker.config.Storage.TracksChanges())...)
+		change.Sources = append(change.Sources, listFillSources(&index, f.worker.config.Endpoint.GetClusterVersion())...)
 	}
 	if err := f.changeFill(ctx, storageapi.CommandBeginFill, change); err != nil {
 		return err
@@ -131,22 +131,26 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 	return err
 }
 
-// listFillSources gives the users of index their exact positions if hasTerms is set and index has them,
-// and otherwise its lower bound.
-func listFillSources(index *layers.Index, hasTerms bool) (sources []storageapi.FillSource) {
-	addSource := func(users wire.Range, term, logIndex uint64) {
-		position := storageapi.PartitionPosition{Incarnation: placement.GetIncarnationOrder(index.Lineage.Incarnation), Index: logIndex}
-		sources = append(sources, storageapi.FillSource{Range: users, Position: position, Term: term})
+// listFillSources gives the users of index their exact positions if index has them and the
+// cluster version can store them, and otherwise its lower bound.
+func listFillSources(index *layers.Index, version wire.ClusterVersion) (sources []storageapi.FillSource) {
+	addSource := func(users wire.Range, position layers.CopyPosition) {
+		source := storageapi.FillSource{Range: users, Term: position.Term}
+		source.Position = storageapi.PartitionPosition{Incarnation: placement.GetIncarnationOrder(index.Lineage.Incarnation), Index: position.LogIndex}
+		if version >= wire.ClusterVersion5 {
+			source.Coverage = position.Coverage.SelectUsers(users)
+		}
+		sources = append(sources, source)
 	}
 	var covered []wire.Range
 	for _, position := range index.Positions {
-		if hasTerms && position.Range.Overlaps(index.Range) {
+		if version >= wire.ClusterVersion4 && position.Range.Overlaps(index.Range) {
 			covered = append(covered, position.Range)
-			addSource(position.Range.Intersect(index.Range), position.Term, position.LogIndex)
+			addSource(position.Range.Intersect(index.Range), position)
 		}
 	}
 	for _, users := range index.Range.ListGaps(covered) {
-		addSource(users, 0, index.LogIndex)
+		addSource(users, layers.CopyPosition{LogIndex: index.LogIndex})
 	}
 	return sources
 }

@@ -224,7 +224,15 @@ func (w *Worker) recoverReplica(ctx context.Context, files *taskRepository, task
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects
 		result.DamagedObjects, result.UnorderedObjects = summary.UnreadableObjects, summary.UnorderedObjects
-		if err != nil || task.DryRun || result.DamagedObjects+result.UnorderedObjects > 0 {
+		if err != nil || task.DryRun && result.RestoredObjects > 0 || result.DamagedObjects+result.UnorderedObjects > 0 {
+			return err
+		}
+		coverage, err := returned.DecodeCoverage(items.Header())
+		if err == nil && len(coverage) > 0 && !merge.IsDiverged {
+			change := storageapi.Fill{Sources: []storageapi.FillSource{{Coverage: coverage.SelectUsers(task.Range)}}}
+			err = target.ChangeFill(ctx, storageapi.CommandAddCoverage, task.Range.Start, change)
+		}
+		if err != nil || task.DryRun {
 			return err
 		}
 		return removeLostSpans(ctx, target, findMergedSpans(&merge))

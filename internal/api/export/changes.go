@@ -22,7 +22,7 @@ type ObjectState struct {
 	Index uint64
 	// TombstoneHorizon is the index up to which deletions may be missing from Records.
 	TombstoneHorizon uint64
-	// Records include deletions, and lack Meta and Value.
+	// Records include deletions. They have their stamps, and lack Meta and Value.
 	Records []storageapi.Record
 }
 

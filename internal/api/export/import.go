@@ -23,7 +23,7 @@ const (
 	maxConcurrentCommitBytes = 256 << 10
 	// encodingOverheadBytes bounds what a mutation or a blob adds to a commit
 	// besides Meta and Value.
-	encodingOverheadBytes = 160
+	encodingOverheadBytes = 160 + storageapi.MaxStampsBytes/2
 
 	defaultRenewalInterval = 3 * time.Minute
 	maxConcurrentRenewals  = 8
@@ -145,7 +145,10 @@ func (im *importer) addSummary(counted ImportSummary) {
 }
 
 func (im *importer) importItem(ctx context.Context, item *Item) error {
-	if item.Record.Deleted || (im.options.IncludeUser != nil && !im.options.IncludeUser(item.User)) {
+	if item.Record.Deleted && im.options.FillRevision == 0 || (im.options.IncludeUser != nil && !im.options.IncludeUser(item.User)) {
+		return ctx.Err()
+	} else if item.Record.Deleted {
+		im.commits.Go(func() error { return im.commitTombstone(ctx, item) })
 		return ctx.Err()
 	}
 	switch item.Kind {
@@ -190,8 +193,26 @@ func (im *importer) commitConfig(ctx context.Context, item *Item) error {
 		return nil
 	}
 	commit := &storageapi.Commit{User: item.User, NewConfig: item.Record.Value}
+	if stamps := item.Record.Attributes.Stamps; !stamps.IsZero() && im.client.StoresStamps() {
+		commit.Mutations, commit.IsInternal = []storageapi.Mutation{storageapi.NewConfigStamp(stamps)}, true
+	}
 	err := im.commit(ctx, commit)
 	if _, exists := errors.AsType[*storageapi.ConfigChangedError](err); exists || errors.Is(err, wire.ErrErased) {
+		return nil
+	}
+	return err
+}
+
+// commitTombstone copies a deletion that may concern a write in a missing replica.
+func (im *importer) commitTombstone(ctx context.Context, item *Item) error {
+	if item.Record.Attributes.Stamps.IsZero() || !im.client.StoresStamps() {
+		return nil
+	}
+	err := im.commit(ctx, &storageapi.Commit{
+		User: item.User, IgnoreConfig: true, Conditions: []storageapi.Condition{{Key: item.Record.Key}},
+		Mutations: []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: item.Record.Key, Attributes: item.Record.Attributes}},
+	})
+	if errors.Is(err, storageapi.ErrConditionFailed) || errors.Is(err, wire.ErrErased) {
 		return nil
 	}
 	return err

@@ -30,6 +30,10 @@ type Target interface {
 	// KeepStaged keeps this replica from deleting the records that are staged with prefix, until release.
 	KeepStaged(prefix []byte) (release func())
 	GetIncarnationOrder() uint64
+	// GetCoverage returns which commands the local replica reflects.
+	GetCoverage() storageapi.Coverage
+	// GetConfigStamps returns the stamps of the config of user, unless a later config has replaced the one at revision.
+	GetConfigStamps(user wire.StorageID, revision storageapi.Revision) (storageapi.Stamps, error)
 	IsHeld(user wire.StorageID) bool
 	// GetRetainedKey returns the key under which a hold keeps record.
 	GetRetainedKey(record *storageapi.Record) []byte

@@ -22,6 +22,8 @@ type View interface {
 	GetTerm() uint64
 	// DescribeAncestry returns the ancestry of users, or none if it is not needed or cannot be complete.
 	DescribeAncestry(users wire.Range) ([]Ancestry, error)
+	// GetCoverage returns which commands the view reflects for users. Below wire.ClusterVersion5 it is empty, and the items have no stamps.
+	GetCoverage(users wire.Range) storageapi.Coverage
 	// GetLostSpans returns the partition's storageapi.Fill.LostSpans.
 	GetLostSpans() storageapi.SpanSet
 	// KnowsChangesSince reports whether the view holds every deletion after index.

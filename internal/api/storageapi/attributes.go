@@ -12,11 +12,14 @@ type WriteAttributes struct {
 	// ModifiedMillis is the Unix time in milliseconds at which the partition committed the version. It is zero for
 	// a record of an earlier release, which has a time only in its summary.
 	ModifiedMillis int64
+	// Stamps order the record among the copies in other logs. Reads do not return them.
+	Stamps Stamps
 }
 
 // The flags in the first byte of encoded WriteAttributes.
 const (
 	attributesModifiedFlag byte = 1 << iota
+	attributesStampsFlag
 	// attributesFlagLimit exceeds every valid set of flags.
 	attributesFlagLimit
 )
@@ -43,6 +46,10 @@ func (a *WriteAttributes) Append(buffer []byte) []byte {
 		buffer[flagsOffset] |= attributesModifiedFlag
 		buffer = wire.AppendUvarint(buffer, uint64(a.ModifiedMillis))
 	}
+	if !a.Stamps.IsZero() {
+		buffer[flagsOffset] |= attributesStampsFlag
+		buffer = a.Stamps.Append(buffer)
+	}
 	return buffer
 }
 
@@ -54,6 +61,9 @@ func DecodeWriteAttributes(decoder *wire.Decoder, isPresent bool) (attributes Wr
 	flags := decoder.Flags(attributesFlagLimit - 1)
 	if flags&attributesModifiedFlag != 0 {
 		attributes.ModifiedMillis = int64(decoder.Uvarint())
+	}
+	if flags&attributesStampsFlag != 0 {
+		attributes.Stamps = DecodeStamps(decoder)
 	}
 	return attributes
 }

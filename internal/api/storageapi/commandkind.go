@@ -54,7 +54,7 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 		return wire.RoleKey
 	}
 	switch k {
-	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill, CommandRecordDeletions, CommandRemoveLostSpans:
+	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill, CommandRecordDeletions, CommandRemoveLostSpans, CommandAddCoverage:
 		return 0 // The leader proposes these itself.
 	case CommandFence, CommandSetHold, CommandReleaseHold, CommandReportOrphan:
 		return wire.RoleKey

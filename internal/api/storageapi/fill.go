@@ -47,6 +47,10 @@ const CommandRecordDeletions = CommandAbandonReplicas + 1
 // a fill. Its User only selects the partition. It needs wire.ClusterVersion4.
 const CommandRemoveLostSpans = CommandRecordDeletions + 1
 
+// CommandAddCoverage adds the Coverage of each of the Sources of Command.Fill to the partition's, after the merge
+// of a returned replica. Its User only selects the partition. It needs wire.ClusterVersion5.
+const CommandAddCoverage = CommandRemoveLostSpans + 1
+
 func (k CommandKind) liftsGuard() bool {
 	return k == CommandFinishRecovery || k == CommandAbandonReplicas
 }
@@ -58,11 +62,12 @@ const (
 	fillAbandonedFlag
 	fillTermsFlag
 	fillLostSpansFlag
+	fillCoverageFlag
 )
 
 // IsFill reports whether the command has a Fill.
 func (k CommandKind) IsFill() bool {
-	return k >= CommandBeginFill && k <= CommandFinishFill || k == CommandRemoveLostSpans
+	return k >= CommandBeginFill && k <= CommandFinishFill || k == CommandRemoveLostSpans || k == CommandAddCoverage
 }
 
 // Fill says how the current incarnation of a partition got its first contents: from a
@@ -83,7 +88,7 @@ type Fill struct {
 	HasLeftovers bool
 	// Done holds the users that an active fill has completed, in order.
 	Done []wire.Range
-	// Report is the result of the restore for Done, or once that has ended for all users. The partition does not interpret it.
+	// Report is the result of the restore for Done, or once that has ended for all users. GetCoverage reads its damaged ranges.
 	Report []byte
 	// Sources describe the histories from which the contents were copied.
 	Sources []FillSource
@@ -102,6 +107,8 @@ type FillSource struct {
 	// Term is the Raft term of the entry at Position, and needs wire.ClusterVersion4. If it is zero,
 	// a backup may also have copied later entries.
 	Term uint64
+	// Coverage is that of the copied state. It needs wire.ClusterVersion5, and otherwise follows from Position.
+	Coverage Coverage
 }
 
 // FindSource returns the source of user.
@@ -155,6 +162,9 @@ func (f *Fill) encodeFlags() (flags byte) {
 	if slices.ContainsFunc(f.Sources, func(source FillSource) bool { return source.Term != 0 }) {
 		flags |= fillTermsFlag
 	}
+	if slices.ContainsFunc(f.Sources, func(source FillSource) bool { return len(source.Coverage) > 0 }) {
+		flags |= fillCoverageFlag
+	}
 	if len(f.LostSpans) > 0 {
 		flags |= fillLostSpansFlag
 	}
@@ -176,6 +186,9 @@ func (f *Fill) Append(buffer []byte) []byte {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(source.Range.Append(buffer), source.Position.Incarnation), source.Position.Index)
 		if flags&fillTermsFlag != 0 {
 			buffer = wire.AppendUvarint(buffer, source.Term)
+		}
+		if flags&fillCoverageFlag != 0 {
+			buffer = source.Coverage.Append(buffer)
 		}
 	}
 	if flags&fillLostSpansFlag != 0 {
@@ -201,6 +214,9 @@ func DecodeFill(decoder *wire.Decoder) Fill {
 		source := FillSource{Range: decoder.Range(), Position: PartitionPosition{Incarnation: decoder.Uvarint(), Index: decoder.Uvarint()}}
 		if flags&fillTermsFlag != 0 {
 			source.Term = decoder.Uvarint()
+		}
+		if flags&fillCoverageFlag != 0 {
+			source.Coverage = DecodeCoverage(decoder)
 		}
 		fill.Sources = append(fill.Sources, source)
 	}

@@ -113,6 +113,10 @@ const (
 	// OperationPublish puts the records that were staged with the prefix Key, which take their blobs.
 	// The commit fails with StatusBlobUnavailable unless their number is the uvarint in Value.
 	OperationPublish
+
+	// OperationStampConfig gives its Attributes.Stamps to Commit.NewConfig, and ignores its Key. It needs
+	// wire.ClusterVersion5, and gateways may not use it.
+	OperationStampConfig
 )
 
 // Mutation is one change in a Commit.

@@ -23,6 +23,9 @@ func (c *Commit) Validate() (int, error) {
 			return 0, err
 		}
 		size += fieldBytes + len(mutation.Key) + len(mutation.Meta) + len(mutation.Value)
+		if !mutation.Attributes.Stamps.IsZero() {
+			size += MaxStampsBytes
+		}
 		for _, blob := range mutation.Blobs {
 			size += blob.getEncodedBytes()
 		}
@@ -38,8 +41,8 @@ func (c *Commit) Validate() (int, error) {
 
 func (m *Mutation) validate() error {
 	switch {
-	case m.Operation > OperationPublish:
-		return NewLimitError("operation", int(m.Operation), int(OperationPublish))
+	case m.Operation > OperationStampConfig:
+		return NewLimitError("operation", int(m.Operation), int(OperationStampConfig))
 	case len(m.Meta) > MaxMetaBytes:
 		return NewLimitError("meta size", len(m.Meta), MaxMetaBytes)
 	case len(m.Value) > MaxValueBytes:

@@ -50,6 +50,8 @@ func (v generatedView) GetLostSpans() storageapi.SpanSet { return nil }
 
 func (v generatedView) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
 
+func (v generatedView) GetCoverage(wire.Range) storageapi.Coverage { return nil }
+
 func (v generatedView) GetTerm() uint64             { return 1 }
 func (v generatedView) GetIndex() uint64            { return uint64(v.night) + 1 }
 func (generatedView) KnowsChangesSince(uint64) bool { return true }

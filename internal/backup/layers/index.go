@@ -83,6 +83,8 @@ type CopyPosition struct {
 	Range    wire.Range `json:"range"`
 	Term     uint64     `json:"term"`
 	LogIndex uint64     `json:"log_index"`
+	// Coverage is that of the copies. Releases up to 0.5.0 wrote none.
+	Coverage storageapi.Coverage `json:"coverage,omitempty"`
 }
 
 // UserSize is a number of bytes of the user at Position.

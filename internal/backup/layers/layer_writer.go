@@ -120,7 +120,8 @@ func (w *layerWriter) queueItem(ctx context.Context, source *export.Item, isDama
 	if err := w.selectUser(source.User); err != nil {
 		return err
 	}
-	if w.user.isRewritten && (source.Record.Deleted || source.Kind == export.KindFence) {
+	isKept := w.plan.keepsTombstones && isNeededByMerge(&source.Record)
+	if w.user.isRewritten && (source.Record.Deleted && !isKept || source.Kind == export.KindFence) {
 		return nil
 	}
 	queued := &queuedItem{item: item{Item: *source}, isWritten: w.user.isRewritten || w.plan.isChanged(source.Record.Revision)}

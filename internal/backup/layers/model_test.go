@@ -204,6 +204,8 @@ func (v modelView) GetLostSpans() storageapi.SpanSet { return nil }
 
 func (v modelView) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
 
+func (v modelView) GetCoverage(wire.Range) storageapi.Coverage { return nil }
+
 func (v modelView) GetTerm() uint64  { return 1 }
 func (v modelView) GetIndex() uint64 { return v.logIndex }
 
@@ -288,6 +290,10 @@ func (m *model) restoreBackup(backup modelBackup, users wire.Range, timeLimit ti
 	importItems := func(_ context.Context, source export.Source) (export.ImportSummary, error) {
 		imported := contents{}
 		err := export.VisitItems(source, func(next *export.Item) error {
+			if stamps := &next.Record.Attributes.Stamps; stamps.Write.Revision != next.Record.Revision {
+				return fmt.Errorf("a record without stamps at revision %d got %+v", next.Record.Revision, stamps)
+			}
+			next.Record.Attributes.Stamps = storageapi.Stamps{}
 			description := next.Record.Attributes.Append(bytes.Clone(next.Record.Value))
 			for {
 				chunk, err := source.ReadChunk()

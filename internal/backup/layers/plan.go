@@ -41,11 +41,14 @@ type plan struct {
 	// liveBytes holds the size of each user's records.
 	liveBytes  map[wire.StorageID]int64
 	hasChanges bool
+	// keepsTombstones is as Index.keepsTombstones for the new index.
+	keepsTombstones bool
 }
 
 func (r *Reader) planLayer(ctx context.Context, view export.View, request *Request) (*plan, error) {
 	p := &plan{users: request.Range.Intersect(view.GetRange()), liveBytes: map[wire.StorageID]int64{}}
 	p.base = Index{LogIndex: math.MaxUint64, CompactedAt: request.StartedAt}
+	p.keepsTombstones = keepsTombstones(view.GetCoverage(p.users), request.Lineage)
 	for _, entry := range ClipEntries(request.Parents, p.users) {
 		parent, err := r.ReadRestorableIndex(ctx, entry)
 		if errors.Is(err, wire.ErrCorrupt) {
@@ -53,7 +56,7 @@ func (r *Reader) planLayer(ctx context.Context, view export.View, request *Reque
 		} else if err != nil {
 			return nil, err
 		}
-		if request.StoresLocations && !parent.HasLocations {
+		if request.StoresLocations && !parent.HasLocations || p.keepsTombstones && !parent.keepsTombstones() {
 			p.rewritten = append(p.rewritten, entry.Range)
 		}
 		// A log index means nothing in another history, such as that of a cluster

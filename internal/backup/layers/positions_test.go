@@ -1,7 +1,7 @@
 package layers
 
 import (
-	"slices"
+	"reflect"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -19,7 +19,7 @@ func TestIndexHasThePositionOfEachStep(t *testing.T) {
 		expected = append(expected, CopyPosition{Range: users, Term: 1, LogIndex: m.logIndex})
 	}
 	index := testutil.RequireValue(NewReader(m.files).ReadIndex(t.Context(), *request.Preceding))
-	if !slices.Equal(index.Positions, expected) || index.LogIndex != expected[0].LogIndex {
+	if !reflect.DeepEqual(index.Positions, expected) || index.LogIndex != expected[0].LogIndex {
 		t.Errorf("positions = %+v and log index = %d, expected %+v and the first of them", index.Positions, index.LogIndex, expected)
 	}
 }

@@ -62,7 +62,7 @@ func (r *Reader) Restore(ctx context.Context, entry Entry, timeLimit time.Durati
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	readElement, stop := iter.Pull2(r.mergeRecords(ctx, index, entry.Range))
+	readElement, stop := iter.Pull2(r.mergeStampedRecords(ctx, index, entry.Range, false))
 	defer stop()
 	s := &restorer{
 		reader: r, importItems: importItems, transfers: semaphore.NewWeighted(maxTransferChunkCount), readElement: readElement,

@@ -19,7 +19,7 @@ const maxConcurrentUserCount = 64
 func (r *Reader) RestoreEachUser(ctx context.Context, index Index, users wire.Range, importItems ImportFunc, finish func(RestoreResult)) error {
 	imports, ctx := errgroup.WithContext(ctx)
 	imports.SetLimit(maxConcurrentUserCount)
-	readElement, stop := iter.Pull2(r.mergeRecords(ctx, index, users))
+	readElement, stop := iter.Pull2(r.mergeStampedRecords(ctx, index, users, index.keepsTombstones()))
 	defer stop()
 	transfers, damagedSpans := semaphore.NewWeighted(maxTransferChunkCount), &spanCollector{spans: index.LostSpans}
 	for head := (*element)(nil); ; users.Start = head.address.User {

@@ -67,7 +67,8 @@ func Write(ctx context.Context, files repository.Repository, view export.View, r
 	result := Result{WrittenBytes: w.records.writtenBytes + w.catalog.writtenBytes + w.copier.writtenBytes.Load(), LostRecordCount: w.lostRecordCount}
 	index, parents := w.buildIndex(covered), request.Parents
 	result.LostRecordCount += len(index.LostSpans)
-	if slices.Equal(index.LostSpans, p.base.LostSpans) &&
+	// A merge of returned replicas may have changed only the coverage.
+	if slices.Equal(index.LostSpans, p.base.LostSpans) && !p.keepsTombstones &&
 		len(w.records.segments)+len(p.rewritten)+len(w.incompleteUsers) == 0 && request.Preceding == nil && len(parents) == 1 && len(p.base.Positions) > 0 &&
 		parents[0].Range == covered && !parents[0].IsClipped && !parents[0].IsPartial() && len(reader.ListDamage()) == 0 {
 		result.Entry = parents[0]
@@ -103,7 +104,7 @@ func (w *layerWriter) buildIndex(covered wire.Range) Index {
 	kept := covered.ListGaps(w.plan.rewritten)
 	index := w.plan.base.clip(kept...)
 	index.Range, index.JobID, index.Lineage, index.LogIndex = covered, w.request.JobID, w.request.Lineage, w.view.GetIndex()
-	index.Positions = []CopyPosition{{Range: covered, Term: w.view.GetTerm(), LogIndex: index.LogIndex}}
+	index.Positions = []CopyPosition{{Range: covered, Term: w.view.GetTerm(), LogIndex: index.LogIndex, Coverage: w.view.GetCoverage(covered)}}
 	index.HasLocations, index.LostSpans = w.request.StoresLocations, w.view.GetLostSpans().SelectUsers(covered)
 	if len(kept) == 0 {
 		index.CompactedAt = w.request.StartedAt

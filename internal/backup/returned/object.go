@@ -71,6 +71,9 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 	if len(plan.units) == 0 || errors.Is(outcome, export.ErrUnordered) {
 		return cmp.Or(lookupErr, outcome)
 	}
+	if m.addsCoveredWrite(&plan, first.User) {
+		return export.ErrUnordered
+	}
 	if err := plan.buildCommit(m.continuesSource(first.User)); err != nil || m.IsDryRun {
 		return err
 	}
@@ -81,6 +84,21 @@ func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order ord
 		return err
 	}
 	return errChanged
+}
+
+// addsCoveredWrite reports whether plan has a returned write that the partition covers, and so has replaced or deleted.
+func (m *Merge) addsCoveredWrite(plan *objectPlan, user wire.StorageID) bool {
+	coverage := m.Target.GetCoverage().SelectAddress(storageapi.NewPrefixSpan(user, plan.id).First)
+	for _, u := range plan.units {
+		isDeleted := func(item *export.Item) bool {
+			stamps := item.Record.Attributes.Stamps
+			return !stamps.IsZero() && coverage.Covers(stamps.GetPresence()) && coverage.Covers(stamps.Tags) && !m.isInBackup(user, stamps.Write.Revision)
+		}
+		if slices.ContainsFunc(u.written, func(item *export.Item) bool { return slices.Contains(u.returned, item) && isDeleted(item) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeVersioned returns comparison.mayBeVersioned for the object whose first returned item is first.

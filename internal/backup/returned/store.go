@@ -87,8 +87,9 @@ func (s *Store) addFile(path string) error {
 // fileDescription is the export.Header.ReplicaState of a replica's file.
 type fileDescription struct {
 	placement.ReturnedReplica
-	Fill             []byte `json:"fill,omitempty"`
-	TombstoneHorizon uint64 `json:"tombstone_horizon,omitempty"`
+	Fill             []byte              `json:"fill,omitempty"`
+	TombstoneHorizon uint64              `json:"tombstone_horizon,omitempty"`
+	Coverage         storageapi.Coverage `json:"coverage,omitempty"`
 }
 
 // DecodeFill returns the arguments of export.BeginReplicaFunc for the file that has header. A file of release 0.4.0 has no fill, and unknownHorizon.
@@ -100,6 +101,13 @@ func DecodeFill(header export.Header) (_ storageapi.Fill, tombstoneHorizon uint6
 	decoder := wire.NewDecoder(description.Fill)
 	fill := storageapi.DecodeFill(decoder)
 	return fill, description.TombstoneHorizon, decoder.Finish()
+}
+
+// DecodeCoverage returns the coverage of the file that has header. It is empty if the file's items have no stamps.
+func DecodeCoverage(header export.Header) (storageapi.Coverage, error) {
+	var description fileDescription
+	err := json.Unmarshal(header.ReplicaState, &description)
+	return description.Coverage, err
 }
 
 // SaveReplica durably stores the items that writeItems writes and counts, if there are any.
@@ -114,8 +122,8 @@ func (s *Store) SaveReplica(replica placement.ReturnedReplica, writeItems func(p
 	}
 	defer func() { _, _ = file.Close(), os.Remove(file.Name()) }()
 	var writer *export.Writer
-	itemCount, err := writeItems(replica, func(fill *storageapi.Fill, tombstoneHorizon uint64) (*export.Writer, error) {
-		description, err := json.Marshal(fileDescription{ReturnedReplica: replica, Fill: fill.Append(nil), TombstoneHorizon: tombstoneHorizon})
+	itemCount, err := writeItems(replica, func(fill *storageapi.Fill, tombstoneHorizon uint64, coverage storageapi.Coverage) (*export.Writer, error) {
+		description, err := json.Marshal(fileDescription{ReturnedReplica: replica, Fill: fill.Append(nil), TombstoneHorizon: tombstoneHorizon, Coverage: coverage})
 		if err == nil {
 			writer, err = export.NewWriter(file, export.Header{Partition: replica.Partition, Index: replica.LastIndex, ReplicaState: description})
 		}

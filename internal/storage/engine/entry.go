@@ -30,7 +30,7 @@ const (
 	KindRetained
 	// KindUpload is an Upload.
 	KindUpload
-	// KindHold is a Hold under the empty key, and the entries at firstWriteKey and newLastDeletionKey.
+	// KindHold is a Hold under the empty key, and the entries at firstWriteKey, configStampsKey and newLastDeletionKey.
 	KindHold
 )
 
@@ -118,10 +118,10 @@ type Item struct {
 
 func (e *Entry) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, e.Revision)
-	if e.Deleted && e.Expiry.PayloadRevision != 0 {
-		return wire.AppendUvarint(append(buffer, flagDeleted|flagExpires), uint64(e.Expiry.PayloadRevision))
+	if flags := flagDeleted | e.Attributes.GetFlag(flagAttributes); e.Deleted && e.Expiry.PayloadRevision != 0 {
+		return e.Attributes.Append(wire.AppendUvarint(append(buffer, flags|flagExpires), uint64(e.Expiry.PayloadRevision)))
 	} else if e.Deleted {
-		return append(buffer, flagDeleted)
+		return e.Attributes.Append(append(buffer, flags))
 	}
 	if len(e.Inline) > 0 {
 		return append(append(buffer, flagInline), e.Inline...)
@@ -158,6 +158,7 @@ func (e *Entry) decode(value []byte) error {
 		if flags&flagExpires != 0 {
 			e.Expiry.PayloadRevision = int64(decoder.Uvarint())
 		}
+		e.Attributes = storageapi.DecodeWriteAttributes(decoder, flags&flagAttributes != 0)
 		return finishDecoding(decoder, "tombstone")
 	}
 	if flags&flagInline != 0 {

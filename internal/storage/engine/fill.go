@@ -80,9 +80,14 @@ func (p *Partition) ReadObjectState(user wire.StorageID, objectID []byte) (expor
 	}
 	entries.minRevision = 1 // Any bound includes the tombstones.
 	err = entries.visitAndClose(func(item *Item) bool {
-		state.Records = append(state.Records, storageapi.Record{Key: bytes.Clone(item.Key), Revision: item.Revision, Deleted: item.Deleted, Expiry: item.Expiry})
+		state.Records = append(state.Records, storageapi.Record{
+			Key: bytes.Clone(item.Key), Revision: item.Revision, Deleted: item.Deleted, Expiry: item.Expiry, Attributes: item.Attributes,
+		})
 		return true
 	})
+	if err == nil {
+		err = p.resolveStamps(user, state.Records)
+	}
 	return state, err
 }
 
@@ -163,8 +168,8 @@ func (v *View) VisitFirstWrites(visit func(user wire.StorageID, revision uint64,
 
 // beginIncarnation makes the state that of a new incarnation, which continues at index.
 func (s *State) beginIncarnation(incarnation, appliedTerm, index uint64) {
-	if !s.Fill.IsActive {
-		source := storageapi.FillSource{Range: s.Range, Position: storageapi.PartitionPosition{Incarnation: s.Incarnation, Index: s.AppliedIndex}, Term: appliedTerm}
+	source := storageapi.FillSource{Range: s.Range, Position: storageapi.PartitionPosition{Incarnation: s.Incarnation, Index: s.AppliedIndex}, Term: appliedTerm}
+	if s.inheritCoverage(&source); !s.Fill.IsActive {
 		revision := storageapi.NewRevision(index, 0)
 		s.Fill = storageapi.Fill{Sources: []storageapi.FillSource{source}, StartRevision: revision, EndRevision: revision, LostSpans: s.Fill.LostSpans}
 	}

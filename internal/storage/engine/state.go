@@ -53,6 +53,7 @@ type State struct {
 	TimeMillis int64
 	// DefaultsGeneration is the highest argument of storageapi.CommandSetDefaultsGeneration.
 	DefaultsGeneration int64
+	Stamps             StampHistory
 	// EvictionIndex is the highest EntryIndex of a forgotten session.
 	EvictionIndex  uint64
 	Sessions       map[uint64]BatchOutcome

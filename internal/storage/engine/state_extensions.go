@@ -15,6 +15,8 @@ const (
 	extensionTime byte = 2
 	// extensionDefaults has State.DefaultsGeneration. It needs wire.ClusterVersion5.
 	extensionDefaults byte = 3
+	// extensionStamps has State.Stamps. It needs wire.ClusterVersion5.
+	extensionStamps byte = 4
 )
 
 func (s *State) encodeExtensions(buffer []byte) []byte {
@@ -26,6 +28,9 @@ func (s *State) encodeExtensions(buffer []byte) []byte {
 	}
 	if s.DefaultsGeneration != 0 {
 		buffer = wire.AppendUvarint(append(buffer, extensionDefaults), uint64(s.DefaultsGeneration))
+	}
+	if !s.Stamps.isZero() {
+		buffer = s.Stamps.encode(append(buffer, extensionStamps))
 	}
 	return buffer
 }
@@ -39,6 +44,8 @@ func (s *State) decodeExtensions(decoder *wire.Decoder) error {
 			s.decodeTime(decoder)
 		case extensionDefaults:
 			s.DefaultsGeneration = int64(decoder.Uvarint())
+		case extensionStamps:
+			s.Stamps = decodeStampHistory(decoder)
 		default:
 			return fmt.Errorf("replica state has the unknown extension %d: %w", tag, wire.ErrCorrupt)
 		}

@@ -21,6 +21,8 @@ type applier struct {
 	statuses    []byte
 	// timeMillis is the time of the current batch, or zero if its header has none.
 	timeMillis int64
+	// isFillCommit means that the current commit copies records of a backup into a re-created partition.
+	isFillCommit bool
 	// acceptedUsers narrows the partition's range. It is zero except in a recovery.
 	acceptedUsers wire.Range
 
@@ -73,6 +75,7 @@ func (a *applier) applyBatch() (uint64, error) {
 	a.decoder.Reset(a.entry.Data)
 	a.statuses, a.timeMillis = a.statuses[:0], 0
 	header, state := a.decoder.Header, a.transaction.GetState()
+	a.recordEntry(&header)
 	session, isKnown := state.Sessions[header.Session]
 	switch {
 	case header.Session == 0:
@@ -121,7 +124,7 @@ func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (st
 		}
 		return a.applyUserCommit(command, user.GetRevision(), revision)
 	case storageapi.CommandBeginFill, storageapi.CommandResetUser, storageapi.CommandMarkFilled, storageapi.CommandFinishFill,
-		storageapi.CommandRemoveLostSpans:
+		storageapi.CommandRemoveLostSpans, storageapi.CommandAddCoverage:
 		return a.applyFillCommand(command, revision)
 	case storageapi.CommandFinishRecovery, storageapi.CommandAbandonReplicas:
 		return a.liftGuard(command), nil

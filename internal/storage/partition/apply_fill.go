@@ -41,6 +41,7 @@ func (a *applier) applyUserCommit(command *storageapi.Command, configRevision, r
 	if command.ChecksDefaults && command.DefaultsGeneration != state.DefaultsGeneration {
 		return storageapi.StatusDefaultsDiffer, nil
 	}
+	a.isFillCommit = isFill
 	status, err := a.applyCommit(command, revision)
 	if err != nil || status != storageapi.StatusOK || isFill || (state.Incarnation == 0 && !state.RecordsDeletions) {
 		return status, err
@@ -94,6 +95,10 @@ func (a *applier) applyFillCommand(command *storageapi.Command, revision uint64)
 	switch {
 	case command.Kind == storageapi.CommandRemoveLostSpans:
 		fill.LostSpans = fill.LostSpans.Subtract(change.LostSpans)
+	case command.Kind == storageapi.CommandAddCoverage:
+		for _, source := range change.Sources {
+			state.Stamps.Merged = state.Stamps.Merged.Join(source.Coverage).SelectUsers(state.Range)
+		}
 	case !fill.IsActive:
 		return storageapi.StatusConditionFailed, nil
 	case command.Kind == storageapi.CommandBeginFill:
@@ -147,7 +152,9 @@ func (a *applier) resetUser(user wire.StorageID, revision uint64) (storageapi.St
 // deleteLeftover frees the chunks that were copied for item. It only forgets those that were
 // adopted, because the next backup, or a returned replica, may refer to them too.
 func (a *applier) deleteLeftover(item *engine.Item, revision uint64) error {
-	a.transaction.PutEntry(item.Kind, item.User, item.Key, &engine.Entry{Revision: revision, Deleted: true})
+	tombstone := engine.Entry{Revision: revision, Deleted: true}
+	tombstone.Attributes.Stamps.IsVacated = a.transaction.GetState().HasStamps()
+	a.transaction.PutEntry(item.Kind, item.User, item.Key, &tombstone)
 	return a.updateBlobUploads(item.User, item.Blobs, revision, func(upload *engine.Upload) {
 		if upload.IsAdopted {
 			upload.Phase = engine.UploadUnknown

@@ -20,12 +20,16 @@ func (a *applier) hasStagedRecords(command *storageapi.Command) (bool, error) {
 }
 
 // publishStaged applies storageapi.OperationPublish. The payloads stay where they are.
-func (a *applier) publishStaged(user wire.StorageID, prefix []byte, payloadRevision int64, revision uint64) error {
+func (a *applier) publishStaged(command *storageapi.Command, prefix []byte, payloadRevision int64, revision uint64) error {
+	user := command.User
 	staged, err := a.transaction.ListStaged(user, prefix)
 	for index := 0; index < len(staged) && err == nil; index++ {
 		item := &staged[index]
 		a.transaction.PutEntry(engine.KindRetained, user, item.Key, &engine.Entry{Revision: revision, Deleted: true})
 		item.Revision, item.Expiry.PayloadRevision = revision, payloadRevision
+		if a.transaction.GetState().HasStamps() {
+			a.filterGivenStamps(command, &item.Attributes.Stamps, payloadRevision, revision)
+		}
 		err = a.replaceRecord(user, storageapi.GetOriginalKey(item.Key), &item.Entry)
 	}
 	return err

@@ -27,7 +27,10 @@ func (s *Server) UseBackupView(ctx context.Context, partition wire.PartitionID, 
 		return err
 	}
 	defer view.Close()
-	return use(&backupView{pinnedView: view, replica: r, term: r.group.GetStatus().LastTerm})
+	return use(&backupView{
+		pinnedView: view, replica: r, term: r.group.GetStatus().LastTerm,
+		hasStamps: view.HasStamps() || s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion5, hasEarlierReplicas: r.hasEarlierReplicas(),
+	})
 }
 
 // IsLeader reports whether this node believes that it leads partition.
@@ -49,9 +52,38 @@ type backupView struct {
 	*pinnedView
 	replica *replica
 	term    uint64
+	// These are fixed when the view is opened.
+	hasStamps, hasEarlierReplicas bool
 }
 
 func (v *backupView) GetTerm() uint64 { return v.term }
+
+func (v *backupView) GetCoverage(users wire.Range) storageapi.Coverage {
+	if !v.hasStamps {
+		return nil
+	}
+	coverage := v.pinnedView.GetCoverage(v.term, true).SelectUsers(users)
+	for index := range coverage {
+		if !v.hasEarlierReplicas { // The backup then omits the tombstones.
+			coverage[index].PurgedIncarnation = max(coverage[index].PurgedIncarnation, v.replica.getIncarnationOrder())
+		}
+	}
+	return coverage
+}
+
+// addStamps returns a function that calls visit with the stamps of each config, record and tombstone.
+func (v *backupView) addStamps(visit func(*export.Item, bool) error) (func(*export.Item, bool) error, error) {
+	if !v.hasStamps {
+		return visit, nil
+	}
+	resolver, err := v.NewStampResolver()
+	return func(item *export.Item, isDamaged bool) error {
+		if item.Kind != export.KindFence {
+			resolver.SetStamps(item.User, &item.Record)
+		}
+		return visit(item, isDamaged)
+	}, err
+}
 
 // listEntries yields the entries and tombstones of kind for users, and ends with an error or nothing.
 func (v *backupView) listEntries(kind engine.EntryKind, users wire.Range) iter.Seq2[*engine.Item, error] {
@@ -110,8 +142,12 @@ func (v *backupView) VisitSizes(users wire.Range, visit func(wire.StorageID, sto
 func (v *backupView) VisitItems(ctx context.Context, users wire.Range, isSelected func(wire.StorageID, storageapi.Revision) bool,
 	visit func(*export.Item, bool) error,
 ) error {
+	visit, err := v.addStamps(visit)
+	if err != nil {
+		return err
+	}
 	pages := backupPages{replica: v.replica, visit: visit}
-	err := v.VisitUsers(users.Start, 0, func(user wire.StorageID, state engine.UserState, config []byte) error {
+	err = v.VisitUsers(users.Start, 0, func(user wire.StorageID, state engine.UserState, config []byte) error {
 		if users.Contains(user) && isSelected(user, state.GetRevision()) {
 			item := &export.Item{Kind: export.KindConfig, User: user, Record: storageapi.Record{Revision: state.GetRevision(), Value: slices.Clone(config)}}
 			if state.IsFenced() {

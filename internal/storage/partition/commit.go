@@ -29,7 +29,7 @@ func (a *applier) applyCommit(command *storageapi.Command, revision uint64) (sto
 		return storageapi.StatusBlobUnavailable, err
 	}
 
-	if err := a.closeUploads(command, revision); err != nil {
+	if err := errors.Join(a.stampCommit(command, revision), a.closeUploads(command, revision)); err != nil {
 		return 0, err
 	}
 	for _, blob := range uploaded {
@@ -153,7 +153,13 @@ func (a *applier) applyMutation(command *storageapi.Command, index int, revision
 		return err
 	}
 	deleteRecord := func(key []byte) error {
-		return a.replaceRecord(user, key, &engine.Entry{Revision: revision, Deleted: true, Expiry: storageapi.Expiry{PayloadRevision: payloadRevision}})
+		stamps, err := a.findTombstoneStamps(command, mutation, key)
+		if err != nil {
+			return err
+		}
+		return a.replaceRecord(user, key, &engine.Entry{
+			Revision: revision, Deleted: true, Expiry: storageapi.Expiry{PayloadRevision: payloadRevision}, Attributes: storageapi.WriteAttributes{Stamps: stamps},
+		})
 	}
 	switch mutation.Operation {
 	case storageapi.OperationDelete:
@@ -174,7 +180,10 @@ func (a *applier) applyMutation(command *storageapi.Command, index int, revision
 	case storageapi.OperationSetExpiry, storageapi.OperationDropValue:
 		return a.applyExpiryChange(user, mutation, payloadRevision, revision)
 	case storageapi.OperationPublish:
-		return a.publishStaged(user, mutation.Key, payloadRevision, revision)
+		return a.publishStaged(command, mutation.Key, payloadRevision, revision)
+	case storageapi.OperationStampConfig:
+		a.transaction.SetConfigStamps(user, revision, mutation.Attributes.Stamps)
+		return nil
 	default:
 		return a.applyPut(command, index, payloadRevision, revision)
 	}

@@ -41,7 +41,7 @@ func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mu
 		return err
 	}
 	// Below wire.ClusterVersion4 no commit is internal. A replacing incarnation is at least at wire.ClusterVersion3.
-	if payloadRevision == 0 && a.transaction.GetState().Incarnation != 0 {
+	if state := a.transaction.GetState(); payloadRevision == 0 && (state.Incarnation != 0 || state.HasStamps()) {
 		payloadRevision = cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision))
 	}
 	entry.Revision, entry.Expiry.PayloadRevision = revision, payloadRevision

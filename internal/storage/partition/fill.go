@@ -89,6 +89,12 @@ func (t restoreTarget) RequestedUsers() <-chan wire.StorageID { return t.partiti
 
 func (t restoreTarget) GetIncarnationOrder() uint64 { return t.getIncarnationOrder() }
 
+func (t restoreTarget) GetCoverage() storageapi.Coverage { return t.partition.GetCoverage() }
+
+func (t restoreTarget) GetConfigStamps(user wire.StorageID, revision storageapi.Revision) (storageapi.Stamps, error) {
+	return t.partition.GetConfigStamps(user, revision)
+}
+
 func (t restoreTarget) IsHeld(user wire.StorageID) bool { return t.partition.GetUser(user).IsHeld() }
 
 func (t restoreTarget) GetRetainedKey(record *storageapi.Record) []byte {
@@ -172,8 +178,14 @@ func (t restoreTarget) VisitEntries(visit func(wire.StorageID, storageapi.Record
 		return err
 	}
 	defer view.Close()
+	resolver, err := view.NewStampResolver()
+	if err != nil {
+		return err
+	}
 	return view.VisitChanges(0, true, func(item *engine.Item) error {
-		return visit(item.User, storageapi.Record{Key: item.Key, Revision: item.Revision, Deleted: item.Deleted, Expiry: item.Expiry})
+		record := storageapi.Record{Key: item.Key, Revision: item.Revision, Deleted: item.Deleted, Expiry: item.Expiry, Attributes: item.Attributes}
+		resolver.SetStamps(item.User, &record)
+		return visit(item.User, record)
 	})
 }
 

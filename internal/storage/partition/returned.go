@@ -66,13 +66,26 @@ func (s *Server) ExportReturnedReplica(returned placement.ReturnedReplica, begin
 	if err := view.VisitFirstWrites(func(user wire.StorageID, revision uint64, _ string) { firstWrites[user] = revision }); err != nil {
 		return 0, err
 	}
-	writer, err := beginStream(&fill, view.GetTombstoneHorizon())
+	resolver, err := view.NewStampResolver()
+	if err != nil {
+		return 0, err
+	}
+	var coverage storageapi.Coverage
+	if view.HasStamps() {
+		coverage = view.GetCoverage(returned.LastTerm, false)
+	}
+	writer, err := beginStream(&fill, view.GetTombstoneHorizon(), coverage)
 	if err != nil {
 		return 0, err
 	}
 	writeItem := func(item *export.Item) error {
 		if item.Record.Expiry.IsStaged() {
 			return nil
+		}
+		if view.HasStamps() && item.Kind == export.KindRetained {
+			item.Record.Attributes.Stamps = storageapi.Stamps{Write: view.GetStamp(item.Record.Revision)}
+		} else if view.HasStamps() {
+			resolver.SetStamps(item.User, &item.Record)
 		}
 		markOrigin(item, &fill, firstWrites[item.User])
 		itemCount++
@@ -90,7 +103,7 @@ func (s *Server) ExportReturnedReplica(returned placement.ReturnedReplica, begin
 			item := export.Item{Kind: engine.ExportKinds[kind], User: stored.User}
 			item.Record, err = s.engine.ReadRecord(stored, true, &payload)
 			if item.IsDamaged = errors.Is(err, wire.ErrCorrupt); item.IsDamaged {
-				item.Record = storageapi.Record{Key: stored.Key, Revision: stored.Revision, Expiry: stored.Expiry}
+				item.Record = storageapi.Record{Key: stored.Key, Revision: stored.Revision, Expiry: stored.Expiry, Attributes: stored.Attributes}
 			} else if err != nil {
 				return err
 			}

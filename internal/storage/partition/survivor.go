@@ -109,6 +109,7 @@ func (s *Server) applyStoredEntries(partition *engine.Partition) error {
 						return err
 					}
 				} else if split, err := decodeSplitEntry(entry.Data); err == nil && split.appliesTo(descriptor) {
+					transaction.GetState().RecordDeparture(wire.Range{Start: split.key, End: descriptor.Range.End}, entry.Index)
 					descriptor.Range.End, descriptor.Generation = split.key, descriptor.Generation+1
 					applier.acceptedUsers = descriptor.Range
 				}
