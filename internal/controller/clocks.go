@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -19,7 +20,7 @@ func (c *Controller) followClusterTime(ctx context.Context) {
 			continue
 		}
 		c.moveLeadersOffWrongClock(status.Members)
-		if !status.ClusterTime.IsZero() || status.RootOpen && status.ClusterVersion < wire.ClusterVersion3 {
+		if !c.clusterClock.GetInterval().IsZero() || status.RootOpen && status.ClusterVersion < wire.ClusterVersion3 {
 			interval = keyLeaderCheckInterval
 		}
 	}
@@ -32,7 +33,7 @@ func (c *Controller) fetchClusterTime(ctx context.Context) (keyapi.Status, error
 	requestedAt := time.Now()
 	status, err := c.keys.GetStatus(ctx)
 	if err == nil {
-		c.clusterClock.SetTime(status.ClusterTime, requestedAt)
+		c.clusterClock.SetInterval(clustertime.ChooseReading(status.ClusterInterval, status.ClusterTime), requestedAt)
 	}
 	return status, err
 }
@@ -44,6 +45,15 @@ func (l *leader) getClusterTime() time.Time {
 		return now.UTC()
 	}
 	return l.clock.Now().UTC()
+}
+
+// limitPruningTime returns now, unless that is well after the lower bound of the cluster time. No
+// backup may be deleted early because of the clocks that chose the estimate.
+func (l *leader) limitPruningTime(now time.Time) time.Time {
+	if interval := l.clusterClock.GetInterval(); !interval.IsZero() && now.Sub(interval.Earliest) > clustertime.MaxSpread {
+		return interval.Earliest.UTC()
+	}
+	return now
 }
 
 // listGatewayContacts returns the latest contact of each gateway that is up.

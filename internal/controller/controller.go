@@ -18,6 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/clustertime"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/clock"
@@ -61,8 +62,8 @@ type Controller struct {
 	machine *machine
 	group   *multiraft.Group
 	keys    *keyclient.Client
-	// clusterClock follows keyapi.Status.ClusterTime.
-	clusterClock wire.RemoteClock
+	// clusterClock follows keyapi.Status.ClusterInterval.
+	clusterClock clustertime.Follower
 	// leader is nil unless this replica leads the group.
 	leader     atomic.Pointer[leader]
 	methods    []wire.Method

@@ -130,6 +130,9 @@ func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request pla
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
 	update.ClusterVersion, update.ClusterTime = l.getClusterVersion(), l.clusterClock.GetTime()
+	if update.ClusterVersion >= wire.ClusterVersion5 {
+		update.ClusterInterval = l.clusterClock.GetInterval()
+	}
 	if peer.Role == wire.RoleGateway && request.ClockOffsetSeconds != 0 {
 		update.IsClockOutlier = confirmsClusterTime(l.listGatewayContacts())
 	}

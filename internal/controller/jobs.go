@@ -41,6 +41,9 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 	submission.Start = l.readStart(ctx, &submission)
 	_, _ = l.fetchClusterTime(ctx) // The last reading stays valid, unless the clocks have stepped since.
 	now := l.getClusterTime()
+	if submission.Request.Operation == adminapi.BackupPrune {
+		now = l.limitPruningTime(now)
+	}
 	if now.IsZero() {
 		return adminapi.BackupJob{}, fmt.Errorf("the time of a majority of the key nodes is unknown: %w", wire.ErrUnavailable)
 	} else if l.getClusterVersion() >= wire.ClusterVersion4 {

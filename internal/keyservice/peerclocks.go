@@ -3,44 +3,30 @@ package keyservice
 import (
 	"context"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-// maxSigningSkew is how far a clock may be ahead of a majority's and still date cosignatures.
-const maxSigningSkew = time.Second
-
-// peerClockTable holds each peer's wall time as of its last answer to a probe, so a peer that
-// is down still counts. The zero value is empty, and it is safe for concurrent use.
+// peerClockTable holds each peer's wall time as of its last answer to a probe, so a peer that is down still counts.
+// Each time is recorded at the start of its probe, so that no estimate is too early.
 type peerClockTable struct {
-	// origins maps a wire.NodeID to that peer's wall time at this process's monotonic time zero.
-	origins   sync.Map
+	clustertime.Table
 	scheduler systemScheduler
 }
 
-// recordTime takes the monotonic time sentAt of the probe, so that no estimate is too early.
-func (t *peerClockTable) recordTime(peer wire.NodeID, wallTimeMillis int64, sentAt time.Duration) {
-	if wallTimeMillis != 0 {
-		t.origins.Store(peer, time.UnixMilli(wallTimeMillis).Add(-sentAt))
-	}
-}
-
-// limitTime returns own, unless that exceeds the clocks of a majority of view's members by
-// over maxSigningSkew. It then returns the earliest time that no clock of a majority has passed.
+// limitTime returns own, unless that exceeds the upper bound of the cluster time by over clustertime.Tolerance.
+// It then returns that bound.
 func (t *peerClockTable) limitTime(view *state.View, own time.Time) time.Time {
 	var times []time.Time
 	for _, member := range view.Members {
-		if origin, isKnown := t.origins.Load(member.Node); isKnown {
-			times = append(times, origin.(time.Time).Add(t.scheduler.GetMonotonicTime()))
+		if wallTime, isKnown := t.GetTime(member.Node, t.scheduler.GetMonotonicTime()); isKnown {
+			times = append(times, wallTime)
 		}
 	}
-	slices.SortFunc(times, time.Time.Compare)
-	if majority := view.Majority(); len(times) >= majority && own.Sub(times[majority-1]) > maxSigningSkew {
-		return times[majority-1]
+	if interval := clustertime.Agree(times, view.Majority()); !interval.IsZero() && own.Sub(interval.Latest) > clustertime.Tolerance {
+		return interval.Latest
 	}
 	return own
 }

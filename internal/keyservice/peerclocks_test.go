@@ -27,7 +27,7 @@ func TestOnlyAMajorityOfClocksLowersTheSigningTime(t *testing.T) {
 		var table peerClockTable
 		now := time.Now()
 		for index, offset := range test.peerOffsets {
-			table.recordTime(wire.NodeID(index), now.Add(offset).UnixMilli(), systemScheduler{}.GetMonotonicTime())
+			table.RecordTime(wire.NodeID(index), now.Add(offset).UnixMilli(), systemScheduler{}.GetMonotonicTime())
 		}
 		if offset := table.limitTime(view, now.Add(test.ownOffset)).Sub(now).Round(time.Hour); offset != test.expectedOffset {
 			t.Errorf("%s: offset = %s, expected %s", name, offset, test.expectedOffset)

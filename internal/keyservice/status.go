@@ -47,8 +47,12 @@ func (t *term) buildStatus() keyapi.Status {
 		GatewayCount:          len(view.Leases),
 		Archive:               t.archiver.getStatus(view),
 		WaitingNodes:          t.logic.Members.ListWaitingNodes(),
-		ClusterTime:           t.logic.GetClusterTime(),
 		WipingActive:          keymem.IsWipingActive(),
+	}
+	clusterInterval := t.logic.GetClusterInterval()
+	status.ClusterTime = clusterInterval.Estimate
+	if view.Version >= wire.ClusterVersion5 {
+		status.ClusterInterval = clusterInterval
 	}
 	if replacement := view.Replacement; replacement != nil {
 		status.Replacement = fmt.Sprintf("%s replaces %s once a majority approves",

@@ -93,7 +93,7 @@ func (n *node) probePeers(ctx context.Context, getWatermark func(wire.NodeID) *m
 			defer mutex.Unlock()
 			if err == nil {
 				statuses[peer.ID] = status
-				n.peerClocks.recordTime(peer.ID, status.WallTimeMillis, sentAt)
+				n.peerClocks.RecordTime(peer.ID, status.WallTimeMillis, sentAt)
 			}
 		})
 	}

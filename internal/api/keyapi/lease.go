@@ -58,6 +58,8 @@ type LeaseRequest struct {
 	AccessKeyVersion uint64 `json:"access_key_version"`
 	// Wait is how long the leader may hold the request while nothing changes.
 	Wait time.Duration `json:"wait"`
+	// WallTimeMillis is the gateway's clock, which the Client sets. Release 0.5.0 omits it.
+	WallTimeMillis int64 `json:"wall_time_millis,omitempty"`
 }
 
 // LeaseReply carries the revocation feed. Apply Reset, Revoked and Restricted first, extend

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 )
 
 // Status is the leader's view of the key service.
@@ -18,9 +19,10 @@ type Status struct {
 	// the number of voters that make a majority.
 	ShareThreshold int            `json:"share_threshold"`
 	Members        []MemberStatus `json:"members"`
-	// ClusterTime is the result of schedule.ClusterClock.EstimateMillis for the clocks of Members. It is zero
-	// while that is unknown, until a majority has reported, and from release 0.3.0.
+	// ClusterTime is the estimate of the cluster time, or zero if there is none.
 	ClusterTime time.Time `json:"cluster_time,omitzero"`
+	// ClusterInterval adds the bounds. It is zero until a majority has reported, and below wire.ClusterVersion5.
+	ClusterInterval clustertime.Interval `json:"cluster_interval,omitzero"`
 	// Replacement describes a member replacement in progress, if any.
 	Replacement     string           `json:"replacement,omitempty"`
 	WaitingNodes    []WaitingNode    `json:"waiting_nodes,omitempty"`

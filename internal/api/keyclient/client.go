@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 // Client calls the key service. It is safe for concurrent use and needs no
@@ -22,6 +23,7 @@ type Client struct {
 	changes     transport.Caller
 	credentials *pki.Credentials
 	exchange    keymem.Exchange
+	clock       *clock.Clock
 	startedAt   time.Duration
 
 	leasedLookups, confirmedLookups *lookupQueue
@@ -30,6 +32,7 @@ type Client struct {
 // New returns a client of the key nodes in the directory of endpoint.
 func New(endpoint *transport.Endpoint) *Client {
 	c := &Client{leader: transport.NewLeaderClient(endpoint), credentials: endpoint.GetCredentials(), startedAt: endpoint.GetClock().ReadBootTime()}
+	c.clock = endpoint.GetClock()
 	c.changes = transport.ForwardRequestIdentity(c.leader)
 	c.leasedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeysUnderLease))
 	c.confirmedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeys))

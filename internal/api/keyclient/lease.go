@@ -11,7 +11,7 @@ import (
 // revocation feed. It fails with wire.ErrStale if the key service is behind
 // request.Confirmed. Only gateways may call it.
 func (c *Client) RenewLease(ctx context.Context, request keyapi.LeaseRequest) (keyapi.LeaseReply, error) {
-	request.StartedAt = c.startedAt
+	request.StartedAt, request.WallTimeMillis = c.startedAt, c.clock.Now().UnixMilli()
 	return transport.CallJSON[keyapi.LeaseReply](ctx, c.leader, transport.LaneControl, keyapi.MethodRenewLease, request)
 }
 

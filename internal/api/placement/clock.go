@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
@@ -14,16 +15,26 @@ var errNoClusterTime = fmt.Errorf("the controller has not reported the time of a
 // GetClock returns this node's clock.
 func (w *Watcher) GetClock() *clock.Clock { return w.config.Endpoint.GetClock() }
 
-// GetClusterTime returns a time that the clocks of a majority of the key nodes have reached, so
-// that no deletion depends on a minority of clocks. A static watcher returns the local time.
-func (w *Watcher) GetClusterTime() (time.Time, error) {
+// GetClusterInterval returns the cluster time. It always has an Estimate, which is this node's time within the bounds
+// unless the key service has one. A static watcher returns the local time.
+func (w *Watcher) GetClusterInterval() (clustertime.Interval, error) {
 	if w.client == nil {
-		return w.GetClock().Now(), nil
+		return clustertime.NewPoint(w.GetClock().Now()), nil
 	}
-	if now := w.clusterClock.GetTime(); !now.IsZero() {
-		return now, nil
+	interval := w.clusterClock.GetInterval()
+	if interval.IsZero() {
+		return interval, errNoClusterTime
 	}
-	return time.Time{}, errNoClusterTime
+	if interval.Estimate.IsZero() {
+		interval.Estimate = interval.Clamp(w.GetClock().Now())
+	}
+	return interval, nil
+}
+
+// GetClusterTime returns the Estimate of GetClusterInterval. No deletion may depend on it.
+func (w *Watcher) GetClusterTime() (time.Time, error) {
+	interval, err := w.GetClusterInterval()
+	return interval.Estimate, err
 }
 
 // GetClockOffset returns how far now is ahead of GetClusterTime. Leaders of release 0.3.0

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 )
@@ -76,8 +77,9 @@ type Update struct {
 	BucketDefaults *adminapi.BucketDefaultsState `json:"bucket_defaults,omitempty"`
 	// DefaultRuleHistory is that of the bucket defaults.
 	DefaultRuleHistory string `json:"default_rule_history,omitempty"`
-	// ClusterTime is as in keyapi.Status, or zero if the controller does not know it.
-	ClusterTime time.Time `json:"cluster_time,omitzero"`
+	// ClusterTime and ClusterInterval are as in keyapi.Status, or zero if the controller does not know them.
+	ClusterTime     time.Time            `json:"cluster_time,omitzero"`
+	ClusterInterval clustertime.Interval `json:"cluster_interval,omitzero"`
 	// IsClockOutlier means that the calling gateway reported a clock offset, and at least half of the running gateways
 	// are ready and report none. The caller's clock is then wrong, rather than those of the key nodes.
 	IsClockOutlier bool `json:"clock_outlier,omitempty"`

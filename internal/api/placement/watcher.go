@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 )
@@ -48,7 +49,7 @@ type Watcher struct {
 	clusterVersion  atomic.Uint32
 	bucketDefaults  atomic.Pointer[adminapi.BucketDefaultsState]
 	ruleHistory     atomic.Pointer[fetchedRuleHistory]
-	clusterClock    wire.RemoteClock
+	clusterClock    clustertime.Follower
 	clockOutlier    outlierState
 	refreshRequests chan struct{}
 	// needsJoin starts true on a key node, which may have a new address and
@@ -178,7 +179,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		return err
 	}
 	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
-	w.clusterClock.SetTime(update.ClusterTime, requestedAt)
+	w.clusterClock.SetInterval(clustertime.ChooseReading(update.ClusterInterval, update.ClusterTime), requestedAt)
 	w.clockOutlier.recordUpdate(update.IsClockOutlier, requestedAt)
 	if update.BucketDefaults != nil {
 		w.bucketDefaults.Store(update.BucketDefaults)

@@ -18,6 +18,7 @@ const minFeedInterval = 25 * time.Millisecond
 // RenewLease registers holder if needed, and returns the revocations and access keys that
 // it lacks, after waiting up to request.Wait for some. It needs WithRoot.
 func (t *Term) RenewLease(ctx context.Context, holder state.LeaseHolder, request keyapi.LeaseRequest) (keyapi.LeaseReply, error) {
+	t.gatewayClocks.RecordTime(holder.Node, request.WallTimeMillis, t.replica.GetMonotonicTime())
 	err := t.Leases.RenewLease(t.State.View(), holder, request)
 	if errors.Is(err, wire.ErrNotFound) {
 		if _, err = t.Propose(ctx, &state.RegisterLease{Holder: holder}); err == nil {

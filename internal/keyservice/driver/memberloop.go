@@ -104,13 +104,7 @@ func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isS
 		// The leader should learn promptly that the member counts again.
 		l.nextReportAt = l.GetMonotonicTime() + retryDelay
 	}
-	sentAt := l.GetMonotonicTime()
-	report.ClusterTimeMillis = l.replica.clusterClock.GetMillis(sentAt)
 	reply, err := l.Network.SendReport(ctx, report)
-	// A slow reply would set the clock back by its delay, and the leader's own replies would do so repeatedly.
-	if now := l.GetMonotonicTime(); now-sentAt <= erasure.ReportInterval && l.replica.GetTerm() == nil {
-		l.replica.clusterClock.SetMillis(reply.ClusterTimeMillis, now)
-	}
 	l.ReportProblem(ctx, "report to the leader", err)
 	l.releasedSequence = max(l.releasedSequence, reply.ReleasedSequence)
 	if reply.IsHistoryVerified {

@@ -34,8 +34,6 @@ type ReportReply struct {
 	IsHistoryRestricted bool `json:"is_history_restricted,omitempty"`
 	// LacksStoredShares means that membership.Tracker.CheckStoredShares fails.
 	LacksStoredShares bool `json:"lacks_stored_shares,omitempty"`
-	// ClusterTimeMillis is as in erasure.Report.
-	ClusterTimeMillis int64 `json:"cluster_time_millis,omitempty"`
 }
 
 // AcceptReport records a member's health, and commits its seal key or cosignature.
@@ -46,9 +44,6 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 	}
 	if slices.Contains(group.Voters, report.Replica) {
 		t.acceptVerifiedMark(report.VerifiedMark)
-		if clock, now := &t.replica.clusterClock, t.replica.GetMonotonicTime(); clock.GetMillis(now) == 0 {
-			clock.SetMillis(report.ClusterTimeMillis, now)
-		}
 		if !report.IsHistoryRestricted && report.VerifiedMark.Sequence == 0 {
 			t.replica.isHistoryAssumed.Store(true)
 		}
@@ -75,7 +70,6 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 		IsHistoryVerified:   t.replica.IsHistoryVerified.Load(),
 		IsHistoryRestricted: t.replica.isHistoryRestricted(),
 		LacksStoredShares:   t.Members.CheckStoredShares(t.State.View()) != nil,
-		ClusterTimeMillis:   t.replica.clusterClock.GetMillis(t.replica.GetMonotonicTime()),
 	}, nil
 }
 

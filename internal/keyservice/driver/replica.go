@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 )
 
 // termTimeout is how long a call waits for a new leader to open the root.
@@ -39,8 +38,6 @@ type Replica struct {
 	isHistoryAssumed atomic.Bool
 	// lacksStoredShares is the last ReportReply.LacksStoredShares.
 	lacksStoredShares atomic.Bool
-	// clusterClock follows the leader's, so that the next leader has the agreed time.
-	clusterClock schedule.ClusterClock
 
 	leadership        atomic.Pointer[leadership]
 	leadershipChanged Signal

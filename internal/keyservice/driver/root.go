@@ -78,7 +78,7 @@ func (t *Term) openRoot() (err error) {
 	defer t.replica.unlockMutex.Unlock()
 	if err = t.Context.Err(); err == nil {
 		t.Unlocked, err = lookup.Unlock(t.State, shares)
-		t.Requests = &requests.Leader{Host: requestHost{t, t.replica}, State: t.State, Unlocked: t.Unlocked, Clock: &t.replica.clusterClock}
+		t.Requests = &requests.Leader{Host: requestHost{t, t.replica}, State: t.State, Unlocked: t.Unlocked}
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
@@ -43,7 +44,8 @@ type Term struct {
 	creations creationQueue
 	backlog   pacing.RemovalBacklog
 
-	storeCopies copyTable
+	storeCopies   copyTable
+	gatewayClocks clustertime.Table
 }
 
 func (r *Replica) newTerm(ctx context.Context, number uint64) *Term {

@@ -41,8 +41,6 @@ type Report struct {
 	IsCatchingUp bool `json:"is_catching_up,omitempty"`
 	// WallTimeMillis is the member's clock, or zero from release 0.2.0.
 	WallTimeMillis int64 `json:"wall_time_millis,omitempty"`
-	// ClusterTimeMillis is the result of schedule.ClusterClock.GetMillis. Release 0.4.0 omits it.
-	ClusterTimeMillis int64 `json:"cluster_time_millis,omitempty"`
 	// ExpiredPosition is the result of leases.FeedHistory.ObservePosition. Release 0.4.0 omits it.
 	ExpiredPosition uint64 `json:"expired_position,omitempty"`
 	// VerifiedMark is the end of the member's history, or zero unless the member knows that

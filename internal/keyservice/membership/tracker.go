@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
-	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/keyservice/timing"
 	"github.com/harbornote/shredstore/receipt"
@@ -155,9 +155,8 @@ func (t *Tracker) GetExpiredPosition(view *state.View, leader wire.ReplicaID) ui
 	return max(t.reports[leader].ExpiredPosition, positions[len(positions)-view.Majority()])
 }
 
-// ListWallTimes returns the current time, in Unix milliseconds, on the clock of each
-// member that has reported recently.
-func (t *Tracker) ListWallTimes(view *state.View) (times []int64) {
+// ListWallTimes returns the current time on the clock of each member that has reported recently.
+func (t *Tracker) ListWallTimes(view *state.View) (times []time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, member := range view.Members {
@@ -168,22 +167,23 @@ func (t *Tracker) ListWallTimes(view *state.View) (times []int64) {
 	return times
 }
 
-func (t *Tracker) getWallTimeLocked(member *state.Member) (unixMillis int64, isKnown bool) {
+func (t *Tracker) getWallTimeLocked(member *state.Member) (wallTime time.Time, isKnown bool) {
 	report := t.reports[member.Replica]
 	age := t.clock.GetMonotonicTime() - report.receivedAt
-	return report.WallTimeMillis + age.Milliseconds(), report.WallTimeMillis != 0 && age <= reportTimeout
+	return time.UnixMilli(report.WallTimeMillis).Add(age), report.WallTimeMillis != 0 && age <= reportTimeout
 }
 
-// GetClockOffset returns schedule.AgreedTime.GetOffset of the clock of member, or 0 if that is unknown.
+// GetClockOffset returns how far the clock of member is ahead of every clock of a majority or, if negative, behind.
+// It returns 0 if that is unknown.
 func (t *Tracker) GetClockOffset(view *state.View, member *state.Member) time.Duration {
-	now, isAgreed := schedule.AgreeOnTime(t.ListWallTimes(view), view.Majority())
+	interval := clustertime.Agree(t.ListWallTimes(view), view.Majority())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	wallTime, isKnown := t.getWallTimeLocked(member)
-	if !isAgreed || !isKnown {
+	if interval.IsZero() || !isKnown {
 		return 0
 	}
-	return now.GetOffset(wallTime)
+	return wallTime.Sub(interval.Clamp(wallTime))
 }
 
 // ObserveReport records a report that arrived before the leader confirmed its

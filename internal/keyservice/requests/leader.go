@@ -4,7 +4,6 @@
 package requests
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
-	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/keyservice/timing"
 )
@@ -36,7 +34,9 @@ type Host interface {
 	// revocation feed up to position, or has lost its lease.
 	WaitForGateways(ctx context.Context, position uint64) error
 	// ListWallTimes returns the current time of each member that has reported recently.
-	ListWallTimes() []int64
+	ListWallTimes() []time.Time
+	// ListGatewayTimes does so for the gateways.
+	ListGatewayTimes() []time.Time
 	// WaitForFirstReports waits briefly and returns true, unless every running member has had time to report.
 	WaitForFirstReports(ctx context.Context) bool
 	// SetHolds is storageclient.Client.SetHolds with a timeout.
@@ -48,80 +48,9 @@ type Leader struct {
 	Host     Host
 	State    *state.State
 	Unlocked *lookup.Unlocked
-	// Clock outlasts the term.
-	Clock *schedule.ClusterClock
 
 	// retriedHoldPosition is the maxPosition of the last ConfirmHolds.
 	retriedHoldPosition uint64
-}
-
-// agreeOnTime fails until a majority has reported to this leader.
-func (l *Leader) agreeOnTime() (schedule.AgreedTime, error) {
-	wallTimes, majority := l.Host.ListWallTimes(), l.State.View().Majority()
-	now, isAgreed := schedule.AgreeOnTime(wallTimes, majority)
-	if !isAgreed {
-		return now, fmt.Errorf("%d key nodes have reported their clocks, expected %d: %w", len(wallTimes), majority, wire.ErrUnavailable)
-	}
-	return now, nil
-}
-
-// agreeOnDelayStart is agreeOnTime followed by narrowDelayStart.
-func (l *Leader) agreeOnDelayStart() (schedule.AgreedTime, error) {
-	now, err := l.agreeOnTime()
-	if err != nil {
-		return now, err
-	}
-	return l.narrowDelayStart(now)
-}
-
-// narrowDelayStart raises now.PassedMillis to the estimated time. It fails if a clock that is ahead may postpone
-// the end of a delay by more than wire.MaxClockOffset, which no correction of that clock would undo.
-func (l *Leader) narrowDelayStart(now schedule.AgreedTime) (schedule.AgreedTime, error) {
-	if now.PassedMillis = min(l.updateClock(now), now.UpcomingMillis); now.IsAmbiguous() {
-		return now, fmt.Errorf("the time is %w, because the clocks of the reachable key nodes are between %s and %s", wire.ErrUnavailable,
-			convertTime(now.PassedMillis).Format(time.RFC3339), convertTime(now.UpcomingMillis).Format(time.RFC3339))
-	}
-	return now, nil
-}
-
-// updateClock returns the estimated time, which Clock continues from then on.
-func (l *Leader) updateClock(now schedule.AgreedTime) int64 {
-	unixMillis, _ := l.Clock.EstimateMillis(now, l.Host.GetWallTime().UnixMilli(), l.Host.GetMonotonicTime())
-	return unixMillis
-}
-
-// getTimestampMillis returns the time for receipts, events and quotas.
-func (l *Leader) getTimestampMillis() int64 {
-	unixMillis, _ := l.estimateTimestampMillis()
-	return unixMillis
-}
-
-// estimateTimestampMillis returns this node's time, unless a majority or the last agreed time shows that it is
-// wrong. It returns false if more reports are needed to confirm the result.
-func (l *Leader) estimateTimestampMillis() (unixMillis int64, isConfirmed bool) {
-	wallTime, monotonicTime := l.Host.GetWallTime().UnixMilli(), l.Host.GetMonotonicTime()
-	now, err := l.agreeOnTime()
-	if err != nil {
-		continuedMillis := l.Clock.GetMillis(monotonicTime)
-		if max(wallTime-continuedMillis, continuedMillis-wallTime) <= schedule.MaxClockSpread.Milliseconds() {
-			return wallTime, true
-		}
-		return cmp.Or(continuedMillis, wallTime), false
-	}
-	estimateMillis, isKnown := l.Clock.EstimateMillis(now, wallTime, monotonicTime)
-	if offset := now.GetOffset(wallTime); now.HasSpread() || offset > schedule.MaxClockSpread || offset < -wire.MaxClockOffset {
-		return estimateMillis, isKnown
-	}
-	return wallTime, true
-}
-
-// waitForTimestamp gives the members time to report to a new leader that cannot confirm its timestamps.
-func (l *Leader) waitForTimestamp(ctx context.Context) {
-	for {
-		if _, isConfirmed := l.estimateTimestampMillis(); isConfirmed || !l.Host.WaitForFirstReports(ctx) {
-			return
-		}
-	}
 }
 
 func (l *Leader) requireVersion(operation string) error {

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -20,7 +19,7 @@ const (
 // ErrNoAgreedTime rejects a request that was built without the time, before a minimum delay was set.
 var ErrNoAgreedTime = fmt.Errorf("the request predates the minimum erasure delay: %w", wire.ErrStale)
 
-// AgreedTime is the current time according to a majority of the key nodes, so that
+// AgreedTime is the bounds of a clustertime.Interval as commands store them, so that
 // no minority of wrong clocks can start an erasure early.
 type AgreedTime struct {
 	// PassedMillis is a time that the clocks of a majority have reached. It ends delays.
@@ -29,29 +28,9 @@ type AgreedTime struct {
 	UpcomingMillis int64
 }
 
-// AgreeOnTime returns the agreed time of wallTimes, which are current readings of
-// different members' clocks, or false if they are fewer than majority.
-func AgreeOnTime(wallTimes []int64, majority int) (AgreedTime, bool) {
-	if len(wallTimes) < majority {
-		return AgreedTime{}, false
-	}
-	sorted := slices.Sorted(slices.Values(wallTimes))
-	return AgreedTime{PassedMillis: sorted[len(sorted)-majority], UpcomingMillis: sorted[majority-1]}, true
-}
-
-// HasSpread reports whether the clocks that a majority needs differ by more than MaxClockSpread.
-func (t AgreedTime) HasSpread() bool {
-	return t.UpcomingMillis-t.PassedMillis > MaxClockSpread.Milliseconds()
-}
-
 // IsAmbiguous reports whether a wrong clock is among those that a majority needs, so that nothing shows which it is.
 func (t AgreedTime) IsAmbiguous() bool {
 	return t.UpcomingMillis-t.PassedMillis > wire.MaxClockOffset.Milliseconds()
-}
-
-// GetOffset returns how far unixMillis is ahead of every clock of a majority or, if negative, behind.
-func (t AgreedTime) GetOffset(unixMillis int64) time.Duration {
-	return time.Duration(max(unixMillis-t.UpcomingMillis, 0)+min(unixMillis-t.PassedMillis, 0)) * time.Millisecond
 }
 
 // Policy is the least time from a request to its erasure.

@@ -12,23 +12,6 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/events"
 )
 
-func TestMinorityOfClocksShortensNoDelay(t *testing.T) {
-	for _, test := range []struct {
-		wallTimes []int64
-		expected  AgreedTime
-	}{
-		{[]int64{9000, 100, 9000, 101, 102}, AgreedTime{PassedMillis: 102, UpcomingMillis: 102}},
-		{[]int64{1, 100, 1, 101, 102}, AgreedTime{PassedMillis: 100, UpcomingMillis: 100}},
-		{[]int64{9000, 9000, 100}, AgreedTime{PassedMillis: 100, UpcomingMillis: 9000}},
-		{[]int64{1, 1, 100}, AgreedTime{PassedMillis: 1, UpcomingMillis: 100}},
-		{[]int64{100, 100}, AgreedTime{}},
-	} {
-		if actual, isAgreed := AgreeOnTime(test.wallTimes, 3); actual != test.expected || isAgreed != (test.expected != AgreedTime{}) {
-			t.Errorf("AgreeOnTime(%v) = %+v, %t, expected %+v", test.wallTimes, actual, isAgreed, test.expected)
-		}
-	}
-}
-
 func TestDueTime(t *testing.T) {
 	now, hour := AgreedTime{PassedMillis: 100, UpcomingMillis: 200}, time.Hour.Milliseconds()
 	for _, test := range []struct {

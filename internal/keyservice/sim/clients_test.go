@@ -143,7 +143,7 @@ func (g *gateway) runTick() {
 }
 
 func (g *gateway) renewLease(acceptReply func(time.Duration) bool) {
-	request, sentAt := keyapi.LeaseRequest{Confirmed: g.confirmed}, g.GetMonotonicTime()
+	request, sentAt := keyapi.LeaseRequest{Confirmed: g.confirmed, WallTimeMillis: g.GetWallTime().UnixMilli()}, g.GetMonotonicTime()
 	callLeader(g.host, driver.WithRoot, func(ctx context.Context, t *term) (keyapi.LeaseReply, error) {
 		return t.logic.RenewLease(ctx, g.holder, request)
 	}, func(reply keyapi.LeaseReply, err error) {

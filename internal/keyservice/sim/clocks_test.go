@@ -39,9 +39,7 @@ func TestOneWrongClockInANewBareMajorityDecidesNoTime(t *testing.T) {
 
 func checkElectionWithWrongClock(t *testing.T, offset time.Duration) {
 	runScenario(t, func(s *simulator) {
-		for _, n := range s.nodes {
-			n.wallOffset = 0
-		}
+		s.resetClocks()
 		erased := s.startWithUsers()
 		s.runFor(2 * time.Second)
 		followers := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.getTerm() != nil })
@@ -59,7 +57,7 @@ func checkElectionWithWrongClock(t *testing.T, offset time.Duration) {
 				return false
 			}
 			s.checkLeaderTimes(leader.logic)
-			return erased.erasureSequence != 0 && !leader.logic.GetClusterTime().IsZero()
+			return erased.erasureSequence != 0 && !leader.logic.GetClusterInterval().Estimate.IsZero()
 		})
 	})
 }

@@ -51,7 +51,7 @@ func TestPromisesHoldWhileCreationsAndEpochsAreInFlight(t *testing.T) {
 		return
 	}
 	var total pipelineCounts
-	runScenarioSeeds(t, func(s *simulator) {
+	scenario := func(s *simulator) {
 		s.startWithUsers()
 		s.network.isUnreliable = true
 		s.faults = faultInjector{crashProbability: 0.001, deposeProbability: 0.02}
@@ -63,8 +63,19 @@ func TestPromisesHoldWhileCreationsAndEpochsAreInFlight(t *testing.T) {
 		s.endFaults()
 		s.waitUntilSettled()
 		total = s.oracle.pipelineCounts
-	})
-	if t.Logf("%+v", total); min(total.creationOnEpochCount, total.epochOnCreationCount, total.rejectedCreationCount) == 0 {
+	}
+	hasReachedEachCase := func() bool {
+		return min(total.creationOnEpochCount, total.epochOnCreationCount, total.rejectedCreationCount) > 0
+	}
+	runScenarioSeeds(t, scenario)
+	// Few seeds reject a creation, and any change of the timing selects other ones.
+	const firstExtraSeed, maxExtraSeedCount = 1000, 100
+	for seed := uint64(firstExtraSeed); seed < firstExtraSeed+maxExtraSeedCount && !hasReachedEachCase(); seed++ {
+		if err := runSimulation(t, seed, plantedBug{}, scenario); err != nil {
+			t.Error(err)
+		}
+	}
+	if t.Logf("%+v", total); !hasReachedEachCase() {
 		t.Errorf("the seeds reached %+v, expected each case", total)
 	}
 }

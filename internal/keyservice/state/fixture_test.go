@@ -16,7 +16,6 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/requests"
-	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -28,7 +27,8 @@ type stoppedHost struct{ requests.Host }
 
 func (stoppedHost) GetWallTime() time.Time          { return startTime }
 func (stoppedHost) GetMonotonicTime() time.Duration { return 0 }
-func (stoppedHost) ListWallTimes() []int64          { return nil }
+func (stoppedHost) ListWallTimes() []time.Time      { return nil }
+func (stoppedHost) ListGatewayTimes() []time.Time   { return nil }
 
 // fixture is one replica after genesis, with the root and every seal store.
 type fixture struct {
@@ -99,7 +99,7 @@ func (f *fixture) buildCreation(userIDs ...string) *state.CreateUsers {
 }
 
 func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
-	leader := requests.Leader{Host: stoppedHost{}, State: f.State, Unlocked: f.unlocked, Clock: new(schedule.ClusterClock)}
+	leader := requests.Leader{Host: stoppedHost{}, State: f.State, Unlocked: f.unlocked}
 	return testutil.RequireValue(leader.BuildCommand(requests.Request{}, f.unlocked.DeriveSubjects(userIDs)))
 }
 

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -143,21 +144,23 @@ func TestPagesOfAnySizeListEachEventOnce(t *testing.T) {
 // reportingHost is a leader whose own clock is the first of wallTimes.
 type reportingHost struct {
 	requests.Host
-	wallTimes []int64
+	wallTimes, gatewayTimes []time.Time
 }
 
-func (h *reportingHost) GetWallTime() time.Time        { return time.UnixMilli(h.wallTimes[0]) }
-func (*reportingHost) GetMonotonicTime() time.Duration { return time.Hour }
-func (h *reportingHost) ListWallTimes() []int64        { return h.wallTimes }
+func (h *reportingHost) GetWallTime() time.Time                 { return h.wallTimes[0] }
+func (*reportingHost) GetMonotonicTime() time.Duration          { return time.Hour }
+func (h *reportingHost) ListWallTimes() []time.Time             { return h.wallTimes }
+func (h *reportingHost) ListGatewayTimes() []time.Time          { return h.gatewayTimes }
+func (*reportingHost) WaitForPredecessor(context.Context) error { return nil }
+func (*reportingHost) WaitForFirstReports(context.Context) bool { return false }
 
 func TestOneWrongClockInABareMajorityDatesNoRequest(t *testing.T) {
 	f, nowMillis := newScheduleFixture(t), startTime.UnixMilli()
 	for _, offset := range []time.Duration{480 * time.Hour, -480 * time.Hour} {
 		for wrongIndex := range f.View().Majority() {
-			host := &reportingHost{wallTimes: slices.Repeat([]int64{nowMillis}, f.View().Majority())}
-			leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked, Clock: new(schedule.ClusterClock)}
-			testutil.RequireNoError(t, leader.StartDueErasures(t.Context()))
-			host.wallTimes[wrongIndex] += offset.Milliseconds()
+			host := &reportingHost{wallTimes: slices.Repeat([]time.Time{startTime}, f.View().Majority()), gatewayTimes: []time.Time{startTime}}
+			leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked}
+			host.wallTimes[wrongIndex] = startTime.Add(offset)
 			if actual := testutil.RequireValue(leader.BuildCommand(requests.Request{}, nil)).RequestedAtMillis; actual != nowMillis {
 				t.Errorf("RequestedAtMillis = %d with clock %d off by %s, expected %d", actual, wrongIndex, offset, nowMillis)
 			}
@@ -165,11 +168,28 @@ func TestOneWrongClockInABareMajorityDatesNoRequest(t *testing.T) {
 	}
 }
 
+func TestErasureThatNoClockConfirmsIsRefusedInsteadOfBackdated(t *testing.T) {
+	f, slowTime := newScheduleFixture(t), startTime.Add(-72*time.Hour)
+	f.requireAccepted(&state.RaiseVersion{Version: wire.ClusterVersion5})
+	bareMajority := slices.Repeat([]time.Time{startTime}, f.View().Majority())
+	bareMajority[0] = slowTime
+	ctx := wire.WithRequestIdentity(t.Context(), wire.RequestIdentity{ID: wire.RequestID{1}})
+	for name, host := range map[string]*reportingHost{
+		"no gateway has reported":        {wallTimes: bareMajority},
+		"no other key node has reported": {wallTimes: []time.Time{slowTime}, gatewayTimes: []time.Time{startTime}},
+	} {
+		leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked}
+		if err := leader.RequestErasures(ctx, requests.Request{}, nil); !errors.Is(err, wire.ErrUnavailable) {
+			t.Errorf("%s: error = %v, expected %v", name, err, wire.ErrUnavailable)
+		}
+	}
+}
+
 func TestOneFastClockInABareMajorityStartsNoDelay(t *testing.T) {
 	f := newScheduleFixture(t)
-	host := &reportingHost{wallTimes: slices.Repeat([]int64{startTime.UnixMilli()}, f.View().Majority())}
-	host.wallTimes[1] += time.Hour.Milliseconds()
-	leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked, Clock: new(schedule.ClusterClock)}
+	host := &reportingHost{wallTimes: slices.Repeat([]time.Time{startTime}, f.View().Majority()), gatewayTimes: []time.Time{startTime}}
+	host.wallTimes[1] = startTime.Add(time.Hour)
+	leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked}
 	change := keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: "key"}, Users: []string{"halina"}}
 	_, submitErr := leader.SubmitErasures(t.Context(), keyapi.ErasureSubmission{UsersChange: change, Delay: time.Hour})
 	var reduction keyapi.PolicyChange

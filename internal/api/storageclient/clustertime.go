@@ -1,0 +1,8 @@
+package storageclient
+
+import "github.com/harbornote/shredstore/internal/clustertime"
+
+// GetClusterInterval is placement.Watcher.GetClusterInterval.
+func (c *Client) GetClusterInterval() (clustertime.Interval, error) {
+	return c.placement.GetClusterInterval()
+}
