@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -82,8 +83,10 @@ type Config struct {
 	// RetainedLogBytes bounds the log that is kept so that a returning member
 	// needs no snapshot: 512 MiB by default.
 	RetainedLogBytes int64
-	// CachedUserCount is as in database.Config.
+	// CachedUserCount, FS and Exit are as in database.Config. FS also holds the log.
 	CachedUserCount int
+	FS              vfs.FS
+	Exit            func(status int)
 	Storage         Storage
 	// StartController, if set, is called for each replica that the node opens.
 	// stop is called before the host closes.

@@ -48,7 +48,7 @@ func (o *storeOwner) runReplica(ctx context.Context) error {
 	record := n.record.Get()
 	directory := filepath.Join(n.DataDirectory, record.Directory)
 	opened, err := database.Open(database.Config{
-		ParentDirectory: directory, CachedUserCount: n.CachedUserCount, Logger: n.Logger, OnCorruption: fail,
+		ParentDirectory: directory, CachedUserCount: n.CachedUserCount, Logger: n.Logger, OnCorruption: fail, FS: n.FS, Exit: n.Exit,
 	})
 	if err != nil {
 		return err
@@ -61,7 +61,7 @@ func (o *storeOwner) runReplica(ctx context.Context) error {
 	defer r.flushBeforeClose()
 	n.publishTrust(ctx, r.machine.getView())
 	host, err := multiraft.Open(multiraft.Config{
-		Directory: filepath.Join(directory, logDirectoryName), Endpoint: n.Endpoint, Logger: n.Logger, Metrics: n.Metrics,
+		Directory: filepath.Join(directory, logDirectoryName), Endpoint: n.Endpoint, Logger: n.Logger, Metrics: n.Metrics, FS: n.FS,
 		MaxRetainedBytes: n.RetainedLogBytes, SegmentBytes: min(n.RetainedLogBytes/retainedSegmentCount, maxLogSegmentBytes),
 	})
 	if err != nil {

@@ -94,6 +94,7 @@ func (n *node) publishRecoveredTrust(ctx context.Context) error {
 	}
 	opened, err := database.Open(database.Config{
 		ParentDirectory: filepath.Join(n.DataDirectory, record.Directory), Logger: n.Logger, OnCorruption: func(error) {}, CachedUserCount: 1,
+		FS: n.FS, Exit: n.Exit,
 	})
 	if err != nil {
 		return err

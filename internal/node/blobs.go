@@ -91,6 +91,7 @@ func (n *instance) runBlobStore(ctx context.Context, directories []string, setRe
 	config := blob.Config{
 		Directories: directories, Cluster: n.Token.Settings.ClusterID, Endpoint: n.endpoint, Controller: placement.NewClient(n.endpoint),
 		Volumes: n.volumeWatcher, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, MountsFile: mountsFile, Address: n.self.Address,
+		Filesystem: n.Environment.FS,
 	}
 	if !n.Storage.IsBlobsOnly {
 		config.RecordsDirectory = n.DataDirectory

@@ -1,33 +1,46 @@
 package node
 
 import (
-	"fmt"
-	"os"
-	"regexp"
+	"cmp"
+	"net"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
-// AdminFileName is the file with the first access key, beside the tokens.
-const AdminFileName = "admin.env"
-
-var accessKeyPattern = regexp.MustCompile(`(?m)^export AWS_ACCESS_KEY_ID=(\S+)\s+export AWS_SECRET_ACCESS_KEY=(\S+)`)
-
-// FormatAccessKey returns shell commands that make clients use a key.
-func FormatAccessKey(id, secret, region string) []byte {
-	return fmt.Appendf(nil, "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\nexport AWS_REGION=%s\n", id, secret, region)
+// Environment is the machine on which a node runs. Each zero field selects the operating system.
+// The simulation sets them, to run a whole cluster in one process.
+type Environment struct {
+	// Listen accepts TCP connections. The listener's address must be a *net.TCPAddr.
+	Listen func(address string) (net.Listener, error)
+	// Dial connects to other nodes.
+	Dial transport.DialFunc
+	// FS gets the writes and syncs of logs, databases, blobs and the seal store. It must keep
+	// its files in the operating system's filesystem, from which the node also reads directly.
+	FS    vfs.FS
+	Clock *clock.Clock
+	// Exit ends the process after a failure that a database cannot return. It must not return.
+	Exit func(status int)
 }
 
-// ReadAccessKeyFile reads the output of FormatAccessKey. The key has every
-// permission and no quota, as that of a local cluster does.
-func ReadAccessKeyFile(path string) (wire.AccessKey, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return wire.AccessKey{}, err
+func (e Environment) withDefaults() Environment {
+	if e.Listen == nil {
+		e.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 	}
-	match := accessKeyPattern.FindStringSubmatch(string(content))
-	if match == nil {
-		return wire.AccessKey{}, fmt.Errorf("%s exports no access key: %w", path, wire.ErrInvalid)
+	e.FS = cmp.Or(e.FS, vfs.Default)
+	return e
+}
+
+// newDialer returns Dial or, by default, one that uses the listener's IP unless that is a wildcard.
+// A node on a host with several interfaces then uses one of them in both directions.
+func (e Environment) newDialer(listener net.Listener) transport.DialFunc {
+	if e.Dial != nil {
+		return e.Dial
 	}
-	return wire.AccessKey{ID: match[1], Secret: match[2], Description: "dev", Permissions: wire.AllPermissions}, nil
+	if ip := listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
+		return transport.NewTCPDialer(ip)
+	}
+	return transport.NewTCPDialer(nil)
 }

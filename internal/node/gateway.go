@@ -40,7 +40,7 @@ func (o *GatewayOptions) Validate() error {
 }
 
 func (n *instance) runGateway(ctx context.Context) error {
-	listener, err := net.Listen("tcp", n.Gateway.S3Address)
+	listener, err := n.Environment.Listen(n.Gateway.S3Address)
 	if err != nil {
 		return fmt.Errorf("listen for S3 clients: %w", err)
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller"
@@ -51,7 +53,7 @@ func (o *KeyOptions) Validate() error {
 
 // OpenSealStore opens the chosen store. It refuses a file store inside one of
 // copiedDirectories or in memory.
-func (o *KeyOptions) OpenSealStore(copiedDirectories ...string) (*seal.Store, error) {
+func (o *KeyOptions) OpenSealStore(filesystem vfs.FS, copiedDirectories ...string) (*seal.Store, error) {
 	if o.TPMDevice != "" {
 		return seal.OpenTPM(o.TPMDevice)
 	}
@@ -61,7 +63,7 @@ func (o *KeyOptions) OpenSealStore(copiedDirectories ...string) (*seal.Store, er
 		return nil, fmt.Errorf("seal directory %s is on tmpfs or ramfs, so a reboot of a majority of key nodes would lose all data; "+
 			"mount a disk there or, for a throwaway cluster, pass --allow-volatile-seal-dir: %w", o.SealDirectory, wire.ErrInvalid)
 	}
-	return seal.OpenFile(o.SealDirectory, copiedDirectories...)
+	return seal.OpenFileIn(filesystem, o.SealDirectory, copiedDirectories...)
 }
 
 // OpenSealStoreReadOnly opens the chosen store, also beside a running node.
@@ -77,7 +79,7 @@ func (n *instance) runKeyNode(ctx context.Context, disk *diskprobe.Monitor) erro
 	if err != nil {
 		return err
 	}
-	store, err := n.Key.OpenSealStore(n.DataDirectory, n.Token.Settings.BackupRepository, n.Token.Settings.KeyArchive)
+	store, err := n.Key.OpenSealStore(n.Environment.FS, n.DataDirectory, n.Token.Settings.BackupRepository, n.Token.Settings.KeyArchive)
 	if err != nil {
 		return err
 	}
@@ -117,6 +119,7 @@ func (n *instance) runKeyNode(ctx context.Context, disk *diskprobe.Monitor) erro
 			return n.startController(shared, storage)
 		},
 		Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, CheckFirstStart: evidence.checkFirstStart,
+		FS: n.Environment.FS, Exit: n.Environment.Exit,
 	}, store)
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
@@ -45,7 +44,7 @@ func (n *instance) serveMetrics() (stop func(), err error) {
 	if n.MetricsAddress == "" {
 		return func() {}, nil
 	}
-	listener, err := net.Listen("tcp", n.MetricsAddress)
+	listener, err := n.Environment.Listen(n.MetricsAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for metrics: %w", err)
 	}

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,12 +23,10 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobclient"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/durable"
-	"github.com/harbornote/shredstore/internal/sys/heap"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -57,6 +54,8 @@ type Config struct {
 	Storage StorageOptions
 	Gateway GatewayOptions
 	Logger  *slog.Logger
+
+	Environment Environment
 }
 
 // instance holds what the roles of a running node have in common.
@@ -82,42 +81,31 @@ type instance struct {
 	background sync.WaitGroup
 }
 
-// Run serves the role of config.Token until ctx ends, and then returns nil.
+// Run serves the role of config.Token until ctx ends, and then returns nil. It changes no setting
+// of the process, so several nodes can share one; see RunProcess.
 func Run(ctx context.Context, config Config) error {
 	n, err := newInstance(ctx, config)
 	if err != nil {
 		return err
 	}
-	if n.self.Role != wire.RoleStorage {
-		if err := config.Wiping.checkProcess(keymem.IsWipingActive(), keymem.IsSwappable()); err != nil {
-			return err
-		}
-	}
 	if err := n.checkClusterVersion(ctx); err != nil {
 		return err
 	}
 	if config.DataDirectory != "" {
-		lock, err := LockDirectory(config.DataDirectory)
+		lock, err := lockDirectory(n.Environment.FS, config.DataDirectory)
 		if err != nil {
 			return err
 		}
 		defer lock.Close()
 		n.pinnedDataDirectory = durable.GetPinnedPath(lock)
 	}
-	if err := disableCoreDumps(); err != nil {
-		n.Logger.Warn("a core dump of this process could contain keys and plaintext", "error", err)
-	}
-	if config.CPUCount > 0 {
-		runtime.GOMAXPROCS(config.CPUCount)
-	}
-	heap.StartPacing()
 	stopMetrics, err := n.serveMetrics()
 	if err != nil {
 		return err
 	}
 	defer stopMetrics()
 	context.AfterFunc(ctx, func() { n.readiness.isStopping.Store(true) })
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	listener, err := n.Environment.Listen(config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for other nodes: %w", err)
 	}
@@ -129,7 +117,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stopSaving()
 	n.adoptAuthorityFile(ctx)
 	n.endpoint = transport.NewEndpoint(transport.Config{
-		Credentials: n.credentials, Logger: n.Logger, Dial: transport.NewTCPDialer(getSourceIP(listener)),
+		Credentials: n.credentials, Logger: n.Logger, Dial: n.Environment.newDialer(listener), Clock: n.Environment.Clock,
 	})
 	defer n.endpoint.Close()
 	n.controller = placement.NewClient(n.endpoint)
@@ -164,6 +152,7 @@ func newInstance(ctx context.Context, config Config) (*instance, error) {
 	if err := validateNamedAddress(wire.NamedAddress{Name: self.Name, Address: self.Address}); err != nil {
 		return nil, err
 	}
+	config.Environment = config.Environment.withDefaults()
 	config.Logger = config.Logger.With("node", self.Name)
 	credentials, err := config.Token.NewCredentials(self.Name)
 	return &instance{Config: config, self: self, credentials: credentials, proofChanges: make(chan struct{}, 1), metrics: prometheus.NewRegistry()}, err
@@ -246,7 +235,7 @@ func (n *instance) runRole(ctx context.Context) error {
 	var disk *diskprobe.Monitor
 	if n.self.Role == wire.RoleKey {
 		var err error
-		if disk, err = diskprobe.Start(backgroundCtx, n.DataDirectory, stop); err != nil {
+		if disk, err = diskprobe.Start(backgroundCtx, n.Environment.FS, n.DataDirectory, stop); err != nil {
 			return err
 		}
 	}
@@ -279,22 +268,17 @@ func (n *instance) followClusterVersion(ctx context.Context) {
 	}
 }
 
-// getSourceIP returns the listener's IP unless it is a wildcard, so that a node
-// on a host with several interfaces uses one of them in both directions.
-func getSourceIP(listener net.Listener) net.IP {
-	if ip := listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
-		return ip
-	}
-	return nil
-}
-
 // LockDirectory creates directory and locks it against other processes until
 // the returned file is closed.
-func LockDirectory(directory string) (*os.File, error) {
-	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
+func LockDirectory(directory string) (durable.File, error) {
+	return lockDirectory(vfs.Default, directory)
+}
+
+func lockDirectory(filesystem vfs.FS, directory string) (durable.File, error) {
+	if err := durable.CreateDirectory(filesystem, directory); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(directory)
+	file, err := durable.OpenFile(filesystem, directory, os.O_RDONLY, 0)
 	if err != nil {
 		return nil, err
 	}

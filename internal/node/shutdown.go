@@ -3,9 +3,12 @@ package node
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/heap"
 )
 
 // A key node has left its groups at once. The other roles hand over partitions or finish
@@ -15,10 +18,13 @@ const (
 	defaultShutdownTimeout = 75 * time.Second
 )
 
-// RunProcess is Run for a caller that exits afterwards. It fails without waiting for Run
+// RunProcess is Run for a node that has the process to itself, and whose caller exits afterwards. It fails without waiting for Run
 // if the shutdown does not end, as when a system call blocks on a hung mount. A key node
 // starts its shutdown only once a restart would find its seal keys.
 func RunProcess(ctx context.Context, config Config) error {
+	if err := configureProcess(config); err != nil {
+		return err
+	}
 	timeout := defaultShutdownTimeout + config.Gateway.DrainDelay
 	if config.Token.Role == wire.RoleKey {
 		timeout, config.Key.stopGuard = keyShutdownTimeout, &stopGuard{logger: config.Logger}
@@ -27,6 +33,22 @@ func RunProcess(ctx context.Context, config Config) error {
 		defer cancel()
 	}
 	return runWithShutdownTimeout(ctx, timeout, func() error { return Run(ctx, config) })
+}
+
+func configureProcess(config Config) error {
+	if config.Token.Role != wire.RoleStorage {
+		if err := config.Wiping.checkProcess(keymem.IsWipingActive(), keymem.IsSwappable()); err != nil {
+			return err
+		}
+	}
+	if err := disableCoreDumps(); err != nil {
+		config.Logger.Warn("a core dump of this process could contain keys and plaintext", "error", err)
+	}
+	if config.CPUCount > 0 {
+		runtime.GOMAXPROCS(config.CPUCount)
+	}
+	heap.StartPacing()
+	return nil
 }
 
 func runWithShutdownTimeout(ctx context.Context, timeout time.Duration, run func() error) error {

@@ -47,6 +47,6 @@ func (n *instance) runStorageNode(ctx context.Context) error {
 func (n *instance) runRecordStore(ctx context.Context, repositories *backup.Repositories, setReady func(bool)) error {
 	return agent.Run(ctx, agent.Config{
 		DataDirectory: n.DataDirectory, Endpoint: n.endpoint, Placement: n.watcher, Volumes: n.blobs, Settings: n.Token.Settings,
-		Repositories: repositories, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady,
+		Repositories: repositories, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, FS: n.Environment.FS, Exit: n.Environment.Exit,
 	})
 }

@@ -54,7 +54,7 @@ func (n *instance) checkClusterVersion(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	endpoint := transport.NewEndpoint(transport.Config{Credentials: credentials})
+	endpoint := transport.NewEndpoint(transport.Config{Credentials: credentials, Dial: n.Environment.Dial})
 	defer endpoint.Close()
 	var keyNodes []transport.PeerInfo
 	for _, address := range n.JoinAddresses {

@@ -7,9 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/sys/durable"
@@ -28,7 +27,9 @@ const FileBytes = SlotCount * blockBytes
 // fileDevice overwrites slots in place. Renaming or truncating the file would
 // leave the old blocks on the disk.
 type fileDevice struct {
-	*os.File
+	durable.File
+	// opener opened File, and opens its replacement.
+	opener vfs.FS
 	// fileSystem is that of the file's directory when it was opened.
 	fileSystem fileSystem
 }
@@ -45,25 +46,31 @@ func (d fileDevice) WriteSlot(index int, data []byte) error {
 		return err
 	}
 	// The blocks exist already, and a full sync would commit the filesystem's journal.
-	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(d.Fd())))
+	return d.SyncData()
 }
 
 // OpenFile locks and opens the file store in directory, creating an empty one if
 // needed. It refuses a directory inside any of copiedDirectories, which are the
 // data directory and the backup repository; empty elements are ignored.
 func OpenFile(directory string, copiedDirectories ...string) (*Store, error) {
+	return OpenFileIn(vfs.Default, directory, copiedDirectories...)
+}
+
+// OpenFileIn is OpenFile through filesystem, which is as in durable.OpenFile.
+func OpenFileIn(filesystem vfs.FS, directory string, copiedDirectories ...string) (*Store, error) {
 	if err := CheckDirectory(directory, copiedDirectories...); err != nil {
 		return nil, err
 	}
-	device, err := openFileDevice(directory)
+	device, err := openFileDevice(filesystem, directory)
 	if err != nil {
 		return nil, err
 	}
 	return loadStore(&Store{device: device, storeType: receipt.StoreFile, collectGarbage: keymem.Collect})
 }
 
-func openFileDevice(directory string) (device fileDevice, err error) {
-	if device.File, err = createFile(directory, FileName); err != nil {
+func openFileDevice(filesystem vfs.FS, directory string) (device fileDevice, err error) {
+	device.opener = filesystem
+	if device.File, err = createFile(filesystem, directory, FileName); err != nil {
 		return device, err
 	}
 	if err := lockOrClose(device.File); err != nil {
@@ -71,7 +78,7 @@ func openFileDevice(directory string) (device fileDevice, err error) {
 	}
 	device.fileSystem, err = describeFileSystem(directory)
 	// The sync also covers a key that a crashed process wrote but did not sync.
-	err = errors.Join(err, preallocateSlots(device.File), device.Sync(), durable.DropCachedPages(device.File), durable.SyncDirectory(vfs.Default, directory))
+	err = errors.Join(err, preallocateSlots(device.File), device.Sync(), durable.DropCachedPages(device.File), durable.SyncDirectory(filesystem, directory))
 	if err != nil {
 		return device, errors.Join(err, device.Close())
 	}
@@ -86,30 +93,30 @@ func OpenFileReadOnly(directory string) (*Store, error) {
 
 // OpenFileCopy is OpenFileReadOnly for the path of a store's file.
 func OpenFileCopy(path string) (*Store, error) {
-	file, err := os.Open(path)
+	file, err := durable.OpenFile(vfs.Default, path, os.O_RDONLY, 0)
 	if err != nil {
 		return nil, err
 	}
 	return loadStore(&Store{device: fileDevice{File: file}, storeType: receipt.StoreFile, collectGarbage: keymem.Collect, isReadOnly: true})
 }
 
-func preallocateSlots(file *os.File) error {
-	size, err := file.Seek(0, io.SeekEnd)
-	if err == nil && size < FileBytes {
-		_, err = file.Write(make([]byte, FileBytes-size))
+func preallocateSlots(file durable.File) error {
+	info, err := file.Stat()
+	if err == nil && info.Size() < FileBytes {
+		_, err = file.WriteAt(make([]byte, FileBytes-info.Size()), info.Size())
 	}
 	return err
 }
 
 // createFile opens a file for writing and keeps any existing content.
-func createFile(directory, name string) (*os.File, error) {
-	if err := durable.CreateDirectory(vfs.Default, filepath.Clean(directory)); err != nil {
+func createFile(filesystem vfs.FS, directory, name string) (durable.File, error) {
+	if err := durable.CreateDirectory(filesystem, filepath.Clean(directory)); err != nil {
 		return nil, err
 	}
-	return os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
+	return durable.OpenFile(filesystem, filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
 }
 
-func lockOrClose(file *os.File) error {
+func lockOrClose(file durable.File) error {
 	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	if err == nil {
 		return nil

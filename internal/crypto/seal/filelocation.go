@@ -37,7 +37,7 @@ func (d fileDevice) Locate(mayChangeMedium bool) (Device, error) {
 	case current.isVolatile && !d.fileSystem.isVolatile:
 		return nil, fmt.Errorf("%w: %s is now on a file system in memory", ErrDetached, directory)
 	}
-	replacement, err := openFileDevice(directory)
+	replacement, err := openFileDevice(d.opener, directory)
 	if err != nil {
 		return nil, err
 	}

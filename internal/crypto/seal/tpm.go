@@ -10,12 +10,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/go-tpm/tpm2"
 	"github.com/google/go-tpm/tpm2/transport"
 	"github.com/google/go-tpm/tpm2/transport/linuxudstpm"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -35,7 +37,7 @@ var transientTPMCodes = []tpm2.TPMRC{
 // permissions of the device file control access.
 type tpmDevice struct {
 	tpm        transport.TPM
-	lockedFile *os.File
+	lockedFile durable.File
 	sleep      func(time.Duration)
 	isEmulator bool
 	// firstIndex is the NV index of slot 0.
@@ -91,11 +93,11 @@ func openTPMDevice(path string) (*tpmDevice, error) {
 	device := &tpmDevice{sleep: time.Sleep, isEmulator: info.Mode()&fs.ModeSocket != 0}
 	switch {
 	case info.Mode()&fs.ModeCharDevice != 0:
-		device.lockedFile, err = os.OpenFile(path, os.O_RDWR, 0)
+		device.lockedFile, err = durable.OpenFile(vfs.Default, path, os.O_RDWR, 0)
 		device.tpm = transport.FromReadWriter(device.lockedFile)
 	case device.isEmulator:
 		device.tpm = emulatorSocket(path)
-		device.lockedFile, err = createFile(filepath.Dir(path), filepath.Base(path)+".lock")
+		device.lockedFile, err = createFile(vfs.Default, filepath.Dir(path), filepath.Base(path)+".lock")
 	default:
 		err = fmt.Errorf("%s is neither a character device nor a socket: %w", path, wire.ErrInvalid)
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	OnCorruption func(error)
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
+	// Exit replaces os.Exit unless it is nil. It must not return.
+	Exit func(status int)
 }
 
 // Database implements state.Store.
@@ -81,7 +83,7 @@ func Open(config Config) (*Database, error) {
 	d := &Database{
 		reader:    reader{buffers: []*writeBuffer{newWriteBuffer()}},
 		directory: filepath.Join(config.ParentDirectory, DirectoryName),
-		options:   newOptions(cmp.Or(config.FS, vfs.Default), config.Logger, config.OnCorruption),
+		options:   newOptions(config),
 		users:     users, bufferFrozen: make(chan struct{}, 1),
 	}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())

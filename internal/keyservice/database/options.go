@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math"
@@ -31,11 +32,11 @@ const (
 
 // newOptions tunes Pebble for uniformly random keys and point reads. See
 // journal/key-database.md.
-func newOptions(filesystem vfs.FS, logger *slog.Logger, onCorruption func(error)) *pebble.Options {
+func newOptions(config Config) *pebble.Options {
 	hasFailed := new(atomic.Bool)
 	options := &pebble.Options{
-		FS:                 backoffFS{durable.NewPebbleFS(filesystem), hasFailed},
-		Logger:             pebbleLogger{logger, hasFailed},
+		FS:                 backoffFS{durable.NewPebbleFS(cmp.Or(config.FS, vfs.Default)), hasFailed},
+		Logger:             pebbleLogger{config.Logger, hasFailed, config.Exit},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 		CacheSize:          cacheBytes,
@@ -46,7 +47,7 @@ func newOptions(filesystem vfs.FS, logger *slog.Logger, onCorruption func(error)
 		LBaseMaxBytes:              1 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			onCorruption(fmt.Errorf("key database table %s: %w", info.Path, wire.ErrCorrupt))
+			config.OnCorruption(fmt.Errorf("key database table %s: %w", info.Path, wire.ErrCorrupt))
 		}},
 	}
 	for level := range options.TargetFileSizes {
@@ -83,6 +84,7 @@ func (f backoffFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 type pebbleLogger struct {
 	logger    *slog.Logger
 	hasFailed *atomic.Bool
+	exit      func(status int)
 }
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
@@ -98,5 +100,8 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 // MANIFEST fails, so only a new process can open the database again.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.logger.Error("the key database cannot continue; exiting", "error", fmt.Sprintf(format, arguments...))
+	if l.exit != nil {
+		l.exit(1)
+	}
 	os.Exit(1)
 }

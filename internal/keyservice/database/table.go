@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -32,7 +31,7 @@ func ReadTable(path string, visit func(key, value []byte)) error {
 	if err != nil {
 		return err
 	}
-	table, err := sstable.NewMemReader(content, newOptions(vfs.Default, slog.Default(), nil).MakeReaderOptions())
+	table, err := sstable.NewMemReader(content, newOptions(Config{Logger: slog.Default()}).MakeReaderOptions())
 	if err != nil {
 		return classifyError(err)
 	}

@@ -19,8 +19,6 @@ type callResult struct {
 	err     error
 }
 
-var resultChannelPool = sync.Pool{New: func() any { return make(chan callResult, 1) }}
-
 // pendingCall receives exactly one result, from whoever removes it from
 // clientConnection.pending.
 type pendingCall struct {
@@ -45,6 +43,8 @@ type clientConnection struct {
 	monitor *livenessMonitor
 	reverse *serverConnection
 	failure atomic.Pointer[connectionFailure]
+	// resultChannels is that of the endpoint.
+	resultChannels *sync.Pool
 
 	mu           sync.Mutex
 	lastCallID   uint32
@@ -56,6 +56,7 @@ type clientConnection struct {
 func newClientConnection(endpoint *Endpoint, peer PeerInfo) *clientConnection {
 	c := &clientConnection{config: &endpoint.config, peer: peer, queue: newSendQueue(), pending: map[uint32]pendingCall{}}
 	c.ctx, c.cancel = context.WithCancel(endpoint.ctx)
+	c.resultChannels = &endpoint.resultChannels
 	c.health = endpoint.GetHealth(peer.ID)
 	c.monitor = newLivenessMonitor(c)
 	c.reverse = c.newReverseConnection(endpoint)
@@ -114,8 +115,8 @@ func (c *clientConnection) call(ctx context.Context, method wire.Method, payload
 	if err := ctx.Err(); err != nil {
 		return nil, c.newUnavailableError(err)
 	}
-	results := resultChannelPool.Get().(chan callResult)
-	defer resultChannelPool.Put(results)
+	results := c.resultChannels.Get().(chan callResult)
+	defer c.resultChannels.Put(results)
 	callID, err := c.registerCall(pendingCall{result: results, requestBytes: len(payload)})
 	if err != nil {
 		return nil, err

@@ -81,6 +81,9 @@ type Endpoint struct {
 	seeds    sync.Map // wire.NodeID to the address passed to AddSeed
 	offers   sync.Map // duplexKey to *atomic.Pointer[serverConnection]
 
+	// resultChannels holds empty values for pendingCall.result.
+	resultChannels sync.Pool
+
 	clusterVersion atomic.Uint32
 	// writeHold is nil, or the channel that ReleaseWrites will close.
 	writeHold atomic.Pointer[chan struct{}]
@@ -99,6 +102,7 @@ func NewEndpoint(config Config) *Endpoint {
 		config.Dial = NewTCPDialer(nil)
 	}
 	e := &Endpoint{config: config, denied: map[wire.NodeID]bool{}, serverConnections: map[*serverConnection]struct{}{}}
+	e.resultChannels.New = func() any { return make(chan callResult, 1) }
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.startGoroutine(e.denyRemovedNodes)
 	return e

@@ -49,7 +49,7 @@ func (w *segmentWriter) run() {
 func (w *segmentWriter) writeUntilClosed() error {
 	idleTimer := time.NewTimer(confirmationDelay)
 	defer idleTimer.Stop()
-	scheduler := iosched.FindScheduler(w.log.config.Directory)
+	scheduler := iosched.FindScheduler(w.log.config.FS, w.log.config.Directory)
 	var written *batch
 	for isIdle := false; ; {
 		next, isClosed := w.takeBatch(written, isIdle)

@@ -38,8 +38,10 @@ type Config struct {
 	Metrics      prometheus.Registerer
 	// SetReady is told whether the node is registered and runs its replicas.
 	SetReady func(bool)
-	// FS is partition.Config.FS. Only tests set it, to a wrapper of the operating system's filesystem.
+	// FS is the operating system's filesystem, which is the default, or a wrapper of it.
 	FS vfs.FS
+	// Exit is as in engine.Config.
+	Exit func(status int)
 }
 
 // refusalError is an answer of the controller that only an operator can resolve.
@@ -61,10 +63,11 @@ type agent struct {
 // or data directory belongs to another node.
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.FS = cmp.Or(config.FS, vfs.Default)
 	if config.SetReady == nil {
 		config.SetReady = func(bool) {}
 	}
-	stores, err := openStoreSet(config.DataDirectory, config.Settings.ClusterID, config.Endpoint.ID())
+	stores, err := openStoreSet(config.FS, config.DataDirectory, config.Settings.ClusterID, config.Endpoint.ID())
 	if err != nil {
 		return err
 	}

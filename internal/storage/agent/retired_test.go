@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -27,11 +29,11 @@ func TestBriefReadErrorsDoNotRetireAStore(t *testing.T) {
 
 func TestRolledBackStoreIsNeverCurrentAgain(t *testing.T) {
 	directory := t.TempDir()
-	stores := testutil.RequireValue(openStoreSet(directory, wire.ClusterID{1}, 7))
+	stores := testutil.RequireValue(openStoreSet(vfs.Default, directory, wire.ClusterID{1}, 7))
 	defer stores.close()
 	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(testutil.RequireValue(stores.ensureCurrent()).directory, "log", "file"), 0o700))
 	testutil.RequireNoError(t, stores.retireFailed(wire.ErrStale))
-	reopened := testutil.RequireValue(openStoreSet(directory, wire.ClusterID{1}, 7))
+	reopened := testutil.RequireValue(openStoreSet(vfs.Default, directory, wire.ClusterID{1}, 7))
 	defer reopened.close()
 	if reopened.current != nil || len(reopened.listInspectable(true)) != 0 || len(reopened.listInspectable(false)) != 1 {
 		t.Fatalf("current = %v, retired = %v, expected one store that may only be exported", reopened.current, reopened.retired)

@@ -5,12 +5,14 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestOnlyAReplacedSegmentIsReportedAfterAnInspection(t *testing.T) {
-	set := testutil.RequireValue(openStoreSet(t.TempDir(), wire.ClusterID{}, 1))
+	set := testutil.RequireValue(openStoreSet(vfs.Default, t.TempDir(), wire.ClusterID{}, 1))
 	defer set.close()
 	retired := testutil.RequireValue(set.ensureCurrent())
 	segment := filepath.Join(retired.directory, "log", "0000000001.wal")

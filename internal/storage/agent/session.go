@@ -56,7 +56,7 @@ func (a *agent) openStore(opened *store, metrics prometheus.Registerer) (*partit
 	return partition.Open(partition.Config{
 		Directory: a.stores.getPinnedPath(opened), Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
 		Witnesses:             &storageclient.WitnessQuery{Endpoint: a.Endpoint, Controller: a.controller},
-		InitialPartitionCount: a.Settings.PartitionCount, FS: a.FS,
+		InitialPartitionCount: a.Settings.PartitionCount, FS: a.FS, Exit: a.Exit,
 	})
 }
 
@@ -78,7 +78,7 @@ func (a *agent) runSession(ctx context.Context) error {
 	sessionContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.end = cancel
-	if s.disk, err = diskprobe.Start(sessionContext, current.directory, cancel); err != nil {
+	if s.disk, err = diskprobe.Start(sessionContext, a.FS, current.directory, cancel); err != nil {
 		return err
 	}
 	// A mount while the store was being opened would make the probe measure another disk.

@@ -47,7 +47,7 @@ type store struct {
 
 // storeSet is the content of a data directory.
 type storeSet struct {
-	root *os.File
+	root durable.File
 	// owner identifies the cluster and the node.
 	owner        string
 	lastSequence int
@@ -62,8 +62,8 @@ func formatStoreOwner(cluster wire.ClusterID, node wire.NodeID) string {
 	return fmt.Sprintf("%.8s-%s", cluster, node)
 }
 
-func openStoreSet(dataDirectory string, cluster wire.ClusterID, node wire.NodeID) (*storeSet, error) {
-	if err := durable.CreateDirectory(vfs.Default, dataDirectory); err != nil {
+func openStoreSet(filesystem vfs.FS, dataDirectory string, cluster wire.ClusterID, node wire.NodeID) (*storeSet, error) {
+	if err := durable.CreateDirectory(filesystem, dataDirectory); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(dataDirectory)
@@ -88,7 +88,7 @@ func openStoreSet(dataDirectory string, cluster wire.ClusterID, node wire.NodeID
 			set.retireCurrent()
 		}
 	}
-	set.root, err = os.Open(dataDirectory)
+	set.root, err = durable.OpenFile(filesystem, dataDirectory, os.O_RDONLY, 0)
 	return set, err
 }
 

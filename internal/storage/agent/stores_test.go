@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -11,7 +13,7 @@ func TestNewestStoreIsCurrent(t *testing.T) {
 	directory := t.TempDir()
 	var newest *store
 	for storeCount := range 12 {
-		stores, err := openStoreSet(directory, wire.ClusterID{1}, 7)
+		stores, err := openStoreSet(vfs.Default, directory, wire.ClusterID{1}, 7)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -25,7 +27,7 @@ func TestNewestStoreIsCurrent(t *testing.T) {
 		stores.close()
 	}
 	for node, cluster := range map[wire.NodeID]wire.ClusterID{7: {2}, 8: {1}} {
-		if _, err := openStoreSet(directory, cluster, node); !errors.Is(err, wire.ErrConflict) {
+		if _, err := openStoreSet(vfs.Default, directory, cluster, node); !errors.Is(err, wire.ErrConflict) {
 			t.Errorf("node %s of cluster %s: error = %v, expected ErrConflict", node, cluster, err)
 		}
 	}

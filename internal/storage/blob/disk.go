@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -93,9 +92,7 @@ func (d *disk) loadDirectory() (err error) {
 	if d.deviceInfo, err = describeDevice(d.filesystem, d.directory); err != nil {
 		return err
 	}
-	if d.scheduler = new(iosched.Scheduler); d.store.config.Filesystem == vfs.Default {
-		d.scheduler = iosched.FindScheduler(d.directory)
-	}
+	d.scheduler = iosched.FindScheduler(d.store.config.Filesystem, d.directory)
 	found, err := d.readIdentity()
 	if err != nil {
 		return err

@@ -68,6 +68,8 @@ type Config struct {
 	FS        vfs.FS
 	Log       Log
 	Logger    *slog.Logger
+	// Exit replaces os.Exit unless it is nil. It must not return.
+	Exit func(status int)
 	// Scheduler paces background I/O. By default the engine has one of its own.
 	Scheduler *iosched.Scheduler
 	// InitialPartitionCount is the number of partitions that the cluster was created with.

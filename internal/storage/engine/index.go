@@ -22,7 +22,7 @@ func newIndexOptions(config Config) *pebble.Options {
 	const bloomBitsPerKey, maxCompactions = 10, 3
 	options := &pebble.Options{
 		FS:                 durable.NewPebbleFS(&reservingFS{FS: schedulingFS{FS: config.FS, scheduler: config.Scheduler}, onFull: config.OnFailure}),
-		Logger:             indexLogger{config.Logger},
+		Logger:             indexLogger{config.Logger, config.Exit},
 		CacheSize:          config.IndexCacheBytes,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Every change arrives as an ingested table, so the memtable stays empty.
@@ -64,7 +64,10 @@ func classifyOpenError(err error) error {
 	return fmt.Errorf("%w: %w", wire.ErrCorrupt, err)
 }
 
-type indexLogger struct{ logger *slog.Logger }
+type indexLogger struct {
+	logger *slog.Logger
+	exit   func(status int)
+}
 
 func (l indexLogger) Infof(format string, arguments ...any) {
 	l.logger.Debug("index event", "detail", fmt.Sprintf(format, arguments...))
@@ -79,5 +82,8 @@ func (l indexLogger) Errorf(format string, arguments ...any) {
 // disk does not get here; see reservingFS.
 func (l indexLogger) Fatalf(format string, arguments ...any) {
 	l.logger.Error("the index cannot be written, so the node exits", "detail", fmt.Sprintf(format, arguments...))
+	if l.exit != nil {
+		l.exit(1)
+	}
 	os.Exit(1)
 }

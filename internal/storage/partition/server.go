@@ -47,6 +47,8 @@ type Config struct {
 	Witnesses WitnessQuery
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
+	// Exit is as in engine.Config.
+	Exit func(status int)
 	// SegmentBytes is the size of a log segment: 64 MiB by default.
 	SegmentBytes int64
 	// RetainedLogBytes bounds the log kept for lagging replicas. The default is a
@@ -159,12 +161,9 @@ func Open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.scheduler = new(iosched.Scheduler)
-	if config.FS == vfs.Default {
-		s.scheduler = iosched.FindScheduler(config.Directory)
-	}
+	s.scheduler = iosched.FindScheduler(config.FS, config.Directory)
 	s.engine, err = engine.Open(engine.Config{
-		Directory: config.Directory, FS: config.FS, Log: s.host.Log(), Logger: config.Logger, OnFailure: s.fail,
+		Directory: config.Directory, FS: config.FS, Log: s.host.Log(), Logger: config.Logger, OnFailure: s.fail, Exit: config.Exit,
 		InitialPartitionCount: config.InitialPartitionCount, IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
 		FlushInterval: cmp.Or(config.flushInterval, min(maxFlushInterval, config.ReclaimInterval)), Scheduler: s.scheduler,
 	})

@@ -7,6 +7,10 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 const (
@@ -40,12 +44,12 @@ type Monitor struct {
 // Start probes an existing directory once, and then until ctx ends. If a probe
 // fails with ErrReplaced, it calls onReplaced, which may be nil, with that error:
 // the caller's open files are then no longer the ones that a restart would find.
-func Start(ctx context.Context, directory string, onReplaced func(error)) (*Monitor, error) {
-	opened, err := os.Open(directory)
+func Start(ctx context.Context, filesystem vfs.FS, directory string, onReplaced func(error)) (*Monitor, error) {
+	opened, err := durable.OpenFile(filesystem, directory, os.O_RDONLY, 0)
 	if err != nil {
 		return nil, err
 	}
-	m, p := &Monitor{directory: directory}, &probe{directory: opened}
+	m, p := &Monitor{directory: directory}, &probe{filesystem: filesystem, directory: opened}
 	m.latest.Store(&outcome{succeededAt: time.Now(), err: p.check()})
 	go func() {
 		defer p.close()

@@ -12,9 +12,11 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/sys/directio"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
 // FileName is the file that a probe keeps in its directory. It holds random bytes.
@@ -24,7 +26,7 @@ const FileName = "disk-probe"
 var ErrReplaced = errors.New("was deleted, moved or unmounted")
 
 // CheckPath fails with ErrReplaced unless the name of file still leads to it.
-func CheckPath(file *os.File) error {
+func CheckPath(file durable.File) error {
 	opened, err := file.Stat()
 	if err != nil {
 		return err
@@ -39,9 +41,10 @@ func CheckPath(file *os.File) error {
 // probe keeps its directory and its file open, so that their inode numbers cannot
 // be reused by a replacement.
 type probe struct {
-	directory *os.File
+	filesystem vfs.FS
+	directory  durable.File
 	// file is nil until it has been created.
-	file          *os.File
+	file          durable.File
 	written, read []byte
 }
 
@@ -66,7 +69,7 @@ func (p *probe) check() error {
 
 func (p *probe) writeAndReadBlock() error {
 	if p.file == nil {
-		file, err := os.OpenFile(filepath.Join(p.directory.Name(), FileName), os.O_RDWR|os.O_CREATE, 0o600)
+		file, err := durable.OpenFile(p.filesystem, filepath.Join(p.directory.Name(), FileName), os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
 		}
@@ -87,8 +90,8 @@ func (p *probe) writeAndReadBlock() error {
 	if _, err := p.file.WriteAt(p.written, 0); err != nil {
 		return err
 	}
-	if err := syscall.Fdatasync(int(p.file.Fd())); err != nil {
-		return &fs.PathError{Op: "sync", Path: p.file.Name(), Err: err}
+	if err := p.file.SyncData(); err != nil {
+		return err
 	}
 	if _, err := p.file.ReadAt(p.read, 0); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -28,7 +29,7 @@ func TestReplacedDirectoryFailsTheProbe(t *testing.T) {
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
-			p := &probe{directory: testutil.RequireValue(os.Open(directory))}
+			p := &probe{directory: testutil.RequireValue(durable.OpenFile(nil, directory, os.O_RDONLY, 0))}
 			defer p.close()
 			testutil.RequireNoError(t, p.check())
 			testutil.RequireNoError(t, injectFault(directory))

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Class is a kind of I/O.
@@ -77,13 +79,20 @@ type waiter struct {
 	admitted  chan struct{}
 }
 
-var schedulers sync.Map // device number to *Scheduler
+// Device is a vfs.FS that has a scheduler of its own.
+type Device interface{ GetScheduler() *Scheduler }
 
-// FindScheduler returns the process's scheduler of the device that holds path, or a
-// scheduler of its own if the operating system does not know path.
-func FindScheduler(path string) *Scheduler {
+// schedulers maps the number of each device of vfs.Default to its *Scheduler.
+var schedulers sync.Map
+
+// FindScheduler returns the scheduler of the device that holds path in filesystem, or a
+// new one if the device is unknown.
+func FindScheduler(filesystem vfs.FS, path string) *Scheduler {
+	if device, isDevice := filesystem.(Device); isDevice {
+		return device.GetScheduler()
+	}
 	var status syscall.Stat_t
-	if syscall.Stat(path, &status) != nil {
+	if filesystem != vfs.Default || syscall.Stat(path, &status) != nil {
 		return new(Scheduler)
 	}
 	scheduler, _ := schedulers.LoadOrStore(status.Dev, new(Scheduler))

@@ -28,6 +28,9 @@ func (c *connection) GetInputAge() (age time.Duration) {
 }
 
 func (c *connection) HasClientClosed() (hasClosed bool) {
+	if simulated, isSimulated := c.Conn.(interface{ HasPeerClosed() bool }); isSimulated {
+		return simulated.HasPeerClosed()
+	}
 	controlSocket(c.Conn, func(descriptor int) {
 		eventCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
 		hasClosed = err == nil && eventCount > 0
