@@ -17,7 +17,6 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/faults/history"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -41,19 +40,21 @@ type Client struct {
 	admin    *client.Client
 }
 
-func (w *Workload) newClient(t testing.TB, gatewayIndex int) *Client {
-	gateway := w.cluster.ListNodes(wire.RoleGateway)[gatewayIndex]
-	httpClient, err := w.cluster.NewHTTPClient()
+func (w *Workload) newClient(t testing.TB, gateway Gateway) *Client {
+	httpClient, err := w.target.NewHTTPClient()
 	harness.RequireNoError(t, err)
 	admin, err := client.New(client.Config{
-		Endpoints: []string{gateway.S3URL}, HTTPClient: httpClient, RetryTimeout: time.Nanosecond,
-		AccessKeyID: w.cluster.AccessKey.ID, SecretAccessKey: w.cluster.AccessKey.Secret,
+		Endpoints: []string{gateway.URL}, HTTPClient: httpClient, RetryTimeout: time.Nanosecond,
+		AccessKeyID: w.target.AccessKey.ID, SecretAccessKey: w.target.AccessKey.Secret,
 	})
 	harness.RequireNoError(t, err)
 	t.Cleanup(admin.Close)
+	s3HTTPClient, err := w.target.NewHTTPClient()
+	harness.RequireNoError(t, err)
+	t.Cleanup(s3HTTPClient.CloseIdleConnections)
 	return &Client{
 		Timeout: requestTimeout, ctx: t.Context(), gateway: gateway.Name, recorder: w.Recorder, contents: &w.contents, admin: admin,
-		s3: w.cluster.NewS3Client(gatewayIndex, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} }).Client,
+		s3: w.target.NewS3Client(gateway, s3HTTPClient, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} }),
 	}
 }
 

@@ -4,11 +4,9 @@ import (
 	"bufio"
 	"fmt"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/faults/history"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -26,12 +24,18 @@ func (w *Workload) StopLoad() {
 	}
 }
 
-// Finish calls StopLoad, reads everything back through gateways with empty caches,
-// and returns the violations in the history.
+// Finish returns the violations in the result of CompleteHistory.
 func (w *Workload) Finish() []history.Violation {
 	w.t.Helper()
+	return history.Check(w.CompleteHistory(), w.target.VerifyReceipt)
+}
+
+// CompleteHistory calls StopLoad, reads everything back through gateways with empty caches,
+// and returns the history.
+func (w *Workload) CompleteHistory() []*history.Operation {
+	w.t.Helper()
 	if w.StopLoad(); w.retryContext.Err() == nil {
-		w.restartGateways()
+		w.target.RestartGateways()
 		w.readBack()
 	}
 	operations := w.Recorder.ListOperations()
@@ -40,17 +44,7 @@ func (w *Workload) Finish() []history.Violation {
 		counts[operation.Reply.Status]++
 	}
 	w.t.Logf("checking %d operations of %d users: %v", len(operations), len(w.users.listElements()), counts)
-	return history.Check(operations, w.cluster.VerifyReceipt)
-}
-
-func (w *Workload) restartGateways() {
-	gateways := w.cluster.ListNodes(wire.RoleGateway)
-	var stops sync.WaitGroup
-	for _, gateway := range gateways {
-		stops.Go(gateway.Stop)
-	}
-	stops.Wait()
-	w.cluster.StartNodes(gateways...)
+	return operations
 }
 
 // readBack gives up once no prefix has been completed for harness.Timeout.

@@ -31,7 +31,7 @@ func (w worker) runRequests(writePercent int) {
 		} else {
 			reply = w.sendRead(target)
 		}
-		if delay = time.Duration(w.random.Int64N(int64(maxThinkTime))); !reply.IsAnswered() {
+		if delay = time.Duration(w.random.Int64N(int64(w.slowDown(maxThinkTime)))); !reply.IsAnswered() {
 			delay += retryDelay
 		}
 	}
@@ -43,7 +43,7 @@ func (w worker) drawUser() *user {
 	users := w.users.listElements()
 	switch percent := w.drawPercent(); {
 	case percent < 50:
-		return users[int(w.Recorder.GetTime()/hotUserPeriod)%permanentUserCount]
+		return users[int(w.Recorder.GetTime()/w.slowDown(hotUserPeriod))%permanentUserCount]
 	case percent < 70:
 		return drawElement(w.random, users[:permanentUserCount])
 	case percent < 95:

@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/test/faults/history"
 	"github.com/harbornote/shredstore/test/harness"
@@ -41,10 +41,12 @@ type Workload struct {
 	Clients []*Client
 
 	t        testing.TB
-	cluster  *harness.Cluster
+	target   Target
 	seed     uint64
 	contents contentIndex
 	users    syncList[*user]
+	// probeCount numbers the users and bodies of probes.
+	probeCount atomic.Uint64
 
 	loadContext context.Context
 	stopLoad    context.CancelFunc
@@ -54,16 +56,16 @@ type Workload struct {
 	goroutines   sync.WaitGroup
 }
 
-// Start creates the permanent users and starts the load. Finish ends it.
-func Start(t testing.TB, cluster *harness.Cluster, seed uint64) *Workload {
+// StartOn creates the permanent users and starts the load. Finish ends it.
+func StartOn(t testing.TB, target Target, seed uint64) *Workload {
 	t.Helper()
-	w := &Workload{Recorder: history.NewRecorder(), t: t, cluster: cluster, seed: seed}
+	w := &Workload{Recorder: history.NewRecorder(), t: t, target: target, seed: seed}
 	w.retryContext, w.stopRetries = context.WithCancel(t.Context())
 	w.loadContext, w.stopLoad = context.WithCancel(w.retryContext)
 	t.Cleanup(w.saveHistoryIfFailed)
 	t.Cleanup(w.goroutines.Wait)
-	for index := range cluster.ListNodes(wire.RoleGateway) {
-		w.Clients = append(w.Clients, w.newClient(t, index))
+	for _, gateway := range target.Gateways {
+		w.Clients = append(w.Clients, w.newClient(t, gateway))
 	}
 	defer time.AfterFunc(harness.Timeout, w.stopRetries).Stop()
 	for index := range permanentUserCount {
@@ -72,7 +74,7 @@ func Start(t testing.TB, cluster *harness.Cluster, seed uint64) *Workload {
 	harness.RequireNoError(t, w.retryContext.Err())
 	streams := rand.New(rand.NewPCG(seed, 0))
 	for _, client := range w.Clients {
-		for _, writePercent := range listWritePercents() {
+		for _, writePercent := range target.WritePercents {
 			requester := worker{w, client, rand.New(rand.NewPCG(seed, streams.Uint64()))}
 			w.goroutines.Go(func() { requester.runRequests(writePercent) })
 		}
@@ -81,10 +83,14 @@ func Start(t testing.TB, cluster *harness.Cluster, seed uint64) *Workload {
 		random := rand.New(rand.NewPCG(seed, streams.Uint64()))
 		w.goroutines.Go(func() { w.runErasures(index, random) })
 	}
-	if harness.BoundsDiskUsage() {
+	if target.DeletesOldObjects {
 		w.goroutines.Go(w.runDeletions)
 	}
 	return w
+}
+
+func (w *Workload) slowDown(duration time.Duration) time.Duration {
+	return duration * time.Duration(w.target.Slowdown)
 }
 
 // sleep reports whether the load is still running after duration.
@@ -118,7 +124,7 @@ func (w *Workload) createUser(userID string, isVersioned bool) *user {
 func (w *Workload) runErasures(eraserIndex int, random *rand.Rand) {
 	for sequence := 0; ; sequence++ {
 		created := w.createUser(fmt.Sprintf("user-%d-%d", eraserIndex, sequence), random.IntN(3) == 0)
-		if !w.sleep(time.Duration(random.Int64N(int64(maxUserLifetime)))) {
+		if !w.sleep(time.Duration(random.Int64N(int64(w.slowDown(maxUserLifetime))))) {
 			return
 		}
 		if random.IntN(5) == 0 {
@@ -158,7 +164,7 @@ func (w *Workload) WaitForProgress() {
 	for _, permanent := range w.users.listElements()[:permanentUserCount] {
 		missing[permanent.id] = true
 	}
-	for _, gateway := range w.cluster.ListNodes(wire.RoleGateway) {
+	for _, gateway := range w.target.Gateways {
 		if gateway.IsRunning() {
 			missing[gateway.Name] = true
 		}

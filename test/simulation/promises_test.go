@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"bytes"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/evidence/audit"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/faults/history"
+)
+
+// userDataMarkers are parts of the workload's user IDs and object names.
+var userDataMarkers = []string{"permanent-", "racer-", "probe-", "album-", "/item-"}
+
+// outcome is what remains of a cluster once its nodes have been killed.
+type outcome struct {
+	directory     string
+	operations    []*history.Operation
+	verifyReceipt history.ReceiptVerifier
+}
+
+// finish ends every fault, waits for the receipts, reads everything back, and kills the nodes.
+func (c *cluster) finish() *outcome {
+	c.endFaults()
+	c.waitForRepair()
+	operations := c.load.CompleteHistory()
+	forEach(c.machines, (*machine).kill)
+	c.logEvent("finished after %s of virtual time", time.Since(c.startedAt).Round(time.Second))
+	time.Sleep(time.Second)
+	return &outcome{directory: c.directory, operations: operations, verifyReceipt: c.verifyReceipt}
+}
+
+// checkPromises checks P1, P3 and P4 on the history, P2 on the history and the files, and P5 on the files.
+func (o *outcome) checkPromises(t *testing.T) {
+	for _, violation := range history.Check(o.operations, o.verifyReceipt) {
+		t.Error(violation)
+	}
+	paths := []string{filepath.Join(o.directory, machinesDirectory), filepath.Join(o.directory, repositoryDirectory)}
+	o.auditUsers(t, paths)
+	for _, path := range append(paths, filepath.Join(o.directory, logFileName)) {
+		searchForUserData(t, path)
+	}
+	if t.Failed() {
+		var lines []string
+		for _, operation := range o.operations {
+			lines = append(lines, operation.String())
+		}
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(o.directory, "history.jsonl"), []byte(strings.Join(lines, "\n")), 0o600))
+	}
+}
+
+// auditUsers plays the adversary of the threat model, who has every file and seal store.
+func (o *outcome) auditUsers(t *testing.T, paths []string) {
+	hasReceipt := map[string]bool{}
+	for _, operation := range o.operations {
+		if operation.Reply.Receipt != "" || operation.Kind == history.CreateUser && operation.Reply.Status == history.OK {
+			hasReceipt[operation.User] = hasReceipt[operation.User] || operation.Reply.Receipt != ""
+		}
+	}
+	report, err := audit.Run(t.Context(), audit.Sources{Paths: paths}, slices.Collect(maps.Keys(hasReceipt)))
+	testutil.RequireNoError(t, err)
+	verdictCounts := map[audit.Verdict]int{}
+	for _, user := range report.Users {
+		verdictCounts[user.Verdict]++
+		if user.KeyRecovered == hasReceipt[user.User] || hasReceipt[user.User] && user.ObjectsDecrypted+user.ChunksDecrypted > 0 {
+			t.Errorf("audit = %+v, but has receipt = %t", user, hasReceipt[user.User])
+		}
+	}
+	t.Logf("audit verdicts: %v", verdictCounts)
+}
+
+func searchForUserData(t *testing.T, root string) {
+	testutil.RequireNoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		for _, marker := range userDataMarkers {
+			if bytes.Contains(content, []byte(marker)) || strings.Contains(strings.TrimPrefix(path, root), marker) {
+				t.Errorf("%s contains the user data %q", path, marker)
+			}
+		}
+		return err
+	}))
+}

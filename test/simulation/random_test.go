@@ -1,0 +1,148 @@
+package simulation
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/simdisk"
+	"github.com/harbornote/shredstore/internal/sys/simnet"
+)
+
+// fault begins and lasts within one call of inject. injectFaults ends it.
+type fault struct {
+	name   string
+	inject func(*cluster)
+}
+
+var crashFaults = []fault{
+	{"crash of a minority", func(c *cluster) {
+		forEach(c.drawMinority(), (*machine).kill)
+		c.requireProgress()
+	}},
+	{"power loss of a minority", func(c *cluster) {
+		forEach(c.drawMinority(), (*machine).losePower)
+		c.requireProgress()
+	}},
+	{"power loss of all machines during a sync", func(c *cluster) {
+		<-injectAtStep(c.machines, ".wal", c.random.IntN(20), func(*machine) { forEach(c.machines, (*machine).losePower) })
+	}},
+	{"power losses during recovery", func(c *cluster) {
+		targets := c.drawMinority()
+		for range 3 {
+			forEach(targets, (*machine).losePower)
+			forEach(targets, (*machine).start)
+			c.sleepUpTo(10 * time.Millisecond << c.random.IntN(8))
+		}
+	}},
+	{"rolling restart", func(c *cluster) {
+		for _, m := range c.shuffleMachines(wire.AllRoles)[:4] {
+			m.stop()
+			m.start()
+			c.sleepUpTo(time.Second)
+		}
+	}},
+}
+
+var networkFaults = []fault{
+	{"isolated minority", func(c *cluster) {
+		c.isolate(c.drawMinority()...)
+		c.requireProgress()
+	}},
+	{"minority that only a gateway reaches", func(c *cluster) {
+		c.isolate(append(c.drawMinority(), c.shuffleMachines(wire.RoleGateway)[0])...)
+		c.sleepUpTo(20 * time.Second)
+	}},
+	{"one-way links from a minority", func(c *cluster) {
+		c.setLinks(c.drawMinority(), c.machines, simnet.Link{IsCut: true})
+		c.requireProgress()
+	}},
+	{"one-way links to a minority", func(c *cluster) {
+		c.setLinks(c.machines, c.drawMinority(), simnet.Link{IsCut: true})
+		c.requireProgress()
+	}},
+	{"changing cut and delayed links", func(c *cluster) {
+		for range 4 {
+			for _, source := range c.machines {
+				link := simnet.Link{IsCut: c.drawBool(), Delay: c.drawDuration(10 * time.Millisecond << c.random.IntN(10))}
+				c.setLinks([]*machine{source}, c.shuffleMachines(wire.AllRoles)[:c.random.IntN(4)], link)
+			}
+			c.sleepUpTo(4 * time.Second)
+			c.network.Heal()
+		}
+	}},
+}
+
+var diskFaults = []fault{
+	{"slow disks everywhere", func(c *cluster) {
+		for _, m := range c.machines {
+			m.setSyncDelay(c.drawDuration(200 * time.Millisecond))
+		}
+		c.requireProgress()
+	}},
+	{"hung disks of a minority, then a power loss", func(c *cluster) {
+		targets := c.drawMinority()
+		forEach(targets, func(m *machine) { m.setSyncDelay(time.Hour) })
+		c.requireProgress()
+		forEach(targets, (*machine).losePower)
+	}},
+	{"failing writes of a minority", func(c *cluster) {
+		c.allowsExits.Store(true)
+		for _, m := range c.drawMinority() {
+			m.disk.UpdateCondition(func(condition *simdisk.Condition) { condition.WriteError = syscall.EIO })
+		}
+		c.requireProgress()
+	}},
+	{"lost data directories of a minority", func(c *cluster) {
+		targets := c.drawMinority()
+		c.waitUntilSafeToStop(targets)
+		forEach(targets, (*machine).wipeDataDirectory)
+		c.sleepUpTo(3 * time.Second)
+	}},
+}
+
+var clockFaults = []fault{
+	{"small clock offsets everywhere", func(c *cluster) {
+		for _, m := range c.machines {
+			m.clock.SetWallOffset(c.drawDuration(20*time.Second) - 10*time.Second)
+		}
+		c.requireProgress()
+	}},
+	{"wrong clocks of a minority", func(c *cluster) {
+		for _, m := range c.drawMinority() {
+			m.clock.SetWallOffset(c.drawDuration(96*time.Hour) - 48*time.Hour)
+		}
+		c.requireProgress()
+		c.sleepUpTo(10 * time.Second)
+	}},
+}
+
+// injectFaults injects each of faults once, in random order. The cluster must repair itself after each.
+func (c *cluster) injectFaults(faults []fault) {
+	for _, index := range c.random.Perm(len(faults)) {
+		c.logEvent("fault: %s", faults[index].name)
+		faults[index].inject(c)
+		c.logEvent("  ended")
+		c.endFaults()
+		c.waitForRepair()
+		c.allowsExits.Store(false)
+		c.load.ProbeWrites(photoBytes)
+	}
+}
+
+func TestCrashes(t *testing.T) {
+	simulate(t, layout{}, func(c *cluster) { c.injectFaults(crashFaults) })
+}
+
+func TestNetworkFaults(t *testing.T) {
+	simulate(t, layout{}, func(c *cluster) { c.injectFaults(networkFaults) })
+}
+
+func TestDiskFaults(t *testing.T) {
+	simulate(t, layout{}, func(c *cluster) { c.injectFaults(diskFaults) })
+}
+
+func TestClockFaults(t *testing.T) {
+	simulate(t, layout{}, func(c *cluster) { c.injectFaults(clockFaults) })
+}
