@@ -32,7 +32,15 @@ include the settings, even if there were none. A damaged restore lists all users
   destroy a version that may still be repaired, so that stays. The error now says to run `damage delete` first, and in a run with damaged chunks the earlier content was then restored.
 - `--range` brought back a deleted version: [RESTORE-35](RESTORE-35-range-revives-version.md).
 
-**Open.** A backup of release 0.4.0 or earlier records neither its users nor its end, and a diverged user may have the spans of a later backup. New users then still get spans, because
-a wrong guess would answer 404 for lost objects. Case: `user-newer-than-damaged-backup-gets-503.sh`.
+**The remainder.** A backup of release 0.4.0 or earlier records neither its users nor its end, and a diverged user may have the spans of a later backup. New users got spans in both cases.
+
+- The key service now records the length of its listing when it reaches cluster version 5. No node of 0.4.0 runs after that, so every later user is newer than such a backup.
+- The partition, which knows its diverged users, now keeps only their spans. Before, one diverged user cost every new user of the cluster.
+- Tests: `TestListingSeparatesTheUsersFromBeforeVersion5`, `TestOnlyDivergedUsersKeepTheSpansThatPredateThem`.
+
+**What cannot be fixed.** Take a user who signed up between such a backup and the upgrade, and one who signed up just before the backup and whose records are all in the destroyed file.
+The surviving files are the same for both, and the key service has only their times of creation. Those come from the key leader's clock, and the backup's from the controller's clock or the
+repository's, with no bound on their difference in those releases. Serving the first user as empty could therefore answer 404 for the second's objects, and let a write destroy a version.
+Both get 503 until `damage delete`. The case ends when the last such backup expires, by default 35 days after the upgrade.
 
 **Permission.** Key nodes may now call `MethodListUsers`, which a restore uses for its lost spans.

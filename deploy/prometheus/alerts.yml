@@ -180,6 +180,14 @@ groups:
           summary: "The newest complete backup is over 36 hours old."
           runbook: "Run shredstore backup create, which reports the failing partition or repository error."
 
+      - alert: ShredstoreSweepsSuspended
+        expr: max(shredstore_partitions_with_missing_replicas) > 0 or max(shredstore_returned_replicas) > 0
+        for: 12h
+        labels: { severity: warning }
+        annotations:
+          summary: "Since a restore or recovery, partitions keep tombstones and unreferenced chunks for their lost or returned replicas."
+          runbook: "Bring back the lost disks that still exist, run shredstore partition returned recover, and then shredstore partition returned discard --missing."
+
       - alert: ShredstoreBackupFailed
         expr: max by (operation) (shredstore_backup_job_failed) == 1
         for: 10m

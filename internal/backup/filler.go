@@ -80,7 +80,7 @@ func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task 
 			return err
 		}
 		if task.Kind == TaskFinishFill {
-			if err := removeLostSpans(ctx, target, task.UnusedSpans); err != nil {
+			if err := removeUnusedSpans(ctx, target, &f.fill, task.UnusedSpans); err != nil {
 				return err
 			}
 			return f.changeFill(ctx, storageapi.CommandFinishFill, storageapi.Fill{Revision: f.fill.Revision, Report: f.fill.Report})

@@ -23,6 +23,8 @@ func (r *jobRun) findUnusedSpans(ctx context.Context, manifest *Manifest) (stora
 		return nil, err
 	}
 	incomplete := storageapi.NewRangeSpans(ranges...)
+	// Below wire.ClusterVersion5 a node may lack the exception of removeUnusedSpans.
+	excludesNewUsers := r.state.Result.DivergedUsers == 0 || r.Cluster.GetClusterVersion() >= wire.ClusterVersion5
 	var used []storageapi.Span
 	for cursor := ""; ; {
 		pageContext, cancel := context.WithTimeout(ctx, stallTimeout)
@@ -31,8 +33,7 @@ func (r *jobRun) findUnusedSpans(ctx context.Context, manifest *Manifest) (stora
 			return nil, err
 		}
 		for _, user := range page.Users {
-			// A diverged user has the spans of another backup, which may be a later one.
-			isNew := r.state.Result.DivergedUsers == 0 && manifest.predatesUser(user)
+			isNew := excludesNewUsers && manifest.predatesUser(user, page.UpgradeChunkCount)
 			if span := storageapi.NewPrefixSpan(user.StorageID, nil); !isNew && incomplete.Overlaps(span) {
 				used = append(used, span)
 			}
@@ -41,6 +42,25 @@ func (r *jobRun) findUnusedSpans(ctx context.Context, manifest *Manifest) (stora
 			return incomplete.Subtract(storageapi.JoinSpans(used...)), nil
 		}
 	}
+}
+
+// removeUnusedSpans is removeLostSpans for a result of findUnusedSpans. It keeps the spans of the users who
+// have written since another backup than that of fill restored them, because that backup may be a later one.
+func removeUnusedSpans(ctx context.Context, target export.Target, fill *storageapi.Fill, unused storageapi.SpanSet) error {
+	if len(unused) > 0 && fill.HasLeftovers {
+		leftovers, err := target.ListLeftovers()
+		if err != nil {
+			return err
+		}
+		var diverged []storageapi.Span
+		for user, backupID := range leftovers.Writers {
+			if backupID != fill.BackupID {
+				diverged = append(diverged, storageapi.NewPrefixSpan(user, nil))
+			}
+		}
+		unused = unused.Subtract(storageapi.JoinSpans(diverged...))
+	}
+	return removeLostSpans(ctx, target, unused)
 }
 
 // removeLostSpans removes resolved from the storageapi.Fill.LostSpans of target.

@@ -7,6 +7,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -68,9 +69,11 @@ func (s storedBackup) getTime() time.Time {
 	return s.StartedAt
 }
 
-// predatesUser reports whether the backup is known to have ended before user was created.
-func (m *Manifest) predatesUser(user keyapi.ListedUser) bool {
-	return m.ListingChunkCount != nil && user.ChunkIndex >= *m.ListingChunkCount
+// predatesUser reports whether the backup is known to have ended before user was created. A backup
+// without a ListingChunkCount is of release 0.4.0 or earlier, and so precedes keyapi.UserPage.UpgradeChunkCount.
+func (m *Manifest) predatesUser(user keyapi.ListedUser, upgradeChunkCount *uint64) bool {
+	chunkCount := cmp.Or(m.ListingChunkCount, upgradeChunkCount)
+	return chunkCount != nil && user.ChunkIndex >= *chunkCount
 }
 
 // IsFormat1 reports whether package chains reads the backup.

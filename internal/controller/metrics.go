@@ -19,6 +19,8 @@ var (
 	underReplicatedGauge  = describeGauge("partitions_under_replicated", "Partitions with fewer healthy replicas than their target.")
 	unavailableGauge      = describeGauge("partitions_unavailable", "Partitions without a healthy majority.")
 	movingGauge           = describeGauge("partitions_moving", "Partitions with a membership change in progress.")
+	missingReplicasGauge  = describeGauge("partitions_with_missing_replicas", "Restored or recovered partitions that free no unreferenced chunks until their lost replicas are given up.")
+	returnedGauge         = describeGauge("returned_replicas", "Returned replicas that wait to be recovered or discarded. Their partitions free no unreferenced chunks either.")
 	nodeUpGauge           = describeGauge("cluster_node_up", "1 if the node contacted the controller recently.", "node", "role")
 	diskGauge             = describeGauge("cluster_node_disk_bytes", "Size of a storage node's filesystem.", "node")
 	diskFreeGauge         = describeGauge("cluster_node_disk_free_bytes", "Free space of a storage node's filesystem.", "node")
@@ -34,7 +36,8 @@ type metricsCollector struct{ controller *Controller }
 
 func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
-		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, nodeUpGauge, diskGauge, diskFreeGauge, backupAgeGauge,
+		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, missingReplicasGauge, returnedGauge,
+		nodeUpGauge, diskGauge, diskFreeGauge, backupAgeGauge,
 		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge, backupUnprunedGauge,
 	} {
 		descriptions <- description
@@ -61,6 +64,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit(underReplicatedGauge, float64(counts.UnderReplicated))
 	emit(unavailableGauge, float64(counts.Unavailable))
 	emit(movingGauge, float64(counts.Moving))
+	emit(missingReplicasGauge, float64(len(o.Records.ListWithMissingReplicas())))
+	emit(returnedGauge, float64(o.Records.CountReturnedReplicas()))
 	for _, node := range o.describeNodes() {
 		if node.State != adminapi.NodeRemoved {
 			emit(nodeUpGauge, indicator[node.IsUp], node.Name, node.Role)

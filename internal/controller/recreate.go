@@ -114,6 +114,10 @@ func (l *leader) checkRecreation(ctx context.Context, records *topology.Records,
 	if request.DiscardMinority {
 		return nil
 	}
+	if names := records.ListDisplacingNodes(damage.Lost); len(names) > 0 {
+		return fmt.Errorf("nodes %q run on data directories from before the last restore or recovery, and only the directories that they used since have the later writes; "+
+			"start them on those again, and return the old ones one node at a time; --discard-minority restores without the later writes: %w", names, wire.ErrConflict)
+	}
 	if err := l.checkStoppedReplicas(ctx); err != nil {
 		return err
 	}

@@ -34,10 +34,10 @@ type Mode int
 
 // The modes.
 const (
-	// ModeCopy adds missing objects, and reports an existing one whose content differs.
+	// ModeCopy adds missing objects, and reports an existing one whose content, metadata or tags differ.
 	ModeCopy Mode = iota
-	// ModeSync also compares metadata and tags, replaces what differs, and deletes the
-	// objects that a user of the source no longer has there.
+	// ModeSync also replaces what differs, and deletes the objects
+	// that a user of the source no longer has there.
 	ModeSync
 	// ModeCheck reports what ModeSync would change.
 	ModeCheck

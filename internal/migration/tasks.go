@@ -21,10 +21,8 @@ func (m *migration) migrateObject(ctx context.Context, source, target location, 
 	compare := func() error {
 		return retryAttempts(ctx, 2*original.Size, func(ctx context.Context) error { return compareObjects(ctx, source, target) })
 	}
-	var difference error
-	if copied.Key == "" {
-		difference = errMissing
-	} else if m.config.Mode != ModeCopy || copied.ETag != original.ETag || copied.Size != original.Size {
+	difference := errMissing
+	if copied.Key != "" {
 		difference = compare()
 	}
 	if difference == nil {

@@ -150,7 +150,7 @@ func TestReturnedHeldCopyOfARestoredPhotoIsRecovered(t *testing.T) {
 	d.restoreLostPartitions(backup)
 	remount(nodes...)
 	d.waitForReturnedNodes(len(nodes))
-	d.restoreLostPartitions(backup)
+	d.restoreOverDisplacedStores(backup)
 	d.RunCLI("partition", "returned", "recover", "--yes")
 	d.checkObjects()
 	d.RunCLI("damage", "list")

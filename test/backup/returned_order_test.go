@@ -150,7 +150,7 @@ func TestDisksThatReturnTogetherAreMergedWithALaterBackup(t *testing.T) {
 	later := d.createBackup()
 	remount(nodes...)
 	d.waitForReturnedNodes(len(nodes))
-	d.restoreLostPartitions(later)
+	d.restoreOverDisplacedStores(later)
 	d.recoverAndDiscardReturned()
 }
 

@@ -73,7 +73,7 @@ func TestReturnedReplicasAreKeptAndUndoNoLaterChange(t *testing.T) {
 			if diskCount == 0 {
 				remount(nodes...)
 				d.waitForReturnedNodes(len(nodes))
-				d.restoreLostPartitions(backup)
+				d.restoreOverDisplacedStores(backup)
 			}
 
 			d.putObject(d.userIDs[0], "photo", noteBytes)

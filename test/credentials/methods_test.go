@@ -46,10 +46,11 @@ const (
 )
 
 const (
-	methodRunBackupTask = wire.BackupMethodBase
-	methodReadReturned  = wire.BackupMethodBase + 1
-	methodCopyPart      = wire.BackupMethodBase + 2
-	methodGetLatency    = wire.AgentMethodBase
+	methodRunBackupTask   = wire.BackupMethodBase
+	methodReadReturned    = wire.BackupMethodBase + 1
+	methodCopyPart        = wire.BackupMethodBase + 2
+	methodRecordDeletions = wire.BackupMethodBase + 3
+	methodGetLatency      = wire.AgentMethodBase
 )
 
 var (
@@ -90,6 +91,7 @@ var methodGroups = []methodGroup{
 		placement.MethodListBackups, placement.MethodCancelBackupJob, placement.MethodLocateBackup, placement.MethodSetBackupRepository,
 		placement.MethodListPartitions, placement.MethodSplitPartition, placement.MethodRecoverPartitions, placement.MethodSwapBucketDefaults,
 		placement.MethodSetPreferredZone, placement.MethodListReturned, placement.MethodDiscardReturned, placement.MethodListBackupRecords,
+		placement.MethodAdoptReplicas,
 	}},
 	{"user states and new events", wire.RoleKey, wire.RoleKey | wire.RoleGateway, []wire.Method{
 		keyapi.MethodCheckUsers, keyapi.MethodListUsers, keyapi.MethodRecordEvent,
@@ -113,6 +115,7 @@ var methodGroups = []methodGroup{
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{
 		storageapi.MethodFetchChunk, storageapi.MethodFetchRecord, blobapi.MethodCopyChunk, blobapi.MethodDeleteUploads, blobapi.MethodAdoptUpload,
 		blobapi.MethodListDifferences, methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, methodGetLatency, blobapi.MethodListExtents,
+		methodRecordDeletions,
 	}},
 	{"takeovers and pings", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodRequestTakeover, storageapi.MethodPing}},
 	{"generation of the defaults", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodFetchDefaultsGeneration}},
@@ -122,6 +125,6 @@ var methodGroups = []methodGroup{
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
 		storageapi.MethodListReferencedVolumes,
 		storageapi.MethodListFences, storageapi.MethodFindUnknownUploads, placement.MethodDescribeReplicas, placement.MethodChooseSplitKey, methodRunBackupTask,
-		placement.MethodDiscardReplicas, placement.MethodProbeReplicas, blobapi.MethodProbeDisks, placement.MethodDialNode,
+		placement.MethodDiscardReplicas, placement.MethodProbeReplicas, blobapi.MethodProbeDisks, placement.MethodDialNode, placement.MethodListStoppedReplicas,
 	}},
 }

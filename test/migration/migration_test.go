@@ -87,7 +87,7 @@ func TestMigrationFromFirstCopyToCutover(t *testing.T) {
 	harness.RequireNoError(t, err)
 	_, err = f.source.DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: new(sourceBucket), Key: new("users/7/video")})
 	harness.RequireNoError(t, err)
-	f.expectMigration(migration.Result{Users: 2, ErasedUsers: 1, UnchangedObjects: 3, Problems: 1}, userMap)
+	f.expectMigration(migration.Result{Users: 2, ErasedUsers: 1, UnchangedObjects: 2, Problems: 2}, userMap) // The photo's content and the video's tags differ.
 	f.expectMigration(migration.Result{Users: 2, ErasedUsers: 1, UnchangedObjects: 2, Problems: 3}, userMap, "--check")
 	f.expectMigration(migration.Result{Users: 2, ErasedUsers: 1, UnchangedObjects: 2, CopiedObjects: 2, DeletedObjects: 1}, userMap, "--sync", "--yes")
 	f.expectMigration(migration.Result{Users: 2, ErasedUsers: 1, UnchangedObjects: 4}, userMap, "--check")

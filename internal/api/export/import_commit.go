@@ -1,11 +1,13 @@
 package export
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -26,6 +28,11 @@ func (im *importer) commitObject(ctx context.Context, object *importedObject) er
 		}
 		err = im.commitOverExpired(ctx, object)
 	}
+	if errors.Is(err, storageapi.ErrConditionFailed) || errors.Is(err, errChanged) {
+		if isRestored, readErr := im.isRestoredByEarlierAttempt(ctx, object); isRestored || readErr != nil {
+			err = readErr
+		}
+	}
 	var counted ImportSummary
 	switch {
 	case err == nil:
@@ -43,6 +50,33 @@ func (im *importer) commitObject(ctx context.Context, object *importedObject) er
 		im.addSummary(counted)
 	}
 	return nil
+}
+
+// isRestoredByEarlierAttempt reports whether an interrupted attempt at the same restore, whose counts are lost, has written object.
+// The partition then has the source's ciphertext from after the start index, which no client's write can reproduce.
+func (im *importer) isRestoredByEarlierAttempt(ctx context.Context, object *importedObject) (bool, error) {
+	expected, startIndex := &object.firstRecord, im.options.StartIndex
+	if startIndex == 0 || object.recordCount == 0 || object.isUploads || object.isRetained {
+		return false, nil
+	}
+	state, err := im.options.Target.ReadObjectState(object.commit.User, object.id)
+	isImportedSinceStart := func(record storageapi.Record) bool {
+		// Background work on an older record also raises Revision, but keeps its change revision.
+		isImport := record.IsChangedAfter(startIndex) || record.GetChangeRevision() == storageapi.RestoredRevision
+		return !record.Deleted && bytes.Equal(record.Key, expected.Key) && storageapi.GetEntryIndex(record.Revision) > startIndex && isImport
+	}
+	if err != nil || !slices.ContainsFunc(state.Records, isImportedSinceStart) {
+		return false, err
+	}
+	var stored storageapi.GetResult
+	err = storageclient.RetryOverload(ctx, func() (err error) {
+		stored, err = im.client.Get(ctx, object.commit.User, expected.Key)
+		return err
+	})
+	if errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrLostInBackup) {
+		return false, nil // The count must not fail a restore that keeps the object anyway.
+	}
+	return err == nil && stored.Found && bytes.Equal(stored.Record.Meta, expected.Meta) && bytes.Equal(stored.Record.Value, expected.Value), err
 }
 
 // commitUnlessChanged applies the last commit of object.

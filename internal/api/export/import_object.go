@@ -26,6 +26,8 @@ type importedObject struct {
 	staging *Staging
 	// recordCount excludes the records that had expired before the backup.
 	recordCount int
+	// firstRecord is the source's first record that has not expired, without its blobs.
+	firstRecord storageapi.Record
 	// isRetained means that the object is one record that a hold has kept.
 	isRetained bool
 	renewedAt  time.Time
@@ -120,7 +122,9 @@ func (im *importer) addRecord(ctx context.Context, object *importedObject, recor
 			return err
 		}
 	}
-	object.recordCount++
+	if object.recordCount++; object.recordCount == 1 {
+		object.firstRecord = storageapi.Record{Key: record.Key, Meta: record.Meta, Value: record.Value}
+	}
 	if im.options.DryRun {
 		return nil
 	}

@@ -82,6 +82,8 @@ type UserPage struct {
 	Users []ListedUser `json:"users"`
 	// NextCursor is empty on the last page. Other pages may hold no user.
 	NextCursor string `json:"next_cursor"`
+	// UpgradeChunkCount, unless nil, exceeds the ChunkIndex of each user who was created below wire.ClusterVersion5.
+	UpgradeChunkCount *uint64 `json:"upgrade_chunk_count,omitempty"`
 }
 
 // ValidateUserIDs checks MaxBatchUserCount and the length of each user ID.

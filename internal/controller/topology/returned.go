@@ -41,6 +41,23 @@ func (p *Partition) IsOnlyUnorderedRestore() bool {
 	return p.Incarnation != 0 && p.GetIncarnationOrder() == 0 && p.Version < 2*generationMargin
 }
 
+// ListDisplacingNodes returns the names of the nodes that have lost a voter of one of partitions, and keep a
+// returned replica of an earlier incarnation instead. The store with that voter has probably been set aside, and not lost.
+func (r *Records) ListDisplacingNodes(partitions []*Partition) (names []string) {
+	for _, partition := range partitions {
+		isEarlier := func(returned placement.ReturnedReplica) bool {
+			return returned.Range.Overlaps(partition.Range) && returned.IncarnationOrder < partition.GetIncarnationOrder()
+		}
+		for _, lost := range partition.Lost {
+			if node := r.Nodes[lost.Node()]; slices.Contains(partition.Voters, lost) && slices.ContainsFunc(node.Returned, isEarlier) {
+				names = append(names, node.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // CountReturnedReplicas returns the number of returned replicas on all nodes.
 func (r *Records) CountReturnedReplicas() (count int) {
 	for _, node := range r.Nodes {

@@ -69,6 +69,7 @@ func (u *Unlocked) ListUsers(request keyapi.ListUsersRequest) (page keyapi.UserP
 		return page, fmt.Errorf("cursor is malformed or limit %d is not 1 to %d: %w",
 			request.Limit, keyapi.MaxBatchUserCount, wire.ErrInvalid)
 	}
+	page.UpgradeChunkCount = u.state.View().UpgradeChunkCount
 	scannedCount := 0
 	firstEntry := position % listingChunkEntryCount
 	for chunkIndex := position / listingChunkEntryCount; chunkIndex < u.state.View().ListingChunkCount; chunkIndex++ {

@@ -9,6 +9,9 @@ type RaiseVersion struct {
 }
 
 func (c *RaiseVersion) apply(tx *transaction) (any, error) {
+	if tx.next.Version < wire.ClusterVersion5 && c.Version >= wire.ClusterVersion5 {
+		tx.editControl().UpgradeChunkCount = new(tx.next.ListingChunkCount)
+	}
 	if c.Version > tx.next.Version {
 		tx.editControl().Version = c.Version
 	}

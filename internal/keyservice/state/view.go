@@ -51,6 +51,8 @@ type Progress struct {
 type Control struct {
 	// Version is the cluster version, or zero until it is first raised.
 	Version wire.ClusterVersion `json:"version,omitempty"`
+	// UpgradeChunkCount is View.ListingChunkCount when Version reached wire.ClusterVersion5, or nil. It is never modified in place.
+	UpgradeChunkCount *uint64 `json:"upgrade_chunk_count,omitempty"`
 	// Incarnation is 1 after genesis and increases with each recovery.
 	Incarnation uint64           `json:"incarnation"`
 	Epoch       uint64           `json:"epoch"`

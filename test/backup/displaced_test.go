@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+// restoreOverDisplacedStores is restoreLostPartitions after the old data directories have replaced those of a restore.
+func (d *dataset) restoreOverDisplacedStores(backup savedBackup) {
+	d.t.Helper()
+	d.runJob("restore", backup.ID, "--all", "--lost-only", "--discard-minority", "--yes")
+}
+
+func TestDisksThatReturnTogetherCostNoWriteSinceTheRestore(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 1)
+	userID, nodes, backup := d.userIDs[0], d.ListNodes(wire.RoleStorage), d.createBackup()
+	d.putObject(userID, "before-the-loss", noteBytes)
+	d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+	d.putObject(userID, "after-the-restore", noteBytes)
+	swapDataDirectories := func(nodes ...*harness.Node) {
+		harness.KillNodes(nodes)
+		for _, node := range nodes {
+			harness.RequireNoError(t, os.Rename(node.DataDirectory, node.DataDirectory+".swapped"))
+			harness.RequireNoError(t, os.Rename(node.DataDirectory+".unmounted", node.DataDirectory))
+			harness.RequireNoError(t, os.Rename(node.DataDirectory+".swapped", node.DataDirectory+".unmounted"))
+		}
+		d.StartNodes(nodes...)
+	}
+	swapDataDirectories(nodes...)
+	d.waitForReturnedNodes(len(nodes))
+	result := d.TryCLI("backup", "restore", backup.ID, "--all", "--lost-only", "--yes")
+	if result.ExitCode != 1 || !strings.Contains(result.Stderr, "only the directories that they used since have the later writes") {
+		t.Fatalf("restore = %+v, expected a refusal that names the displaced directories", result)
+	}
+
+	swapDataDirectories(nodes...)
+	d.waitForReturnedNodes(0)
+	for index, node := range nodes[:2] {
+		harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+		swapDataDirectories(node)
+		d.waitForReturnedNodes(index + 1)
+	}
+	d.recoverAndDiscardReturned()
+}
