@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -103,6 +102,8 @@ type Request struct {
 	waitsForCapacity bool
 	// header is sent with every attempt.
 	header http.Header
+	// seenPosition, unless it is 0, makes the call fail if a conflicting change follows that log position.
+	seenPosition uint64
 	// wasDelivered means that mayTakeEffect holds for one of the attempts so far.
 	wasDelivered bool
 }
@@ -113,7 +114,7 @@ type Request struct {
 // the outcome is unknown. Any other error response is returned as an *Error. If a change
 // may have reached the cluster and got no final answer, the error also wraps ErrOutcomeUnknown.
 // An endpoint with a wrong certificate or clock is skipped, unless all have one.
-// All attempts share one idempotency key, so the cluster applies at most one of them.
+// The cluster applies at most one of the attempts, and none after a later change that it would undo.
 func (c *Client) Call(ctx context.Context, request Request, response any) error {
 	var requestBody []byte
 	if request.Body != nil {
@@ -125,15 +126,14 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 	if request.header == nil {
 		request.header = http.Header{}
 	}
-	// net/http would repeat an AtMostOnce request that has the header.
-	if request.Method != http.MethodGet && !request.AtMostOnce {
-		request.header.Set(adminapi.IdempotencyKeyHeader, cryptorand.Text())
-	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	change := describeChange(request, requestBody)
-	responseBody, err := c.sendWithRetries(ctx, &request, requestBody)
+	change, send := describeChange(request, requestBody), c.sendChange
+	if request.Method == http.MethodGet {
+		send = c.sendWithRetries
+	}
+	responseBody, err := send(ctx, &request, requestBody)
 	if err == nil && response != nil {
 		if err = json.Unmarshal(responseBody, response); err != nil {
 			err = fmt.Errorf("decode response body: %w", err)
@@ -223,6 +223,7 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 	case httpResponse.StatusCode/100 != 2:
 		refusal := decodeError(httpResponse.StatusCode, responseBody)
 		refusal.minSigningTime = httpResponse.Header.Get(adminapi.MinSigningTimeHeader)
+		refusal.position = httpResponse.Header.Get(adminapi.PositionHeader)
 		return nil, refusal
 	}
 	return responseBody, nil

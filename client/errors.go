@@ -49,8 +49,8 @@ type Error struct {
 	Code       string `json:"code" xml:"Code"`
 	Message    string `json:"message" xml:"Message"`
 
-	// minSigningTime is the value of adminapi.MinSigningTimeHeader, or empty.
-	minSigningTime string
+	// minSigningTime and position are the values of adminapi.MinSigningTimeHeader and PositionHeader, or empty.
+	minSigningTime, position string
 }
 
 func (e *Error) Error() string {

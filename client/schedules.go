@@ -8,17 +8,22 @@ import (
 	"net/url"
 )
 
-func (c *Client) postSchedules(ctx context.Context, path string, userIDs []string, buildBody func(batch []string) any) ([]Schedule, error) {
+func (c *Client) postSchedules(ctx context.Context, call Request, userIDs []string, buildBody func(batch []string) any) ([]Schedule, error) {
 	getUserID := func(result Schedule) string { return result.User }
 	return callInBatches(userIDs, MaxBatchUsers, getUserID, func(batch []string) ([]Schedule, error) {
-		response, err := postJSON[SchedulesResponse](ctx, c, path, buildBody(batch))
+		var response SchedulesResponse
+		call.Method, call.Body = http.MethodPost, buildBody(batch)
+		err := c.Call(ctx, call, &response)
+		for index := range response.Users {
+			response.Users[index].Position = response.Position
+		}
 		return response.Users, err
 	})
 }
 
 // GetSchedules returns the schedule of each user in the order of userIDs.
 func (c *Client) GetSchedules(ctx context.Context, userIDs ...string) ([]Schedule, error) {
-	return c.postSchedules(ctx, "schedules", userIDs, func(batch []string) any { return UsersRequest{Users: batch} })
+	return c.postSchedules(ctx, Request{Path: "schedules"}, userIDs, func(batch []string) any { return UsersRequest{Users: batch} })
 }
 
 // CancelErasures drops the requests for request.Users that have not started: all of
@@ -27,7 +32,7 @@ func (c *Client) GetSchedules(ctx context.Context, userIDs ...string) ([]Schedul
 // too late, and ErasureScheduled or ErasureHeld that another key's request remains.
 // After ErrUnavailable the cancellation may be in force; retries are idempotent.
 func (c *Client) CancelErasures(ctx context.Context, request CancellationsRequest) ([]Schedule, error) {
-	return c.postSchedules(ctx, "erasure-cancellations", request.Users, func(batch []string) any {
+	return c.postSchedules(ctx, Request{Path: "erasure-cancellations"}, request.Users, func(batch []string) any {
 		return CancellationsRequest{Users: batch, AccessKey: request.AccessKey, Reference: request.Reference, RequestReference: request.RequestReference}
 	})
 }
@@ -60,14 +65,16 @@ func (c *Client) CancelErasuresOfAllUsers(ctx context.Context, request Cancellat
 // result without IsHeld is that of a user who is unknown or whose erasure started first.
 // After ErrUnavailable the holds may be in force; retries are idempotent.
 func (c *Client) SetHolds(ctx context.Context, request HoldsRequest) ([]Schedule, error) {
-	return c.postSchedules(ctx, "holds", request.Users, func(batch []string) any { return HoldsRequest{Users: batch, Reference: request.Reference} })
+	return c.postSchedules(ctx, Request{Path: "holds"}, request.Users, func(batch []string) any {
+		return HoldsRequest{Users: batch, Reference: request.Reference}
+	})
 }
 
 // ReleaseHolds ends the holds that request selects. A result with IsHeld has another hold. The release of a
 // user's last hold starts the erasure if that is due. The error wraps ErrConflict, and the batch has changed nothing, if
-// request has neither Reference nor All and a user has several holds.
+// request has neither Reference nor All and a user has several holds, or if a selected hold follows request.Position.
 func (c *Client) ReleaseHolds(ctx context.Context, request HoldsRequest) ([]Schedule, error) {
-	return c.postSchedules(ctx, "hold-releases", request.Users, func(batch []string) any {
+	return c.postSchedules(ctx, Request{Path: "hold-releases", seenPosition: request.Position}, request.Users, func(batch []string) any {
 		return HoldsRequest{Users: batch, Reference: request.Reference, All: request.All}
 	})
 }

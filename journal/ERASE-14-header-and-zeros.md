@@ -6,3 +6,11 @@
 - **Second fix:** an independent tester of commands found that the header `konto` above a single ID passed for a user. The rule now also covers a file of two lines, and a header that is repeated. A file such as `halina`, `007` therefore needs `--literal`.
 - **Test:** `TestAmbiguousInputIsRefusedWithItsLine` and `TestMistakenCommandsFailAndChangeNothing`.
 - **Cost:** up to 19 more requests before a command with a numeric file acts.
+
+## All IDs, and more headers
+
+- The check for leading zeros now covers every numeric ID, with four requests at a time. For 100,000 IDs of nine digits, which are 1.1 million lookups, `erase --dry-run` took 7.4 s against 1.2 s with
+  `--literal` (one run on a busy 32-core machine). Checking only the file's greatest width would be cheaper, but misses a wider user.
+- A first line is also refused if it is a column name in another language, or lacks the form that five or more IDs below it share.
+- **Wrong guess:** one number below a word is sign enough. That refused the list `halina1`, `007`.
+- **No fix is possible** for a header that has the form of the IDs and is itself a user: the same bytes are a valid list.

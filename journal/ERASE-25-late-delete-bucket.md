@@ -42,3 +42,20 @@ An independent tester of request ordering found them. The first two were regress
   Cost: that record, and one more lookup if a conflicting record exists. Other hosts with the key get 503 for that user's erasure or release until that time, unless they copy the header.
 - **Remains:** such a client's delayed hold, cancellation or change of a setting or node can still undo its later request. Releases and erasures get no second record, since
   one fast host could then block the holds and cancellations of a plain HTTP client that shares its key. It was not tried for settings and nodes.
+
+## Log positions
+
+Times cannot order an attempt that is delayed before a gateway. A position that the client learned before it sent the attempt can: every later change has a higher one.
+The records of the last change now hold its position too, and `Apply` refuses a request that names an earlier one. The time checks stay, for requests without a position.
+
+| Option | Result |
+|---|---|
+| Read the position before each change | Rejected. It adds a round trip to the key leader to every erasure, and needs a route for each of the two logs. |
+| Name position 0, and take the position from a refusal | Chosen. A change costs one more attempt only within 3 hours of a conflicting one. |
+| Fail on every refusal | Rejected: position 0 also precedes changes from before the call. Only `hold release` fails, with the position of the holds that it has shown. |
+
+A position older than the retained records needs no refusal, because no signature is valid for that long. `hold release` gives up a confirmation after an hour for the same reason.
+A rebuilt controller has lost its records, and refuses every position from before the rebuild.
+
+**Remains:** requests without a position, and so all of S3. The proof above holds for them, so the manual states it as a limit and the case in test/knownissues is gone.
+**Tests:** test/schedules/position_test.go.

@@ -1,15 +1,20 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
+
+// ownListingTimeout bounds how long the listing of its erasures delays the revocation of the caller's own key.
+const ownListingTimeout = time.Second
 
 // revocation is the JSON output of `access-key revoke`.
 type revocation struct {
@@ -28,21 +33,33 @@ lists them; 'shredstore erasure cancel --access-key KEY' cancels them.`,
 		Example: "  shredstore access-key revoke SK4ZJ7QW2M5XKD3TRB6N",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, err := newClient()
+			config, err := loadClientConfig()
+			if err != nil {
+				return err
+			}
+			cluster, err := client.New(config)
 			if err != nil {
 				return err
 			}
 			defer cluster.Close()
 			storedID := wire.GetStoredAccessKeyID(arguments[0])
+			isOwnKey := storedID == wire.GetStoredAccessKeyID(config.AccessKeyID)
+			var erasures []client.Schedule
+			if isOwnKey { // It can list nothing afterwards.
+				ctx, cancel := context.WithTimeout(command.Context(), ownListingTimeout)
+				erasures, err = listErasuresOfKey(ctx, cluster, storedID)
+				cancel()
+			}
 			if err := cluster.RevokeAccessKey(command.Context(), arguments[0]); err != nil {
 				return fmt.Errorf("%w. No revocation cancels the erasures that a key has scheduled", err)
 			}
-			// The listing follows the revocation, so that it neither delays that nor misses a last request.
-			erasures, err := listErasuresOfKey(command, cluster, storedID)
+			if !isOwnKey { // In this order the listing neither delays the revocation nor misses a last request.
+				erasures, err = listErasuresOfKey(command.Context(), cluster, storedID)
+			}
 			if !isJSON {
 				fmt.Fprintln(command.OutOrStdout(), "Revoked", arguments[0])
 			}
-			if err != nil { // A key that has revoked itself can list nothing.
+			if err != nil {
 				fmt.Fprintf(command.ErrOrStderr(), "Any erasures that the key has scheduled will still run, and listing them failed: %v\n", err)
 			} else if len(erasures) > 0 {
 				printErasuresOfKey(command.ErrOrStderr(), erasures)
@@ -61,9 +78,9 @@ lists them; 'shredstore erasure cancel --access-key KEY' cancels them.`,
 }
 
 // listErasuresOfKey returns the users for whom accessKeyID has a waiting request, the earliest first.
-func listErasuresOfKey(command *cobra.Command, cluster *client.Client, accessKeyID string) ([]client.Schedule, error) {
+func listErasuresOfKey(ctx context.Context, cluster *client.Client, accessKeyID string) ([]client.Schedule, error) {
 	erasures := []client.Schedule{}
-	err := cluster.ListScheduledErasures(command.Context(), func(schedules []client.Schedule) error {
+	err := cluster.ListScheduledErasures(ctx, func(schedules []client.Schedule) error {
 		for _, schedule := range schedules {
 			schedule.Requests = slices.DeleteFunc(schedule.Requests, func(request client.ScheduledRequest) bool { return request.AccessKey != accessKeyID })
 			if len(schedule.Requests) > 0 {

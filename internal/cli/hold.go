@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +12,9 @@ import (
 )
 
 func init() { registerCommand(newHoldCommand) }
+
+// maxConfirmationAge is well below wire.RequestRetention, for which the cluster remembers that a hold followed a position.
+const maxConfirmationAge = time.Hour
 
 func newHoldCommand() *cobra.Command {
 	list := newScheduleListCommand(&cobra.Command{
@@ -23,6 +28,8 @@ func newHoldCommand() *cobra.Command {
 type holdOptions struct {
 	scheduleOptions
 	isHeld, isConfirmed, releasesAll bool
+	// seenPosition is the log position of the holds that confirmRelease has read.
+	seenPosition uint64
 }
 
 func newHoldSetCommand() *cobra.Command {
@@ -87,7 +94,7 @@ func (o *holdOptions) run(command *cobra.Command, arguments []string) error {
 	report := &changeReport{hasSucceeded: o.hasSucceeded}
 	err = o.printChange(command, report, len(userIDs) <= maxPrintedUsers, func(visit scheduleVisitor) error {
 		return visitBatches(command, userIDs, func(batch []string) ([]client.Schedule, error) {
-			return changeHolds(command.Context(), client.HoldsRequest{Users: batch, Reference: o.reference, All: o.releasesAll})
+			return changeHolds(command.Context(), client.HoldsRequest{Users: batch, Reference: o.reference, All: o.releasesAll, Position: o.seenPosition})
 		}, visit)
 	})
 	if err != nil {
@@ -142,6 +149,7 @@ func (o *holdOptions) confirmRelease(command *cobra.Command, cluster *client.Cli
 	err := visitBatches(command, userIDs, getSchedules, func(schedules []client.Schedule) error {
 		for index := range schedules {
 			o.previewRelease(&schedules[index], &preview)
+			o.seenPosition = cmp.Or(o.seenPosition, schedules[index].Position)
 		}
 		return nil
 	})
@@ -162,6 +170,11 @@ func (o *holdOptions) confirmRelease(command *cobra.Command, cluster *client.Cli
 	if preview.keptCount > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "%d of the users have another hold, and stay held. The rest of this applies to the others.\n", preview.keptCount)
 	}
-	return confirmAction(command, fmt.Sprintf("Release %s? The versions that the holds kept are deleted, and %d waiting erasures start once due. "+
+	askedAt := time.Now().Round(0) // Unlike the monotonic clock, the wall clock counts a suspension of this host.
+	err = confirmAction(command, fmt.Sprintf("Release %s? The versions that the holds kept are deleted, and %d waiting erasures start once due. "+
 		"This cannot be undone.", summarizeUserIDs(userIDs), preview.requestedCount))
+	if err == nil && time.Since(askedAt) > maxConfirmationAge {
+		err = fmt.Errorf("the question is older than %s, so the holds may differ. Nothing was changed; run the command again", maxConfirmationAge)
+	}
+	return err
 }

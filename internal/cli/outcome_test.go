@@ -32,9 +32,8 @@ func runInterrupted(t *testing.T, commandLine string, responses map[string]strin
 
 func TestUnansweredCommandSaysWhatMayBeInForce(t *testing.T) {
 	reads := map[string]string{
-		"POST user-states":       `{"users": [{"user": "halina", "existed": true}]}`,
-		"POST schedules":         `{"users": [{"user": "halina", "held": true, "held_at": "2027-01-01T00:00:00Z"}]}`,
-		"GET log-positions/keys": `{"position": "7"}`,
+		"POST user-states": `{"users": [{"user": "halina", "existed": true}]}`,
+		"POST schedules":   `{"users": [{"user": "halina", "held": true, "held_at": "2027-01-01T00:00:00Z"}]}`,
 	}
 	for commandLine, expected := range map[string]string{
 		"erase halina --yes":                    "the erasure request",

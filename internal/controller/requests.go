@@ -22,6 +22,9 @@ type commandRequest struct {
 	Outcome requestOutcome `json:"outcome"`
 	// ClusterTimeMillis expires the outcomes of other requests. It is zero if the leader lacks the cluster's time.
 	ClusterTimeMillis int64 `json:"cluster_time_millis,omitempty"`
+	// FirstPosition is the log position of index 0, which each rebuild raises. It and Seen need wire.ClusterVersion5.
+	FirstPosition uint64            `json:"first_position,omitempty"`
+	Seen          wire.SeenPosition `json:"seen,omitzero"`
 }
 
 // requestOutcome is what the state keeps of a request that was applied or refused.
@@ -30,6 +33,19 @@ type requestOutcome struct {
 	Refusal         wire.Refusal `json:"refusal,omitempty"`
 	// Latest is of the requests whose content ID, or one of whose settings, is the outcome's index.
 	Latest wire.RequestTime `json:"latest,omitzero"`
+	// Position is that of the last command that set the setting, or 0 before wire.ClusterVersion5.
+	Position uint64 `json:"position,omitempty"`
+}
+
+// positionsPerKeyIncarnation exceeds every log index.
+const positionsPerKeyIncarnation = 1_000_000_000_000
+
+// getPosition returns the log position of the request's command, or 0 before wire.ClusterVersion5.
+func (r *commandRequest) getPosition(logIndex uint64) uint64 {
+	if r.FirstPosition == 0 {
+		return 0
+	}
+	return r.FirstPosition + logIndex
 }
 
 func (r *commandRequest) getTimeMillis() int64 {
@@ -58,7 +74,7 @@ func (c *command) listSettings() []string {
 // requestOutcomes is indexed by request ID, content ID and setting. Snapshots share it, so it is replaced and never modified.
 type requestOutcomes map[string]requestOutcome
 
-func (o requestOutcomes) withOutcome(request *commandRequest, outcome requestOutcome, appliedSettings []string) requestOutcomes {
+func (o requestOutcomes) withOutcome(request *commandRequest, logIndex uint64, outcome requestOutcome, appliedSettings []string) requestOutcomes {
 	next := make(requestOutcomes, len(o)+1)
 	maps.Copy(next, o)
 	maps.DeleteFunc(next, func(_ string, stored requestOutcome) bool { return stored.ExpiresAtMillis < request.ClusterTimeMillis })
@@ -69,7 +85,9 @@ func (o requestOutcomes) withOutcome(request *commandRequest, outcome requestOut
 		next[request.ContentID] = requestOutcome{ExpiresAtMillis: max(content.ExpiresAtMillis, outcome.ExpiresAtMillis), Latest: content.Latest}
 	}
 	for _, name := range appliedSettings {
-		next[name] = requestOutcome{ExpiresAtMillis: outcome.ExpiresAtMillis, Latest: o[name].Latest.AddRequest(request.Time, request.getTimeMillis())}
+		next[name] = requestOutcome{
+			ExpiresAtMillis: outcome.ExpiresAtMillis, Latest: o[name].Latest.AddRequest(request.Time, request.getTimeMillis()), Position: request.getPosition(logIndex),
+		}
 	}
 	return next
 }
@@ -78,10 +96,24 @@ func (o requestOutcomes) isOutOfOrder(request *commandRequest) bool {
 	return slices.ContainsFunc(request.Settings, func(name string) bool { return request.Time.CheckOrder(o[name].Latest, request.getTimeMillis()) != nil })
 }
 
+// checkPosition refuses a request if one of its settings was set after the position that it has seen.
+// A rebuild has lost those records, so it counts as a change of every setting.
+func (m *machine) checkPosition(request *commandRequest, logIndex uint64) error {
+	var changePosition uint64
+	for _, name := range request.Settings {
+		changePosition = max(changePosition, m.requests[name].Position)
+		if m.topology.IsRebuilt {
+			changePosition = max(changePosition, request.FirstPosition)
+		}
+	}
+	return request.Seen.CheckChange(changePosition, request.getPosition(logIndex))
+}
+
 // applyOnce is applyChange, unless a copy of c.Request came first.
 func (m *machine) applyOnce(logIndex uint64, c *command) (result any) {
 	var appliedSettings []string
 	outcome, isRepeated := m.requests[c.Request.ID]
+	positionErr := m.checkPosition(c.Request, logIndex)
 	switch {
 	case isRepeated:
 		result = outcome.Refusal.Err()
@@ -89,6 +121,8 @@ func (m *machine) applyOnce(logIndex uint64, c *command) (result any) {
 		return wire.ErrSuperseded
 	case m.requests.isOutOfOrder(c.Request):
 		return wire.ErrOutOfOrder
+	case positionErr != nil:
+		outcome.Refusal, result = wire.EncodeRefusal(positionErr), positionErr
 	case c.SwapBucketDefaults != nil && c.SwapBucketDefaults.ExpectedRevision != m.policy.BucketDefaults.Revision:
 		return nil // The gateway repeats the request with the current revision.
 	case len(c.Request.Outcome.Refusal) > 0:
@@ -102,7 +136,7 @@ func (m *machine) applyOnce(logIndex uint64, c *command) (result any) {
 			appliedSettings = c.Request.Settings
 		}
 	}
-	m.requests = m.requests.withOutcome(c.Request, outcome, appliedSettings)
+	m.requests = m.requests.withOutcome(c.Request, logIndex, outcome, appliedSettings)
 	return result
 }
 
@@ -113,6 +147,9 @@ func (l *leader) describeRequest(ctx context.Context, settings ...string) *comma
 		return nil
 	}
 	request := &commandRequest{ID: identity.ID.String(), Time: identity.RequestTime, Settings: settings}
+	if l.getClusterVersion() >= wire.ClusterVersion5 {
+		request.FirstPosition, request.Seen = max(l.config.KeyIncarnation, 1)*positionsPerKeyIncarnation, identity.SeenPosition
+	}
 	if identity.HasContentID() {
 		request.ContentID = identity.ContentID.String()
 	}

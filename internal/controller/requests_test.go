@@ -46,3 +46,26 @@ func TestRebuiltControllerRefusesEarlierRequests(t *testing.T) {
 		t.Fatalf("error = %v, expected ErrStale", err)
 	}
 }
+
+func TestRebuiltControllerRefusesAnEarlierPosition(t *testing.T) {
+	const firstPosition = 2 * positionsPerKeyIncarnation
+	m := &machine{topology: topology.NewState(1)}
+	m.topology.IsRebuilt = true
+	applyChange := func(logIndex, seenPosition uint64) error {
+		change := command{SetPreferredZone: new("")}
+		change.Request = &commandRequest{
+			ID: wire.RequestID{byte(logIndex)}.String(), Settings: change.listSettings(),
+			FirstPosition: firstPosition, Seen: wire.SeenPosition{HasPosition: true, Position: seenPosition},
+		}
+		err, _ := m.applyCommand(logIndex, &change).(error)
+		return err
+	}
+	refusal, isRefused := errors.AsType[*wire.OutdatedPositionError](applyChange(1, positionsPerKeyIncarnation+5000))
+	if !isRefused {
+		t.Fatal("a position from before the rebuild was accepted")
+	}
+	testutil.RequireNoError(t, applyChange(2, refusal.Position))
+	if err := applyChange(3, refusal.Position); !errors.Is(err, wire.ErrConflict) {
+		t.Errorf("error for a position before the last change = %v, expected ErrConflict", err)
+	}
+}

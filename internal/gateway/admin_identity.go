@@ -23,6 +23,9 @@ func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRe
 		ID: deriveRequestID(request), AccessKeyID: request.AccessKey.ID,
 		RequestTime: wire.RequestTime{ReceivedAtMillis: request.ReceivedAt.Add(-clockOffset).UnixMilli(), SignedAtMillis: request.SignedAt.UnixMilli()},
 	}
+	if b.getClusterVersion() >= wire.ClusterVersion5 {
+		identity.SeenPosition = request.SeenPosition
+	}
 	if request.IdempotencyKey == "" {
 		if !createsCredential(request) {
 			identity.ContentID = identity.ID

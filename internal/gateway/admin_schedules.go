@@ -21,7 +21,9 @@ func (b *backend) listScheduleRoutes() []s3api.AdminRoute {
 	newRoute := func(method, path string, permission wire.Permission, handle scheduleHandler, parameters ...string) s3api.AdminRoute {
 		return newAdminRoute(method, path, permission, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
 			page, userIDs, err := handle(ctx, request)
-			response := adminapi.SchedulesResponse{Users: make([]adminapi.Schedule, len(page.Schedules)), Cursor: page.Cursor, IsRepeated: page.IsRepeated}
+			response := adminapi.SchedulesResponse{
+				Users: make([]adminapi.Schedule, len(page.Schedules)), Cursor: page.Cursor, IsRepeated: page.IsRepeated, Position: page.Position,
+			}
 			for index := range page.Schedules {
 				redactReferences(&page.Schedules[index].Schedule, request.AccessKey)
 				if response.Users[index] = page.Schedules[index].Schedule; len(userIDs) > 0 {

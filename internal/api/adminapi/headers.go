@@ -15,3 +15,10 @@ const OutOfOrderCode = "RequestOutOfOrder"
 // MinSigningTimeHeader has a time in Unix seconds. An attempt that copies it from the previous
 // response is ordered as if it was signed no earlier than that. SigV4 requires a signature for its prefix.
 const MinSigningTimeHeader = "x-amz-shredstore-min-signing-time"
+
+// PositionHeader has a log position in decimal. In a request it is one that the client has seen, or 0.
+// In a response with OutdatedPositionCode it is the current one. SigV4 requires a signature for its prefix.
+const PositionHeader = "x-amz-shredstore-position"
+
+// OutdatedPositionCode is the error code of a request that conflicts with a change after its PositionHeader.
+const OutdatedPositionCode = "PositionOutdated"

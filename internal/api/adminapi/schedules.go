@@ -59,6 +59,8 @@ type Schedule struct {
 	// and not that of a retry. CancelledOtherKeys means that one of them was not the caller's.
 	CancelledRequests  []ScheduledRequest `json:"cancelled_requests,omitempty"`
 	CancelledOtherKeys bool               `json:"cancelled_other_keys,omitempty"`
+	// Position is the SchedulesResponse.Position of the response that held this schedule.
+	Position uint64 `json:"-"`
 }
 
 // ListOpenHolds returns the holds that are in force.
@@ -79,6 +81,8 @@ type SchedulesResponse struct {
 	Cursor string `json:"cursor,omitempty"`
 	// IsRepeated answers the retry of a cancellation without users. Users omits those whom the earlier attempt changed.
 	IsRepeated bool `json:"repeated,omitempty"`
+	// Position is the log position that POST schedules has read, for a PositionHeader. It needs cluster version 5.
+	Position uint64 `json:"position,omitempty"`
 }
 
 // HoldsRequest is the body of POST holds and POST hold-releases.
@@ -89,6 +93,9 @@ type HoldsRequest struct {
 	Reference string `json:"reference,omitempty"`
 	// All makes a release end every hold of the users. Reference is then only logged.
 	All bool `json:"all,omitempty"`
+	// Position, unless it is 0, is the Schedule.Position on which a release is based. The release
+	// then fails if it would end a hold that was set later, but within the last 3 hours.
+	Position uint64 `json:"-"`
 }
 
 // CancellationsRequest is the body of POST erasure-cancellations.

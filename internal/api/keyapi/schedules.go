@@ -75,6 +75,8 @@ type SchedulePage struct {
 	Cursor    string     `json:"cursor,omitempty"`
 	// IsRepeated is adminapi.SchedulesResponse.IsRepeated.
 	IsRepeated bool `json:"repeated,omitempty"`
+	// Position is adminapi.SchedulesResponse.Position.
+	Position uint64 `json:"position,omitempty"`
 }
 
 // HeldPage is a page of the users who are or were held.

@@ -115,6 +115,8 @@ func AppendError(buffer []byte, err error) []byte {
 		detail = lostInBackupDetail
 	} else if errors.Is(errorClasses[code], ErrStale) && errors.Is(err, ErrOutOfOrder) {
 		detail = outOfOrderDetail + uint64(max(GetMinSigningTime(err), 0))
+	} else if outdated, ok := errors.AsType[*OutdatedPositionError](err); ok && errors.Is(errorClasses[code], ErrConflict) {
+		detail = outdated.Position
 	}
 	buffer = AppendUvarint(append(buffer, code), detail)
 	return AppendString(buffer, err.Error())
@@ -137,6 +139,8 @@ func (d *Decoder) RemoteError() error {
 		decoded.class = ErrDiskFull
 	case errors.Is(decoded.class, ErrCorrupt) && detail == lostInBackupDetail:
 		decoded.class = ErrLostInBackup
+	case errors.Is(decoded.class, ErrConflict) && detail != 0:
+		decoded.class = &OutdatedPositionError{Position: detail}
 	case errors.Is(decoded.class, ErrStale) && detail >= outOfOrderDetail:
 		decoded.class = &OutOfOrderError{MinSigningTime: int64(detail - outOfOrderDetail)}
 	case errors.Is(decoded.class, ErrStale):

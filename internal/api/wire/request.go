@@ -33,7 +33,15 @@ type RequestIdentity struct {
 	// ContentID is zero unless the client sent no idempotency key. Each of its attempts then has
 	// another ID, and they share only this one.
 	ContentID RequestID
+	// SeenPosition needs ClusterVersion5.
+	SeenPosition
 }
+
+// The flags of an encoded RequestIdentity, each of which announces a field.
+const (
+	identityHasContentID = 1 << iota
+	identityHasPosition
+)
 
 // HasContentID reports whether ContentID is set.
 func (i RequestIdentity) HasContentID() bool { return i.ContentID != RequestID{} }
@@ -41,18 +49,30 @@ func (i RequestIdentity) HasContentID() bool { return i.ContentID != RequestID{}
 // AppendTo appends the encoded identity to buffer.
 func (i RequestIdentity) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(AppendString(append(buffer, i.ID[:]...), i.AccessKeyID), uint64(i.ReceivedAtMillis))
-	if buffer = AppendBool(AppendUvarint(buffer, uint64(i.SignedAtMillis)), i.HasContentID()); !i.HasContentID() {
-		return buffer
+	buffer = append(AppendUvarint(buffer, uint64(i.SignedAtMillis)), 0)
+	flagsIndex := len(buffer) - 1
+	if i.HasContentID() {
+		buffer[flagsIndex] |= identityHasContentID
+		buffer = append(buffer, i.ContentID[:]...)
 	}
-	return append(buffer, i.ContentID[:]...)
+	if i.HasPosition {
+		buffer[flagsIndex] |= identityHasPosition
+		buffer = AppendUvarint(buffer, i.Position)
+	}
+	return buffer
 }
 
 // RequestIdentity decodes the output of RequestIdentity.AppendTo.
 func (d *Decoder) RequestIdentity() (identity RequestIdentity) {
 	d.Fill(identity.ID[:])
 	identity.AccessKeyID, identity.ReceivedAtMillis = d.Text(), int64(d.Uvarint())
-	if identity.SignedAtMillis = int64(d.Uvarint()); d.Bool() {
+	identity.SignedAtMillis = int64(d.Uvarint())
+	flags := d.Flags(identityHasContentID | identityHasPosition)
+	if flags&identityHasContentID != 0 {
 		d.Fill(identity.ContentID[:])
+	}
+	if flags&identityHasPosition != 0 {
+		identity.SeenPosition = SeenPosition{HasPosition: true, Position: d.Uvarint()}
 	}
 	return identity
 }

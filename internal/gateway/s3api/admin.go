@@ -56,6 +56,8 @@ type AdminRequest struct {
 	// SignedAt is by the client's clock. For the presigned URL of an admin route it is the gateway's time.
 	// adminapi.MinSigningTimeHeader can raise it.
 	SignedAt time.Time
+	// SeenPosition is the value of adminapi.PositionHeader.
+	SeenPosition wire.SeenPosition
 	// PollContext ends a few seconds after the server begins to stop, or when the client closes its
 	// connection. A long poll then answers.
 	PollContext context.Context
@@ -160,6 +162,9 @@ func (x *exchange) serveAdmin() error {
 	if request.SignedAt, err = x.getSigningTime(); err != nil {
 		return err
 	}
+	if request.SeenPosition, err = x.getSeenPosition(); err != nil {
+		return err
+	}
 	request.Body, request.ReceivedAt = bytes.Clone(body), x.getArrivalTime()
 	status, response, err := x.runAdminRoute(route, request)
 	if err != nil {
@@ -203,6 +208,15 @@ func (x *exchange) getSigningTime() (time.Time, error) {
 		signedAt = time.Unix(seconds, 0)
 	}
 	return signedAt, nil
+}
+
+func (x *exchange) getSeenPosition() (wire.SeenPosition, error) {
+	text := x.getHeader(adminapi.PositionHeader)
+	position, err := strconv.ParseUint(text, 10, 64)
+	if err != nil && text != "" {
+		return wire.SeenPosition{}, ErrInvalidArgument.WithMessage("The header %s must be 0, or a position from an earlier response.", adminapi.PositionHeader)
+	}
+	return wire.SeenPosition{HasPosition: text != "", Position: position}, nil
 }
 
 func (x *exchange) isLongPoll() bool { return x.hasParameter("wait") }

@@ -128,6 +128,9 @@ func classifyError(err error) *Error {
 	if response, ok := errors.AsType[*Error](err); ok {
 		return response
 	}
+	if outdated, ok := errors.AsType[*wire.OutdatedPositionError](err); ok {
+		return &Error{http.StatusConflict, adminapi.OutdatedPositionCode, outdated.Error()}
+	}
 	if errors.Is(err, wire.ErrOutOfOrder) {
 		return &Error{http.StatusServiceUnavailable, adminapi.OutOfOrderCode, wire.ErrOutOfOrder.Error()}
 	}

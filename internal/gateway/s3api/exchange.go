@@ -200,6 +200,9 @@ func (x *exchange) writeError(err error) {
 	if failure == errInternal {
 		x.handler.logFailure(x.operationName, strings.Clone(x.requestID), err)
 	}
+	if outdated, ok := errors.AsType[*wire.OutdatedPositionError](err); ok {
+		x.response.AddHeader(adminapi.PositionHeader, strconv.FormatUint(outdated.Position, 10))
+	}
 	if failure.Code == adminapi.OutOfOrderCode {
 		x.response.AddHeader(adminapi.MinSigningTimeHeader, strconv.FormatInt(max(wire.GetMinSigningTime(err), x.receivedAt.Unix()), 10))
 	}

@@ -105,6 +105,9 @@ func (l *Leader) GetSchedules(userIDs []string) (page keyapi.SchedulePage, err e
 	if err := keyapi.ValidateUserIDs(userIDs...); err != nil {
 		return page, err
 	}
+	if view := l.State.View(); view.Version >= wire.ClusterVersion5 { // The records are at least as new.
+		page.Position = view.GetPosition()
+	}
 	page.Schedules = make([]keyapi.Schedule, len(userIDs))
 	subjects := l.Unlocked.DeriveSubjects(userIDs)
 	for _, index := range state.OrderBySubject(subjects) {

@@ -30,6 +30,8 @@ type RequestOutcome struct {
 	Refusal         wire.Refusal
 	// Latest is of the requests whose ContentID, or one of whose changes (order.go), is the record's key.
 	Latest wire.RequestTime
+	// Position is that of the last such change at wire.ClusterVersion5 or later, or 0.
+	Position uint64
 }
 
 // outcomeSet holds the records that one ApplyOnce stores.
@@ -37,7 +39,11 @@ type outcomeSet = map[wire.RequestID]RequestOutcome
 
 func (o *RequestOutcome) encode() []byte {
 	buffer := wire.AppendBytes(wire.AppendUvarint(nil, uint64(o.ExpiresAtMillis)), o.Refusal)
-	return wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(o.Latest.SignedAtMillis)), uint64(o.Latest.ReceivedAtMillis))
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(o.Latest.SignedAtMillis)), uint64(o.Latest.ReceivedAtMillis))
+	if o.Position == 0 {
+		return buffer
+	}
+	return wire.AppendUvarint(buffer, o.Position)
 }
 
 // GetRequestOutcome returns the outcome of the request called id, unless it has expired.
@@ -49,6 +55,9 @@ func (s *State) GetRequestOutcome(id wire.RequestID) (outcome RequestOutcome, fo
 	decoder := wire.NewDecoder(value)
 	outcome = RequestOutcome{ExpiresAtMillis: int64(decoder.Uvarint()), Refusal: decoder.Bytes()}
 	outcome.Latest = wire.RequestTime{SignedAtMillis: int64(decoder.Uvarint()), ReceivedAtMillis: int64(decoder.Uvarint())}
+	if decoder.Remaining() > 0 {
+		outcome.Position = decoder.Uvarint()
+	}
 	if decoder.Finish() != nil {
 		return outcome, false, newCorruptRecordError("request outcome", value)
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -105,8 +106,10 @@ func (c *ScheduleChange) encodeChangeIDs(kind changeKind) []wire.RequestID {
 
 // checkOrder fails with wire.ErrOutOfOrder if one of the conflicting changes was requested after c.Request.
 // The error has the latest of their signing times, so that one more attempt suffices for a batch.
+// If the times are in order, it checks the changes against the request's wire.SeenPosition.
 func (c *ApplyOnce) checkOrder(tx *transaction, conflicting []wire.RequestID) (refusal error) {
 	var maxSignedAtMillis int64
+	var maxPosition uint64
 	for _, changeID := range conflicting {
 		for _, id := range []wire.RequestID{changeID, encodeSignerChangeID(changeID, c.Request.AccessKeyID)} {
 			outcome, found, err := tx.GetRequestOutcome(id)
@@ -115,12 +118,13 @@ func (c *ApplyOnce) checkOrder(tx *transaction, conflicting []wire.RequestID) (r
 			} else if !found {
 				break // The record of a signer exists only with that of its change.
 			}
+			maxPosition = max(maxPosition, outcome.Position)
 			if err := c.Request.CheckOrder(outcome.Latest, c.Now.UpcomingMillis); err != nil && outcome.Latest.SignedAtMillis >= maxSignedAtMillis {
 				refusal, maxSignedAtMillis = err, outcome.Latest.SignedAtMillis
 			}
 		}
 	}
-	return refusal
+	return cmp.Or(refusal, c.Request.CheckChange(maxPosition, tx.next.GetPosition()))
 }
 
 // addChangeTimes adds the records of the requested changes to outcomes. A change that had no effect
@@ -132,6 +136,9 @@ func (c *ApplyOnce) addChangeTimes(tx *transaction, requested []wire.RequestID, 
 			return err
 		}
 		outcome.Latest = outcome.Latest.AddRequest(c.Request.RequestTime, c.Now.UpcomingMillis)
+		if tx.next.Version >= wire.ClusterVersion5 {
+			outcome.Position = tx.next.GetPosition()
+		}
 		outcomes[id] = outcome
 		signedAtMillis := time.UnixMilli(c.Request.SignedAtMillis).Truncate(time.Second).UnixMilli()
 		if signedAtMillis <= outcome.Latest.SignedAtMillis || !changeKind(id[0]).preventsErasure() {
