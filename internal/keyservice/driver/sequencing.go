@@ -59,6 +59,8 @@ func (l *sequencerLoop) proposeCreations() bool {
 	if len(batch.requests) == 0 {
 		return false
 	}
+	// A user who signs up once the controller has reported a version must follow state.Control.UpgradeChunkCount.
+	l.reportProblem("raise cluster version", l.raiseVersion())
 	var err error
 	batch.creation, err = l.Unlocked.BuildCreation(batch.userIDs, batch.subjects, l.replica.GetWallTime(), l.sequencer.ListUpdates()...)
 	if err == nil && batch.creation.Command != nil {
