@@ -15,7 +15,9 @@ import (
 func (l *leader) swapBucketDefaults(ctx context.Context, swap placement.BucketDefaultsSwap) (state adminapi.BucketDefaultsState, err error) {
 	l.machine.read(func() { state = l.machine.policy.BucketDefaults })
 	if swap.Next.Revision != "" && swap.ExpectedRevision == state.Revision {
-		swap.Next.RuleHistory = l.postponeNewGeneration(swap.Next.RuleHistory, state.RuleHistory)
+		if l.getClusterVersion() < wire.ClusterVersion5 {
+			swap.Next.RuleHistory = l.postponeNewGeneration(swap.Next.RuleHistory, state.RuleHistory)
+		}
 		_, err = l.propose(ctx, command{SwapBucketDefaults: &swap})
 	}
 	isApplied, _ := l.findOutcome(ctx) // No swap is refused.

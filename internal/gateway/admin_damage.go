@@ -136,17 +136,15 @@ func (b *backend) findDamagedObjects(ctx context.Context, userID string, storage
 	return objects, nil
 }
 
-// dropExpiredDamage returns the user's damaged records without the expired ones, which no client can miss.
+// dropExpiredDamage expires the user's due records, which no client can miss, and returns the damaged ones that remain.
 func (r *userRequest) dropExpiredDamage(damaged []storageapi.Record) ([]storageapi.Record, error) {
 	if !slices.ContainsFunc(damaged, func(stored storageapi.Record) bool { return stored.Expiry != storageapi.Expiry{} }) {
 		return damaged, nil
 	}
-	expiredKeys, err := r.reclaimExpiredRecords()
-	if err != nil && !errors.Is(err, wire.ErrCorrupt) {
+	if err := r.expireDueRecords(); err != nil && !errors.Is(err, wire.ErrCorrupt) {
 		return nil, err
 	}
-	damaged, err = r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID()})
-	return slices.DeleteFunc(damaged, func(stored storageapi.Record) bool { return expiredKeys[string(stored.Key)] }), err
+	return r.storage.FindDamaged(r.ctx, storageapi.Scan{User: r.keyHandle.StorageID()})
 }
 
 func (r *userRequest) describeDamage(userID string, stored storageapi.Record, isRetained bool) adminapi.DamagedObject {

@@ -72,7 +72,8 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 		return nil, s3api.ErrInvalidArgument.WithMessage("The after parameter is not hexadecimal.")
 	}
 	if len(after) == 0 {
-		if _, err := r.reclaimExpiredRecords(); err != nil {
+		// A due version must not be listed as live, nor be left out of the held ones.
+		if err := r.expireDueRecords(); err != nil {
 			return nil, err
 		}
 	}
@@ -113,7 +114,7 @@ func (r *userRequest) describeHeldRecords(records []storageapi.Record, isLive, o
 		if err != nil {
 			return nil, cmp.Or(err, checks.Wait())
 		}
-		// A delete marker, also an implicit one, has no content, and the parts of an upload are no object yet.
+		// A delete marker and a dropped value have no content, and the parts of an upload are no object yet.
 		if version.DeleteMarker || version.expiry.HasNoValue || !version.isVersion() {
 			continue
 		}

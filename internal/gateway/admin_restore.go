@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -18,9 +17,6 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
-
-// restoredUsersSweepTimeout leaves most of adminTimeout to the submission itself.
-const restoredUsersSweepTimeout = adminTimeout / 3
 
 // buildSubmission replaces the user IDs and the prefix of a restore with storage IDs and
 // object IDs, because the controller logs the submission.
@@ -58,7 +54,7 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 		return nil, err
 	}
 	if !request.Overwrite && !request.LostOnly && !request.FromReturned {
-		submission.HasUnsweptUsers = !b.sweepRestoredUsers(ctx, userIDs, request.DryRun) && b.getClusterVersion() >= wire.ClusterVersion4
+		submission.HasUnsweptUsers = !b.expireHiddenVersions(ctx, userIDs, request.DryRun) && b.getClusterVersion() >= wire.ClusterVersion4
 	}
 	if request.DryRun {
 		return submission, nil
@@ -67,25 +63,6 @@ func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.Admin
 		return nil, err
 	}
 	return submission, b.scheduleRestoreSweep(ctx)
-}
-
-// sweepRestoredUsers stores the times that a running sweep has left to reads, for userIDs or for all users if there are none,
-// since an import cannot evaluate rules. It reports whether the stored times of those users are now those that reads apply.
-func (b *backend) sweepRestoredUsers(ctx context.Context, userIDs []string, isDryRun bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, restoredUsersSweepTimeout)
-	defer cancel()
-	switch _, err := b.storage.FetchDefaultRuleHistory(ctx, time.Now()); {
-	case err != nil:
-		return false
-	case b.config.Placement.GetBucketDefaults().Sweep == adminapi.LifecycleSweep{}:
-		return true
-	case isDryRun:
-		return false
-	case len(userIDs) > 0:
-		return b.sweepUsers(ctx, userIDs, b.storeEffectiveExpiries) == nil
-	}
-	page, err := b.keyService.ListUsers(ctx, "", sweepPageUserCount)
-	return err == nil && page.NextCursor == "" && b.sweepUsers(ctx, listUserIDs(page.Users), b.storeEffectiveExpiries) == nil
 }
 
 // findRestoredUsers returns the storage IDs of those of userIDs who are not erased.

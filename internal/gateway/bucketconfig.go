@@ -14,6 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/expiry"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
@@ -26,97 +27,113 @@ type bucketConfig struct {
 	// export.MigrationProgress, and is in the JSON only of configs that precede that type.
 	MigrationRun string `json:"migration_run,omitempty"`
 	ruleChange
+	// FrozenGenerationCount is the legacy.History.FrozenCount of ruleHistory.
+	FrozenGenerationCount int `json:"frozen_generation_count,omitempty"`
 	// SettingTimes has the times of the latest change of each s3api.SettingChange.Setting.
 	SettingTimes map[string]wire.RequestTime `json:"setting_times,omitempty"`
-	// ruleHistory is stored beside the ciphertext, and policy is derived when the config is opened.
+	// ruleHistory is stored beside the ciphertext, and cachedFlags are derived when the config is opened.
 	ruleHistory storageapi.RuleHistory
-	policy      bucketPolicy
+	cachedFlags cachedBucketFlags
 	// stored is the value that the config was loaded from. It has no settings if the user has no config.
 	stored export.ConfigValue
 	// isProgressUpdate makes commitConfig keep the stored settings, and write only the export.MigrationProgress.
 	isProgressUpdate bool
 }
 
-// bucketPolicy is the part of a bucketConfig that every write needs. It is cached
+// cachedBucketFlags is the part of a bucketConfig that every write needs. It is cached
 // beside the user key and may be out of date: storage refuses a commit whose
 // configRevision is not current.
-type bucketPolicy struct {
+type cachedBucketFlags struct {
 	configRevision storageapi.Revision
-	flags          uint64
+	bits           uint64
 }
 
-// The flags of a bucketPolicy.
+// The bits of cachedBucketFlags.
 const (
-	policyVersioningEnabled = 1 << iota
-	policyVersioningSuspended
-	// policyHasLifecycle means that the config has lifecycle rules or a history of them.
-	policyHasLifecycle
-	policyClosed
-	policyMigrating
-	// policyApplyingRules stands for ruleChange.IsApplyingRules.
-	policyApplyingRules
+	flagVersioningEnabled = 1 << iota
+	flagVersioningSuspended
+	flagHasOwnRules
+	// flagHasRuleHistory means that the bucket's generation is not zero.
+	flagHasRuleHistory
+	flagClosed
+	flagMigrating
+	// flagApplyingRules stands for ruleChange.IsApplyingRules.
+	flagApplyingRules
 
-	policyFlagCount = iota
+	bucketFlagCount = iota
 )
 
 func getVersioningFlag(status s3api.VersioningStatus) uint64 {
 	switch status {
 	case s3api.VersioningEnabled:
-		return policyVersioningEnabled
+		return flagVersioningEnabled
 	case s3api.VersioningSuspended:
-		return policyVersioningSuspended
+		return flagVersioningSuspended
 	}
 	return 0
 }
 
-func newBucketPolicy(revision storageapi.Revision, config *bucketConfig) bucketPolicy {
-	policy := bucketPolicy{configRevision: revision, flags: getVersioningFlag(config.Versioning)}
+func newBucketFlags(revision storageapi.Revision, config *bucketConfig) cachedBucketFlags {
+	bucketFlags := cachedBucketFlags{configRevision: revision, bits: getVersioningFlag(config.Versioning)}
 	if config.IsApplyingRules {
-		policy.flags |= policyApplyingRules
+		bucketFlags.bits |= flagApplyingRules
 	}
-	if len(config.Lifecycle) > 0 || len(config.ruleHistory) > 0 {
-		policy.flags |= policyHasLifecycle
+	if len(config.Lifecycle) > 0 {
+		bucketFlags.bits |= flagHasOwnRules
+	}
+	if len(config.ruleHistory) > 0 {
+		bucketFlags.bits |= flagHasRuleHistory
 	}
 	if config.isClosed() {
-		policy.flags |= policyClosed
+		bucketFlags.bits |= flagClosed
 	}
 	if config.isMigrating() {
-		policy.flags |= policyMigrating
+		bucketFlags.bits |= flagMigrating
 	}
-	return policy
+	return bucketFlags
 }
 
-func (p bucketPolicy) hasFlag(mask uint64) bool { return p.flags&mask != 0 }
+func (f cachedBucketFlags) hasFlag(mask uint64) bool { return f.bits&mask != 0 }
 
 // isVersioned reports whether versioning has ever been enabled.
-func (p bucketPolicy) isVersioned() bool {
-	return p.hasFlag(policyVersioningEnabled | policyVersioningSuspended)
+func (f cachedBucketFlags) isVersioned() bool {
+	return f.hasFlag(flagVersioningEnabled | flagVersioningSuspended)
 }
 
-// getPolicy returns the cached policy. Without one it assumes that the user has
+func (f cachedBucketFlags) getVersioning() expiry.Versioning {
+	switch {
+	case f.hasFlag(flagVersioningEnabled):
+		return expiry.VersioningEnabled
+	case f.hasFlag(flagVersioningSuspended):
+		return expiry.VersioningSuspended
+	}
+	return expiry.VersioningOff
+}
+
+// getBucketFlags returns the cached flags. Without them it assumes that the user has
 // no config record.
-func (r *userRequest) getPolicy() bucketPolicy {
+func (r *userRequest) getBucketFlags() cachedBucketFlags {
 	hint := r.keyHandle.GetHint()
 	if hint == 0 && r.config.Settings.Versioning {
-		hint = policyVersioningEnabled
+		hint = flagVersioningEnabled
 	}
-	return bucketPolicy{configRevision: hint >> policyFlagCount, flags: hint & (1<<policyFlagCount - 1)}
+	return cachedBucketFlags{configRevision: hint >> bucketFlagCount, bits: hint & (1<<bucketFlagCount - 1)}
 }
 
-func (r *userRequest) cachePolicy(policy bucketPolicy) {
-	r.keyHandle.SetHint(policy.configRevision<<policyFlagCount | policy.flags)
+func (r *userRequest) cacheBucketFlags(bucketFlags cachedBucketFlags) {
+	r.keyHandle.SetHint(bucketFlags.configRevision<<bucketFlagCount | bucketFlags.bits)
 }
 
-// getWritePolicy is getPolicy for a bucket that must accept writes.
-func (r *userRequest) getWritePolicy() (bucketPolicy, error) {
+// getFlagsForWrite is getBucketFlags for a bucket that must accept writes.
+func (r *userRequest) getFlagsForWrite() (cachedBucketFlags, error) {
 	if err := r.checkWritable(); err != nil {
-		return bucketPolicy{}, err
+		return cachedBucketFlags{}, err
 	}
-	policy := r.getPolicy()
-	return policy, r.guardMigration(policy)
+	bucketFlags := r.getBucketFlags()
+	return bucketFlags, r.guardMigration(bucketFlags)
 }
 
-// loadConfig reads the user's configuration and caches its policy.
+// loadConfig reads the user's configuration and caches its flags.
 func (r *userRequest) loadConfig() (*bucketConfig, error) {
 	stored, err := r.storage.GetConfig(r.ctx, r.keyHandle.StorageID())
 	if err != nil {
@@ -125,7 +142,7 @@ func (r *userRequest) loadConfig() (*bucketConfig, error) {
 	return r.decryptConfig(stored)
 }
 
-// decryptConfig decrypts stored in place and caches its policy.
+// decryptConfig decrypts stored in place and caches its flags.
 func (r *userRequest) decryptConfig(stored storageapi.UserConfig) (*bucketConfig, error) {
 	config := new(bucketConfig)
 	if r.config.Settings.Versioning {
@@ -134,8 +151,8 @@ func (r *userRequest) decryptConfig(stored storageapi.UserConfig) (*bucketConfig
 	if err := r.keyHandle.UseKey(func(userKey keymem.UserKey) error { return decodeConfig(userKey, stored, config) }); err != nil {
 		return nil, err
 	}
-	config.policy = newBucketPolicy(stored.Revision, config)
-	r.cachePolicy(config.policy)
+	config.cachedFlags = newBucketFlags(stored.Revision, config)
+	r.cacheBucketFlags(config.cachedFlags)
 	return config, nil
 }
 
@@ -193,7 +210,7 @@ func (r *userRequest) transactConfig(commit storageapi.Commit, update func(*buck
 
 // commitConfig completes commit so that it replaces the revision that config was loaded from.
 func (r *userRequest) commitConfig(config *bucketConfig, commit storageapi.Commit) error {
-	commit.User, commit.ConfigRevision = r.keyHandle.StorageID(), config.policy.configRevision
+	commit.User, commit.ConfigRevision = r.keyHandle.StorageID(), config.cachedFlags.configRevision
 	if config.isProgressUpdate {
 		config.stored.AddProgress(&commit, config.getMigrationProgress())
 	} else if err := r.addEncryptedConfig(&commit, *config); err != nil {
@@ -201,7 +218,7 @@ func (r *userRequest) commitConfig(config *bucketConfig, commit storageapi.Commi
 	}
 	revision, err := r.storage.Commit(r.ctx, &commit)
 	if err == nil {
-		r.cachePolicy(newBucketPolicy(revision, config))
+		r.cacheBucketFlags(newBucketFlags(revision, config))
 	}
 	return err
 }
@@ -234,8 +251,13 @@ func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, change 
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {
 		r.settleClock()
 		clockOffset, _ := r.storage.GetClockOffset(b.clock.Now()) // It is zero after an error.
-		if _, err := r.loadOpenConfig(); err != nil {
+		current, err := r.loadOpenConfig()
+		if err != nil {
 			return err
+		}
+		next := current.BucketConfig
+		if change.Update(&next); changesExpiry(current.BucketConfig, next) {
+			r.expireBeforeRuleChange()
 		}
 		return r.transactConfig(storageapi.Commit{}, func(config *bucketConfig) error {
 			previous := config.BucketConfig
@@ -272,7 +294,7 @@ func (c *bucketConfig) applySettingChange(change s3api.SettingChange, now time.T
 	return nil
 }
 
-// changesExpiry reports whether a change of a config supersedes the stored expiry times. Versioning decides
+// changesExpiry reports whether a change of a config voids the stored hints. Versioning decides
 // whether an expiration deletes a version, also by a default rule that this gateway does not know yet.
 func changesExpiry(previous, next s3api.BucketConfig) bool {
 	return !reflect.DeepEqual(previous.Lifecycle, next.Lifecycle) || previous.Versioning != next.Versioning

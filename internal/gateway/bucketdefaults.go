@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/expiry/legacy"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -23,12 +24,23 @@ import (
 // cannot reach the key nodes to hear of the change loses its lease.
 const defaultsPropagationTime = keyapi.LeaseDuration + 10*time.Second
 
+var errDefaultsUnconfirmed = &s3api.Error{
+	Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
+	Message: "The change is in force, but a partition has not confirmed it, and may still expire objects by the previous rules. Repeat the request.",
+}
+
 // parsedDefaults caches the rules of one state of the watcher.
 type parsedDefaults struct {
 	source *adminapi.BucketDefaultsState
 	s3api.BucketDefaults
-	history  storageapi.RuleHistory
-	replaced replacedSettings
+	history legacy.History
+}
+
+func (d *parsedDefaults) getGeneration() int64 { return d.history.Generations.GetGeneration() }
+
+// areApplied reports whether a sweep has followed the last change of the lifecycle rules.
+func (d *parsedDefaults) areApplied() bool {
+	return d.source.Sweep == adminapi.LifecycleSweep{} || d.source.AppliedRuleHistory == d.source.RuleHistory
 }
 
 func (b *backend) GetBucketDefaults() *s3api.BucketDefaults {
@@ -45,14 +57,14 @@ func (b *backend) getParsedDefaults() *parsedDefaults {
 }
 
 func (b *backend) parseStoredDefaults(state *adminapi.BucketDefaultsState) *parsedDefaults {
-	history, historyErr := storageapi.ParseRuleHistory(state.RuleHistory)
+	generations, historyErr := storageapi.ParseRuleHistory(state.RuleHistory)
 	defaults, err := s3api.ParseBucketDefaults(describeDefaults(state).Document)
-	var replaced replacedSettings
-	if err := cmp.Or(historyErr, err, json.Unmarshal([]byte(cmp.Or(state.ReplacedRules, "null")), &replaced)); err != nil {
+	history := legacy.History{Generations: generations, FrozenCount: state.FrozenGenerationCount}
+	if err := cmp.Or(historyErr, err, json.Unmarshal([]byte(cmp.Or(state.ReplacedRules, "null")), &history.Replaced)); err != nil {
 		b.config.Logger.Error("ignoring bucket defaults that this release cannot parse", "error", err)
 		defaults = s3api.BucketDefaults{}
 	}
-	return &parsedDefaults{source: state, BucketDefaults: defaults, history: history, replaced: replaced}
+	return &parsedDefaults{source: state, BucketDefaults: defaults, history: history}
 }
 
 // addDefaults returns the configuration in effect for a bucket that has stored config.
@@ -113,10 +125,7 @@ func (b *backend) handleSetDefaults(ctx context.Context, request *s3api.AdminReq
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	for isSwapped := false; err == nil && !isSwapped; {
 		if previous := b.parseStoredDefaults(&state); !reflect.DeepEqual(previous.Lifecycle, defaults.Lifecycle) {
-			if err := previous.replaced.checkCapacity(previous.history, previous.Lifecycle, defaults.Lifecycle); err != nil {
-				return 0, nil, err
-			}
-			if err := b.startDefaultsGeneration(&state, previous); err != nil {
+			if err := b.startDefaultsGeneration(&state, previous, defaults.Lifecycle); err != nil {
 				return 0, nil, err
 			}
 		} else {
@@ -124,6 +133,12 @@ func (b *backend) handleSetDefaults(ctx context.Context, request *s3api.AdminReq
 		}
 		state.Document = string(document)
 		state, isSwapped, err = b.swapDefaults(ctx, state)
+	}
+	if err == nil && state.IsStoppingRules {
+		if err := b.broadcastDefaults(ctx, &state); err != nil {
+			b.config.Logger.Warn("a partition has not confirmed the change of the default lifecycle rules", "error", err)
+			return 0, nil, errDefaultsUnconfirmed
+		}
 	}
 	return http.StatusOK, describeDefaults(&state), err
 }

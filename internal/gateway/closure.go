@@ -65,16 +65,16 @@ func (b *backend) getClusterVersion() wire.ClusterVersion {
 }
 
 // checkWritable returns nil if the bucket is open, or if it reopens it. It performs no I/O
-// unless the cached policy has a closure.
+// unless the cached flags show a closure.
 func (r *userRequest) checkWritable() error {
-	if !r.getPolicy().hasFlag(policyClosed) {
+	if !r.getBucketFlags().hasFlag(flagClosed) {
 		return nil
 	}
 	config, err := r.loadConfig()
 	if err == nil && config.isClosed() {
 		err = r.removeEndedClosures(config.Closures)
 	}
-	if err == nil && r.getPolicy().hasFlag(policyClosed) {
+	if err == nil && r.getBucketFlags().hasFlag(flagClosed) {
 		return errBucketClosing
 	}
 	return err
@@ -117,7 +117,7 @@ func (r *userRequest) removeEndedClosures(closures []uint64) error {
 // findAbandonedClosure returns the last of closures that has timed out, or zero.
 func (r *userRequest) findAbandonedClosure(closures []uint64) (abandoned uint64) {
 	for _, closure := range closures {
-		if r.getTime().Sub(time.UnixMicro(int64(closure))).Abs() > closureTimeout {
+		if r.estimateClusterTime().Sub(time.UnixMicro(int64(closure))).Abs() > closureTimeout {
 			abandoned = closure
 		}
 	}
@@ -128,14 +128,14 @@ func (r *userRequest) findAbandonedClosure(closures []uint64) (abandoned uint64)
 // exists until its DeleteBucket has taken the second step. A read leaves the config as it is,
 // because a restore keeps the objects of a user who has written.
 func (r *userRequest) checkExists(configRevision storageapi.Revision) (err error) {
-	if configRevision != r.getPolicy().configRevision {
+	if configRevision != r.getBucketFlags().configRevision {
 		_, err = r.loadConfig()
 	}
 	if errors.Is(err, wire.ErrLostInBackup) && configRevision == 0 {
 		// Intact objects stay readable. Storage refuses the reads and commits that depend on the lost settings.
 		_, err = r.decryptConfig(storageapi.UserConfig{})
 	}
-	if err == nil && r.getPolicy().hasFlag(policyClosed) {
+	if err == nil && r.getBucketFlags().hasFlag(flagClosed) {
 		_, err = r.fetchCancelledClosure()
 	}
 	return err
@@ -147,7 +147,7 @@ func (r *userRequest) loadOpenConfig() (*bucketConfig, error) {
 	if err != nil {
 		return nil, err
 	}
-	return config, r.checkExists(r.getPolicy().configRevision)
+	return config, r.checkExists(r.getBucketFlags().configRevision)
 }
 
 func (b *backend) DeleteBucket(ctx context.Context, bucket string, request *s3api.AdminRequest) error {
@@ -200,12 +200,12 @@ func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
 	if _, err := r.loadOpenConfig(); err != nil {
 		return 0, err
 	}
-	if err := r.deleteExpiredRecords(); err != nil {
+	if err := r.requireNoVersions(); err != nil {
 		return 0, err
 	}
 	addClosure := func(config *bucketConfig) {
 		// The clock keeps the numbers ascending if a restore brings back an older config.
-		closure = max(config.LastClosure+1, uint64(r.getTime().UnixMicro()))
+		closure = max(config.LastClosure+1, uint64(r.estimateClusterTime().UnixMicro()))
 		config.bucketClosures = bucketClosures{Closures: append(config.Closures, closure), LastClosure: closure}
 	}
 	if err := r.updateConfig(addClosure, storageapi.Condition{Prefix: true}); !errors.Is(err, storageapi.ErrConditionFailed) {
@@ -213,13 +213,13 @@ func (r *userRequest) closeEmptyBucket() (closure uint64, err error) {
 	}
 	// No condition tells versions from uploads, so the bucket is checked again once it refuses writes.
 	// The check before that spares the writers of a bucket that has just got a version.
-	if err = r.deleteExpiredRecords(); err == nil {
+	if err = r.requireNoVersions(); err == nil {
 		err = r.updateConfig(addClosure)
 	}
 	if err != nil {
 		return 0, err
 	}
-	if err := r.deleteExpiredRecords(); err != nil {
+	if err := r.requireNoVersions(); err != nil {
 		return 0, cmp.Or(r.removeClosure(closure), err)
 	}
 	return closure, nil
@@ -239,7 +239,7 @@ func (r *userRequest) abortAllUploads(closure uint64) error {
 	}
 	for scan := (storageapi.Scan{User: r.keyHandle.StorageID(), Limit: maxDeletedRecordsPerCommit}); ; {
 		page, err := r.storage.Scan(r.ctx, scan)
-		commit := storageapi.Commit{User: scan.User, ConfigRevision: config.policy.configRevision}
+		commit := storageapi.Commit{User: scan.User, ConfigRevision: config.cachedFlags.configRevision}
 		for index := range page.Records {
 			if isUploadRecord(&page.Records[index]) {
 				addConditionalMutation(&commit, storageapi.OperationDelete, &page.Records[index])

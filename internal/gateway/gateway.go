@@ -109,7 +109,6 @@ func Run(ctx context.Context, config Config) error {
 	defer endSweep()
 	leaseHolder.Go(func() { b.sweepLifecycleDefaults(sweepContext) })
 	leaseHolder.Go(func() { b.finishRuleChanges(sweepContext) })
-	leaseHolder.Go(func() { b.storage.MonitorDefaultRules(sweepContext) })
 
 	return s3api.Serve(ctx, config.Listener, s3api.Config{
 		Backend:            b,

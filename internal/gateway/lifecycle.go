@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -12,15 +10,18 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/expiry"
+	"github.com/harbornote/shredstore/internal/expiry/legacy"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
-	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
-// The current rules of a bucket decide expiry:
-//  1. A write stores the times that the rules give, and the generation of those rules.
-//  2. After a change of the rules, a read evaluates again each time that had not passed before it.
-//  3. Storage nodes do not act on such a time until rescheduleBucket has stored that result.
+// A version exists until a log entry deletes it. Rules and clocks decide only when that entry is proposed:
+//  1. A request that finds a due version commits its expiry, and then reads again (lifecycle_expire.go).
+//  2. The partition refuses that commit if the record, the bucket's config or the defaults have changed.
+//  3. A write stores a hint, by which storage nodes expire what nobody reads, and listings avoid reading tags.
+//  4. A change of the rules voids the hints, and a pass stores new ones (lifecycle_pass.go).
+//
+// Outdated rules or a slow clock can therefore delay an expiry, but cannot cause or undo one.
 
 // maxCachedRuleCount bounds the memory of one slot of the rule cache.
 const maxCachedRuleCount = 8
@@ -30,52 +31,82 @@ const maxCachedRuleCount = 8
 type ruleCache [1 << 16]atomic.Pointer[bucketRules]
 
 type bucketRules struct {
-	user     wire.StorageID
-	policy   bucketPolicy
-	rules    []s3api.LifecycleRule
-	history  storageapi.RuleHistory
-	replaced replacedSettings
+	user        wire.StorageID
+	bucketFlags cachedBucketFlags
+	lifecycle   []expiry.Rule
+	history     legacy.History
 }
 
-// loadExpiryRules returns rules at least as new as the cached policy. If they are newer than
-// the policy of the request's transaction, storage refuses the commit.
-func (r *userRequest) loadExpiryRules() (expiryRules, error) {
-	// The key lease can precede the first placement update, which carries the defaults.
+// expiryRules are the rules in effect for one bucket.
+type expiryRules struct {
+	expiry.Rules
+	// configRevision is that of the config from which the rules came.
+	configRevision storageapi.Revision
+	// areApplied means that a pass has followed the last change, so a version without a hint does not expire.
+	areApplied bool
+	legacy     legacy.State
+}
+
+// loadDefaults waits for the first placement update, which carries the defaults, and which the key lease can precede.
+func (r *userRequest) loadDefaults() (*parsedDefaults, error) {
 	if r.config.Placement.GetMap().Version == (placement.Version{}) {
 		if _, err := r.storage.FetchDefaultRuleHistory(r.ctx, time.Time{}); err != nil {
+			return nil, err
+		}
+	}
+	return r.getParsedDefaults(), nil
+}
+
+// loadExpiryRules returns rules at least as new as the cached flags. If they are newer than
+// the flags of the request's transaction, storage refuses the commit.
+func (r *userRequest) loadExpiryRules() (expiryRules, error) {
+	defaults, err := r.loadDefaults()
+	if err != nil {
+		return expiryRules{}, err
+	}
+	own := &bucketRules{bucketFlags: r.getBucketFlags()}
+	if own.bucketFlags.hasFlag(flagHasOwnRules | flagHasRuleHistory) {
+		if own, err = r.loadBucketRules(own.bucketFlags); err != nil {
 			return expiryRules{}, err
 		}
 	}
-	defaults := r.getParsedDefaults()
-	rules := expiryRules{rules: defaults.Lifecycle, source: storageapi.SourceDefaultRules, policy: r.getPolicy(), defaults: &r.config}
-	rules.histories.Defaults, rules.defaultRules, rules.replacedDefaults = defaults.history, defaults.Lifecycle, defaults.replaced
-	if !rules.policy.hasFlag(policyHasLifecycle) {
-		return rules, nil
+	isApplying := own.bucketFlags.hasFlag(flagApplyingRules)
+	rules := expiryRules{
+		Rules: expiry.Rules{
+			Lifecycle: own.lifecycle, Versioning: own.bucketFlags.getVersioning(), NoncurrentDays: r.config.Settings.NoncurrentVersionDays,
+			Source: storageapi.SourceBucketRules, BucketGeneration: own.history.Generations.GetGeneration(),
+		},
+		configRevision: own.bucketFlags.configRevision, areApplied: !isApplying,
+		legacy: legacy.State{Bucket: own.history, Defaults: defaults.history, DefaultRules: defaults.Lifecycle, IsApplyingRules: isApplying},
 	}
-	user := r.keyHandle.StorageID()
-	slot := &r.rules[binary.BigEndian.Uint16(user[:])]
-	own := slot.Load()
-	if own == nil || own.user != user || own.policy != rules.policy {
-		config, err := r.loadConfig()
-		if err != nil {
-			return expiryRules{}, err
-		}
-		own = &bucketRules{user, config.policy, config.Lifecycle, config.ruleHistory, config.ReplacedSettings}
-		if len(own.rules) <= maxCachedRuleCount && !own.replaced.hasRules() {
-			slot.Store(own)
-		}
-	}
-	r.resumeRuleChange(own)
-	rules.policy, rules.histories.Bucket, rules.replacedOwn = own.policy, own.history, own.replaced
-	if len(own.rules) > 0 {
-		rules.rules, rules.source = own.rules, storageapi.SourceBucketRules
+	if len(own.lifecycle) == 0 {
+		rules.Lifecycle, rules.Source, rules.DefaultsGeneration = defaults.Lifecycle, storageapi.SourceDefaultRules, defaults.getGeneration()
+		rules.areApplied = rules.areApplied && defaults.areApplied()
 	}
 	return rules, nil
 }
 
+func (r *userRequest) loadBucketRules(bucketFlags cachedBucketFlags) (*bucketRules, error) {
+	user := r.keyHandle.StorageID()
+	slot := &r.rules[binary.BigEndian.Uint16(user[:])]
+	own := slot.Load()
+	if own == nil || own.user != user || own.bucketFlags != bucketFlags {
+		config, err := r.loadConfig()
+		if err != nil {
+			return nil, err
+		}
+		own = &bucketRules{user, config.cachedFlags, config.Lifecycle, config.getRuleHistory()}
+		if len(own.lifecycle) <= maxCachedRuleCount && !own.history.Replaced.HasRules() {
+			slot.Store(own)
+		}
+	}
+	r.resumeRuleChange(own)
+	return own, nil
+}
+
 // loadRulesAsOf is loadExpiryRules for a read that saw the config at configRevision.
 func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryRules, error) {
-	if configRevision != r.getPolicy().configRevision {
+	if configRevision != r.getBucketFlags().configRevision {
 		if _, err := r.loadConfig(); err != nil {
 			return expiryRules{}, err
 		}
@@ -83,217 +114,82 @@ func (r *userRequest) loadRulesAsOf(configRevision storageapi.Revision) (expiryR
 	return r.loadExpiryRules()
 }
 
-// readWithMatchingRules calls read, which returns the config revision that storage had with its records. It repeats the call
-// if read has cached a newer policy, which may report the rules as applied although those records lack their times.
-// A repeated read stands if only other settings changed during it.
-func (r *userRequest) readWithMatchingRules(read func() (storageapi.Revision, error)) error {
-	type ruleState struct {
-		isKnown, isApplying bool
-		generation          int64
+// mayExpire reports whether a record that was read completely needs an evaluation. It performs no I/O.
+func (r *userRequest) mayExpire(stored *record) bool {
+	switch bucketFlags := r.getBucketFlags(); {
+	case stored.expiry != storageapi.Expiry{} || bucketFlags.hasFlag(flagApplyingRules):
+		return true
+	case bucketFlags.hasFlag(flagHasOwnRules):
+		return stored.DeleteMarker // Before wire.ClusterVersion5 a marker may have had no hint.
 	}
-	var previous ruleState
-	for {
-		revision, err := read()
-		if policy := r.getPolicy(); err != nil || !policy.hasFlag(policyHasLifecycle) || policy.configRevision <= revision {
-			return err
-		}
-		rules, err := r.loadExpiryRules()
-		current := ruleState{true, rules.policy.hasFlag(policyApplyingRules), rules.histories.Bucket.GetGeneration()}
-		if err != nil || current == previous {
-			return err
-		}
-		previous = current
-	}
+	return expiry.IsSelected(r.getParsedDefaults().Lifecycle, &stored.Record)
 }
 
-// resolveRecord replaces the stored expiry of a record with the one in effect. The cached
-// policy must be as new as the record. The request's transaction must commit before the record's next time.
-func (r *userRequest) resolveRecord(stored *record) error {
-	if stored.expiry == (storageapi.Expiry{}) && !r.getPolicy().hasFlag(policyApplyingRules) {
+// evaluateRecord returns the schedule of a record. It needs the tags only if needsTags says so.
+func (r *userRequest) evaluateRecord(rules *expiryRules, stored *record) expiry.Schedule {
+	schedule := rules.Evaluate(&stored.Record, stored.key.Kind, &stored.expiry)
+	if stored.isVersion() && rules.legacy.AppliesTo(&stored.expiry) {
+		return rules.legacy.AdjustSchedule(schedule, rules.Rules, stored.Record, stored.key.Kind, stored.expiry, r.estimateClusterTime().Unix())
+	}
+	return schedule
+}
+
+// evaluateSummary is evaluateRecord for a record of which only the summary has been read.
+func (r *userRequest) evaluateSummary(rules *expiryRules, stored *record) (_ expiry.Schedule, needsTags bool) {
+	isLegacy := rules.legacy.AppliesTo(&stored.expiry)
+	switch {
+	case !stored.isVersion() || stored.DeleteMarker || stored.expiry.HasNoValue:
+	case stored.expiry == storageapi.Expiry{} && rules.areApplied:
+		return expiry.Schedule{}, false
+	case rules.DependsOnTags(&stored.Summary) || isLegacy && rules.legacy.DependsOnTags(rules.Rules, stored.Summary):
+		schedule, isKnown := rules.FindStoredSchedule(&stored.Summary, &stored.expiry)
+		return schedule, !isKnown
+	}
+	return r.evaluateRecord(rules, stored), false
+}
+
+// scheduleRecord sets the hint of a version that the request's transaction will write.
+func (r *userRequest) scheduleRecord(version *record) error {
+	version.expiry, version.expiration = storageapi.Expiry{NotBefore: version.expiry.NotBefore}, s3api.Expiration{}
+	version.hasSummaryExpiration = false
+	defaults, err := r.loadDefaults()
+	if err != nil {
+		return err
+	}
+	hasNoncurrentPeriod := version.key.Kind == envelope.KindNoncurrent && r.config.Settings.NoncurrentVersionDays > 0
+	isAffected := hasNoncurrentPeriod || version.expiry.NotBefore != 0 || r.getBucketFlags().hasFlag(flagHasOwnRules|flagApplyingRules)
+	if !isAffected && !expiry.IsSelected(defaults.Lifecycle, &version.Record) {
 		return nil
 	}
-	if stored.isVersion() {
-		if err := r.storage.CheckDefaultRules(r.ctx); err != nil {
-			return err
-		}
-	}
-	r.settleClock()
 	rules, err := r.loadExpiryRules()
 	if err != nil {
 		return err
 	}
-	now := r.getTime().Unix()
-	rules.resolveExpiry(stored, now)
-	if stored.lastPassedAt = stored.findLastPassed(now); stored.lastPassedAt != 0 {
-		_, generation := rules.getGenerations()
-		if err = r.checkExpiryTime(now); err == nil {
-			err = r.confirmDefaultsAt(generation, stored.lastPassedAt)
-		}
-	}
-	if errors.Is(err, errDefaultsChanged) {
-		stored.expiry = stored.storedExpiry
-		return r.resolveRecord(stored)
-	}
-	r.transaction.limitDeadline(storageapi.FindNextTime(now, stored.expiry.At, stored.expiry.MarkerAt, stored.expiry.ValueAt))
-	stored.resolvedAt, stored.isExpired = now, storageapi.HasPassed(stored.expiry.At, now)
-	_, stored.ruleID = rules.getCurrentExpiry(&stored.Record)
-	return err
-}
-
-// decryptScannedRecord is openRecord for a record without its value. It decrypts the Meta of
-// stored in place, which the caller must zero. It is safe for concurrent use.
-func (r *userRequest) decryptScannedRecord(stored *storageapi.Record) (opened record, err error) {
-	opened.revision, opened.attributes = stored.Revision, stored.Attributes
-	if opened.key, err = envelope.ParseRecordKey(stored.Key); err == nil {
-		opened.Summary, err = r.decryptSummary(stored)
-	}
-	opened.setStoredExpiry(stored.Expiry)
-	return opened, err
-}
-
-// resolveScannedRecord is decryptScannedRecord followed by resolveRecord. It reads the tags
-// of the record only if a rule needs them, and reports each such read as progress on ctx.
-func (r *userRequest) resolveScannedRecord(ctx context.Context, rules expiryRules, stored *storageapi.Record) (record, error) {
-	opened, err := r.decryptScannedRecord(stored)
-	if err != nil || opened.expiry == (storageapi.Expiry{}) && !rules.evaluatesAllVersions() {
-		return opened, err
-	}
-	now := r.getTime().Unix()
-	if rules.needsEvaluation(&opened.expiry, now) && rules.dependsOnTags(&opened.Summary) {
-		current, err := r.storage.Get(ctx, r.keyHandle.StorageID(), stored.Key)
-		defer clear(current.Record.Meta)
-		defer clear(current.Record.Value)
-		opened.isOutdated = !current.Found || current.Record.Revision != stored.Revision
-		if err == nil && len(current.Record.Value) > 0 {
-			err = r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
-				complete, err := envelope.DecryptRecord(userKey, stored.Key, current.Record.Meta, current.Record.Value)
-				opened.Tags = complete.Tags
-				return err
-			})
-		}
-		if err != nil {
-			return record{}, err
-		}
-		progress.Report(ctx)
-	}
-	rules.resolveExpiry(&opened, now)
-	if opened.UploadID != (envelope.ID{}) {
-		_, opened.ruleID = rules.getCurrentExpiry(&opened.Record) // A repeated completion reports it.
-	}
-	opened.Tags, opened.isExpired = nil, storageapi.HasPassed(opened.expiry.At, now)
-	return opened, nil
-}
-
-// setStoredExpiry sets the expiry of a record that was just decrypted. Below
-// wire.ClusterVersion3 the time of an implicit marker is in the summary.
-func (r *record) setStoredExpiry(stored storageapi.Expiry) {
-	if legacy := r.Expiration; legacy != nil && legacy.KeepsVersion && stored.Source == storageapi.SourceUnknown {
-		stored.MarkerAt, stored.ValueAt = legacy.At, stored.At
-	}
-	r.expiry, r.storedExpiry = stored, stored
-	r.hasSummaryExpiration, r.Expiration = r.Expiration != nil, nil
-}
-
-// convertExpiryForStorage returns what a put of the record stores outside and inside its summary.
-func (r *record) convertExpiryForStorage(storesGenerations bool) (storageapi.Expiry, *envelope.Expiration) {
-	switch expiry := r.expiry; {
-	case storesGenerations && (expiry.HasTimes() || expiry.NotBefore != 0 || r.needsGeneration):
-		return expiry, nil
-	case !expiry.HasTimes():
-		return storageapi.Expiry{}, nil
-	case expiry.MarkerAt == 0:
-		return storageapi.Expiry{At: expiry.At}, r.describeLegacyExpiration(expiry.At, false)
-	default:
-		return storageapi.Expiry{At: expiry.ValueAt}, r.describeLegacyExpiration(expiry.MarkerAt, expiry.ValueAt != expiry.MarkerAt)
-	}
-}
-
-func (r *record) describeLegacyExpiration(expiresAt int64, keepsVersion bool) *envelope.Expiration {
-	if r.key.Kind != envelope.KindCurrent || r.DeleteMarker {
-		return nil
-	}
-	return &envelope.Expiration{At: expiresAt, RuleID: r.ruleID, KeepsVersion: keepsVersion}
-}
-
-// scheduleRecord sets the expiry of a version that the request's transaction will write.
-// For a current version, demoted is the one that it replaces, if any.
-func (r *userRequest) scheduleRecord(version, demoted *record) error {
-	rules, err := r.loadExpiryRules()
-	if err != nil {
-		return err
-	}
-	if len(rules.rules) > 0 || version.key.Kind == envelope.KindNoncurrent && r.config.Settings.NoncurrentVersionDays > 0 {
-		r.settleClock()
+	if len(rules.Lifecycle) > 0 || hasNoncurrentPeriod {
 		if err := r.checkCreationTime(); err != nil {
 			return err
 		}
 	}
-	now := r.getTime()
-	if r.storage.TracksChanges() {
-		version.expiry.ChangedAtMillis = now.UnixMilli()
-	}
-	rules.evaluateVersion(version, 0, now.Unix())
-	if version.expiry.HasTimes() {
-		if err := r.confirmImmediateExpiry(rules, version); err != nil {
-			return err
-		}
-		_, version.ruleID = rules.getCurrentExpiry(&version.Record)
-	}
-	return r.scheduleMarker(rules, version, demoted)
-}
-
-// confirmImmediateExpiry precedes the commit of a new expiry. If a time of it has passed already,
-// a change of the defaults within the same second would not supersede it.
-func (r *userRequest) confirmImmediateExpiry(rules expiryRules, version *record) error {
-	if version.findLastPassed(r.getTime().Unix()) == 0 {
-		return nil
-	}
-	_, generation := rules.getGenerations()
-	return r.confirmDefaults(generation, time.Now())
-}
-
-func (r *record) findLastPassed(now int64) int64 {
-	return findLastPassed(now, r.expiry.At, r.expiry.MarkerAt, r.expiry.ValueAt)
-}
-
-// scheduleMarker sets the Expiry.At of a record that is or becomes a current delete marker. The
-// marker stays for as long as any older version does, which would otherwise be the newest.
-func (r *userRequest) scheduleMarker(rules expiryRules, version, demoted *record) error {
-	if !version.hasMarker() {
-		return nil
-	}
-	expiry := &version.expiry
-	expiry.At = rules.getEarliestMarkerExpiry(version)
-	if demoted != nil && expiry.At != 0 {
-		expiry.At = postponeTime(demoted.expiry.At, expiry.At)
-	}
-	if expiry.At == 0 {
-		return nil
-	}
-	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: getNoncurrentKey(version.key.Object, envelope.ID{}).AppendPrefix(nil)}) {
-		if err != nil {
-			return err
-		}
-		olderExpiresAt := stored.Expiry.At
-		if rules.needsEvaluation(&stored.Expiry, r.getTime().Unix()) {
-			older, err := r.resolveScannedRecord(r.ctx, rules, stored)
-			clear(stored.Meta)
-			if err != nil {
-				return err
-			}
-			olderExpiresAt = older.expiry.At
-		}
-		if expiry.At = postponeTime(olderExpiresAt, expiry.At); expiry.At == 0 {
-			break
-		}
-	}
+	version.expiry.ChangedAtMillis = r.estimateClusterTime().UnixMilli()
+	schedule := rules.Evaluate(&version.Record, version.key.Kind, &version.expiry)
+	version.expiry, version.expiration = r.getStoredHint(&rules, version, &schedule), describeExpiration(version, &schedule)
 	return nil
 }
 
-func describeExpiration(version *record) s3api.Expiration {
-	expiresAt := cmp.Or(version.expiry.MarkerAt, version.expiry.At)
+// getStoredHint returns what storage keeps of schedule. That is nothing for most versions that never expire.
+func (r *userRequest) getStoredHint(rules *expiryRules, version *record, schedule *expiry.Schedule) storageapi.Expiry {
+	// Only a hint exempts a version from the time in its summary, and from the replaced rules of its bucket.
+	hasLegacyTimes := version.hasSummaryExpiration || rules.legacy.Bucket.Replaced.HasRules()
+	if !schedule.HasTimes() && schedule.NotBefore == 0 && !hasLegacyTimes {
+		return storageapi.Expiry{}
+	}
+	return legacy.ConvertHint(schedule.Expiry, r.getClusterVersion())
+}
+
+func describeExpiration(version *record, schedule *expiry.Schedule) s3api.Expiration {
+	expiresAt := cmp.Or(schedule.MarkerAt, schedule.At)
 	if expiresAt == 0 || version.key.Kind != envelope.KindCurrent || version.DeleteMarker {
 		return s3api.Expiration{}
 	}
-	return s3api.Expiration{Date: time.Unix(expiresAt, 0), RuleID: version.ruleID}
+	return s3api.Expiration{Date: time.Unix(expiresAt, 0), RuleID: schedule.RuleID}
 }

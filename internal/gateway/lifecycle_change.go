@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/expiry/legacy"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -16,29 +16,33 @@ const ruleChangeTimeout = 30 * time.Second
 
 // ruleChange is the part of a bucketConfig that records unfinished work.
 type ruleChange struct {
-	// IsApplyingRules means that some records may lack the times of the current generation.
-	IsApplyingRules  bool             `json:"is_applying_rules,omitempty"`
-	ReplacedSettings replacedSettings `json:"replaced_settings,omitempty"`
+	// IsApplyingRules means that some records may lack the hints of the current generation.
+	IsApplyingRules  bool                    `json:"is_applying_rules,omitempty"`
+	ReplacedSettings legacy.ReplacedSettings `json:"replaced_settings,omitempty"`
+}
+
+func (c *bucketConfig) getRuleHistory() legacy.History {
+	return legacy.History{Generations: c.ruleHistory, Replaced: c.ReplacedSettings, FrozenCount: c.FrozenGenerationCount}
 }
 
 // startBucketGeneration records in config that the expiry settings of previous end now.
 func (r *userRequest) startBucketGeneration(config *bucketConfig, previous s3api.BucketConfig) error {
-	r.settleClock()
-	if err := r.checkExpiryTime(r.getTime().Unix()); err != nil {
-		return err
+	history, version := config.getRuleHistory(), r.getClusterVersion()
+	if !history.CanChange(previous.Lifecycle, config.Lifecycle, version) {
+		return s3api.ErrTooManyRuleChanges
 	}
-	if err := config.ReplacedSettings.checkCapacity(config.ruleHistory, previous.Lifecycle, config.Lifecycle); err != nil {
+	// A generation from a clock that is ahead would let times of earlier releases stand that have not passed.
+	if _, err := r.storage.GetClockOffset(r.clock.Now()); err != nil {
 		return err
-	}
-	config.ruleHistory = config.ruleHistory.AddGeneration(r.getTime())
-	if r.getClusterVersion() < wire.ClusterVersion4 {
-		return nil
 	}
 	// Every record has the times of own rules that were applied. That is never certain of the defaults.
+	var unapplied *legacy.Settings
 	if config.IsApplyingRules || len(previous.Lifecycle) == 0 {
-		config.ReplacedSettings = config.ReplacedSettings.addPrevious(config.ruleHistory, expirySettings{previous.Versioning, previous.Lifecycle})
+		unapplied = &legacy.Settings{Versioning: string(previous.Versioning), Lifecycle: previous.Lifecycle}
 	}
-	config.IsApplyingRules = true
+	history = history.AddGeneration(r.estimateClusterTime(), unapplied, version)
+	config.ruleHistory, config.FrozenGenerationCount = history.Generations, history.FrozenCount
+	config.ruleChange = ruleChange{IsApplyingRules: true, ReplacedSettings: history.Replaced}
 	return nil
 }
 
@@ -47,10 +51,7 @@ func (b *backend) ApplyLifecycle(ctx context.Context, bucket string, beginLargeS
 	return b.finishRuleChange(exemptFromRestrictions(ctx), bucket, beginLargeScan)
 }
 
-// admitBackgroundScan reserves no memory, because its callers bound their concurrency.
-func admitBackgroundScan() bool { return true }
-
-// finishRuleChange stores the times of the bucket's current generation, and then records that.
+// finishRuleChange expires what is due, stores the hints of the bucket's current generation, and then records that.
 func (b *backend) finishRuleChange(ctx context.Context, bucket string, beginLargeScan func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, fullScanTimeout)
 	defer cancel()
@@ -60,7 +61,7 @@ func (b *backend) finishRuleChange(ctx context.Context, bucket string, beginLarg
 			return err
 		}
 		generation := config.ruleHistory.GetGeneration()
-		err = b.rescheduleBucket(ctx, bucket, beginLargeScan)
+		err = b.runPass(ctx, bucket, scopeHints, beginLargeScan)
 		for err == nil && config.IsApplyingRules && config.ruleHistory.GetGeneration() == generation {
 			config.ruleChange = ruleChange{}
 			err = r.commitConfig(config, storageapi.Commit{IsInternal: true})
@@ -74,7 +75,8 @@ func (b *backend) finishRuleChange(ctx context.Context, bucket string, beginLarg
 
 // resumeRuleChange passes the bucket to finishRuleChanges if its change is overdue. If that is busy, a later request does.
 func (r *userRequest) resumeRuleChange(own *bucketRules) {
-	if own.policy.hasFlag(policyApplyingRules) && r.getTime().Sub(time.UnixMilli(own.history.GetGeneration())).Abs() > ruleChangeTimeout {
+	changedAt := time.UnixMilli(own.history.Generations.GetGeneration())
+	if own.bucketFlags.hasFlag(flagApplyingRules) && r.estimateClusterTime().Sub(changedAt).Abs() > ruleChangeTimeout {
 		select {
 		case r.unfinishedBuckets <- r.bucket:
 		default:

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/listing"
 )
 
 const (
@@ -23,14 +23,36 @@ type clockStep struct {
 	noticedAt time.Time
 }
 
-// getTime returns the time by which versions expire and rules change: the cluster time, within clockTolerance.
-// If that is unknown or over wire.MaxClockOffset behind, it returns the local time, which checkExpiryTime refuses.
-func (b *backend) getTime() time.Time {
+// getExpiryTime returns the Unix time with which dueAt is compared: the lower bound of the cluster time, so that no
+// minority of clocks can expire a version early. It fetches that again if only the local clock has reached dueAt, since
+// the last reading may precede a step of all clocks. It then fails if the cluster time is unknown or far behind the local one.
+func (r *userRequest) getExpiryTime(dueAt int64) (int64, error) {
+	if dueAt <= storageapi.DueAtOnce {
+		return storageapi.DueAtOnce, nil
+	}
+	interval, _ := r.storage.GetClusterInterval() // After an error, no time has passed by it.
+	if storageapi.HasPassed(dueAt, interval.Earliest.Unix()) || r.clock.Now().Unix() < dueAt {
+		return interval.Earliest.Unix(), nil
+	}
+	r.refreshClusterTime()
+	interval, err := r.storage.GetClusterInterval()
+	if lead := r.clock.Now().Sub(interval.Latest); err == nil && lead > wire.MaxClockOffset {
+		err = fmt.Errorf("%w: %w", wire.CheckClockOffset(lead), wire.ErrUnavailable)
+	}
+	return interval.Earliest.Unix(), err
+}
+
+// refreshClusterTime waits briefly for a new reading. After a failure the last one applies.
+func (r *userRequest) refreshClusterTime() {
+	ctx, cancel := context.WithTimeout(r.ctx, clockTolerance)
+	defer cancel()
+	_, _ = r.storage.FetchDefaultRuleHistory(ctx, time.Now()) // The update that carries the history also reports the time.
+}
+
+// estimateClusterTime returns the cluster time or, if that is unknown, the local time. No deletion may depend on it.
+func (b *backend) estimateClusterTime() time.Time {
 	now := b.clock.Now()
 	offset, _ := b.storage.GetClockOffset(now) // It is zero after an error.
-	if offset.Abs() <= clockTolerance || offset > wire.MaxClockOffset {
-		return now
-	}
 	return now.Add(-offset)
 }
 
@@ -53,67 +75,24 @@ func (r *userRequest) settleClock() {
 		r.lastClockStep.Store(step)
 	}
 	if offset.Abs() > clockTolerance && now.Sub(step.noticedAt) < clockSettlingTime {
-		ctx, cancel := context.WithTimeout(r.ctx, clockTolerance)
-		defer cancel()
-		_, _ = r.storage.FetchDefaultRuleHistory(ctx, now) // After a failure the last reading applies.
+		r.refreshClusterTime()
 	}
-}
-
-// checkExpiryTime returns wire.ErrUnavailable if now, in Unix seconds, is more than
-// wire.MaxClockOffset ahead of the cluster time, because live versions would count as expired.
-func (r *userRequest) checkExpiryTime(now int64) error {
-	return r.checkClockOffset(now, func(offset time.Duration) bool { return offset <= wire.MaxClockOffset })
 }
 
 // checkCreationTime returns wire.ErrUnavailable if the cluster time is unknown, or the local
-// clock is more than wire.MaxClockOffset behind it.
+// clock is more than wire.MaxClockOffset behind it, because an age could then count from too early a time.
 func (r *userRequest) checkCreationTime() error {
-	return r.checkClockOffset(r.clock.Now().Unix(), func(offset time.Duration) bool { return offset >= -wire.MaxClockOffset })
-}
-
-func (r *userRequest) checkClockOffset(now int64, isAcceptable func(time.Duration) bool) error {
-	if offset, err := r.storage.GetClockOffset(time.Unix(now, 0)); err == nil && isAcceptable(offset) {
+	r.settleClock()
+	if offset, err := r.storage.GetClockOffset(r.clock.Now()); err == nil && offset >= -wire.MaxClockOffset {
 		return nil
 	}
-	// The key nodes' clocks may have stepped too. The update that carries the history also reports their time.
+	// The key nodes' clocks may have stepped too.
 	if _, err := r.storage.FetchDefaultRuleHistory(r.ctx, time.Now()); err != nil {
 		return fmt.Errorf("read the cluster time: %w: %w", err, wire.ErrUnavailable)
 	}
-	offset, err := r.storage.GetClockOffset(time.Unix(now, 0))
-	if err != nil || isAcceptable(offset) {
+	offset, err := r.storage.GetClockOffset(r.clock.Now())
+	if err != nil || offset >= -wire.MaxClockOffset {
 		return err
 	}
 	return fmt.Errorf("%w: %w", wire.CheckClockOffset(offset), wire.ErrUnavailable)
-}
-
-// getListingTime returns the Unix time at which a listing hides expired entries. A clock that
-// is ahead is an error only for uploads, and for a bucket that has or had lifecycle rules.
-func (r *userRequest) getListingTime(view listing.View) (int64, error) {
-	r.settleClock()
-	now := r.getTime().Unix()
-	offset, err := r.storage.GetClockOffset(time.Unix(now, 0))
-	if err == nil && offset <= wire.MaxClockOffset {
-		return now, nil
-	}
-	if _, err := r.loadConfig(); err != nil {
-		return 0, err
-	}
-	rules, err := r.loadExpiryRules()
-	if err != nil {
-		return 0, err
-	}
-	hasHadRules := len(rules.rules) > 0 || len(rules.histories.Bucket) > 0 || len(rules.histories.Defaults) > 0
-	if hasHadRules || view == listing.ViewUploads {
-		return now, r.checkExpiryTime(now)
-	}
-	return r.limitToClusterTime(now), nil
-}
-
-// limitToClusterTime returns the earlier of now and the cluster time, or 0 if that is unknown.
-func (r *userRequest) limitToClusterTime(now int64) int64 {
-	offset, err := r.storage.GetClockOffset(time.Unix(now, 0))
-	if err != nil {
-		return 0
-	}
-	return now - int64(max(offset, 0)/time.Second)
 }

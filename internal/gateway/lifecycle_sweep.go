@@ -30,14 +30,17 @@ const (
 	restoreSweepDelay = export.RestoreGracePeriod - 2*24*time.Hour
 )
 
-// sweepLifecycleDefaults reschedules the objects of all users after a change of the default rules
+// sweepLifecycleDefaults runs a bucketPass for each user after a change of the default rules
 // or a restore. One gateway at a time does so, and records its progress in the controller.
 func (b *backend) sweepLifecycleDefaults(ctx context.Context) {
 	for wait.Sleep(ctx, sweepPollInterval) == nil {
 		state := *b.config.Placement.GetBucketDefaults()
 		isIdle := state.Sweep == adminapi.LifecycleSweep{}
-		if now := b.getTime().Unix(); isIdle && !takeRestoreSweep(&state, now) && !b.takeUpgradeSweep(&state) || now < state.Sweep.ClaimedUntil {
+		if now := b.estimateClusterTime().Unix(); isIdle && !takeRestoreSweep(&state, now) && !b.takeUpgradeSweep(&state) || now < state.Sweep.ClaimedUntil {
 			continue
+		}
+		if isIdle && b.getClusterVersion() >= wire.ClusterVersion5 {
+			state.AppliedRuleHistory = state.RuleHistory
 		}
 		if err := b.runSweepPass(ctx, state); err != nil && ctx.Err() == nil {
 			b.config.Logger.Warn("applying the default lifecycle rules failed; retrying", "error", err)
@@ -46,15 +49,15 @@ func (b *backend) sweepLifecycleDefaults(ctx context.Context) {
 	}
 }
 
-// scheduleRestoreSweep makes a sweep due before the objects of a restore that begins now may first expire. Only a
-// stored time stands in a backup and after a change of the rules. Restores within that time share two sweeps.
+// scheduleRestoreSweep makes a sweep due before the objects of a restore that begins now may first expire, since
+// storage nodes free only what has a hint. Restores within that time share two sweeps.
 func (b *backend) scheduleRestoreSweep(ctx context.Context) error {
 	if !b.storage.StoresRuleGenerations() {
 		return nil
 	}
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	for isSwapped := false; err == nil && !isSwapped; {
-		state.LastRestoreSweepAt = b.getTime().Add(restoreSweepDelay).Unix()
+		state.LastRestoreSweepAt = b.estimateClusterTime().Add(restoreSweepDelay).Unix()
 		state.RestoreSweepAt = cmp.Or(state.RestoreSweepAt, state.LastRestoreSweepAt)
 		b.endSweepClaim(&state.Sweep)
 		state, isSwapped, err = b.swapDefaults(ctx, state)
@@ -65,7 +68,7 @@ func (b *backend) scheduleRestoreSweep(ctx context.Context) error {
 // endSweepClaim lets any gateway continue, because a new revision stops the one that has the claim.
 func (b *backend) endSweepClaim(sweep *adminapi.LifecycleSweep) {
 	if sweep.ClaimedUntil != 0 {
-		sweep.ClaimedUntil = b.getTime().Unix()
+		sweep.ClaimedUntil = b.estimateClusterTime().Unix()
 	}
 }
 
@@ -81,16 +84,6 @@ func takeRestoreSweep(state *adminapi.BucketDefaultsState, now int64) bool {
 	return true
 }
 
-// takeUpgradeSweep reports whether the sweep for the times of releases before 0.4.0 is due, and then records
-// it in state. Such a time deletes an expired version together with its marker, even above an older version.
-func (b *backend) takeUpgradeSweep(state *adminapi.BucketDefaultsState) bool {
-	if state.HasUpgradeSweep || b.config.Settings.InitialVersion >= wire.ClusterVersion3 || b.getClusterVersion() < wire.ClusterVersion4 {
-		return false
-	}
-	state.HasUpgradeSweep = true
-	return true
-}
-
 // runSweepPass claims the sweep, and continues it to the last user or until the defaults change.
 func (b *backend) runSweepPass(ctx context.Context, state adminapi.BucketDefaultsState) error {
 	if err := b.config.Placement.CheckClock(); err != nil {
@@ -99,8 +92,14 @@ func (b *backend) runSweepPass(ctx context.Context, state adminapi.BucketDefault
 	if b.isRestartDue(&state.Sweep) {
 		state.Sweep = adminapi.LifecycleSweep{}
 	}
-	state.Sweep.ClaimedUntil = b.getTime().Add(sweepClaimDuration).Unix()
+	state.Sweep.ClaimedUntil = b.estimateClusterTime().Add(sweepClaimDuration).Unix()
 	state, isOwner, err := b.swapDefaults(ctx, state)
+	// A partition that has the generation needs no controller for its first expiry. Without it, later changes repeat the broadcast.
+	hasGeneration := state.RuleHistory != "" && b.getClusterVersion() >= wire.ClusterVersion5
+	if isOwner && hasGeneration && b.broadcastDefaults(ctx, &state) == nil && state.IsStoppingRules {
+		state.IsStoppingRules = false
+		state, isOwner, err = b.swapDefaults(ctx, state)
+	}
 	for isPassComplete := false; isOwner && !isPassComplete; {
 		started, next := state, state
 		if isPassComplete, err = b.sweepPage(ctx, &next.Sweep); err != nil {
@@ -120,7 +119,7 @@ func (b *backend) runSweepPass(ctx context.Context, state adminapi.BucketDefault
 }
 
 func (b *backend) isRestartDue(sweep *adminapi.LifecycleSweep) bool {
-	return sweep.RestartAt != 0 && b.getTime().Unix() >= sweep.RestartAt
+	return sweep.RestartAt != 0 && b.estimateClusterTime().Unix() >= sweep.RestartAt
 }
 
 // sweepPage processes the users after the cursor, and advances sweep.
@@ -129,12 +128,12 @@ func (b *backend) sweepPage(ctx context.Context, sweep *adminapi.LifecycleSweep)
 	if err != nil {
 		return false, err
 	}
-	// An unavailable partition must not keep old rules in force for all later users.
+	// An unavailable partition must not delay all later users.
 	if err := b.sweepUsers(ctx, listUserIDs(page.Users), b.finishRuleChange); err != nil {
 		b.config.Logger.Warn("applying the default lifecycle rules failed for a user; the sweep will be repeated", "error", err)
 		sweep.HasFailures = true
 	}
-	claimedUntil := b.getTime().Add(sweepClaimDuration).Unix()
+	claimedUntil := b.estimateClusterTime().Add(sweepClaimDuration).Unix()
 	if page.NextCursor != "" && !b.isRestartDue(sweep) {
 		sweep.Cursor, sweep.ClaimedUntil = page.NextCursor, claimedUntil
 		return false, ctx.Err()
@@ -151,11 +150,11 @@ func listUserIDs(users []keyapi.ListedUser) []string {
 	return mapSlice(users, func(user keyapi.ListedUser) string { return user.ID })
 }
 
-// bucketPass is backend.finishRuleChange or backend.storeEffectiveExpiries.
-type bucketPass func(ctx context.Context, bucket string, beginLargeScan func() bool) error
+// userSweep has the signature of backend.finishRuleChange.
+type userSweep func(ctx context.Context, bucket string, beginLargeScan func() bool) error
 
 // sweepUsers continues after a failure, and returns the first.
-func (b *backend) sweepUsers(ctx context.Context, userIDs []string, runPass bucketPass) error {
+func (b *backend) sweepUsers(ctx context.Context, userIDs []string, runPass userSweep) error {
 	var workers errgroup.Group
 	workers.SetLimit(sweepConcurrency)
 	for _, userID := range userIDs {
@@ -164,7 +163,7 @@ func (b *backend) sweepUsers(ctx context.Context, userIDs []string, runPass buck
 	return workers.Wait()
 }
 
-func (b *backend) sweepUser(ctx context.Context, userID string, runPass bucketPass) error {
+func (b *backend) sweepUser(ctx context.Context, userID string, runPass userSweep) error {
 	if err := b.config.Placement.CheckClock(); err != nil {
 		return err
 	}

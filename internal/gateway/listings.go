@@ -6,11 +6,25 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/sys/progress"
+)
+
+const (
+	listingExpiryWorkerCount = 64
+	// A listing expires entries in rounds, of which maxSmallRoundCount may expire fewer than minLargeRoundCount.
+	// An object can take one round for its versions, one for its marker, and one after a conflict.
+	maxSmallRoundCount = 4
+	minLargeRoundCount = 256
 )
 
 var (
@@ -87,7 +101,7 @@ func listView[Entry any](
 	})
 }
 
-// listPage sets query.Now and query.GetTime.
+// listPage sets query.Now. It expires the due entries that the page would hold, and then lists again.
 func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.Page, error) {
 	var index *listing.Index
 	err := r.keyHandle.UseKey(func(keymem.UserKey) error {
@@ -98,55 +112,69 @@ func (r *userRequest) listPage(view listing.View, query listing.Query) (listing.
 		return listing.Page{}, err
 	}
 	source := &listingSource{request: r, view: view}
-	query.GetTime = func() (int64, error) { return r.getListingTime(view) }
-	if query.Now, err = query.GetTime(); err != nil {
-		return listing.Page{}, err
-	}
-	if view != listing.ViewVersions {
-		return r.listIndexPage(index, source, query)
-	}
-	return r.listVersionPage(index, source, query)
-}
-
-// listIndexPage is index.List, repeated if outdated defaults have expired an entry.
-func (r *userRequest) listIndexPage(index *listing.Index, source *listingSource, query listing.Query) (listing.Page, error) {
-	if err := r.storage.CheckDefaultRules(r.ctx); err != nil {
-		return listing.Page{}, err
-	}
-	for {
+	query.Now = r.getWriteTime().Unix()
+	for smallRoundCount := 0; ; {
 		page, err := index.List(r.ctx, source.scanBatches, query)
-		if err != nil {
+		if err != nil || len(page.DueKeys) == 0 {
 			return page, err
 		}
-		passedAt := page.LastExpiredAt
-		for _, entry := range page.Entries {
-			passedAt = max(passedAt, findLastPassed(page.Now, entry.MarkerAt, entry.ValueExpiresAt))
-		}
-		if err := r.confirmDefaultsAt(page.RuleGenerations[1], passedAt); !errors.Is(err, errDefaultsChanged) {
-			return page, err
-		}
+		dueKeys := page.DueKeys
 		page.Release()
+		now, err := r.getExpiryTime(query.Now)
+		if err != nil {
+			return listing.Page{}, err
+		} else if now < query.Now {
+			query.Now = now
+			continue
+		}
+		expiredCount, err := r.expireListedRecords(dueKeys)
+		if err != nil {
+			return listing.Page{}, err
+		}
+		if expiredCount < minLargeRoundCount {
+			smallRoundCount++
+		}
+		// What is still due is damaged, or was written during the listing. It exists, so the page may show it.
+		if smallRoundCount == maxSmallRoundCount {
+			query.Now = 0
+		}
 	}
 }
 
-// listVersionPage is listIndexPage with implicit markers. A truncated page is never empty.
-func (r *userRequest) listVersionPage(index *listing.Index, source *listingSource, query listing.Query) (listing.Page, error) {
-	for {
-		extended := query
-		extended.MaxCount++
-		page, err := r.listIndexPage(index, source, extended)
-		if err != nil {
-			return page, err
+// expireListedRecords expires the due ones of the records at keys concurrently, so that their commits share batches.
+func (r *userRequest) expireListedRecords(keys []string) (expiredCount int64, _ error) {
+	var count atomic.Int64
+	workers, ctx := errgroup.WithContext(r.ctx)
+	workers.SetLimit(listingExpiryWorkerCount)
+	for _, encodedKey := range keys {
+		key, err := envelope.ParseRecordKey([]byte(encodedKey))
+		if err != nil || ctx.Err() != nil {
+			return 0, cmp.Or(workers.Wait(), err, ctx.Err())
 		}
-		stored := page.Entries
-		query.Now = page.Now
-		if addImplicitMarkers(&page, query); !page.Truncated || len(page.Entries)+len(page.CommonPrefixes) > 0 {
-			return page, nil
-		}
-		// The index's window ends with a record that stands only for the marker that ended the last page.
-		query.AfterOrder = new(stored[len(stored)-1].Order)
-		page.Release()
+		workers.Go(func() error {
+			return storageclient.RetryOverload(ctx, func() error {
+				isExpired, err := serveUser(ctx, r.backend, r.bucket, func(worker *userRequest) (bool, error) { return worker.expireListedRecord(key) })
+				if progress.Report(ctx); isExpired {
+					count.Add(1)
+				}
+				return err
+			})
+		})
 	}
+	err := workers.Wait()
+	return count.Load(), err
+}
+
+// expireListedRecord reports whether the record at key has expired, also by another request.
+func (r *userRequest) expireListedRecord(key envelope.RecordKey) (isExpired bool, _ error) {
+	stored, err := r.readRecord(key)
+	if isExpired = err == nil && !stored.exists(); err == nil && stored.exists() {
+		isExpired, err = r.evaluateAndExpire(&stored)
+	}
+	if errors.Is(err, wire.ErrConflict) || errors.Is(err, wire.ErrCorrupt) {
+		return errors.Is(err, wire.ErrConflict), nil
+	}
+	return isExpired, err
 }
 
 // resolveMarker returns the order of the entry that query.AfterID names.

@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"runtime"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,8 +27,6 @@ type listingSource struct {
 	// ctx and rules are those of the scan in progress.
 	ctx   context.Context
 	rules expiryRules
-	// hasOutdatedEntry means that a record of the scan in progress was isOutdated.
-	hasOutdatedEntry atomic.Bool
 }
 
 // scanBatches is a listing.Source.
@@ -36,12 +34,8 @@ func (s *listingSource) scanBatches(ctx context.Context, since storageapi.Partit
 	return func(yield func(listing.Batch, error) bool) {
 		s.ctx = ctx
 		scan := storageapi.Scan{User: s.request.keyHandle.StorageID(), Since: since}
-		s.hasOutdatedEntry.Store(false)
 		first, err := s.scanFirstBatch(&scan)
-		hasMorePages := first.More
-		// A scan of several pages is no snapshot either. The next scan of the changes replaces the entry.
-		first.More = hasMorePages || s.hasOutdatedEntry.Load()
-		if !first.yieldAndWipe(yield, err) || err != nil || !hasMorePages {
+		if !first.yieldAndWipe(yield, err) || err != nil || !first.More {
 			return
 		}
 		ctx, cancel := context.WithCancel(ctx)
@@ -74,16 +68,13 @@ func (s *listingSource) scanBatches(ctx context.Context, since storageapi.Partit
 
 // scanFirstBatch returns the first page of scan, and advances scan.After.
 func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, error) {
-	var page storageapi.ScanResult
-	err := s.request.readWithMatchingRules(func() (_ storageapi.Revision, err error) {
-		if page, err = s.request.storage.Scan(s.ctx, *scan); err == nil {
-			err = s.request.checkExists(page.ConfigRevision)
-		}
-		if err == nil {
-			s.rules, err = s.request.loadExpiryRules()
-		}
-		return page.ConfigRevision, err
-	})
+	page, err := s.request.storage.Scan(s.ctx, *scan)
+	if err == nil {
+		err = s.request.checkExists(page.ConfigRevision)
+	}
+	if err == nil {
+		s.rules, err = s.request.loadExpiryRules()
+	}
 	if err != nil {
 		return decryptedBatch{}, err
 	}
@@ -92,7 +83,7 @@ func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, e
 	}
 	batch, err := s.decryptBatch(page.Records)
 	batch.More, batch.Position = page.More, page.Position
-	batch.RuleGenerations[0], batch.RuleGenerations[1] = s.rules.getGenerations()
+	batch.RuleGenerations = [2]int64{s.rules.BucketGeneration, s.rules.DefaultsGeneration}
 	return batch, err
 }
 
@@ -151,19 +142,17 @@ func (s *listingSource) decryptEntry(stored *storageapi.Record) (*listing.Entry,
 	if err != nil || stored.Deleted || !isKindInView(key.Kind, s.view) {
 		return nil, err
 	}
-	decrypted, err := s.request.resolveScannedRecord(s.ctx, s.rules, stored)
-	if decrypted.isOutdated {
-		s.hasOutdatedEntry.Store(true)
+	decrypted, schedule, err := s.request.evaluateScannedRecord(s.ctx, &s.rules, stored)
+	if errors.Is(err, storageapi.ErrConditionFailed) {
+		schedule.DueAt, err = storageapi.DueAtOnce, nil // The listing then reads the record, and scans the changes again.
 	}
 	if err != nil || decrypted.DeleteMarker && s.view == listing.ViewObjects {
 		return nil, err
 	}
-	entry := &listing.Entry{Summary: decrypted.Summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), ExpiresAt: decrypted.expiry.At}
+	entry := &listing.Entry{Summary: decrypted.Summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), DueAt: schedule.DueAt}
 	entry.ModifiedMillis = decrypted.getLastModified().UnixMilli()
 	if s.view == listing.ViewVersions {
-		entry.Order, entry.MarkerAt, entry.ValueExpiresAt = getVersionOrder(&decrypted.Summary), decrypted.expiry.MarkerAt, decrypted.expiry.ValueAt
-	} else if decrypted.expiry.MarkerAt != 0 {
-		entry.ExpiresAt = decrypted.expiry.MarkerAt
+		entry.Order = getVersionOrder(&decrypted.Summary)
 	}
 	return entry, nil
 }

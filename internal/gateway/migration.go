@@ -57,11 +57,11 @@ var errReplicasMayReturn = errMigrationRefused.WithMessage("This user's partitio
 	"Run 'shredstore partition returned recover' if any have returned, and then 'shredstore partition returned discard --missing'.")
 
 // guardMigration refuses a migration's write that could undo a client's or a later run's, and ends the
-// migration at a client's write. For a client it performs no I/O unless the cached policy has a migration.
-// The commit must be conditional on policy.
-func (r *userRequest) guardMigration(policy bucketPolicy) error {
+// migration at a client's write. For a client it performs no I/O unless the cached flags has a migration.
+// The commit must be conditional on bucketFlags.
+func (r *userRequest) guardMigration(bucketFlags cachedBucketFlags) error {
 	write, isMigration := s3api.GetMigrationWrite(r.ctx)
-	if !isMigration && !policy.hasFlag(policyMigrating) {
+	if !isMigration && !bucketFlags.hasFlag(flagMigrating) {
 		return nil
 	}
 	config, err := r.loadConfig()

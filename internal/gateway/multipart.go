@@ -27,7 +27,7 @@ func (b *backend) CreateUpload(ctx context.Context, bucket string, info s3api.Up
 			if err != nil {
 				return err
 			}
-			upload.expiry = storageapi.Expiry{At: rules.getUploadExpiry(&upload.Record, now), Source: storageapi.SourceFixed}
+			upload.expiry = storageapi.Expiry{At: rules.GetUploadExpiry(&upload.Record, now, r.config.UploadExpiry), Source: storageapi.SourceFixed}
 			return r.putRecord(&upload)
 		})
 		return describeUpload(&upload), err
@@ -108,7 +108,7 @@ func (r *userRequest) confirmCompletion(input s3api.CompleteInput, refusal error
 	return version, input.ConfirmRetry(s3api.Digest{ETag: version.ETag, Checksum: version.Checksum})
 }
 
-// findCompletedVersion returns the version of object that has uploadID, even if it has expired, or else the zero record.
+// findCompletedVersion returns the version of object that has uploadID, even if it is due, or else the zero record.
 func (r *userRequest) findCompletedVersion(object envelope.ObjectID, uploadID envelope.ID) (record, error) {
 	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: object[:]}) {
 		if err != nil {
@@ -117,13 +117,11 @@ func (r *userRequest) findCompletedVersion(object envelope.ObjectID, uploadID en
 		if isUploadRecord(stored) {
 			continue
 		}
-		rules, err := r.loadExpiryRules()
-		if err != nil {
-			return record{}, err
-		}
-		version, err := r.resolveScannedRecord(r.ctx, rules, stored)
+		version, err := r.decryptScannedRecord(stored)
 		if err != nil || version.UploadID == uploadID {
-			r.plaintext.Adopt(stored.Meta)
+			if r.plaintext.Adopt(stored.Meta); err == nil {
+				err = r.addExpiration(&version)
+			}
 			return version, err
 		}
 		clear(stored.Meta)
@@ -134,6 +132,18 @@ func (r *userRequest) findCompletedVersion(object envelope.ObjectID, uploadID en
 		return record{}, err
 	}
 	return current, err
+}
+
+// addExpiration sets the expiration of a version of which only the summary has been read, unless that has changed.
+func (r *userRequest) addExpiration(version *record) error {
+	if version.key.Kind != envelope.KindCurrent || !r.mayExpire(version) {
+		return nil
+	}
+	current, err := r.loadRecord(version.key)
+	if current.UploadID == version.UploadID {
+		version.expiration = current.expiration
+	}
+	return err
 }
 
 func (b *backend) AbortUpload(ctx context.Context, ref s3api.UploadRef) error {

@@ -78,7 +78,7 @@ func (b *backend) DeleteObject(ctx context.Context, ref s3api.ObjectRef, conditi
 			return r.planVersionDeletion(object, ref.VersionID, condition)
 		}
 		marker := record{key: envelope.RecordKey{Object: object}}
-		if r.transaction.policy.isVersioned() {
+		if r.transaction.bucketFlags.isVersioned() {
 			marker.Name, marker.DeleteMarker = ref.Key, true
 			err := r.planNewVersion(&marker, condition)
 			return marker, err
@@ -91,7 +91,7 @@ func (b *backend) DeleteObject(ctx context.Context, ref s3api.ObjectRef, conditi
 
 func (b *backend) SetObjectTags(ctx context.Context, ref s3api.ObjectRef, tags []s3api.Field) (s3api.WriteResult, error) {
 	return b.modifyObject(ctx, ref, func(r *userRequest, object envelope.ObjectID) (record, error) {
-		version, err := r.findVersionToModify(object, ref.VersionID)
+		version, err := r.findVersion(object, ref.VersionID)
 		if err != nil {
 			return version, err
 		}
@@ -100,29 +100,11 @@ func (b *backend) SetObjectTags(ctx context.Context, ref s3api.ObjectRef, tags [
 		}
 		version.Tags, version.tagChangeCount = toStoredFields(tags), version.tagChangeCount+1
 		r.transaction.requireRevision(version.key, version.revision)
-		previousExpiresAt := version.expiry.At
-		err = r.putScheduledRecord(&version, nil)
-		if err == nil && version.key.Kind == envelope.KindNoncurrent && version.expiry.At != previousExpiresAt {
-			err = r.planMarkerRetention(object)
+		if err = r.putScheduledRecord(&version); err == nil {
+			err = r.planMarkerRetention(&version)
 		}
 		return version, err
 	})
-}
-
-// planMarkerRetention adds to the transaction what keeps the delete marker of object, if it has or gets one,
-// until rescheduleMarker. The new revision also makes a concurrent writer read the older versions again.
-func (r *userRequest) planMarkerRetention(object envelope.ObjectID) error {
-	current, err := r.loadRecord(envelope.RecordKey{Object: object})
-	if err != nil || !current.exists() || current.hasSummaryExpiration || !r.storage.StoresRuleGenerations() {
-		return err
-	}
-	t, expiry := &r.transaction, current.storedExpiry
-	if current.DeleteMarker || expiry.MarkerAt != 0 {
-		expiry.At = 0
-	}
-	t.requireRevision(current.key, current.revision)
-	t.addMutation(storageapi.Mutation{Operation: storageapi.OperationSetExpiry, Key: t.encodeKey(current.key), Expiry: expiry})
-	return nil
 }
 
 // modifyObject commits the transaction that plan fills, and describes the version
@@ -140,21 +122,8 @@ func (b *backend) modifyObject(
 			version, err = plan(r, object)
 			return err
 		})
-		if err == nil && ref.VersionID != "" {
-			r.rescheduleMarker(object)
-		}
 		return r.describeWrite(&version), err
 	})
-}
-
-// rescheduleMarker lets a delete marker expire after a change to the versions below it.
-// A failure only leaves the marker in place, so it does not fail the request.
-func (r *userRequest) rescheduleMarker(object envelope.ObjectID) {
-	rules, err := r.loadExpiryRules()
-	if err != nil || len(rules.rules) == 0 {
-		return
-	}
-	_ = r.rescheduleRecord(envelope.RecordKey{Object: object})
 }
 
 func newSummary(name string, size int64, digest s3api.Digest) envelope.Summary {
@@ -169,7 +138,7 @@ func (r *userRequest) describeWrite(version *record) s3api.WriteResult {
 		VersionID:    r.formatVersionID(version.VersionID),
 		DeleteMarker: version.DeleteMarker,
 		LastModified: version.getLastModified(),
-		Expiration:   describeExpiration(version),
+		Expiration:   version.expiration,
 	}
 }
 
@@ -188,7 +157,7 @@ func (r *userRequest) describeObject(version *record) s3api.ObjectInfo {
 	info := r.describeSummary(&version.Summary)
 	info.LastModified = version.getLastModified()
 	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
-	info.Expiration, info.Revision = describeExpiration(version), version.revision
+	info.Expiration, info.Revision = version.expiration, version.revision
 	info.IsLatest = version.key.Kind == envelope.KindCurrent
 	if version.UploadID != (envelope.ID{}) {
 		info.PartSizes = mapSlice(version.Blobs, func(blob envelope.Blob) int64 { return blob.Size })

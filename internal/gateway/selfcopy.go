@@ -9,12 +9,12 @@ import (
 )
 
 // requireNullVersion makes the transaction conditional on the null version of object, which must still
-// be expected, unless that is nil. It compares no revisions, because storing an implicit marker changes them.
+// be expected, unless that is nil. It compares no revisions, because a new hint or an expiry's demotion changes them.
 func (r *userRequest) requireNullVersion(object envelope.ObjectID, expected *s3api.ObjectInfo) error {
 	if expected == nil {
 		return nil
 	}
-	version, err := r.findVersionToModify(object, s3api.NullVersionID)
+	version, err := r.findVersion(object, s3api.NullVersionID)
 	if errors.Is(err, s3api.ErrNoSuchVersion) {
 		return s3api.ErrCopySourceChanged
 	} else if err != nil {

@@ -3,39 +3,32 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
-	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 var errUploadLost = fmt.Errorf("uploaded chunks expired before their commit: %w", wire.ErrUnavailable)
-
-// unconfirmedDefaultsBackoff spaces the commits that a leader refuses while it cannot reach the controller.
-// Each of them enters the partition's log with its values.
-var unconfirmedDefaultsBackoff = wait.Backoff{MinDelay: 100 * time.Millisecond, MaxDelay: 2 * time.Second, Jitter: wait.FullJitter}
 
 // transaction accumulates one commit. Its buffers are reused by later requests.
 type transaction struct {
 	commit storageapi.Commit
 	// buffer backs the keys and ciphertexts of commit.
 	buffer []byte
-	// policy is what the commit assumes about the bucket's configuration.
-	policy bucketPolicy
+	// bucketFlags are what the commit assumes about the bucket's configuration.
+	bucketFlags cachedBucketFlags
 	// upload holds the request's chunks until they are committed.
 	upload *storageclient.Upload
 }
 
-func (t *transaction) begin(user wire.StorageID, policy bucketPolicy) {
-	t.buffer, t.policy = t.buffer[:0], policy
+func (t *transaction) begin(user wire.StorageID, bucketFlags cachedBucketFlags) {
+	t.buffer, t.bucketFlags = t.buffer[:0], bucketFlags
 	t.commit = storageapi.Commit{
 		User:           user,
-		ConfigRevision: policy.configRevision,
+		ConfigRevision: bucketFlags.configRevision,
 		Conditions:     t.commit.Conditions[:0],
 		Mutations:      t.commit.Mutations[:0],
 	}
@@ -62,11 +55,6 @@ func (t *transaction) requireRevision(key envelope.RecordKey, revision storageap
 	t.commit.Conditions = append(t.commit.Conditions, storageapi.Condition{Key: t.encodeKey(key), Revision: revision})
 }
 
-// limitDeadline makes the commit fail from the Unix time deadline on, unless that is zero.
-func (t *transaction) limitDeadline(deadline int64) {
-	t.commit.Deadline = storageapi.FindNextTime(0, t.commit.Deadline, deadline)
-}
-
 func (t *transaction) addMutation(mutation storageapi.Mutation) {
 	t.commit.Mutations = append(t.commit.Mutations, mutation)
 }
@@ -78,19 +66,17 @@ func (t *transaction) deleteRecord(key envelope.RecordKey) {
 // putRecord encrypts written and adds it to the request's transaction.
 func (r *userRequest) putRecord(written *record) error {
 	t := &r.transaction
-	var expiry storageapi.Expiry
-	expiry, written.Expiration = written.convertExpiryForStorage(r.storage.StoresRuleGenerations())
 	return r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
 		key := t.encodeKey(written.key)
 		metaStart := len(t.buffer)
 		if written.isVersion() && r.storage.TracksChanges() {
-			t.buffer = written.newLabel(t.policy).Append(t.buffer)
+			t.buffer = written.newLabel(t.bucketFlags).Append(t.buffer)
 		}
 		ciphertext, valueLength := envelope.EncryptRecord(t.buffer, userKey, key, &written.Record)
 		valueStart := len(ciphertext) - valueLength
 		t.addMutation(storageapi.Mutation{
 			Key: key, Meta: ciphertext[metaStart:valueStart], Value: ciphertext[valueStart:],
-			Blobs: written.blobRefs, Expiry: expiry, Attributes: written.attributes,
+			Blobs: written.blobRefs, Expiry: written.expiry, Attributes: written.attributes,
 		})
 		t.buffer = ciphertext
 		return nil
@@ -98,7 +84,7 @@ func (r *userRequest) putRecord(written *record) error {
 }
 
 // transact calls plan to fill the request's transaction, and commits it. It
-// starts again if one of the transaction's conditions fails, its deadline has passed or the bucket's
+// starts again if one of the transaction's conditions fails or the bucket's
 // configuration has changed. After wire.ErrUnavailable the outcome is unknown.
 func (r *userRequest) transact(object envelope.ObjectID, plan func(*transaction) error) error {
 	err := r.attemptCommit(plan)
@@ -115,29 +101,19 @@ func (r *userRequest) transact(object envelope.ObjectID, plan func(*transaction)
 		if err := r.attemptCommit(plan); !errors.Is(err, wire.ErrConflict) {
 			return err
 		}
-		if r.transaction.storesPassedDefault(r.clock.Now().Add(wire.MaxClockOffset).Unix()) {
-			_ = unconfirmedDefaultsBackoff.Sleep(r.ctx, attemptIndex) // The loop ends with r.ctx.
-		}
+		r.delayLegacyRetry(attemptIndex)
 	}
 	return r.ctx.Err()
-}
-
-// storesPassedDefault reports whether the commit stores a time from the default rules that is not after now.
-func (t *transaction) storesPassedDefault(now int64) bool {
-	return slices.ContainsFunc(t.commit.Mutations, func(mutation storageapi.Mutation) bool {
-		expiry := mutation.Expiry
-		return expiry.Source == storageapi.SourceDefaultRules && storageapi.HasPassed(storageapi.FindNextTime(0, expiry.At, expiry.MarkerAt, expiry.ValueAt), now)
-	})
 }
 
 func (r *userRequest) attemptCommit(plan func(*transaction) error) error {
 	t := &r.transaction
 	for {
-		policy, err := r.getWritePolicy()
+		bucketFlags, err := r.getFlagsForWrite()
 		if err != nil {
 			return err
 		}
-		t.begin(r.keyHandle.StorageID(), policy)
+		t.begin(r.keyHandle.StorageID(), bucketFlags)
 		if err := plan(t); err != nil || len(t.commit.Mutations) == 0 {
 			return err
 		}

@@ -45,7 +45,7 @@ func (r *userRequest) formatVersionID(id envelope.ID) string {
 	switch {
 	case id != envelope.ID{}:
 		return formatID(id)
-	case r.getPolicy().isVersioned():
+	case r.getBucketFlags().isVersioned():
 		return s3api.NullVersionID
 	}
 	return ""

@@ -7,6 +7,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/expiry"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 )
 
@@ -25,20 +26,17 @@ func (r *userRequest) findVersion(object envelope.ObjectID, versionID string) (r
 		if !current.exists() {
 			return record{}, s3api.ErrNoSuchKey
 		}
-		newest, _ := current.listVersions()
-		return newest, nil
+		return current, nil
 	}
 	id, err := parseVersionID(versionID)
 	if err != nil {
 		return record{}, err
 	}
 	// The version may move between the two reads. It did not if the current
-	// record is unchanged afterwards. Older versions can outlive an expired current one.
+	// record is unchanged afterwards.
 	for checkedRevision := storageapi.AnyRevision; current.revision != checkedRevision; {
-		if newest, older := current.listVersions(); newest.exists() && newest.VersionID == id {
-			return newest, nil
-		} else if older.exists() && older.VersionID == id {
-			return older, nil
+		if current.exists() && current.VersionID == id {
+			return current, nil
 		}
 		noncurrent, err := r.loadRecord(getNoncurrentKey(object, id))
 		if err != nil || noncurrent.exists() {
@@ -52,15 +50,6 @@ func (r *userRequest) findVersion(object envelope.ObjectID, versionID string) (r
 	return record{}, s3api.ErrNoSuchVersion
 }
 
-// findVersionToModify is findVersion for a transaction that rewrites or deletes the version.
-func (r *userRequest) findVersionToModify(object envelope.ObjectID, versionID string) (record, error) {
-	version, err := r.findVersion(object, versionID)
-	if version.isImplicit {
-		return record{}, r.storeImplicitMarker(object)
-	}
-	return version, err
-}
-
 func (r *record) checkCondition(condition *s3api.Condition) error {
 	return condition.Check(&s3api.ObjectInfo{
 		Digest: s3api.Digest{ETag: r.ETag}, Size: r.Size, LastModified: r.getLastModified(), Revision: r.revision,
@@ -71,12 +60,16 @@ func getNoncurrentKey(object envelope.ObjectID, id envelope.ID) envelope.RecordK
 	return envelope.RecordKey{Object: object, Kind: envelope.KindNoncurrent, ID: id}
 }
 
-// newLabel returns the label of a version that is written under policy.
-func (r *record) newLabel(policy bucketPolicy) storageapi.VersionLabel {
+func getNoncurrentPrefix(object envelope.ObjectID) []byte {
+	return getNoncurrentKey(object, envelope.ID{}).AppendPrefix(nil)
+}
+
+// newLabel returns the label of a version that is written under bucketFlags.
+func (r *record) newLabel(bucketFlags cachedBucketFlags) storageapi.VersionLabel {
 	label := storageapi.VersionLabel{
 		ID: storageapi.VersionID(r.VersionID), TagChangeCount: r.tagChangeCount, IsBoundToNoncurrentKey: r.key.Kind == envelope.KindNoncurrent,
 	}
-	if label.ID.IsNull() && policy.isVersioned() {
+	if label.ID.IsNull() && bucketFlags.isVersioned() {
 		// Sequences count microseconds, so a version from before versioning sorts first.
 		label.NullSequence = cmp.Or(r.Sequence, uint64(r.ModifiedMillis))
 	}
@@ -87,15 +80,12 @@ func (r *record) newLabel(policy bucketPolicy) storageapi.VersionLabel {
 // the version that it returns. It reads nothing, and returns no version, if
 // neither condition nor the bucket's versioning needs it.
 func (r *userRequest) checkCurrentVersion(object envelope.ObjectID, condition s3api.Condition) (record, error) {
-	if condition.IsZero() && !r.transaction.policy.isVersioned() {
+	if condition.IsZero() && !r.transaction.bucketFlags.isVersioned() {
 		return record{}, nil
 	}
 	current, err := r.loadRecord(envelope.RecordKey{Object: object})
 	if err != nil {
 		return record{}, err
-	}
-	if current.hasImplicitMarker() {
-		return record{}, r.storeImplicitMarker(object)
 	}
 	r.transaction.requireRevision(current.key, current.revision)
 	return current, current.checkCondition(&condition)
@@ -108,31 +98,31 @@ func (r *userRequest) planNewVersion(version *record, condition s3api.Condition)
 	if err != nil {
 		return err
 	}
-	now, policy := r.getWriteTime(), r.transaction.policy
+	now, bucketFlags := r.getWriteTime(), r.transaction.bucketFlags
 	version.ModifiedMillis, version.VersionID = now.UnixMilli(), envelope.ID{}
 	version.attributes = storageapi.WriteAttributes{ModifiedMillis: storageapi.CommitTime}
-	if !policy.isVersioned() {
-		return r.putScheduledRecord(version, nil)
+	if !bucketFlags.isVersioned() {
+		return r.putScheduledRecord(version)
 	}
 	version.Sequence = max(previous.Sequence+1, uint64(now.UnixMicro()))
-	if policy.hasFlag(policyVersioningEnabled) {
+	if bucketFlags.hasFlag(flagVersioningEnabled) {
 		version.VersionID = generateID(^version.Sequence)
 	} else {
 		r.transaction.deleteRecord(getNoncurrentKey(version.key.Object, envelope.ID{}))
 	}
 	if !previous.exists() || previous.VersionID == version.VersionID {
-		return r.putScheduledRecord(version, nil)
+		return r.putScheduledRecord(version)
 	}
 	previous.key, previous.SupersededAt = getNoncurrentKey(previous.key.Object, previous.VersionID), now.Unix()
-	if err := r.putScheduledRecord(&previous, nil); err != nil {
+	if err := r.putScheduledRecord(&previous); err != nil {
 		return err
 	}
-	return r.putScheduledRecord(version, &previous)
+	return r.putScheduledRecord(version)
 }
 
-// putScheduledRecord takes the arguments of scheduleRecord.
-func (r *userRequest) putScheduledRecord(version, demoted *record) error {
-	if err := r.scheduleRecord(version, demoted); err != nil {
+// putScheduledRecord is putRecord for a version, which gets its hint first.
+func (r *userRequest) putScheduledRecord(version *record) error {
+	if err := r.scheduleRecord(version); err != nil {
 		return err
 	}
 	return r.putRecord(version)
@@ -140,7 +130,7 @@ func (r *userRequest) putScheduledRecord(version, demoted *record) error {
 
 // planVersionDeletion adds to the transaction the removal of one version, which it returns.
 func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID string, condition s3api.Condition) (record, error) {
-	version, err := r.findVersionToModify(object, versionID)
+	version, err := r.findVersion(object, versionID)
 	if errors.Is(err, s3api.ErrNoSuchVersion) {
 		return r.planAbsentVersionDeletion(object, versionID, condition)
 	} else if err != nil {
@@ -160,24 +150,16 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 	}
 	if !successor.exists() {
 		r.transaction.deleteRecord(version.key)
-		return version, nil
+		return version, r.planMarkerRetention(&version)
 	}
 	r.transaction.requireRevision(successor.key, successor.revision)
 	r.transaction.deleteRecord(successor.key)
 	successor.key, successor.SupersededAt = version.key, 0
-	rules, err := r.loadExpiryRules()
-	if err != nil {
-		return record{}, err
-	}
 	// A version that is overdue gets a day, or restoring it would have no effect.
 	if !successor.DeleteMarker {
-		successor.expiry.NotBefore = max(successor.expiry.NotBefore, r.getWriteTime().Unix()+secondsPerDay)
+		successor.expiry.NotBefore = max(successor.expiry.NotBefore, r.getWriteTime().Unix()+expiry.SecondsPerDay)
 	}
-	if successor.expiry.ChangedAtMillis != 0 {
-		successor.expiry.ChangedAtMillis = r.getTime().UnixMilli() // The leader takes an old time for a delayed commit.
-	}
-	rules.evaluateVersion(&successor, 0, 0)
-	return version, r.putRecord(&successor)
+	return version, r.putScheduledRecord(&successor)
 }
 
 // planAbsentVersionDeletion leaves a tombstone, so that neither a running restore nor a returned
@@ -192,7 +174,7 @@ func (r *userRequest) planAbsentVersionDeletion(object envelope.ObjectID, versio
 	if err != nil {
 		return record{}, err
 	}
-	if newest, older := current.listVersions(); newest.exists() && newest.VersionID == version.VersionID || older.exists() && older.VersionID == version.VersionID {
+	if current.exists() && current.VersionID == version.VersionID {
 		return record{}, storageapi.ErrConditionFailed // It has just been restored.
 	}
 	r.transaction.requireRevision(envelope.RecordKey{Object: object}, current.revision)
@@ -203,21 +185,18 @@ func (r *userRequest) planAbsentVersionDeletion(object envelope.ObjectID, versio
 // findNewestNoncurrent relies on the order of the record keys: the null version,
 // then all others newest first.
 func (r *userRequest) findNewestNoncurrent(object envelope.ObjectID) (newest record, err error) {
-	const pageRecordCount = 4
-	prefix := getNoncurrentKey(object, envelope.ID{}).AppendPrefix(nil)
-	startedAt := r.getTime().Unix()
-	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: prefix, Limit: pageRecordCount, IncludeValues: true}) {
+	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: getNoncurrentPrefix(object), Limit: olderVersionsPerPage, IncludeValues: true}) {
 		if err != nil {
 			return record{}, err
 		}
-		candidate, err := r.decryptLiveRecord(stored)
+		candidate, err := r.decryptRecord(stored)
+		isExpired := false
+		if err == nil && r.mayExpire(&candidate) {
+			isExpired, err = r.evaluateAndExpire(&candidate)
+		}
 		if err != nil {
 			return record{}, err
-		}
-		if candidate.lastPassedAt > startedAt {
-			return record{}, storageapi.ErrConditionFailed // Its tags may have changed between the scan and that time.
-		}
-		if candidate.isExpired {
+		} else if isExpired {
 			continue
 		}
 		if candidate.Sequence >= newest.Sequence {

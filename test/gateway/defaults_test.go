@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -116,84 +117,106 @@ func (t *bucketTest) writeUnderRemovedDefault(key string) {
 	if t.putBody("trash/new", nil).Expiration == nil {
 		t.Fatal("the gateway that is cut off did not write under the removed rule")
 	}
+	t.putBody(key, nil)
 	runRace(func() {
-		if expiration := t.putBody(key, nil).Expiration; expiration != nil {
-			t.Errorf("a write after the removal of the rule has the expiration %s", *expiration)
+		_, err := t.gateways[1].Get(t.Context(), *t.bucket, key)
+		if err != nil && harness.GetErrorCode(err) != "ServiceUnavailable" {
+			t.Errorf("a read by the removed rule failed with %v, expected success or 503", err)
 		}
 	}, t.cluster.Network.Heal, time.Second)
 }
 
-func TestIsolatedGatewayRefusesVersionsThatNewDefaultsMayHaveExpired(t *testing.T) {
-	t.Parallel()
-	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, Partitionable: true})
-	ctx, bucket, days := t.Context(), "halina", 30
-	isolated := cluster.NewS3Client(1, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
-	changeDefaults := func() error {
-		days++
-		_, err := cluster.Client.SetBucketDefaults(ctx, fmt.Appendf(nil, `{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "trash/"}, "Expiration": {"Days": %d}}]}`, days))
-		return err
-	}
-	headObject := func(key string) error {
-		_, err := isolated.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key})
-		return err
-	}
-	harness.WaitUntil(t, "the defaults are set", changeDefaults)
-	harness.WaitUntil(t, "the gateway writes under the defaults", func() error {
-		_, _ = isolated.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &bucket}) // The writes fail without it.
-		output, err := isolated.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: new("trash/note")})
-		if err == nil && output.Expiration == nil {
-			err = errors.New("the write does not expire")
-		}
-		return errors.Join(err, isolated.Put(ctx, bucket, "note", nil))
-	})
-	// An attempt is inconclusive if the gateway's lease ends during it.
-	harness.WaitUntil(t, "the isolated gateway refuses only what depends on the defaults", func() error {
-		defer cluster.Network.Heal()
-		if err := headObject("trash/note"); err != nil {
-			return err
-		}
-		cluster.Network.Partition(cluster.ListNodes(wire.RoleGateway)[1:], cluster.ListNodes(wire.RoleKey))
-		if err := changeDefaults(); err != nil {
-			return err
-		}
-		for headObject("trash/note") == nil {
-			time.Sleep(50 * time.Millisecond)
-		}
-		if _, err := isolated.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: &bucket, Key: new("trash/note")}); err == nil {
-			return errors.New("a tag change succeeded")
-		}
-		if _, err := isolated.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &bucket}); err == nil {
-			return errors.New("a listing succeeded")
-		}
-		return errors.Join(headObject("note"), isolated.Put(ctx, bucket, "trash/new", nil))
-	})
-	harness.WaitUntil(t, "the reconnected gateway serves the version", func() error { return headObject("trash/note") })
+// setDefaultRule sets one default rule through the first gateway, given the members of its Filter and its Expiration.
+func (t *bucketTest) setDefaultRule(filter, expiration string) error {
+	document := fmt.Sprintf(`{"Rules": [{"Status": "Enabled", "Filter": {%s}, "Expiration": {%s}}]}`, filter, expiration)
+	key := t.cluster.AccessKey
+	admin, err := client.New(client.Config{Endpoints: t.cluster.ListEndpoints()[:1], AccessKeyID: key.ID, SecretAccessKey: key.Secret})
+	harness.RequireNoError(t, err)
+	return admin.Call(t.Context(), client.Request{Method: http.MethodPost, Path: "bucket-defaults", Body: json.RawMessage(document), AtMostOnce: true}, nil)
 }
 
-func TestChangesOfDefaultsAreRefusedBeforeAnUnsweptGenerationIsDropped(t *testing.T) {
+const trashFilter, pastDate = `"Tag": {"Key": "state", "Value": "trash"}`, `"Date": "2020-01-01T00:00:00Z"`
+
+// waitForDefaultDate returns once the gateway applies the default rule with trashFilter and pastDate.
+func (t *bucketTest) waitForDefaultDate(gatewayIndex int) {
+	harness.WaitUntil(t, "the gateway has the rule", func() error {
+		_, err := t.gateways[gatewayIndex].PutObject(t.Context(), &s3.PutObjectInput{Bucket: t.bucket, Key: new("probe"), Tagging: new("state=trash")})
+		if err == nil {
+			_, err = t.gateways[gatewayIndex].Get(t.Context(), *t.bucket, "probe")
+		}
+		if harness.GetErrorCode(err) != "NoSuchKey" {
+			return fmt.Errorf("error = %w, expected NoSuchKey", err)
+		}
+		return nil
+	})
+}
+
+// The isolated gateway's writes have no hint, and the sweep has passed their bucket or cannot run.
+func TestNewDefaultAppliesToReadsAndStandsForAnIsolatedGateway(t *testing.T) {
 	t.Parallel()
-	// A sweep ends only 40 s after the last change. A stall of that length permits 30 more changes.
-	const minAcceptedCount, maxChangeCount = 60, 150
-	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
-	changeCount, isRefused := 0, false
-	for !isRefused && changeCount < maxChangeCount {
-		harness.WaitUntil(t, "the change is accepted or refused", func() error {
-			document := fmt.Sprintf(`{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "%d/"}, "Expiration": {"Days": 1}}]}`, changeCount)
-			request := client.Request{Method: http.MethodPost, Path: "bucket-defaults", Body: json.RawMessage(document), AtMostOnce: true}
-			err := cluster.Client.Call(t.Context(), request, nil)
-			if isRefused = err != nil && strings.Contains(err.Error(), "Too many changes"); isRefused {
-				return nil
-			} else if err == nil {
-				changeCount++
-			}
-			return err
-		})
+	test := newBucketTest(t, harness.Start(t, harness.Options{KeyNodeCount: 3, Partitionable: true}))
+	ctx, isolated := t.Context(), test.gateways[1]
+	test.putBody("kept", nil)
+	test.cluster.Network.Partition(test.cluster.ListNodes(wire.RoleGateway)[1:], test.cluster.ListNodes(wire.RoleKey))
+	harness.RequireNoError(t, test.setDefaultRule(trashFilter, pastDate))
+	test.waitForDefaultDate(0)
+	for _, key := range []string{"read", "listed"} {
+		test.putBody(key, nil)
+		test.setTags(key, trashTag)
 	}
-	if changeCount < minAcceptedCount || changeCount == maxChangeCount {
-		t.Fatalf("the changes ended after %d, expected a refusal from %d on", changeCount, minAcceptedCount)
+	_, err := test.gateways[0].Get(ctx, *test.bucket, "read")
+	test.requireErrorCode(err, "NoSuchKey")
+	if output, err := test.gateways[0].ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: test.bucket}); err != nil || len(output.Contents) != 1 {
+		t.Fatalf("listing = %+v, error = %v, expected one object", output, err)
 	}
-	_, err := cluster.Client.SetBucketDefaults(t.Context(), []byte("{}"))
-	harness.RequireNoError(t, err)
+	for _, key := range []string{"read", "listed"} {
+		_, err = isolated.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: test.bucket, Key: &key})
+		test.requireErrorCode(err, "NoSuchKey")
+	}
+	test.requireTexts("keys on the isolated gateway", test.listKeys(), "kept")
+}
+
+// The isolated gateway tags the object under the wrong rule, after its correction.
+func TestCorrectedDefaultExpiresNothingThroughAnIsolatedGateway(t *testing.T) {
+	t.Parallel()
+	test := newBucketTest(t, harness.Start(t, harness.Options{KeyNodeCount: 3, Partitionable: true}))
+	harness.RequireNoError(t, test.setDefaultRule(trashFilter, pastDate))
+	test.waitForDefaultDate(1)
+	test.putBody("note", []byte("note"))
+	test.cluster.Network.Partition(test.cluster.ListNodes(wire.RoleGateway)[1:], test.cluster.ListNodes(wire.RoleKey))
+	harness.RequireNoError(t, test.setDefaultRule(trashFilter, `"Days": 30`))
+	test.setTags("note", trashTag)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := test.gateways[1].Get(ctx, *test.bucket, "note"); harness.GetErrorCode(err) == "NoSuchKey" {
+		t.Fatal("the isolated gateway has expired the object by the corrected rule")
+	}
+	test.requireBody(0, s3.GetObjectInput{Key: new("note")}, []byte("note"))
+	test.cluster.Network.Heal()
+	harness.WaitUntil(t, "the reconnected gateway serves the object", func() error {
+		_, err := test.gateways[1].Get(t.Context(), *test.bucket, "note")
+		return err
+	})
+}
+
+func TestOnlyAChangeThatMaySpareObjectsWaitsForPartitions(t *testing.T) {
+	t.Parallel()
+	test := newBucketTest(t, harness.Start(t, harness.Options{KeyNodeCount: 3}))
+	// Release 0.5.0 refused further changes from about the 60th on, until a sweep had ended.
+	for days := 100; days > 30; days-- {
+		harness.RequireNoError(t, test.setDefaultRule(trashFilter, fmt.Sprint(`"Days": `, days)))
+	}
+	storageNodes := test.cluster.ListNodes(wire.RoleStorage)
+	harness.KillNodes(storageNodes)
+	harness.RequireNoError(t, test.setDefaultRule(trashFilter, pastDate))
+	// The second attempt changes nothing, and must not report success either.
+	for range 2 {
+		if err := test.setDefaultRule(trashFilter, `"Days": 30`); err == nil || !strings.Contains(err.Error(), "a partition has not confirmed it") {
+			t.Fatalf("error = %v, expected one about an unconfirmed change", err)
+		}
+	}
+	test.cluster.StartNodes(storageNodes...)
+	harness.WaitUntil(t, "the change is confirmed", func() error { return test.setDefaultRule(trashFilter, `"Days": 30`) })
 }
 
 func TestAnotherGatewayContinuesSweep(t *testing.T) {

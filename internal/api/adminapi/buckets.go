@@ -20,7 +20,7 @@ type BucketDefaults struct {
 	// Document is a JSON object with the optional members "CORSRules" and "Rules", each as
 	// the AWS CLI takes it for one bucket.
 	Document json.RawMessage `json:"document"`
-	// IsApplying reports that the rules have not reached every existing object yet.
+	// IsApplying reports that the sweep has not visited every user yet. Requests apply the rules meanwhile.
 	IsApplying bool `json:"applying"`
 }
 
@@ -36,6 +36,15 @@ type BucketDefaultsState struct {
 	ReplacedRules string `json:"replaced_rules,omitempty"`
 	// HasUpgradeSweep means that a sweep has begun for the expiry times from before cluster version 3. It needs version 4.
 	HasUpgradeSweep bool `json:"has_upgrade_sweep,omitempty"`
+	// HasHintSweep means that a sweep has begun for the expiry times from before cluster version 5.
+	// It needs that version, as do the next three fields.
+	HasHintSweep bool `json:"has_hint_sweep,omitempty"`
+	// FrozenGenerationCount is the number of generations at the start of RuleHistory that concern only those times.
+	FrozenGenerationCount int `json:"frozen_generation_count,omitempty"`
+	// AppliedRuleHistory is the RuleHistory at the start of the last sweep that no change of the rules caused.
+	AppliedRuleHistory string `json:"applied_rule_history,omitempty"`
+	// IsStoppingRules means that a partition may still accept an expiry by rules that a change has removed or relaxed.
+	IsStoppingRules bool `json:"is_stopping_rules,omitempty"`
 	// RestoreSweepAt, unless zero, is when a sweep is due for restored objects, and
 	// LastRestoreSweepAt is that time for the latest restore. Both are Unix times in seconds.
 	RestoreSweepAt     int64 `json:"restore_sweep_at,omitempty"`

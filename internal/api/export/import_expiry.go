@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 )
 
 // RestoreGracePeriod is how long no lifecycle rule expires a restored version. It leaves
@@ -64,20 +65,20 @@ func (im *importer) getSourceRuleHistory() (history storageapi.RuleHistory, err 
 }
 
 // getClusterTime uses the local clock only while key leaders of release 0.3.0, which report no time, may run.
-func (im *importer) getClusterTime(ctx context.Context) (time.Time, error) {
+func (im *importer) getClusterTime(ctx context.Context) (clustertime.Interval, error) {
 	// The last reading can be a minute old. The update that carries the history also reports the time.
 	if _, err := im.client.FetchDefaultRuleHistory(ctx, im.options.StartTime); err != nil {
-		return time.Time{}, err
+		return clustertime.Interval{}, err
 	}
-	now, err := im.client.GetClusterTime()
+	now, err := im.client.GetClusterInterval()
 	if err != nil && !im.client.StoresRuleGenerations() {
-		return im.client.GetClock().Now(), nil
+		return clustertime.NewPoint(im.client.GetClock().Now()), nil
 	}
 	return now, err
 }
 
-// restoreExpiry keeps the times of record that had passed when the backup was taken, and
-// leaves the others to the current rules. It reports whether the record had ceased to exist.
+// restoreExpiry keeps the times of record that had passed under their rules when the backup was taken,
+// and leaves the others to the current rules. It reports whether the record was due for deletion then.
 func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, record *storageapi.Record) (wasExpired bool, _ error) {
 	expiry := &record.Expiry
 	expiry.ChangedAtMillis = 0 // NotBefore takes its place, and the cluster may be below wire.ClusterVersion4.
@@ -93,20 +94,23 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 			return false, err
 		}
 		im.ruleHistory = &userRuleHistory{user, histories.Bucket}
-		supersededAt = max(min(supersededAt, histories.GetSupersededAt(expiry, now.Unix())), 1)
+		supersededAt = max(min(supersededAt, histories.GetSupersededAt(expiry, now.Earliest.Unix())), 1)
 	}
 	switch {
-	case storageapi.HasPassed(expiry.At, supersededAt):
+	case storageapi.HasPassed(expiry.At, supersededAt) && !expiry.IsMarker:
 		return true, nil
 	case expiry.Source == storageapi.SourceFixed:
 	case im.client.StoresRuleGenerations():
+		if expiry.IsMarker {
+			expiry.At, expiry.IsMarker = 0, false // It depends on the older versions, so a gateway decides.
+		}
 		expiry.ClearTimesAfter(supersededAt)
 		expiry.BucketGeneration, expiry.DefaultsGeneration = 0, 0
-		expiry.SupersededAt, expiry.NotBefore = supersededAt, now.Add(RestoreGracePeriod).Unix()
+		expiry.SupersededAt, expiry.NotBefore = supersededAt, now.Latest.Add(RestoreGracePeriod).Unix()
 	case len(record.Key) == storageapi.ObjectIDBytes:
 		expiry.At = 0
 	case expiry.At != 0:
-		expiry.At = max(expiry.At, now.Add(RestoreGracePeriod).Unix())
+		expiry.At = max(expiry.At, now.Latest.Add(RestoreGracePeriod).Unix())
 	}
 	return false, nil
 }
@@ -129,15 +133,15 @@ func (im *importer) retainExpiredRecord(ctx context.Context, user wire.StorageID
 	return im.commit(ctx, &retained.commit)
 }
 
-// deleteExpiredObject reports whether all records that the cluster has of object have expired,
-// and then deletes them, so that the object no longer counts as existing. It fails with ErrUnordered
-// if that depends on rules whose times have not been stored yet, which only a gateway can evaluate.
+// deleteExpiredObject reports whether all records that the cluster has of object are due, and then
+// deletes them, so that the object no longer counts as existing. It fails with ErrUnordered if release 0.5.0
+// may have hidden them by rules whose times have not been stored yet, which only a gateway can evaluate.
 func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObject) (isExpired bool, _ error) {
 	clusterTime, err := im.getClusterTime(ctx)
 	if err != nil {
 		return false, err
 	}
-	now := min(clusterTime.Unix(), im.client.GetClock().Now().Unix())
+	now := min(clusterTime.Earliest.Unix(), im.client.GetClock().Now().Unix())
 	stored := im.newStoredRecords(object)
 	var records []storageapi.Record
 	for hasMore := true; hasMore; hasMore = stored.page.More {
@@ -157,23 +161,34 @@ func (im *importer) deleteExpiredObject(ctx context.Context, object *importedObj
 	if im.options.DryRun {
 		return true, nil
 	}
-	for _, stored := range records {
-		deletion := storageapi.Commit{
-			User: object.commit.User, IgnoreConfig: true, IsInternal: true,
-			Conditions: []storageapi.Condition{{Key: stored.Key, Revision: stored.Revision}},
-			Mutations:  []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: stored.Key}},
+	// An object's older versions go first, so that an interruption leaves none without a current one.
+	for index := range slices.Backward(records) {
+		err := im.deleteDueRecord(ctx, object.commit.User, &records[index], stored.page.ConfigRevision)
+		if _, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err); isConfigChange || errors.Is(err, storageapi.ErrDefaultsDiffer) {
+			return false, nil
 		}
 		// Storage may have deleted the record meanwhile. The object's own commit notices a write.
-		if err := im.commit(ctx, &deletion); err != nil && !errors.Is(err, storageapi.ErrConditionFailed) {
+		if err != nil && !errors.Is(err, storageapi.ErrConditionFailed) {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
+// deleteDueRecord commits the expiry of stored, unless its rules have changed since the config had configRevision.
+func (im *importer) deleteDueRecord(ctx context.Context, user wire.StorageID, stored *storageapi.Record, configRevision storageapi.Revision) error {
+	deletion := storageapi.NewExpiryCommit(user, stored, storageapi.OperationDelete, configRevision)
+	if deletion.ChecksDefaults {
+		if err := im.client.SetDefaultsGeneration(ctx, user, deletion.DefaultsGeneration); err != nil {
+			return err
+		}
+	}
+	return im.commit(ctx, &deletion)
+}
+
 // mayHaveExpired reports whether any rules can have expired a record with the stored expiry by now.
 func (im *importer) mayHaveExpired(expiry *storageapi.Expiry, now int64) bool {
-	return storageapi.HasPassed(expiry.At, now) || im.options.HasUnsweptUsers && *expiry != storageapi.Expiry{} && expiry.NotBefore <= now
+	return storageapi.HasPassed(expiry.At, now) || im.options.HasUnsweptUsers && !expiry.IsHint && *expiry != storageapi.Expiry{} && expiry.NotBefore <= now
 }
 
 // areRecordsExpired fails with ErrUnordered if each of records that has not expired for good awaits its evaluation by newer rules.
@@ -182,7 +197,7 @@ func (im *importer) areRecordsExpired(records []storageapi.Record, histories sto
 		expiry := &records[index].Expiry
 		switch supersededAt := histories.GetSupersededAt(expiry, now); {
 		case storageapi.HasPassed(expiry.At, min(now, supersededAt)):
-		case supersededAt == storageapi.NotSuperseded, !im.options.HasUnsweptUsers:
+		case supersededAt == storageapi.NotSuperseded, !im.options.HasUnsweptUsers, expiry.IsHint:
 			return false, nil
 		default:
 			err = ErrUnordered

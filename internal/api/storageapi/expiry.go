@@ -37,6 +37,8 @@ type Expiry struct {
 	// IsHint means that the times are void once their rules have been replaced. It needs wire.ClusterVersion5.
 	// Without it, a time stands if it passed before that, because release 0.5.0 hid the version from then on.
 	IsHint bool
+	// IsRetainedByExpiry marks a retained record that no hold has kept. See Commit.IsExpiry.
+	IsRetainedByExpiry bool
 	// NotBefore is the earliest time that any rules may give a restored record.
 	NotBefore int64
 
@@ -125,6 +127,7 @@ const (
 	expiryChangeTimeFlag
 	expiryHintFlag
 	expiryMarkerFlag
+	expiryRetainedFlag
 )
 
 func (e *Expiry) encodeFlags() (flags byte) {
@@ -139,6 +142,9 @@ func (e *Expiry) encodeFlags() (flags byte) {
 	}
 	if e.IsMarker {
 		flags |= expiryMarkerFlag
+	}
+	if e.IsRetainedByExpiry {
+		flags |= expiryRetainedFlag
 	}
 	return flags
 }
@@ -168,8 +174,8 @@ func DecodeExpiry(decoder *wire.Decoder) (expiry Expiry) {
 		return expiry
 	}
 	expiry.Source = RuleSource(decoder.Byte())
-	flags := decoder.Flags(expiryNoValueFlag | expiryChangeTimeFlag | expiryHintFlag | expiryMarkerFlag)
-	expiry.HasNoValue = flags&expiryNoValueFlag != 0
+	flags := decoder.Flags(expiryNoValueFlag | expiryChangeTimeFlag | expiryHintFlag | expiryMarkerFlag | expiryRetainedFlag)
+	expiry.HasNoValue, expiry.IsRetainedByExpiry = flags&expiryNoValueFlag != 0, flags&expiryRetainedFlag != 0
 	expiry.IsHint, expiry.IsMarker = flags&expiryHintFlag != 0, flags&expiryMarkerFlag != 0
 	for _, field := range expiry.listTimes() {
 		*field = int64(decoder.Uvarint())

@@ -82,6 +82,24 @@ func (h RuleHistories) FindDueOperation(expiry *Expiry, now int64) (operation Op
 	return expiry.FindDueOperation(min(now, h.GetSupersededAt(expiry, now)))
 }
 
+// NewExpiryCommit returns the commit of the operation that RuleHistories.FindDueOperation has found for stored, by
+// the bucket's history in the config at configRevision. It fails if the record or the rules of its hint have changed.
+func NewExpiryCommit(user wire.StorageID, stored *Record, operation Operation, configRevision Revision) Commit {
+	expiry := &stored.Expiry
+	commit := Commit{
+		User: user, IgnoreConfig: true, IsInternal: true,
+		Conditions: []Condition{{Key: stored.Key, Revision: stored.Revision}}, Mutations: []Mutation{{Operation: operation, Key: stored.Key}},
+	}
+	if expiry.IsHint && expiry.Source != SourceFixed && expiry.SupersededAt == 0 {
+		commit.IgnoreConfig, commit.ConfigRevision = false, configRevision
+		commit.ChecksDefaults, commit.DefaultsGeneration = expiry.Source != SourceBucketRules, expiry.DefaultsGeneration
+	}
+	if expiry.IsMarker && operation == OperationDelete {
+		commit.Conditions = append(commit.Conditions, Condition{Key: NewNoncurrentPrefix(stored.Key), Prefix: true})
+	}
+	return commit
+}
+
 // JoinConfig returns the value of a UserConfig. It starts with the history of the bucket's
 // rules, which storage nodes must be able to read. No ciphertext starts with a zero byte.
 func JoinConfig(history RuleHistory, ciphertext []byte) []byte {

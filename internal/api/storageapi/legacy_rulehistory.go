@@ -45,25 +45,3 @@ func (h RuleHistory) getSupersededAt(generation, now int64) int64 {
 	}
 	return GetGenerationTime(generation)
 }
-
-const maxGenerationCount = 64
-
-// AddGeneration returns the history after a change of the rules at now.
-func (h RuleHistory) AddGeneration(now time.Time) RuleHistory {
-	if len(h) == 0 {
-		h = RuleHistory{0}
-	}
-	kept := h[max(len(h)+1-maxGenerationCount, 0):]
-	return append(slices.Clone(kept), max(now.UnixMilli(), h.GetGeneration()+1))
-}
-
-// CanAddGeneration reports whether two more generations would drop only generations that no record names.
-func (h RuleHistory) CanAddGeneration(unappliedCount int) bool {
-	const addedCount = 2
-	return len(h)+addedCount <= maxGenerationCount || unappliedCount+addedCount < maxGenerationCount/2
-}
-
-// AreNearlyFull reports whether further changes will soon drop a generation, whose passed times then no longer stand.
-func (h RuleHistories) AreNearlyFull() bool {
-	return max(len(h.Bucket), len(h.Defaults)) > maxGenerationCount/2
-}

@@ -43,8 +43,6 @@ type Client struct {
 	adoptions sync.Map
 	// abortCount counts the aborts of uploads that are in progress.
 	abortCount atomic.Int32
-	// relayedDefaults is the last result of MonitorDefaultRules, until CheckDefaultRules finds it obsolete.
-	relayedDefaults atomic.Pointer[relayedGeneration]
 }
 
 // New returns a client that finds partitions through watcher.

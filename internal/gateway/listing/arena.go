@@ -6,22 +6,20 @@ import (
 	"encoding/binary"
 	"strings"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
-// The offsets of an encoded entry's fields. The name, the record key, the times of an
-// implicit marker and the rest of the summary follow the header.
+// The offsets of an encoded entry's fields. The name, the record key and the rest of the summary follow the header.
 const (
 	// forwardOffset holds the entry's new address while its arena is replaced.
 	forwardOffset       = 0
 	nameLengthOffset    = forwardOffset + 4
 	summaryLengthOffset = nameLengthOffset + 2
 	keyLengthOffset     = summaryLengthOffset + 2
-	expiresAtOffset     = keyLengthOffset + 1
-	orderOffset         = expiresAtOffset + 8
+	dueAtOffset         = keyLengthOffset + 1
+	orderOffset         = dueAtOffset + 8
 	entryHeaderBytes    = orderOffset + len(envelope.ID{})
 )
 
@@ -39,11 +37,7 @@ func allocateArena(capacityBytes int) (allocated arena) {
 
 // getMaxEncodedBytes bounds what appendEntry adds.
 func (e *Entry) getMaxEncodedBytes() int {
-	markerBytes := 2
-	if e.MarkerAt != 0 {
-		markerBytes *= binary.MaxVarintLen64
-	}
-	return entryHeaderBytes + len(e.RecordKey) + markerBytes + e.GetMaxEncodedBytes()
+	return entryHeaderBytes + len(e.RecordKey) + e.GetMaxEncodedBytes()
 }
 
 // appendEntry requires room for getMaxEncodedBytes, because append would leave a copy
@@ -53,13 +47,12 @@ func (a arena) appendEntry(entry *Entry) arena {
 	unnamed.Name = ""
 	a = append(append(a[:start+entryHeaderBytes], entry.Name...), entry.RecordKey...)
 	summaryStart := len(a)
-	a = binary.AppendUvarint(binary.AppendUvarint(a, uint64(entry.MarkerAt)), uint64(entry.ValueExpiresAt))
 	a = unnamed.AppendUncompressed(a)
 	header := a[start:]
 	binary.LittleEndian.PutUint16(header[nameLengthOffset:], uint16(len(entry.Name)))
 	binary.LittleEndian.PutUint16(header[summaryLengthOffset:], uint16(len(a)-summaryStart))
 	header[keyLengthOffset] = byte(len(entry.RecordKey))
-	binary.LittleEndian.PutUint64(header[expiresAtOffset:], uint64(entry.ExpiresAt))
+	binary.LittleEndian.PutUint64(header[dueAtOffset:], uint64(entry.DueAt))
 	copy(header[orderOffset:], entry.Order[:])
 	return a
 }
@@ -82,8 +75,8 @@ func (a arena) getCursor(at address) Cursor {
 	return Cursor{a.getName(at), envelope.ID(a.getOrder(at))}
 }
 
-func (a arena) getExpiresAt(at address) int64 {
-	return int64(binary.LittleEndian.Uint64(a[at+expiresAtOffset:]))
+func (a arena) getDueAt(at address) int64 {
+	return int64(binary.LittleEndian.Uint64(a[at+dueAtOffset:]))
 }
 
 // getEncoded returns the whole entry.
@@ -95,12 +88,10 @@ func (a arena) getEncoded(at address) []byte {
 // decodeEntry sets entry, whose strings alias the arena.
 func (a arena) decodeEntry(at address, entry *Entry) {
 	name, recordKey := a.getName(at), a.getRecordKey(at)
-	decoder := wire.NewDecoder(a.getEncoded(at)[entryHeaderBytes+len(name)+len(recordKey):])
-	entry.MarkerAt, entry.ValueExpiresAt = int64(decoder.Uvarint()), int64(decoder.Uvarint())
-	if err := entry.Decode(decoder.Next(decoder.Remaining())); err != nil {
+	if err := entry.Decode(a.getEncoded(at)[entryHeaderBytes+len(name)+len(recordKey):]); err != nil {
 		panic(err)
 	}
-	entry.Name, entry.RecordKey, entry.Order, entry.ExpiresAt = name, recordKey, envelope.ID(a.getOrder(at)), a.getExpiresAt(at)
+	entry.Name, entry.RecordKey, entry.Order, entry.DueAt = name, recordKey, envelope.ID(a.getOrder(at)), a.getDueAt(at)
 }
 
 // compareByName breaks ties by record key, because a version that moves between two

@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"sync/atomic"
 
@@ -13,18 +12,13 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
-// maxRepeatCount bounds the scans of changes that List adds because entries expired during a scan.
-const maxRepeatCount = 8
-
-var errRepeatLimit = fmt.Errorf("records changed and entries of the page expired during each of %d scans: %w", maxRepeatCount, wire.ErrUnavailable)
-
 // Batch is one decrypted page of a storage scan.
 type Batch struct {
 	// Entries replace the entries that have the same RecordKey.
 	Entries []*Entry
 	// RemovedKeys are the record keys that were deleted or left the view.
 	RemovedKeys []string
-	// More, on the first page, reports that the scan has further pages, or is for another reason no snapshot.
+	// More, on the first page, reports that the scan has further pages.
 	More     bool
 	Position storageapi.PartitionPosition
 	// RuleGenerations, on the first page, names the lifecycle rules that gave the entries their
@@ -59,8 +53,6 @@ type Index struct {
 	ruleGenerations [2]int64
 	// snapshotPass is the scan that left window a consistent snapshot, or zero.
 	snapshotPass uint64
-	// changeCount grows with each scan that may have changed window.
-	changeCount uint64
 }
 
 // List returns one page as of a moment during the call. It reports progress on ctx for each page of a scan.
@@ -74,29 +66,6 @@ func (x *Index) List(ctx context.Context, source Source, query Query) (Page, err
 	if x.window != nil && !x.window.covers(query.getStart()) {
 		x.window = nil
 	}
-	page, err := x.readPage(ctx, source, query, earlierPassCount)
-	// The snapshot's time is between two readings of the clock, so the page must be the same at both.
-	// A repeat keeps the lock, so that no other listing replaces the window and it scans only the changes.
-	for repeatCount := 0; err == nil && page.NextExpiresAt != 0 && query.GetTime != nil; repeatCount++ {
-		if query.Now, err = query.GetTime(); err == nil && query.Now < page.NextExpiresAt {
-			break
-		}
-		if page.Release(); err != nil {
-			return Page{}, err
-		}
-		if repeatCount == maxRepeatCount {
-			return Page{}, errRepeatLimit
-		}
-		earlierChangeCount := x.changeCount
-		if page, err = x.readPage(ctx, source, query, x.startedPassCount.Load()); x.changeCount == earlierChangeCount {
-			break // The window was the same before and after query.Now.
-		}
-	}
-	return page, err
-}
-
-// readPage answers query from the snapshot of a scan that is numbered above earlierPassCount.
-func (x *Index) readPage(ctx context.Context, source Source, query Query, earlierPassCount uint64) (Page, error) {
 	for {
 		// Listings that waited for the same scan share it.
 		if x.window == nil || x.snapshotPass <= earlierPassCount {
@@ -105,11 +74,10 @@ func (x *Index) readPage(ctx context.Context, source Source, query Query, earlie
 			}
 		}
 		page := x.window.collectPage(query)
-		if !page.Truncated || page.getCount() > 0 {
-			page.RuleGenerations = x.ruleGenerations
+		if !page.Truncated || page.getCount() > 0 || len(page.DueKeys) > 0 {
 			return page, nil
 		}
-		// The rest of the window has expired or been deleted.
+		// The rest of the window has been deleted.
 		x.window = nil
 	}
 }
@@ -161,9 +129,6 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 			return false, wire.ErrStale
 		}
 		progress.Report(ctx)
-		if x.window == nil || len(batch.Entries)+len(batch.RemovedKeys) > 0 {
-			x.changeCount++
-		}
 		target.applyBatch(batch, query)
 		x.cache.chargeIndex(x, target.getUsedBytes())
 		if first != nil {

@@ -100,7 +100,7 @@ func formatEntry(entry *Entry) string { return fmt.Sprintf("%s\x00%d", entry.Nam
 func (s *modelStore) listExpected(query Query) []string {
 	items := map[string]bool{}
 	for _, entry := range s.entries {
-		if !strings.HasPrefix(entry.Name, query.Prefix) || entry.ExpiresAt == testNow {
+		if !strings.HasPrefix(entry.Name, query.Prefix) || entry.DueAt == testNow {
 			continue
 		}
 		if index := strings.Index(entry.Name[len(query.Prefix):], query.Delimiter); query.Delimiter != "" && index >= 0 {
@@ -130,9 +130,9 @@ func (s *modelStore) changeRandomRecord(random *rand.Rand) {
 	case 0, 1, 2:
 		entry = nil
 	case 3:
-		entry.ExpiresAt = testNow
+		entry.DueAt = testNow
 	case 4:
-		entry.ExpiresAt = testNow + 1
+		entry.DueAt = testNow + 1
 	}
 	s.setRecord(recordKey, entry)
 }
@@ -163,59 +163,38 @@ func checkPage(page Page, query Query, expected []string) error {
 	return nil
 }
 
-// The clock passes the expiry time of an entry during the first scan.
-func TestListingIsRepeatedIfAnEntryExpiresDuringItsScan(t *testing.T) {
-	for name, test := range map[string]struct {
-		entry             Entry
-		delimiter         string
-		expectedListCount int
-		expectedItemCount int
-	}{
-		"entry":           {Entry{ExpiresAt: testNow + 1}, "", 2, 0},
-		"common prefix":   {Entry{ExpiresAt: testNow + 1}, "/", 2, 0},
-		"implicit marker": {Entry{MarkerAt: testNow + 1}, "", 2, 1},
-		"later expiry":    {Entry{ExpiresAt: testNow + 2}, "", 1, 1},
+func TestMarkerIsDueOnlyWithoutOlderVersions(t *testing.T) {
+	store, index := newModelStore(10), NewCache(1<<20).GetIndex(wire.StorageID{}, ViewVersions)
+	for _, name := range []string{"covered", "sole"} {
+		store.setRecord(name, &Entry{Summary: envelope.Summary{Name: name, DeleteMarker: true}, DueAt: testNow})
+	}
+	store.setRecord("older", &Entry{Summary: envelope.Summary{Name: "covered", SupersededAt: 1}, Order: envelope.ID{1}})
+	store.setRecord("unlisted", &Entry{Summary: envelope.Summary{Name: "unlisted"}, DueAt: testNow})
+	for query, expected := range map[Query][]string{
+		{MaxCount: 1, Now: testNow}:                    nil,
+		{MaxCount: 10, Now: testNow}:                   {"sole", "unlisted"},
+		{MaxCount: 10, Now: testNow, Prefix: "sole"}:   {"sole"},
+		{MaxCount: 10, Now: testNow, Delimiter: "ole"}: {"sole", "unlisted"},
+		{MaxCount: 10, Now: testNow - 1}:               nil,
 	} {
-		store, index, now, listCount := newModelStore(10), NewCache(1<<20).GetIndex(wire.StorageID{}, ViewVersions), int64(testNow), 0
-		test.entry.Name = "notes/a"
-		store.setRecord("key", &test.entry)
-		store.beforeScan = func() error {
-			now, listCount = testNow+1, listCount+1
-			return nil
-		}
-		query := Query{MaxCount: 10, Delimiter: test.delimiter, Now: now, GetTime: func() (int64, error) { return now, nil }}
-		page, err := index.List(t.Context(), store.scanPages, query)
-		if err != nil || listCount != test.expectedListCount || page.getCount() != test.expectedItemCount {
-			t.Errorf("%s: %d items after %d attempts, error = %v, expected %d after %d", name, page.getCount(), listCount, err, test.expectedItemCount, test.expectedListCount)
+		if page, err := index.List(t.Context(), store.scanPages, query); err != nil || !slices.Equal(page.DueKeys, expected) {
+			t.Errorf("query %+v: DueKeys = %q, error = %v, expected %q", query, page.DueKeys, err, expected)
 		}
 	}
 }
 
-// Each scan takes one second, and one entry expires in each second.
-func TestRepeatsOfAListingAreBounded(t *testing.T) {
-	const entryCount = 50
-	for name, test := range map[string]struct {
-		writeCount, expectedScanCount, expectedItemCount int
-		expectedError                                    error
-	}{
-		"no writes":         {0, 2, entryCount - 1, nil},
-		"three writes":      {3, 4, entryCount - 3, nil},
-		"continuous writes": {entryCount, 1 + maxRepeatCount, 0, wire.ErrUnavailable},
-	} {
-		store, index, scanCount := newModelStore(2*entryCount), NewCache(1<<20).GetIndex(wire.StorageID{}, ViewVersions), 0
-		for second := range int64(entryCount) {
-			store.setRecord(fmt.Sprint(second), &Entry{Summary: envelope.Summary{Name: fmt.Sprint("notes/", second)}, ExpiresAt: testNow + 1 + second})
+// listAfterExpiry deletes the due records that a page names until one names none.
+func (s *modelStore) listAfterExpiry(ctx context.Context, cache *Cache, query Query) (Page, error) {
+	for {
+		page, err := cache.GetIndex(wire.StorageID{}, ViewVersions).List(ctx, s.scanPages, query)
+		if err != nil || len(page.DueKeys) == 0 {
+			return page, err
 		}
-		store.beforeScan = func() error {
-			if scanCount++; scanCount <= test.writeCount {
-				store.setRecord("other", &Entry{Summary: envelope.Summary{Name: "other"}})
+		for _, key := range page.DueKeys {
+			if entry := s.entries[key]; entry == nil || entry.DueAt != testNow {
+				return page, fmt.Errorf("DueKeys has %q, whose entry is %+v", key, entry)
 			}
-			return nil
-		}
-		query := Query{Prefix: "notes/", MaxCount: entryCount, Now: testNow, GetTime: func() (int64, error) { return testNow + int64(scanCount), nil }}
-		page, err := index.List(t.Context(), store.scanPages, query)
-		if !errors.Is(err, test.expectedError) || scanCount != test.expectedScanCount || page.getCount() != test.expectedItemCount {
-			t.Errorf("%s: %d items after %d scans, error = %v, expected %+v", name, page.getCount(), scanCount, err, test)
+			s.setRecord(strings.Clone(key), nil)
 		}
 	}
 }
@@ -241,7 +220,7 @@ func TestListMatchesModel(t *testing.T) {
 		}
 		for step := range 200 {
 			query := generateQuery(random)
-			page, err := cache.GetIndex(wire.StorageID{}, ViewVersions).List(t.Context(), store.scanPages, query)
+			page, err := store.listAfterExpiry(t.Context(), cache, query)
 			if err == nil {
 				err = checkPage(page, query, store.listExpected(query))
 			}

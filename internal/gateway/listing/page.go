@@ -19,25 +19,19 @@ type Query struct {
 	AfterOrder *envelope.ID
 	// MaxCount, at least 1, bounds entries plus common prefixes.
 	MaxCount int
-	// Now is the Unix time that Entry.ExpiresAt is compared with.
+	// Now is the Unix time that Entry.DueAt is compared with. With zero, no entry is due.
 	Now int64
-	// GetTime, unless nil, reads the clock from which Now was read before the call of Index.List.
-	GetTime func() (int64, error)
 }
 
 // Page is the answer to a Query.
 type Page struct {
 	Entries        []*Entry
 	CommonPrefixes []string
-	// Truncated reports that more may follow. Such a page is never empty.
+	// Truncated reports that more may follow. Such a page is never empty, unless it has DueKeys.
 	Truncated bool
-	// LastExpiredAt is at least the ExpiresAt of each entry that the page omits as expired, and
-	// RuleGenerations are those of the Batch that gave the times.
-	LastExpiredAt   int64
-	RuleGenerations [2]int64
-	// Now is Query.Now or a later result of Query.GetTime, and NextExpiresAt is the first
-	// time after it at which the page would differ, or zero.
-	Now, NextExpiresAt int64
+	// DueKeys are the record keys of the due entries that the page would otherwise hold. Unless there
+	// are none, the page is no valid answer: the caller must expire those records and list again.
+	DueKeys []string
 
 	memory *pageMemory
 }
@@ -126,7 +120,7 @@ func incrementBytes(number []byte) []byte {
 // collectPage answers query. If the window ends before the query's prefix
 // does, the page is truncated there, and may be empty.
 func (w *window) collectPage(query Query) Page {
-	page := Page{Now: query.Now, LastExpiredAt: w.lastExpiredAt, memory: pageMemoryPool.Get().(*pageMemory)}
+	page := Page{memory: pageMemoryPool.Get().(*pageMemory)}
 	// Growing entries later would invalidate the pointers to them.
 	page.memory.entries = slices.Grow(page.memory.entries[:0], min(query.MaxCount, len(w.byName)))
 	page.Entries = page.memory.pointers[:0]
@@ -142,17 +136,16 @@ func (w *window) collectPage(query Query) Page {
 // collectRun adds entries to page up to the first common prefix, and returns the
 // cursor after that prefix, or nil if the page is complete.
 func (w *window) collectRun(query Query, start Cursor, page *Page) *Cursor {
-	for _, at := range w.byName[w.findCursor(start):] {
+	for index := w.findCursor(start); index < len(w.byName); index++ {
+		at := w.byName[index]
 		name := w.arena.getName(at)
 		if !strings.HasPrefix(name, query.Prefix) {
 			break
 		}
-		expiresAt := w.arena.getExpiresAt(at)
-		if isExpired(expiresAt, query.Now) {
-			page.LastExpiredAt = max(page.LastExpiredAt, expiresAt)
+		if w.isDue(index, query.Now) {
+			page.DueKeys = append(page.DueKeys, w.arena.getRecordKey(at))
 			continue
 		}
-		page.NextExpiresAt = storageapi.FindNextTime(query.Now, page.NextExpiresAt, expiresAt)
 		if page.getCount() == query.MaxCount {
 			page.Truncated = true
 			break
@@ -161,9 +154,23 @@ func (w *window) collectRun(query Query, start Cursor, page *Page) *Cursor {
 			page.CommonPrefixes = append(page.CommonPrefixes, commonPrefix)
 			return new(getCursorAfterPrefix(commonPrefix))
 		}
-		entry := page.addEntry()
-		w.arena.decodeEntry(at, entry)
-		page.NextExpiresAt = storageapi.FindNextTime(query.Now, page.NextExpiresAt, entry.MarkerAt, entry.ValueExpiresAt)
+		w.arena.decodeEntry(at, page.addEntry())
 	}
 	return nil
+}
+
+// isDue reports whether the entry at index of byName may be expired at now. A current delete marker stays while it has an older version.
+func (w *window) isDue(index int, now int64) bool {
+	at := w.byName[index]
+	if !storageapi.HasPassed(w.arena.getDueAt(at), now) {
+		return false
+	}
+	var entry Entry
+	if w.arena.decodeEntry(at, &entry); !entry.DeleteMarker || entry.SupersededAt != 0 {
+		return true
+	}
+	if index+1 < len(w.byName) {
+		return w.arena.getName(w.byName[index+1]) != entry.Name
+	}
+	return w.end == nil || w.end.Name != entry.Name
 }

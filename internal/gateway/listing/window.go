@@ -35,15 +35,11 @@ type Entry struct {
 	// Order sorts the entries of one name.
 	Order     envelope.ID
 	RecordKey string
-	// ExpiresAt, unless zero, is the Unix time from which the entry is hidden.
-	ExpiresAt int64
-	// MarkerAt and ValueExpiresAt are the MarkerAt and ValueAt of a storageapi.Expiry.
-	MarkerAt, ValueExpiresAt int64
+	// DueAt, unless zero, is the Unix time from which the record may be expired.
+	DueAt int64
 }
 
 func (e *Entry) getCursor() Cursor { return Cursor{e.Name, e.Order} }
-
-func isExpired(expiresAt, now int64) bool { return expiresAt != 0 && expiresAt <= now }
 
 // window holds every entry in a range of cursors, which narrows as necessary to
 // keep the entries within capacityBytes.
@@ -61,8 +57,6 @@ type window struct {
 	// liveBytes is the part of arena that is neither removed nor replaced.
 	liveBytes     int
 	capacityBytes int
-	// lastExpiredAt is the latest ExpiresAt for which an entry was left out.
-	lastExpiredAt int64
 }
 
 func newWindow(capacityBytes int) *window {
@@ -89,10 +83,6 @@ func (w *window) applyBatch(batch Batch, query Query) {
 	}
 	for index, entry := range batch.Entries {
 		if !w.covers(entry.getCursor()) {
-			continue
-		}
-		if isExpired(entry.ExpiresAt, query.Now) {
-			w.lastExpiredAt = max(w.lastExpiredAt, entry.ExpiresAt)
 			continue
 		}
 		if entryBytes := entry.getMaxEncodedBytes(); cap(w.arena)-len(w.arena) < entryBytes {

@@ -59,7 +59,7 @@ type BucketBackend interface {
 	// UpdateBucketConfig atomically applies change. It fails with wire.ErrOutOfOrder
 	// if that would undo a later change of the same setting.
 	UpdateBucketConfig(ctx context.Context, bucket string, change SettingChange) error
-	// ApplyLifecycle gives the existing versions the expiry times of the current rules.
+	// ApplyLifecycle expires the versions that are due by the current rules, and stores the times of the others.
 	// It needs more memory than a small request only after beginLargeScan has returned true.
 	ApplyLifecycle(ctx context.Context, bucket string, beginLargeScan func() bool) error
 	// IsPartitionStalled reports whether the partition of bucket is known not to answer. It does not block.

@@ -1,6 +1,10 @@
 package s3api
 
-import "time"
+import (
+	"time"
+
+	"github.com/harbornote/shredstore/internal/expiry"
+)
 
 // VersioningStatus is the versioning state of a bucket.
 type VersioningStatus string
@@ -32,39 +36,8 @@ type SettingChange struct {
 	Update func(*BucketConfig)
 }
 
-// LifecycleRule expires the versions, delete markers and uploads whose keys start
-// with Prefix, and that have all of Tags and a size between the two bounds.
-type LifecycleRule struct {
-	ID              string  `json:"id,omitempty"`
-	Enabled         bool    `json:"enabled"`
-	Prefix          string  `json:"prefix,omitempty"`
-	Tags            []Field `json:"tags,omitempty"`
-	SizeGreaterThan *int64  `json:"size_greater_than,omitempty"`
-	SizeLessThan    *int64  `json:"size_less_than,omitempty"`
-	// HasLegacyPrefix means that the rule was written with a Prefix element and no Filter.
-	HasLegacyPrefix bool `json:"has_legacy_prefix,omitempty"`
-	// ExpirationDays, unless zero, expires a current version at the first midnight UTC
-	// after it has reached that age. ExpirationDate, unless zero, expires it then.
-	ExpirationDays int       `json:"expiration_days,omitempty"`
-	ExpirationDate time.Time `json:"expiration_date,omitzero"`
-	// ExpiresDeleteMarkers, if true, removes a delete marker that has no older version.
-	ExpiresDeleteMarkers *bool `json:"expires_delete_markers,omitempty"`
-	// NoncurrentDays, unless zero, expires a version that long after it was
-	// superseded.
-	NoncurrentDays int `json:"noncurrent_days,omitempty"`
-	// AbortUploadDays, unless zero, aborts an upload that long after it began.
-	AbortUploadDays int `json:"abort_upload_days,omitempty"`
-}
-
-// FiltersContent reports whether the rule selects by more than a prefix.
-func (r *LifecycleRule) FiltersContent() bool {
-	return len(r.Tags) > 0 || r.SizeGreaterThan != nil || r.SizeLessThan != nil
-}
-
-// ExpiresCurrent reports whether the rule has an Expiration, enabled or not.
-func (r *LifecycleRule) ExpiresCurrent() bool {
-	return r.ExpirationDays > 0 || !r.ExpirationDate.IsZero() || r.ExpiresDeleteMarkers != nil
-}
+// LifecycleRule is a rule of a bucket or of the defaults.
+type LifecycleRule = expiry.Rule
 
 // CORSRule allows cross-origin requests.
 type CORSRule struct {

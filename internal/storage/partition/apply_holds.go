@@ -32,6 +32,7 @@ func (a *applier) retainRecord(user wire.StorageID, key []byte, revision uint64)
 	if !isHeld {
 		// isNeededByRestore compares the revision of the write.
 		entry.Expiry.PayloadRevision = cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision))
+		entry.Expiry.IsRetainedByExpiry = true
 	}
 	entry.Revision = revision
 	a.transaction.PutEntry(engine.KindRetained, user, newRetainedKey(key, &entry), &entry)

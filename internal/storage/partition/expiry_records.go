@@ -66,11 +66,11 @@ func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) 
 		if histories.Defaults, err = client.FetchDefaultRuleHistory(r.ctx, now); err != nil {
 			return err
 		}
-		clusterTime, err := client.GetClusterTime()
+		clusterTime, err := client.GetClusterInterval()
 		if err != nil {
 			return err
 		}
-		passedSeconds = min(passedSeconds, clusterTime.Unix())
+		passedSeconds = min(passedSeconds, clusterTime.Earliest.Unix())
 	}
 	var commands []storageapi.Command
 	for index := range items {
@@ -120,15 +120,8 @@ func (r *replica) planExpiry(item *engine.Item, histories storageapi.RuleHistori
 	if !isDue || err != nil {
 		return commit, err
 	}
-	if item.Expiry.IsHint && item.Expiry.Source != storageapi.SourceFixed {
-		commit.IgnoreConfig, commit.ConfigRevision = false, configRevision
-		commit.ChecksDefaults, commit.DefaultsGeneration = item.Expiry.Source != storageapi.SourceBucketRules, item.Expiry.DefaultsGeneration
-	}
-	commit.Conditions = []storageapi.Condition{{Key: item.Key, Revision: item.Revision}}
-	if item.Expiry.IsMarker && operation == storageapi.OperationDelete {
-		commit.Conditions = append(commit.Conditions, storageapi.Condition{Key: storageapi.NewNoncurrentPrefix(item.Key), Prefix: true})
-	}
-	commit.Mutations = []storageapi.Mutation{{Operation: operation, Key: item.Key}}
+	commit = storageapi.NewExpiryCommit(item.User, &storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry}, operation, configRevision)
+	commit.IsInternal = r.server.tracksChanges()
 	return commit, nil
 }
 

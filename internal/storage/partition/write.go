@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -23,12 +22,7 @@ type batchSummary struct {
 	hasPut, hasOnlyPins bool
 	commandCount        int
 	lastUser            wire.StorageID
-	// A batch with either of these needs lifecycleState.amendBatch.
-	storesDueDefault, changesConfig bool
-	// deadline is the earliest Commit.Deadline, or zero. Once it has passed, the batch needs amendBatch too.
-	deadline int64
-	// changedAtMillis is the earliest time of listChangedExpiries, or zero. The batch needs amendBatch if that is older than maxChangeDelay.
-	changedAtMillis int64
+	legacySummary
 }
 
 func summarizeBatch(payload []byte, nodeClock *clock.Clock) (batchSummary, error) {
@@ -41,11 +35,8 @@ func summarizeBatch(payload []byte, nodeClock *clock.Clock) (batchSummary, error
 		summary.permittedRoles &= decoder.Command.GetPermittedRoles()
 		summary.hasOnlyPins = summary.hasOnlyPins && decoder.Command.Kind.IsPin()
 		summary.hasPut = summary.hasPut || decoder.Command.HasPut()
-		summary.storesDueDefault = summary.storesDueDefault || storesDueDefault(&decoder.Command, nodeClock)
-		summary.changesConfig = summary.changesConfig || isClientConfigChange(&decoder.Command)
-		summary.deadline = storageapi.FindNextTime(0, summary.deadline, decoder.Command.Deadline)
-		for expiry := range listChangedExpiries(&decoder.Command) {
-			summary.changedAtMillis = storageapi.FindNextTime(0, summary.changedAtMillis, expiry.ChangedAtMillis)
+		if isLegacy := summary.TimeMillis == 0 || decoder.Command.Deadline != 0; isLegacy {
+			summary.addLegacyCommand(&decoder.Command, nodeClock)
 		}
 	}
 	return summary, decoder.Err()
@@ -81,43 +72,6 @@ func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 	default:
 		r.proposeRequest(request, request.Payload)
 	}
-}
-
-func (s *Server) needsAmendment(batch *batchSummary) bool {
-	return s.needsUpdate(batch) || batch.changesConfig
-}
-
-// needsUpdate reports whether the amendment of batch needs the controller's current defaults and time.
-func (s *Server) needsUpdate(batch *batchSummary) bool {
-	return batch.storesDueDefault || s.mayHavePassed(batch.deadline) || s.isDelayed(batch.changedAtMillis)
-}
-
-// isDelayed reports whether changedAtMillis, unless zero, is over maxChangeDelay before the last reading of the cluster time.
-func (s *Server) isDelayed(changedAtMillis int64) bool {
-	if changedAtMillis == 0 {
-		return false
-	}
-	clusterTime, _ := s.config.Client.GetClusterTime() // It is zero after an error.
-	return clusterTime.Sub(time.UnixMilli(changedAtMillis)) > maxChangeDelay
-}
-
-// mayHavePassed asks both clocks, because the last reading of the cluster time can precede a step. A deadline of zero never passes.
-func (s *Server) mayHavePassed(deadline int64) bool {
-	if deadline == 0 {
-		return false
-	}
-	clusterTime, _ := s.config.Client.GetClusterTime() // It is zero after an error.
-	return deadline <= max(clusterTime.Unix(), s.config.Endpoint.GetClock().Now().Unix())
-}
-
-func (s *Server) proposeAmendedBatch(request transport.Request, batch batchSummary) {
-	r, err := s.beginCall(batch.Partition, request.Peer.Role)
-	if err != nil {
-		request.Reply(nil, err)
-		return
-	}
-	defer s.calls.Done()
-	r.proposeRequest(request, r.fetchLifecycleState(s.needsUpdate(&batch)).amendBatch(request.Payload))
 }
 
 func (r *replica) proposeRequest(request transport.Request, payload []byte) {

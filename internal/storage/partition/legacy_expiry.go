@@ -15,8 +15,9 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
-// A gateway's commit can arrive long after the gateway read the clock and the default lifecycle
-// rules, and no condition covers either. So the leader amends such a commit just before it proposes it.
+// This file serves gateways below wire.ClusterVersion5, where a stored time hides a version without a commit. A
+// gateway's commit can arrive long after the gateway read the clock and the default lifecycle rules, and no
+// condition covers either. So the leader amends such a commit just before it proposes it.
 
 const (
 	// defaultsFetchTimeout bounds the delay of the other commands of a batch.
@@ -26,6 +27,62 @@ const (
 	// unusedRevision is the revision of no record.
 	unusedRevision storageapi.Revision = math.MaxInt64
 )
+
+// legacySummary tells whether a batch needs lifecycleState.applyLeaderTime.
+type legacySummary struct {
+	// A batch with either of these always does.
+	storesDueDefault, changesConfig bool
+	// deadline is the earliest Commit.Deadline, or zero. The batch does once that has passed.
+	deadline int64
+	// changedAtMillis is the earliest time of listChangedExpiries, or zero. The batch does if that is older than maxChangeDelay.
+	changedAtMillis int64
+}
+
+func (s *legacySummary) addLegacyCommand(command *storageapi.Command, nodeClock *clock.Clock) {
+	s.storesDueDefault = s.storesDueDefault || storesDueDefault(command, nodeClock)
+	s.changesConfig = s.changesConfig || isClientConfigChange(command)
+	s.deadline = storageapi.FindNextTime(0, s.deadline, command.Deadline)
+	for expiry := range listChangedExpiries(command) {
+		s.changedAtMillis = storageapi.FindNextTime(0, s.changedAtMillis, expiry.ChangedAtMillis)
+	}
+}
+
+func (s *Server) needsAmendment(batch *batchSummary) bool {
+	return s.needsUpdate(batch) || batch.changesConfig
+}
+
+// needsUpdate reports whether the amendment of batch needs the controller's current defaults and time.
+func (s *Server) needsUpdate(batch *batchSummary) bool {
+	return batch.storesDueDefault || s.mayHavePassed(batch.deadline) || s.isDelayed(batch.changedAtMillis)
+}
+
+// isDelayed reports whether changedAtMillis, unless zero, is over maxChangeDelay before the last reading of the cluster time.
+func (s *Server) isDelayed(changedAtMillis int64) bool {
+	if changedAtMillis == 0 {
+		return false
+	}
+	clusterTime, _ := s.config.Client.GetClusterTime() // It is zero after an error.
+	return clusterTime.Sub(time.UnixMilli(changedAtMillis)) > maxChangeDelay
+}
+
+// mayHavePassed asks both clocks, because the last reading of the cluster time can precede a step. A deadline of zero never passes.
+func (s *Server) mayHavePassed(deadline int64) bool {
+	if deadline == 0 {
+		return false
+	}
+	clusterTime, _ := s.config.Client.GetClusterTime() // It is zero after an error.
+	return deadline <= max(clusterTime.Unix(), s.config.Endpoint.GetClock().Now().Unix())
+}
+
+func (s *Server) proposeAmendedBatch(request transport.Request, batch batchSummary) {
+	r, err := s.beginCall(batch.Partition, request.Peer.Role)
+	if err != nil {
+		request.Reply(nil, err)
+		return
+	}
+	defer s.calls.Done()
+	r.proposeRequest(request, r.fetchLifecycleState(s.needsUpdate(&batch)).applyLeaderTime(request.Payload))
+}
 
 // storesDueDefault reports whether command stores a time from the default rules that may have
 // passed. Such a time would stand even if those rules have been replaced meanwhile.
@@ -129,8 +186,8 @@ func (r *replica) fetchLifecycleState(needsUpdate bool) lifecycleState {
 	return state
 }
 
-// amendBatch returns a copy of the valid batch in payload.
-func (s lifecycleState) amendBatch(payload []byte) []byte {
+// applyLeaderTime returns a copy of the valid batch in payload.
+func (s lifecycleState) applyLeaderTime(payload []byte) []byte {
 	var decoder storageapi.BatchDecoder
 	decoder.Reset(payload)
 	amended := decoder.Header.Append(make([]byte, 0, len(payload)))

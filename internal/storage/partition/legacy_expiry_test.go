@@ -16,7 +16,7 @@ import (
 func amendCommit(t *testing.T, state lifecycleState, commit storageapi.Commit) *storageapi.Commit {
 	command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit}
 	var decoder storageapi.BatchDecoder
-	if decoder.Reset(state.amendBatch(command.Append(storageapi.BatchHeader{}.Append(nil)))); !decoder.Next() {
+	if decoder.Reset(state.applyLeaderTime(command.Append(storageapi.BatchHeader{}.Append(nil)))); !decoder.Next() {
 		t.Fatalf("decode the amended batch: %v", decoder.Err())
 	}
 	return &decoder.Command.Commit
