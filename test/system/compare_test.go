@@ -284,6 +284,9 @@ func (r *run) compareObject(gateway harness.S3Client, input *s3.GetObjectInput, 
 		if err == nil && (expected == nil || !bytes.Equal(body, generateBody(expected.content)) || (tagCount > 0) != expected.isTagged) {
 			return fmt.Errorf("%d tags and %d bytes that start with %.12q: %w", tagCount, len(body), body, errMismatch)
 		}
+		if err == nil && !expected.lastModified.IsZero() && !output.LastModified.Equal(expected.lastModified.Truncate(time.Second)) {
+			return fmt.Errorf("Last-Modified = %s, expected %s: %w", output.LastModified, expected.lastModified, errMismatch)
+		}
 		return err
 	})
 	if err == nil || (expected == nil && harness.GetErrorCode(err) == "NoSuchKey") || (mayBeUnavailable && isUnavailable(err)) {

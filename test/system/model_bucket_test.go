@@ -36,6 +36,8 @@ type version struct {
 	blob           blobState
 
 	writtenAt, noncurrentAt, earliestExpiry time.Time
+	// lastModified is the time that the cluster gave to the write, or zero if no listing has shown it.
+	lastModified time.Time
 }
 
 func (v version) isMarker() bool { return v.content == "" }

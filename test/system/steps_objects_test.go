@@ -132,7 +132,7 @@ func (r *run) listObjectVersions(u *user, key string) (listing *s3.ListObjectVer
 // recordWrite adds v to the model, with the ID and ETag that the cluster gave it.
 func (r *run) recordWrite(u *user, v version) {
 	if listed := r.listObjectVersions(u, v.key).Versions; len(listed) > 0 && !v.isMarker() {
-		v.id, v.etag = *listed[0].VersionId, *listed[0].ETag
+		v.id, v.etag, v.lastModified = *listed[0].VersionId, *listed[0].ETag, *listed[0].LastModified
 	}
 	r.lastNumber++
 	v.writeNumber, v.writtenAt = r.lastNumber, r.now
