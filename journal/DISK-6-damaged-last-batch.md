@@ -14,7 +14,25 @@ A wait can only move the limit. After a crash, a partition's replica now waits 3
 
 When A returns, its copy is now kept and reported (DISK-7). The same holds for damage while A stays away for more than 10 minutes.
 
-## Regressions of this fix
+## Gateways as the third observer
+
+The argument above assumes that only replicas know of a write. The gateway that acknowledged it does too, at no cost to the write. It used to compare only indexes, after the election, and a new leader reuses those.
+
+- **Fix:** replies name the leader's last applied entry, with its incarnation and term. A recovering replica asks the gateways before it votes without a voter that may have a longer log. A gateway has each new leader confirm its entry, and otherwise refuses the partition's range.
+- **Tests:** three in internal/storage/partition, and `rollback_test.go` in the simulation. Without the vote's check and the gateway's, the two tests of a loss fail, and the simulation's history is not linearizable. The script of the known issue passed its 3 attempts.
+- **Cost:** about 10 bytes in each reply, one allocation for each call of `Apply`, and one more round trip for each gateway and partition after an election. A silent gateway delays a restarted bare majority by up to 30 s. Throughput was not measured. Product code: 509 lines added, 10 deleted.
+
+| Option | Outcome |
+|---|---|
+| Take the incarnation from the gateway's map | A reply of the earlier group could be attributed to the later one, and its high term would block elections for good. The reply names the incarnation. |
+| Wait until `partition recover` | That command does not apply to a partition with two of three voters. `node remove --force` of the holder ends the wait. |
+| Start the query after the wait for silent voters | The two waits would add up to 60 s. They overlap. |
+| End the 10-minute wait after a torn write once every gateway has answered | Not built. Key nodes commit fences and holds, which no gateway sees, and a receipt relies on its fence. |
+| Let key nodes refuse a partition too | They would block receipts until a restart. Only gateways refuse. |
+
+**Remains:** if the gateways that saw the write have restarted or stay unreachable too, the two histories above are identical again.
+
+## Regressions of the first fix
 
 An independent tester of disks found these.
 

@@ -1,5 +1,7 @@
 # KEY-37: one wrong clock in a bare majority decided the time
 
+[The interval](cluster-time-interval.md) has replaced the first fix below, and closed what that left open.
+
 - **Found by** an independent tester of clients, in three forms. With one key node paused, a slow clock set the cluster time back, so expired objects returned and restored ones expired early. During an election, a fast clock postponed `erase --after 1h` by 20 days, and a slow one backdated receipts by 3 days.
 - **Cause:** with reports from a bare majority, the agreed time is the whole range of its clocks. The cluster time took the lower bound, and delays started at the upper one. Only timestamps continued the last agreed time (KEY-19), and that lasted one term.
 - **Fix:** every key node keeps the last agreed time on its monotonic clock. Reports and their replies carry it, so it survives elections and restarts of single nodes. Within the range, it gives the cluster time and the timestamps. A request that starts a delay gets 503 if the upper bound is over 15 minutes later. A new leader that cannot confirm its time waits for reports before it dates an erasure, until 2 s after its election. Due erasures still start by the lower bound.

@@ -44,3 +44,18 @@ The original case, 100 ms at 12,000 writes a second, passed 4 of 4 runs on real 
 - **Tests:** `TestLatencyStepWithJitterRefusesNothing`, `TestRisingRoundTripTimeRefusesNothing`, `TestRefusalsEndAfterAStallThatLeavesTheLinkDelayed`, and `roundtrip_test.go` in the storage client.
 - **Cost:** one new call, up to four times a second from a gateway to each leader whose queue stands. A node of 0.4.0 refuses it, which leaves the former behavior. A delay that pings share, such as a saturated link's buffer or a full run queue, no longer counts as overload.
 - **Remains:** the refusals from a reconnection until three pings have returned.
+
+## Attempt: refuse only on a measured backlog
+
+A write overload could start only while a full batch waited in the gateway, or an open one had waited too long. The script delays replies by 40 ms more each second, at 400 writes a second. These are single runs on a shared machine.
+
+| Rule | Refused and succeeded in the script | Connections, of 800, that a partition at half the needed speed holds in the model |
+|---|---|---|
+| Latency (kept) | 4,984 and 13,097 | At most 200 |
+| Backlog, or a wait of 1 s | 805 and 17,317 | 628 |
+| Backlog, or a wait of 2 s | 0 and 17,911 | 745; a user's flood also caused 13 refusals of others |
+
+The attempt was undone, because it trades refusals in one partition for the starvation of all others. Four batches hold 4,096 writes, so the clients' connections run out before a batch is full.
+
+A queue time from the storage node was not built. With group commit, a write waits for one sync whether the disk is slow to answer or out of bandwidth, so that time is the same in both cases.
+Telling them apart needs the utilization of the CPU, the disk and the links of all three replicas. The gateway-wide queue judges by latency too, and would need the same.

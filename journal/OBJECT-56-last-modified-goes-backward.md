@@ -1,9 +1,19 @@
-# OBJECT-56: `Last-Modified` went backward (open)
+# OBJECT-56: partitions date writes
 
 - **Found by** an independent tester of clients. After a storage outage of 6 s, a version was dated 4 s before the one that it replaced, and `If-Modified-Since` got 304. A gateway whose clock was ahead had the same effect.
-- **Cause:** the gateway dates a version before the commit. A conditional or versioned write commits against the revision that it read before that. A plain PUT reads nothing, so its commit could wait and then replace a later one.
-- **Test:** its case in test/knownissues, which uses a fast gateway.
-- **Attempt, undone:** a plain write carried a commit deadline 1 to 2 s after its time. The leader refused it later than that, and the gateway dated it again, with a doubled limit for two retries.
-  The tester's outage script passed. But on a saturated link every queued PUT was refused and sent again: an independent tester of the fix got 113 successes and 1,176 503s, against 2,444 and none without it.
-  That is worse than the bug. It also did nothing about a gateway whose clock is ahead.
-- **Rejected:** raising the time to that of the replaced version. It needs a read for each PUT, and an equal time still gets 304. Adding a second instead lets a busy object's time run ahead without bound. Dating by the cluster time alone would expire objects early when that is behind, and a delayed reading would set it back on a right clock. A time from the leader would have to be stored outside the encrypted summary.
+- **Cause:** the gateway dated a version before the commit. A plain PUT reads nothing, so its commit could wait and then replace a later one.
+- **Fix:** the leader overwrites a time in the batch header with its own clock, limited to the cluster time. `Apply` keeps the running maximum, and stores it in the index entry as `WriteAttributes`.
+  The reply carries it for CopyObject, and the session keeps it for a retry. Snapshots, backups, restores and holds copy it.
+- **Tests:** `batchtime_test.go` in internal/storage/partition, `TestLastModifiedIgnoresTheGatewayClock`, and the model test, which compares each version's date after every step.
+- **Cost:** 8 bytes for each batch, 7 for each index entry and 14 for each session. No read, lock or round trip was added. Throughput was not measured. Product code: 383 lines added, 70 deleted.
+
+| Option | Outcome |
+|---|---|
+| A commit deadline, after which the gateway dates the write again | Built and undone. On a saturated link every queued PUT was refused: 113 successes and 1,176 503s, against 2,444 and none. It did nothing about a fast gateway. |
+| Raise the time to that of the replaced version | It needs a read for each PUT, and an equal time still gets 304. |
+| Patch the time into the plaintext label of the record | Every copy would carry it for free. But the payload is in the log before `Apply` knows the maximum. |
+| Count a version's age from the new time too | A write that crosses midnight in flight would expire on another day than its PUT reported. The age still counts from the summary's time. |
+| Report the earlier of the stored time and now | A gateway that is behind would report a date that changes between reads, and `If-Unmodified-Since` with it would fail. |
+| A maximum that never falls | After the correction of a majority that was a year ahead, all writes would share one date for a year. A step back of over 15 minutes resets it. |
+
+**Limits.** Two writes in one second have one HTTP date. After a change of leader, dates can stand still for up to the 1 s by which the former leader's clock may be ahead.
