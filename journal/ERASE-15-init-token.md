@@ -34,3 +34,19 @@ A fix must therefore bring the gateway something that was made after the real cl
 | The first node signs the cluster's key with its token, and later ones require that signature | A node cannot know that it is not the first. Requiring the signature after 7 days refuses a first gateway on day 8, and leaves those days open. |
 
 [Replacing the tokens from `init`](../docs/credentials.md#the-tokens-from-init) is that further step, and closes the gap today.
+
+## Asking every key node
+
+A node joined whichever key node answered first. One retired host, which has `key.token` and its own address, could therefore take over new gateways while the real cluster ran.
+The proof above does not cover that: the real key nodes are reachable, and can be asked.
+
+A gateway or storage node that still trusts generation 0 now opens one handshake to each key node of its token, each with credentials of its own, and adopts the authority of the majority.
+
+| Option | Result |
+|---|---|
+| Require a majority | Rejected. After key nodes have moved, few of the token's addresses answer, and a node may start before them. |
+| Refuse any disagreement | Rejected. One retired host could keep every gateway from starting. |
+| A majority, or else the only authority seen within 3 s | Chosen. Silent addresses delay the start by at most that long. |
+
+**Remains:** the other cluster has a majority of the addresses, or no real key node answers in those 3 s, as in the case in test/knownissues. So does a node that starts before any key node runs.
+**Test:** `TestNewNodeFollowsTheMajorityOfItsKeyNodes` in test/credentials.

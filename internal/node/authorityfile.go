@@ -21,12 +21,10 @@ func (n *instance) adoptAuthorityFile(ctx context.Context) {
 	}
 	chain, err := readAuthorityFile(ctx, n.Token.Settings)
 	if err == nil {
-		err = n.credentials.ExtendAuthorities(chain)
+		err = n.adoptAuthority(chain)
 	}
-	if err == nil {
-		n.Token.Authorities = n.credentials.GetTrust().GetAuthorities()
-	} else if !errors.Is(err, wire.ErrNotFound) {
-		n.Logger.Warn("the node cannot read the backup repository, so it trusts any key node with the key token from init; "+
+	if err != nil && !errors.Is(err, wire.ErrNotFound) {
+		n.Logger.Warn("the node cannot read the backup repository, so it trusts the key nodes that answer, even if they were created from a copy of the key token; "+
 			"give it a token from 'shredstore token create'", "error", err)
 	}
 }

@@ -116,9 +116,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer stopSaving()
 	n.adoptAuthorityFile(ctx)
-	n.endpoint = transport.NewEndpoint(transport.Config{
-		Credentials: n.credentials, Logger: n.Logger, Dial: n.Environment.newDialer(listener), Clock: n.Environment.Clock,
-	})
+	endpointConfig := transport.Config{Credentials: n.credentials, Logger: n.Logger, Dial: n.Environment.newDialer(listener), Clock: n.Environment.Clock}
+	if err := n.adoptSurveyedAuthority(ctx, endpointConfig); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	n.endpoint = transport.NewEndpoint(endpointConfig)
 	defer n.endpoint.Close()
 	n.controller = placement.NewClient(n.endpoint)
 	n.endpoint.Serve(listener)

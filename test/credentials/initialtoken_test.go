@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/node"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -44,4 +46,48 @@ func TestNewNodesRefuseAClusterFromTheRevokedKeyToken(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestNewNodeFollowsTheMajorityOfItsKeyNodes(t *testing.T) {
+	cluster, _ := startFromInit(t)
+	other := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2})
+	writeToken := func(token pki.Token) string {
+		token.Settings.BackupRepository = t.TempDir() // It has no authority file.
+		path := filepath.Join(t.TempDir(), "copy.token")
+		harness.RequireNoError(t, node.WriteTokenFile(path, token))
+		return path
+	}
+	copied, otherKeyNodes := readToken(t, cluster, wire.RoleKey), other.ListNodes(wire.RoleKey)
+	for index := range copied.Settings.KeyNodes {
+		copied.Settings.KeyNodes[index].Address = other.GetPeerAddress(wire.RoleKey, index)
+	}
+	copied.HasCreationPermit = false
+	copyPath := writeToken(copied)
+	for _, keyNode := range otherKeyNodes {
+		keyNode.SetFlag("--token-file", copyPath)
+	}
+	other.StartNodes(otherKeyNodes...)
+	// A gateway that only the other cluster admits shows that its authority is past generation 0.
+	gatewayToken := readToken(t, cluster, wire.RoleGateway)
+	realAddresses := slices.Clone(gatewayToken.Settings.KeyNodes)
+	gatewayToken.Settings.KeyNodes = copied.Settings.KeyNodes
+	otherGateway := other.ListNodes(wire.RoleGateway)[0]
+	otherGateway.SetFlag("--token-file", writeToken(gatewayToken))
+	otherGateway.Start()
+	harness.WaitUntil(t, "the other cluster admits a gateway", func() error {
+		if tail := otherGateway.ReadLogTail(); !bytes.Contains(tail, []byte("key lease acquired")) {
+			return fmt.Errorf("the log of %s: %s", otherGateway.Name, tail)
+		}
+		return nil
+	})
+
+	// The other cluster has the first of the three addresses.
+	gatewayToken.Settings.KeyNodes = slices.Concat(copied.Settings.KeyNodes[:1], realAddresses[1:])
+	gateway, lastKeyNode := cluster.ListNodes(wire.RoleGateway)[0], cluster.ListNodes(wire.RoleKey)[2]
+	gateway.SetFlag("--token-file", writeToken(gatewayToken))
+	lastKeyNode.Stop()
+	gateway.RequireRefusedStart("belong to different clusters")
+	cluster.StartNodes(lastKeyNode)
+	cluster.StartNodes(gateway)
+	requireNote(t, cluster, 0)
 }
