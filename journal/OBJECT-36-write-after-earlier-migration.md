@@ -1,4 +1,4 @@
-# OBJECT-36: `migrate --sync --file` undid writes to a user whom 0.4.0 had migrated (partly fixed)
+# OBJECT-36: `migrate --sync --file` undid writes to a user whom 0.4.0 had migrated
 
 - **Found by** an independent tester of clients. It is the remainder of OBJECT-9.
 - **Cause:** such a bucket has the origin tag and no migration state, so a client's write recorded nothing, and a run with `--file` resumed the migration.
@@ -12,5 +12,6 @@ A tester of the fix showed that PutBucketTagging removed the only sign of such a
 
 Another tester found that 100 such refusals in a row stopped the run as if the cluster were down. They no longer count (`TestRefusedUsersDoNotStopARun` in internal/migration).
 
-## What remains
-Writes from before cluster version 4 are still undone if the operator lists that user again (test/knownissues). The command of 0.4.0 sends plain S3 requests, and a record does not name its writer, so its writes cannot be told from the app's. A deletion leaves nothing to compare. Refusing every such user would strand each migration that was under way.
+## What this fix left open
+Writes from before cluster version 4 were still undone if the operator listed that user again. The command of 0.4.0 sends plain S3 requests, and a record does not name its writer, so its writes cannot be told from the app's. A deletion leaves nothing to compare. Refusing every such user would strand each migration that was under way.
+[A later decision](permission-and-incarnations.md) refuses them, unless the run has `--assume-unused`.

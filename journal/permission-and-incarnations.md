@@ -29,4 +29,21 @@ Partitions store only the hash of a node's name. `status` now lists such a node 
 
 The first design gave a node data only once the archive named it. That was not built: a repository outage would then prevent the replacement of a dead node, which risks data to improve a listing.
 
-**Tests.** internal/controller/adoption_test.go, `TestIncarnationThatLostARebuildDoesNotRunAfterTheNext` and `TestUnarchivedIncarnationRunsOnlyInTheNextKeyIncarnation`.
+## Migrations
+
+An open migration may replace objects only because any other client's write would have ended it. Two things broke that: a merge that brought the open state back beside writes which never saw it (RESTORE-52), and
+the command of 0.4.0, which recorded no state (OBJECT-36).
+
+The encrypted settings now hold the incarnation in which the migration was permitted. With another one, or with only the tag of 0.4.0, the gateway refuses the user until a run with `--assume-unused` renews it.
+An absent field reads as the first incarnation, so a migration that is under way at the upgrade needs the flag only on a partition that has been restored or recovered. The first design asked for it always.
+
+| Option | Why not |
+|---|---|
+| Let the merge look for a client's write, as it did | It cannot decrypt the settings, so it missed migrations, and it ended others needlessly ([RESTORE-58](RESTORE-58-second-recover-ends-migration.md)). |
+| Continue, but only add objects | That brings back what the app has deleted. |
+
+**Cost.** A restore of lost partitions now interrupts the open migrations of users whom the app has not touched, too.
+
+## Tests
+
+`TestReturnedMigrationContinuesOnlyForUsersAssumedUnused` in test/backup, `TestGatewayResumesNoMigrationOfAnEarlierReleaseByItself` in test/migration, internal/controller/adoption_test.go, `TestIncarnationThatLostARebuildDoesNotRunAfterTheNext` and `TestUnarchivedIncarnationRunsOnlyInTheNextKeyIncarnation`.

@@ -47,6 +47,8 @@ func newMigrateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.mapPath, "map", "", "CSV `FILE` with the header source,user that assigns a user ID to each name after the prefix")
 	flags.BoolVar(&options.SkipsUnassigned, "skip-unassigned", false, "leave out the names that give no user ID")
+	flags.BoolVar(&options.AssumesUnused, "assume-unused", false,
+		"state that the app does not use these users yet, to continue after a restore of their partition or a run of release 0.4.0")
 	flags.BoolVar(&options.isSync, "sync", false, "also replace objects that differ, and delete those that the source no longer has")
 	flags.BoolVar(&options.isCheck, "check", false, "change nothing; fail unless content, metadata and tags are equal on both sides")
 	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask for confirmation of --sync")

@@ -26,6 +26,8 @@ type bucketConfig struct {
 	// MigrationRun is the only run of `shredstore migrate` that may write. It is stored as
 	// export.MigrationProgress, and is in the JSON only of configs that precede that type.
 	MigrationRun string `json:"migration_run,omitempty"`
+	// MigrationIncarnation is the order of the partition's incarnation in which an open migration may write.
+	MigrationIncarnation uint64 `json:"migration_incarnation,omitempty"`
 	ruleChange
 	// FrozenGenerationCount is the legacy.History.FrozenCount of ruleHistory.
 	FrozenGenerationCount int `json:"frozen_generation_count,omitempty"`

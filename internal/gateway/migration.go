@@ -73,7 +73,9 @@ func (r *userRequest) guardMigration(bucketFlags cachedBucketFlags) error {
 	case r.storage.HasEarlierReplicas(r.keyHandle.StorageID()):
 		return errReplicasMayReturn
 	case config.Migration == migrationNotStarted:
-		return errMigrationRefused.WithMessage("An earlier release began this user's migration. If the app does not use the user yet, continue it with --file.")
+		return errEarlierRelease
+	case config.isOfEarlierIncarnation(r.getIncarnationOrder()):
+		return errEarlierIncarnation
 	case config.Migration == migrationEnded, config.Migration == migrationAdditive && write.Replaces:
 		return errMigrationRefused
 	case config.MigrationRun != write.Run:
@@ -152,7 +154,14 @@ func (r *userRequest) startMigration(state migrationState, request adminapi.Migr
 		if run := config.MigrationRun; run != "" && run != request.Run && run != request.PreviousRun {
 			return otherRunError(run)
 		}
-		previousState := config.Migration
+		previousState, incarnation := config.Migration, r.getIncarnationOrder()
+		isRenewed := config.isOfEarlierIncarnation(incarnation)
+		if isRenewed && !request.AssumesUnused {
+			return errEarlierIncarnation
+		} else if previousState == migrationNotStarted && request.Resume && !request.AssumesUnused {
+			return errEarlierRelease
+		}
+		config.MigrationIncarnation = incarnation
 		config.Migration, config.MigrationRun = cmp.Or(previousState, state), request.Run
 		switch index := config.findOriginTag(); {
 		case index < 0:
@@ -168,7 +177,7 @@ func (r *userRequest) startMigration(state migrationState, request adminapi.Migr
 			return errMigrationRefused.WithMessage("Another run has copied another prefix to this user.")
 		default:
 			// A config without a stored run may have one in its ciphertext, which a merge could not clear.
-			config.isProgressUpdate = config.stored.Progress.Run != ""
+			config.isProgressUpdate = config.stored.Progress.Run != "" && !isRenewed
 		}
 		return nil
 	})

@@ -54,8 +54,10 @@ type Config struct {
 	// SelectedUserIDs, unless it is nil, restricts the run to these distinct users.
 	SelectedUserIDs []string
 	SkipsUnassigned bool
-	Mode            Mode
-	Concurrency     int
+	// AssumesUnused is as in adminapi.MigrationRequest.
+	AssumesUnused bool
+	Mode          Mode
+	Concurrency   int
 	// ReportProblem and ReportProgress are called by one goroutine at a time.
 	ReportProblem  func(sourceKey string, problem error)
 	ReportProgress func(Result)

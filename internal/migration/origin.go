@@ -26,7 +26,8 @@ var (
 	errOtherPrefix = errors.New("an earlier run copied another prefix or server to this user, so erasing either owner would erase both; " +
 		"if only the endpoint has changed, add &server=HOST[:PORT] of the earlier one to the source; " +
 		"if they are one person, remove the bucket's tag " + originTagKey)
-	errEarlierRelease  = errors.New("an earlier release began this user's migration; if the app does not use the user yet, continue it with --file")
+	errEarlierRelease = errors.New("an earlier release began this user's migration, and recorded no write of the app. " +
+		"Another client has written to the user if the app already uses it; otherwise continue with --assume-unused")
 	errSelectedEarlier = errors.New("the user has objects and the source has none, but a run with --file may have switched the user " +
 		"to this cluster; only --sync --file deletes them")
 )
@@ -74,8 +75,7 @@ func (m *migration) readOrigin(ctx context.Context, user sourceUser) (found orig
 	return found, nil
 }
 
-// recordOrigin starts this run at the gateways, which also set the tag. Only a run with a list
-// resumes a migration of an earlier release.
+// recordOrigin starts this run at the gateways, which also set the tag.
 func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous origin) error {
 	if previous.isOtherPrefix {
 		return errOtherPrefix
@@ -84,11 +84,13 @@ func (m *migration) recordOrigin(ctx context.Context, user sourceUser, previous 
 	if m.config.Mode == ModeCheck {
 		return nil
 	}
-	// A gateway of an earlier release would accept this run's writes, but refuses the request below.
-	if previous.isFromEarlierRelease && !isSelected {
+	// A gateway of release 0.5.0 would resume the migration without that statement.
+	if previous.isFromEarlierRelease && !m.config.AssumesUnused {
 		return errEarlierRelease
 	}
-	body := adminapi.MigrationRequest{Origin: m.hashOrigin(m.serverName, user), Resume: previous.isThisSource, Run: m.target.run}
+	body := adminapi.MigrationRequest{
+		Origin: m.hashOrigin(m.serverName, user), Resume: previous.isThisSource, AssumesUnused: m.config.AssumesUnused, Run: m.target.run,
+	}
 	if isSelected {
 		body.Origin += selectedSuffix
 	}

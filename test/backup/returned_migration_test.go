@@ -2,6 +2,8 @@ package backup
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,8 +15,8 @@ import (
 )
 
 // runMigrationSync migrates the keys users/ID/NAME of sourceBucket, which is in the same cluster.
-func (d *dataset) runMigrationSync(sourceBucket string) error {
-	command := d.NewCommand(d.Executable, "migrate", "--sync", "--yes", "s3://"+sourceBucket+"/users?endpoint="+d.ListEndpoints()[0])
+func (d *dataset) runMigrationSync(sourceBucket string, flags ...string) error {
+	command := d.NewCommand(d.Executable, append([]string{"migrate", "--sync", "--yes", "s3://" + sourceBucket + "/users?endpoint=" + d.ListEndpoints()[0]}, flags...)...)
 	command.Env = append(command.Env, "SHREDSTORE_SOURCE_ACCESS_KEY_ID="+d.AccessKey.ID, "SHREDSTORE_SOURCE_SECRET_ACCESS_KEY="+d.AccessKey.Secret)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
@@ -98,7 +100,7 @@ func TestMigrationProgressConflictsWithNoReturnedSettings(t *testing.T) {
 	d.checkSyncChangesNoObject(sourceBucket)
 }
 
-func TestWriteAfterARestoreEndsAReturnedMigration(t *testing.T) {
+func TestReturnedMigrationContinuesOnlyForUsersAssumedUnused(t *testing.T) {
 	t.Parallel()
 	const writtenID, unwrittenID = "marek", "zofia"
 	d := startReturningDataset(t, 1)
@@ -116,12 +118,19 @@ func TestWriteAfterARestoreEndsAReturnedMigration(t *testing.T) {
 	d.recoverAndDiscardReturned()
 
 	d.putObject(sourceBucket, "users/"+unwrittenID+"/added", noteBytes)
-	harness.WaitUntil(t, "the migration of the unwritten user continues", func() error {
-		syncErr := d.runMigrationSync(sourceBucket)
-		if _, err := d.s3.Get(t.Context(), unwrittenID, "added"); err != nil {
-			return fmt.Errorf("%w; migrate: %w", err, syncErr)
-		}
-		return nil
-	})
+	d.checkSyncChangesNoObject(sourceBucket)
+	if _, err := d.s3.Get(t.Context(), unwrittenID, "added"); harness.GetErrorCode(err) != "NoSuchKey" {
+		t.Fatalf("error = %v before --assume-unused, expected NoSuchKey", err)
+	}
+	listPath := filepath.Join(t.TempDir(), "users.txt")
+	harness.RequireNoError(t, os.WriteFile(listPath, []byte(unwrittenID+"\n"), 0o600))
+	for index, flags := range [][]string{{"--assume-unused"}, nil} {
+		d.putObject(sourceBucket, fmt.Sprint("users/", unwrittenID, "/", index), noteBytes)
+		harness.WaitUntil(t, "the migration of the unwritten user continues", func() error {
+			return d.runMigrationSync(sourceBucket, append(flags, "--file", listPath)...)
+		})
+		_, err := d.s3.Get(t.Context(), unwrittenID, fmt.Sprint(index))
+		harness.RequireNoError(t, err)
+	}
 	d.checkObjects()
 }

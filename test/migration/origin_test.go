@@ -43,9 +43,11 @@ func (f *fixture) tagAsEarlierRelease(userID string) {
 func TestResumedMigrationOfAnEarlierReleaseRecordsItsServer(t *testing.T) {
 	f := startWithNotes(t)
 	f.tagAsEarlierRelease("marek")
-	f.expectRefusal("an earlier release began", "--sync", "--yes") // A gateway's own refusal has a capital letter.
+	f.expectRefusal("an earlier release began", "--sync", "--yes")
 	list := f.writeList("marek\n")
-	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, list)
+	f.expectRefusal("an earlier release began", "--sync", "--yes", list)
+	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, list, "--assume-unused")
+	f.expectMigration(migration.Result{Users: 1, UnchangedObjects: 1}, list, "--sync", "--yes")
 	f.insertProxy()
 	f.expectRefusal("another prefix or server", list)
 }
@@ -69,7 +71,7 @@ func TestWriteEndsAMigrationOfAnEarlierRelease(t *testing.T) {
 	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1}, f.writeList("halina\n"))
 	f.tagAsEarlierRelease("marek")
 	harness.RequireNoError(t, f.target.Put(t.Context(), "marek", "note", []byte("edited")))
-	f.expectRefusal("Another client has written", "--sync", "--yes", f.writeList("marek\n"))
+	f.expectRefusal("Another client has written to this user, so", "--sync", "--yes", "--assume-unused", f.writeList("marek\n"))
 	f.expectContent("marek", "note", "edited")
 
 	f.tagAsEarlierRelease("olga")
@@ -79,6 +81,17 @@ func TestWriteEndsAMigrationOfAnEarlierRelease(t *testing.T) {
 	harness.RequireNoError(t, err)
 	f.expectRefusal("Another client has written", f.writeList("olga\n"))
 	f.expectNote("olga", "NoSuchKey")
+}
+
+func TestGatewayResumesNoMigrationOfAnEarlierReleaseByItself(t *testing.T) {
+	f := startWithNotes(t)
+	f.tagAsEarlierRelease("marek")
+	// This is the request of the command of release 0.5.0.
+	body := adminapi.MigrationRequest{Origin: "test", Resume: true, Run: "first"}
+	err := f.cluster.Client.Call(t.Context(), client.Request{Method: http.MethodPost, Path: "migrations/marek", Body: body}, new(adminapi.MigrationResponse))
+	if err == nil || !strings.Contains(err.Error(), "--assume-unused") {
+		t.Errorf("error = %v, expected a refusal that names --assume-unused", err)
+	}
 }
 
 func TestLateStartOfAnEarlierRunChangesNothing(t *testing.T) {

@@ -25,8 +25,11 @@ const CodeMigrationRefused = "MigrationRefused"
 type MigrationRequest struct {
 	// Origin becomes the value of MigrationTagKey. A bucket with the tag of another origin refuses the request.
 	Origin string `json:"origin"`
-	// Resume states that a migration of an earlier release wrote the user's objects.
+	// Resume states that the bucket has the tag of this origin, so an earlier run wrote the user's objects.
 	Resume bool `json:"resume,omitempty"`
+	// AssumesUnused states that no other client has written to the user. Only with it does a migration continue
+	// that release 0.4.0 or earlier began, or whose partition has been restored or recovered since.
+	AssumesUnused bool `json:"assume_unused,omitempty"`
 	// Run identifies one run of the command. The writes of earlier runs are refused from now on.
 	Run string `json:"run,omitempty"`
 	// PreviousRun must be the user's current run, so that a late copy of the request changes nothing.

@@ -65,6 +65,14 @@ func (c *Client) ListPartitions() []*placement.Partition {
 	return c.placement.GetMap().ListPartitions()
 }
 
+// GetIncarnationOrder returns that of user's partition, or zero if that is unknown.
+func (c *Client) GetIncarnationOrder(user wire.StorageID) uint64 {
+	if partition := c.placement.GetMap().FindPartition(user); partition != nil {
+		return partition.GetIncarnationOrder()
+	}
+	return 0
+}
+
 // HasEarlierReplicas reports whether replicas of an earlier incarnation of user's partition have returned, or still may.
 func (c *Client) HasEarlierReplicas(user wire.StorageID) bool {
 	partition := c.placement.GetMap().FindPartition(user)
