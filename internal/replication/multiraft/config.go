@@ -121,6 +121,8 @@ type Status struct {
 	// synced the commit of Membership. Until then an election may still need the
 	// votes of former members, so those must not be deleted.
 	IsMembershipDurable bool
+
+	stored StoredGroup
 }
 
 // ListSuccessors returns, on the leader, the other voters that are caught up.

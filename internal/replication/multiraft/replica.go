@@ -292,6 +292,7 @@ func (r *replica) publishStatus() {
 		AppliedIndex: r.appliedIndex,
 		IsRecovering: r.recovery != nil || r.needsRestore() || r.isDiverged,
 		IsDiverged:   r.isDiverged,
+		stored:       describeLog(r.log),
 	}
 	if r.leading != nil {
 		status.Lagging, status.IsMembershipDurable = r.leading.lagging, r.isMembershipDurable()

@@ -6,7 +6,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// StoredGroup describes what the log holds of a group that does not run.
+// StoredGroup describes what the log holds of a group.
 type StoredGroup struct {
 	// Replica is zero if the log never held the group.
 	Replica   wire.ReplicaID
@@ -30,14 +30,20 @@ func (h *Host) HasLog(id wire.GroupID, replica wire.ReplicaID) bool {
 	return h.groups[id] != nil || log != nil && (!log.isRemoved || log.replica != replica)
 }
 
-// DescribeStoredGroup requires that the group does not run.
+// DescribeStoredGroup describes a running group as of its last status, since its worker owns the log.
 func (h *Host) DescribeStoredGroup(id wire.GroupID) StoredGroup {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	log := h.logs[id]
-	if log == nil {
-		return StoredGroup{}
+	if group := h.groups[id]; group != nil {
+		return group.GetStatus().stored
 	}
+	if log := h.logs[id]; log != nil {
+		return describeLog(log)
+	}
+	return StoredGroup{}
+}
+
+func describeLog(log *groupLog) StoredGroup {
 	last := log.getLastPosition()
 	stored := StoredGroup{
 		Replica: log.replica, IsRemoved: log.isRemoved, Term: log.hardState.Term, LastTerm: last.Term, LastIndex: last.Index, IsRestoring: log.isRestoring,
