@@ -11,7 +11,7 @@ GO_BUILD = go build -trimpath -ldflags '-X github.com/harbornote/shredstore/inte
 export GOEXPERIMENT = runtimesecret
 export CGO_ENABLED = 0
 
-.PHONY: build build-offline demo test-tools test lint receipt-page release
+.PHONY: build build-offline demo test-tools test simulate-long lint receipt-page release
 
 build:
 	$(GO_BUILD) -o bin/shredstore ./cmd/shredstore
@@ -29,6 +29,11 @@ test-tools:
 
 test: test-tools
 	$(WITH_TOOLS) scripts/test.sh
+
+# The seeds differ from day to day. A failure prints its own.
+simulate-long:
+	SHREDSTORE_SIM_SEED=$${SEED:-$$(date +%Y%m%d)00} SHREDSTORE_SIM_SEED_COUNT=$${SEED_COUNT:-100} go test -timeout 0 ./test/simulation
+	SHREDSTORE_LONG_TESTS=1 go test -timeout 0 ./test/mutation -run TestRevertingAFixFailsTheSimulation
 
 lint: test-tools
 	for platform in $(OFFLINE_PLATFORMS); do GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o /dev/null ./cmd/shredstore || exit; done

@@ -11,13 +11,13 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
-var checkPattern = regexp.MustCompile(`^(Test\w+) +(true|false|skip) +(.*)\{\{(.+)\}\}(.*)$`)
+var checkPattern = regexp.MustCompile(`^(Test\w+) +(true|false|skip|return) +(.*)\{\{(.+)\}\}(.*)$`)
 
 // check is one line of checks.txt.
 type check struct {
 	line     int
 	testName string
-	// removal is the value that the expression takes, or "skip" for a statement.
+	// removal is the value that the expression takes, "skip" for a statement, or "return" to return nil before one.
 	removal string
 	// The check's text is at the bytes start to end of the file at path.
 	path       string
@@ -31,24 +31,26 @@ func (c check) wrapText(text string) string {
 		return fmt.Sprintf(`(removedCheck == "%d" || (%s))`, c.line, text)
 	case "false":
 		return fmt.Sprintf(`(removedCheck != "%d" && (%s))`, c.line, text)
+	case "return":
+		return fmt.Sprintf(`if removedCheck == "%d" { return nil }; %s`, c.line, text)
 	}
 	return fmt.Sprintf(`if removedCheck != "%d" { %s }`, c.line, text)
 }
 
-func readChecks(t *testing.T) (checks []check) {
+func readChecks(t *testing.T, fileName string) (checks []check) {
 	var path, source string
-	for index, line := range strings.Split(string(testutil.RequireValue(os.ReadFile("testdata/checks.txt"))), "\n") {
+	for index, line := range strings.Split(string(testutil.RequireValue(os.ReadFile(filepath.Join("testdata", fileName)))), "\n") {
 		switch match := checkPattern.FindStringSubmatch(line); {
 		case line == "" || strings.HasPrefix(line, "#"):
 		case strings.HasPrefix(line, "["):
 			path = filepath.Join(getInternalDirectory(), strings.Trim(line, "[]"))
 			source = string(testutil.RequireValue(os.ReadFile(path)))
 		case match == nil:
-			t.Errorf("checks.txt:%d is malformed", index+1)
+			t.Errorf("%s:%d is malformed", fileName, index+1)
 		default:
 			before, text, after := unescape(match[3]), unescape(match[4]), unescape(match[5])
 			if count := strings.Count(source, before+text+after); count != 1 {
-				t.Errorf("checks.txt:%d: %s has %d occurrences of this text, expected 1; update the line to the check's new form", index+1, path, count)
+				t.Errorf("%s:%d: %s has %d occurrences of this text, expected 1; update the line to the check's new form", fileName, index+1, path, count)
 			}
 			start := strings.Index(source, before+text+after) + len(before)
 			checks = append(checks, check{line: index + 1, testName: match[1], removal: match[2], path: path, start: start, end: start + len(text)})

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/test/scheduler"
 )
 
@@ -30,7 +31,9 @@ const (
 // switchSource is added to each package that has a check.
 const switchSource = `package %s
 
-import "os"
+import (
+	"os"
+)
 
 var removedCheck = os.Getenv("` + switchVariable + `")
 `
@@ -72,6 +75,7 @@ func writeOverlay(t *testing.T, checks []check) string {
 func buildTests(t *testing.T, checks []check) map[string]testBinary {
 	directory := t.TempDir()
 	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", writeOverlay(t, checks), "-o", directory)
+	build.Args = append(build.Args, virtualtime.ListBuildFlags()...) // A rebuilt child would lack the switches.
 	for _, name := range testPackages {
 		build.Args = append(build.Args, filepath.Join(getInternalDirectory(), name))
 	}
@@ -103,7 +107,7 @@ func (b testBinary) runTest(t *testing.T, testName string, removedLine int) (has
 
 func TestRemovingAnySafetyCheckFailsATest(t *testing.T) {
 	checksByTest := map[string][]check{}
-	checks := readChecks(t)
+	checks := readChecks(t, "checks.txt")
 	for _, listed := range checks {
 		checksByTest[listed.testName] = append(checksByTest[listed.testName], listed)
 	}

@@ -197,6 +197,15 @@ func (c *cluster) waitUntil(condition string, check func() error) {
 	harness.WaitUntil(c.t, condition, check)
 }
 
+func (c *cluster) waitForSignal(condition string, signal <-chan struct{}) {
+	c.t.Helper()
+	select {
+	case <-signal:
+	case <-time.After(harness.Timeout):
+		c.t.Fatalf("timed out after %s waiting until %s", harness.Timeout, condition)
+	}
+}
+
 func (c *cluster) checkReady(machines []*machine) error {
 	for _, m := range machines {
 		response, err := c.monitor.Get("http://" + m.config.MetricsAddress + "/readyz")

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,21 @@ func injectAtStep(machines []*machine, pathPart string, stepIndex int, inject fu
 		})
 	}
 	return injected
+}
+
+// hangSyncs blocks the syncs of m's files whose paths contain pathPart, until release is called.
+func hangSyncs(m *machine, pathPart string) (isBlocked <-chan struct{}, release func()) {
+	blocked, released := make(chan struct{}), make(chan struct{})
+	reportBlocked := sync.OnceFunc(func() { close(blocked) })
+	m.disk.UpdateCondition(func(condition *simdisk.Condition) {
+		condition.ObserveSync = func(path string) {
+			if strings.Contains(path, pathPart) {
+				reportBlocked()
+				<-released
+			}
+		}
+	})
+	return blocked, func() { close(released) }
 }
 
 func (c *cluster) drawBool() bool { return c.random.IntN(2) == 0 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -20,6 +21,7 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/simdisk"
 	"github.com/harbornote/shredstore/internal/sys/simnet"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/harness"
 )
 
 const (
@@ -179,17 +181,25 @@ func (m *machine) losePower() {
 	}
 }
 
-// stop is SIGTERM. It returns once the node has exited.
-func (m *machine) stop() {
+// beginStop is SIGTERM. It returns nil if the node is down.
+func (m *machine) beginStop() (exited <-chan struct{}) {
 	m.mutex.Lock()
-	p := m.process
-	m.mutex.Unlock()
-	if p == nil {
+	defer m.mutex.Unlock()
+	if m.process == nil {
+		return nil
+	}
+	m.process.stop()
+	return m.process.exited
+}
+
+// stop is beginStop, but returns once the node has exited.
+func (m *machine) stop() {
+	exited := m.beginStop()
+	if exited == nil {
 		return
 	}
-	p.stop()
 	select {
-	case <-p.exited:
+	case <-exited:
 	case <-time.After(shutdownTimeout):
 		m.cluster.t.Errorf("%s did not stop within %s", m, shutdownTimeout)
 		m.kill()
@@ -201,6 +211,14 @@ func (m *machine) wipeDataDirectory() {
 	m.losePower()
 	time.Sleep(time.Millisecond)
 	testutil.RequireNoError(m.cluster.t, os.RemoveAll(m.config.DataDirectory))
+}
+
+// copyDataDirectory takes a snapshot of one virtual instant, and returns its path. Only the scenario's goroutine may call it.
+func (m *machine) copyDataDirectory() string {
+	synctest.Wait()
+	snapshot := m.config.DataDirectory + ".snapshot"
+	harness.CopyDirectory(m.cluster.t, m.config.DataDirectory, snapshot)
+	return snapshot
 }
 
 func (m *machine) setSyncDelay(delay time.Duration) {

@@ -56,6 +56,22 @@ func (o *outcome) checkPromises(t *testing.T) {
 	}
 }
 
+// checkReceiptTimes requires that each receipt so far is dated between the start of the load and its delivery.
+func (c *cluster) checkReceiptTimes(tolerance time.Duration) {
+	loadStartedAt := time.Now().Add(-c.load.Recorder.GetTime())
+	for _, operation := range c.load.Recorder.ListOperations() {
+		if operation.Reply.Receipt == "" {
+			continue
+		}
+		result := testutil.RequireValue(c.verifier.VerifyJSON([]byte(operation.Reply.Receipt)))
+		for _, date := range []time.Time{result.RequestedAt, result.CompletedAt} {
+			if elapsed := date.Sub(loadStartedAt); elapsed < -tolerance || elapsed > operation.End+tolerance {
+				c.t.Errorf("the receipt of %s has the time %s, but was delivered at %s", operation.User, date, loadStartedAt.Add(operation.End))
+			}
+		}
+	}
+}
+
 // auditUsers plays the adversary of the threat model, who has every file and seal store.
 func (o *outcome) auditUsers(t *testing.T, paths []string) {
 	hasReceipt := map[string]bool{}

@@ -26,7 +26,9 @@ var crashFaults = []fault{
 		c.requireProgress()
 	}},
 	{"power loss of all machines during a sync", func(c *cluster) {
-		<-injectAtStep(c.machines, ".wal", c.random.IntN(20), func(*machine) { forEach(c.machines, (*machine).losePower) })
+		c.load.ProbeWrites(photoBytes)
+		cutPower := func(*machine) { forEach(c.machines, (*machine).losePower) }
+		c.waitForSignal("the step is reached", injectAtStep(c.machines, logSuffix, c.random.IntN(20), cutPower))
 	}},
 	{"power losses during recovery", func(c *cluster) {
 		targets := c.drawMinority()
@@ -102,10 +104,12 @@ var diskFaults = []fault{
 	}},
 }
 
+const maxSmallOffset = 10 * time.Second
+
 var clockFaults = []fault{
 	{"small clock offsets everywhere", func(c *cluster) {
 		for _, m := range c.machines {
-			m.clock.SetWallOffset(c.drawDuration(20*time.Second) - 10*time.Second)
+			m.clock.SetWallOffset(c.drawDuration(2*maxSmallOffset) - maxSmallOffset)
 		}
 		c.requireProgress()
 	}},
@@ -144,5 +148,8 @@ func TestDiskFaults(t *testing.T) {
 }
 
 func TestClockFaults(t *testing.T) {
-	simulate(t, layout{}, func(c *cluster) { c.injectFaults(clockFaults) })
+	simulate(t, layout{}, func(c *cluster) {
+		c.injectFaults(clockFaults)
+		c.checkReceiptTimes(maxSmallOffset + time.Second)
+	})
 }

@@ -71,7 +71,7 @@ func (p *pipe) waitLocked(times ...time.Time) {
 func (p *pipe) setLink(link Link) {
 	p.update(func() {
 		p.link = link
-		if link.IsCut || p.cutTimer == nil {
+		if link.IsCut || link.MaxSegmentBytes > 0 || p.cutTimer == nil {
 			return
 		}
 		p.cutTimer.Stop()
@@ -85,7 +85,8 @@ func (p *pipe) setLink(link Link) {
 }
 
 func (p *pipe) sendLocked(sent segment) {
-	if !p.link.IsCut {
+	isTooLarge := p.link.MaxSegmentBytes > 0 && len(sent.data) > p.link.MaxSegmentBytes
+	if !p.link.IsCut && !isTooLarge && p.cutTimer == nil {
 		sent.dueAt = time.Now().Add(drawLatency() + p.link.Delay)
 		if p.isReaderRebooted {
 			time.AfterFunc(time.Until(sent.dueAt), func() { p.reverse.dropSegments(drawLatency()) })

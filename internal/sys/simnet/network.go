@@ -31,6 +31,8 @@ type Link struct {
 	Delay time.Duration
 	// IsCut holds back every segment, as retransmission does. A connection fails if that lasts for 5 s.
 	IsCut bool
+	// MaxSegmentBytes, unless it is 0, cuts each connection at its first larger write, as a wrong MTU does.
+	MaxSegmentBytes int
 }
 
 type path struct{ source, destination netip.Addr }

@@ -16,6 +16,8 @@ import (
 const (
 	modulePrefix  = "github.com/harbornote/shredstore/"
 	schedulerPath = modulePrefix + "test/scheduler"
+	// buildTags and -checklinkname=0 are virtualtime.ListBuildFlags, without which a test compiles its package again.
+	buildTags = "-tags=durablemutex"
 )
 
 // testPackage is a built test binary.
@@ -46,7 +48,7 @@ func (r *runner) buildPackages(patterns, racePatterns []string) ([]testPackage, 
 
 // buildVariant compiles all packages with one command, so that none is compiled twice, and then links each.
 func (r *runner) buildVariant(patterns []string, usesRaceDetector bool) ([]testPackage, error) {
-	output, err := runGo(usesRaceDetector, "list", append([]string{"-test", "-export", "-json=ImportPath,Deps"}, patterns...)...)
+	output, err := runGo(usesRaceDetector, "list", append([]string{"-test", "-export", "-json=ImportPath,Deps", buildTags}, patterns...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +74,7 @@ func (r *runner) buildVariant(patterns []string, usesRaceDetector bool) ([]testP
 		r.linkSlots <- struct{}{}
 		links.Go(func() {
 			defer func() { <-r.linkSlots }()
-			_, linkErrors[index] = runGo(usesRaceDetector, "test", "-c", "-vet=off", "-ldflags=-w", "-o", linked.executable, "./"+linked.directory)
+			_, linkErrors[index] = runGo(usesRaceDetector, "test", "-c", "-vet=off", buildTags, "-ldflags=-w -checklinkname=0", "-o", linked.executable, "./"+linked.directory)
 		})
 	}
 	links.Wait()

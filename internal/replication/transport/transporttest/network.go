@@ -1,11 +1,12 @@
-// Package transporttest connects transport endpoints over loopback TLS for
-// package tests, and partitions them on request.
+// Package transporttest connects transport endpoints over TLS for package tests, and partitions
+// them on request. It uses an in-memory network under virtualtime.Run, and otherwise loopback.
 package transporttest
 
 import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -13,10 +14,15 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/clock"
+	"github.com/harbornote/shredstore/internal/sys/simnet"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
-// pingTimeout is long enough that a loaded test machine fails no call.
+// pingTimeout is long enough that a loaded test machine fails no call in real time.
 const pingTimeout = 10 * time.Second
+
+const loopbackIP = "127.0.0.1"
 
 // link is an unordered pair of nodes.
 type link [2]wire.NodeID
@@ -30,6 +36,9 @@ type Network struct {
 
 	t         testing.TB
 	authority *pki.Authority
+	// sockets and clock are nil in real time.
+	sockets *simnet.Process
+	clock   *clock.Clock
 
 	endpointsMu sync.Mutex
 	endpoints   map[transport.PeerInfo]*transport.Endpoint
@@ -48,11 +57,29 @@ func NewNetwork(t testing.TB) *Network {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Network{
+	n := &Network{
 		t: t, authority: authority, endpoints: map[transport.PeerInfo]*transport.Endpoint{},
 		isolated: map[wire.NodeID]bool{}, cut: map[link]bool{}, connections: map[link][]*stallableConn{},
 		delays: map[wire.NodeID]time.Duration{}, PingTimeout: pingTimeout,
 	}
+	if virtualtime.IsChild() {
+		n.sockets, n.clock, n.PingTimeout = simnet.New().StartProcess(netip.MustParseAddr(loopbackIP)), clock.NewSimulated(), 0
+	}
+	return n
+}
+
+func (n *Network) listen() (net.Listener, error) {
+	if n.sockets != nil {
+		return n.sockets.Listen(loopbackIP + ":0")
+	}
+	return net.Listen("tcp", loopbackIP+":0")
+}
+
+func (n *Network) dial(ctx context.Context, peer transport.PeerInfo) (net.Conn, error) {
+	if n.sockets != nil {
+		return n.sockets.Dial(ctx, peer.Address)
+	}
+	return transport.NewTCPDialer(nil)(ctx, peer)
 }
 
 // AddEndpoint starts the node called name and enters it in every directory. To
@@ -63,13 +90,13 @@ func (n *Network) AddEndpoint(name string, role wire.Role) *transport.Endpoint {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := n.listen()
 	if err := errors.Join(err, n.authority.Certify(credentials)); err != nil {
 		n.t.Fatal(err)
 	}
 	info := transport.PeerInfo{ID: wire.NewNodeID(name), Role: role, Address: listener.Addr().String()}
 	endpoint := transport.NewEndpoint(transport.Config{
-		Credentials: credentials, PingTimeout: n.PingTimeout, Dial: n.newDialer(info.ID),
+		Credentials: credentials, PingTimeout: n.PingTimeout, Dial: n.newDialer(info.ID), Clock: n.clock,
 	})
 	endpoint.Serve(listener)
 	n.t.Cleanup(endpoint.Close)
@@ -91,7 +118,6 @@ func (n *Network) AddEndpoint(name string, role wire.Role) *transport.Endpoint {
 }
 
 func (n *Network) newDialer(source wire.NodeID) transport.DialFunc {
-	dial := transport.NewTCPDialer(nil)
 	return func(ctx context.Context, peer transport.PeerInfo) (net.Conn, error) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -99,7 +125,7 @@ func (n *Network) newDialer(source wire.NodeID) transport.DialFunc {
 		if n.isBlocked(pair) {
 			return nil, errors.New("network partition")
 		}
-		raw, err := dial(ctx, peer)
+		raw, err := n.dial(ctx, peer)
 		if err != nil {
 			return nil, err
 		}

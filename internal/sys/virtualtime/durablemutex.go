@@ -1,6 +1,6 @@
 //go:build durablemutex
 
-package simulation
+package virtualtime
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 // testing/synctest stops virtual time while a goroutine waits for a mutex. The holder of the mutex
 // may be waiting for a simulated sync or message, so the run would hang. This file adds mutexes to
 // the runtime's table of durable waits, which needs -ldflags=-checklinkname=0. That is sound
-// because a process runs one bubble, and nothing outside it holds the nodes' mutexes.
+// because a child process runs one bubble, and no other test.
 
 // waitReasonCount is at most the length of the runtime's tables.
 const waitReasonCount = 32
@@ -22,6 +22,10 @@ var waitReasonStrings [waitReasonCount]string
 var isIdleInSynctest [waitReasonCount]bool
 
 func init() {
+	hasDurableMutexes = true
+	if !IsChild() {
+		return
+	}
 	for _, reason := range []string{"sync.Mutex.Lock", "sync.RWMutex.RLock", "sync.RWMutex.Lock"} {
 		index := slices.Index(waitReasonStrings[:], reason)
 		if index < 0 {
