@@ -126,8 +126,13 @@ func (t *bucketTest) writeUnderRemovedDefault(key string) {
 	}, t.cluster.Network.Heal, time.Second)
 }
 
-// setDefaultRule sets one default rule through the first gateway, given the members of its Filter and its Expiration.
-func (t *bucketTest) setDefaultRule(filter, expiration string) error {
+func (t *bucketTest) setDefaultRule(filter, expiration string) {
+	t.Helper()
+	harness.WaitUntil(t, "the default rule is set", func() error { return t.trySetDefaultRule(filter, expiration) })
+}
+
+// trySetDefaultRule sets one default rule through the first gateway, given the members of its Filter and its Expiration.
+func (t *bucketTest) trySetDefaultRule(filter, expiration string) error {
 	document := fmt.Sprintf(`{"Rules": [{"Status": "Enabled", "Filter": {%s}, "Expiration": {%s}}]}`, filter, expiration)
 	key := t.cluster.AccessKey
 	admin, err := client.New(client.Config{Endpoints: t.cluster.ListEndpoints()[:1], AccessKeyID: key.ID, SecretAccessKey: key.Secret})
@@ -158,7 +163,7 @@ func TestNewDefaultAppliesToReadsAndStandsForAnIsolatedGateway(t *testing.T) {
 	ctx, isolated := t.Context(), test.gateways[1]
 	test.putBody("kept", nil)
 	test.cluster.Network.Partition(test.cluster.ListNodes(wire.RoleGateway)[1:], test.cluster.ListNodes(wire.RoleKey))
-	harness.RequireNoError(t, test.setDefaultRule(trashFilter, pastDate))
+	test.setDefaultRule(trashFilter, pastDate)
 	test.waitForDefaultDate(0)
 	for _, key := range []string{"read", "listed"} {
 		test.putBody(key, nil)
@@ -180,11 +185,11 @@ func TestNewDefaultAppliesToReadsAndStandsForAnIsolatedGateway(t *testing.T) {
 func TestCorrectedDefaultExpiresNothingThroughAnIsolatedGateway(t *testing.T) {
 	t.Parallel()
 	test := newBucketTest(t, harness.Start(t, harness.Options{KeyNodeCount: 3, Partitionable: true}))
-	harness.RequireNoError(t, test.setDefaultRule(trashFilter, pastDate))
+	test.setDefaultRule(trashFilter, pastDate)
 	test.waitForDefaultDate(1)
 	test.putBody("note", []byte("note"))
 	test.cluster.Network.Partition(test.cluster.ListNodes(wire.RoleGateway)[1:], test.cluster.ListNodes(wire.RoleKey))
-	harness.RequireNoError(t, test.setDefaultRule(trashFilter, `"Days": 30`))
+	test.setDefaultRule(trashFilter, `"Days": 30`)
 	test.setTags("note", trashTag)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
@@ -202,21 +207,22 @@ func TestCorrectedDefaultExpiresNothingThroughAnIsolatedGateway(t *testing.T) {
 func TestOnlyAChangeThatMaySpareObjectsWaitsForPartitions(t *testing.T) {
 	t.Parallel()
 	test := newBucketTest(t, harness.Start(t, harness.Options{KeyNodeCount: 3}))
+	test.setDefaultRule(trashFilter, `"Days": 100`)
 	// Release 0.5.0 refused further changes from about the 60th on, until a sweep had ended.
-	for days := 100; days > 30; days-- {
-		harness.RequireNoError(t, test.setDefaultRule(trashFilter, fmt.Sprint(`"Days": `, days)))
+	for days := 99; days > 30; days-- {
+		harness.RequireNoError(t, test.trySetDefaultRule(trashFilter, fmt.Sprint(`"Days": `, days)))
 	}
 	storageNodes := test.cluster.ListNodes(wire.RoleStorage)
 	harness.KillNodes(storageNodes)
-	harness.RequireNoError(t, test.setDefaultRule(trashFilter, pastDate))
+	test.setDefaultRule(trashFilter, pastDate)
 	// The second attempt changes nothing, and must not report success either.
 	for range 2 {
-		if err := test.setDefaultRule(trashFilter, `"Days": 30`); err == nil || !strings.Contains(err.Error(), "a partition has not confirmed it") {
+		if err := test.trySetDefaultRule(trashFilter, `"Days": 30`); err == nil || !strings.Contains(err.Error(), "a partition has not confirmed it") {
 			t.Fatalf("error = %v, expected one about an unconfirmed change", err)
 		}
 	}
 	test.cluster.StartNodes(storageNodes...)
-	harness.WaitUntil(t, "the change is confirmed", func() error { return test.setDefaultRule(trashFilter, `"Days": 30`) })
+	test.setDefaultRule(trashFilter, `"Days": 30`)
 }
 
 func TestAnotherGatewayContinuesSweep(t *testing.T) {

@@ -37,7 +37,7 @@ type Expiry struct {
 	// IsHint means that the times are void once their rules have been replaced. It needs wire.ClusterVersion5.
 	// Without it, a time stands if it passed before that, because release 0.5.0 hid the version from then on.
 	IsHint bool
-	// IsRetainedByExpiry marks a retained record that no hold has kept. See Commit.IsExpiry.
+	// IsRetainedByExpiry marks a retained record that no hold has kept (Commit.IsExpiry). Scans return it only during one.
 	IsRetainedByExpiry bool
 	// NotBefore is the earliest time that any rules may give a restored record.
 	NotBefore int64

@@ -32,13 +32,14 @@ type Page struct {
 // reach maxBytes. It fails with wire.ErrErased if the user is fenced, and with
 // wire.ErrStale if the changes after scan.Since are not known.
 func (p *Partition) Scan(scan *storageapi.Scan, maxBytes int) (Page, error) {
+	omitsExpired := scan.IsRetained && !p.isHeld(scan.User)
 	page, cursor, err := p.startScan(scan)
 	if err != nil {
 		return Page{}, err
 	}
 	pageBytes := 0
 	err = cursor.visitAndClose(func(item *Item) bool {
-		if item.Expiry.IsStaged() {
+		if item.Expiry.IsStaged() || omitsExpired && item.Expiry.IsRetainedByExpiry {
 			return true
 		}
 		if page.More = len(page.Items) == scan.Limit || pageBytes >= maxBytes; page.More {

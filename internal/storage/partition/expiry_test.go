@@ -152,6 +152,8 @@ func TestGatewayExpiryDuringAFillRetainsTheRecord(t *testing.T) {
 	deletion := newDelete(user, newKey(1))
 	deletion.IsInternal, deletion.IsExpiry = true, true
 	f.commit(deletion)
+	f.expectRetained(user)
+	f.setHold(user, true, 1)
 	f.expectRetained(user, "restored")
 }
 
@@ -167,5 +169,6 @@ func TestGatewayExpiryKeepsTheChunksOfMissingReplicas(t *testing.T) {
 	f.commit(deletion)
 	f.putWithExpiry(user, newKey(2), storageapi.Expiry{At: 1})
 	f.waitUntilAbsent(user, newKey(2))
+	f.setHold(user, true, 1)
 	f.expectRetained(user, "manifest+photo")
 }
