@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -257,6 +258,41 @@ func TestAnotherGatewayContinuesSweep(t *testing.T) {
 		if err == nil && output.Expiration == nil {
 			return fmt.Errorf("the object of %s does not expire", users[index])
 		}
+		return err
+	})
+}
+
+// The removal of a bucket's own rules takes effect for all of its objects at once, before its pass has reached them.
+func TestUncoveredDefaultAppliesToAllObjectsAtOnce(t *testing.T) {
+	t.Parallel()
+	const objectCount, probeCount = 4000, 40
+	test := newBucketTest(t, harness.Start(t, harness.Options{KeyNodeCount: 3}))
+	ctx := t.Context()
+	test.setDefaultRule(trashFilter, pastDate)
+	test.waitForDefaultDate(0)
+	test.waitForDefaultDate(1)
+	test.setRules(newPrefixRule("other/", expiresNow))
+	test.runConcurrently(objectCount, func(index int) error {
+		_, err := test.gateways[index%2].PutObject(ctx, &s3.PutObjectInput{Bucket: test.bucket, Key: new(fmt.Sprint(index)), Tagging: new("state=trash")})
+		return err
+	})
+	var removal sync.WaitGroup
+	defer removal.Wait()
+	removal.Go(func() {
+		if _, err := test.gateways[0].DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: test.bucket}); err != nil {
+			t.Error(err)
+		}
+	})
+	for deadline := time.Now().Add(harness.Timeout); ; {
+		output, err := test.gateways[1].GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: test.bucket})
+		if err == nil && output.Rules[0].Filter.Tag != nil {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("rules = %+v, error = %v, expected the default", output, err)
+		}
+	}
+	test.runConcurrently(probeCount, func(index int) error {
+		_, err := test.gateways[1].PutObject(ctx, &s3.PutObjectInput{Bucket: test.bucket, Key: new(fmt.Sprint(index)), IfNoneMatch: new("*")})
 		return err
 	})
 }
