@@ -17,10 +17,22 @@ const heldContentWait = 10 * time.Minute
 // ListHeldVersions yields the held versions of a user in no useful order, and ends after
 // an error. It needs both the hold and the read permission.
 func (c *Client) ListHeldVersions(ctx context.Context, userID string) iter.Seq2[HeldVersion, error] {
+	return c.listHeldVersions(ctx, userID, url.Values{})
+}
+
+// ListAllHeldVersions is ListHeldVersions with the live versions of a held user too. It may yield a version twice. Once a live
+// version is replaced, WriteHeldVersion fails with ErrNotFound, and a new listing has the copy that the hold has kept.
+// The error wraps ErrInvalid before cluster version 5.
+func (c *Client) ListAllHeldVersions(ctx context.Context, userID string) iter.Seq2[HeldVersion, error] {
+	return c.listHeldVersions(ctx, userID, url.Values{"live": {"true"}})
+}
+
+func (c *Client) listHeldVersions(ctx context.Context, userID string, query url.Values) iter.Seq2[HeldVersion, error] {
 	return func(yield func(HeldVersion, error) bool) {
 		for after := ""; ; {
 			var page HeldVersionsResponse
-			if err := c.Call(ctx, Request{Method: http.MethodGet, Path: "held-versions/" + userID, Query: url.Values{"after": {after}}}, &page); err != nil {
+			query.Set("after", after)
+			if err := c.Call(ctx, Request{Method: http.MethodGet, Path: "held-versions/" + userID, Query: query}, &page); err != nil {
 				yield(HeldVersion{}, err)
 				return
 			}

@@ -23,3 +23,11 @@ meant the cancellation's own note, so the selector is `--request-reference`.
   It is stored, and only its event is left out.
 - A 17th reference of one key is stored without its reference. Refusing it would refuse an erasure.
 - **Limit:** a reply lists up to 32 holds and 16 requests of each key for each user. At about 25 entries for every one of 10,000 users it would exceed the 32 MiB of an RPC (by calculation).
+
+## Live versions in `hold export`
+
+The export left out what S3 clients could read, unless the user was suspended. A second copy with an S3 client misses a version that is replaced between the two.
+
+- A live record can change between two requests for its content, so its ID carries a fingerprint of the version. After a mismatch the export lists again and saves the copy that the hold has kept.
+- A version that becomes noncurrent may move behind the cursor of the live pages. Its kept copy is therefore listed as live, where the earlier listing omits it.
+- **Test:** `TestExportHasALiveVersionThatIsReplacedDuringItsDownload` overwrites the object between two parts of its download.

@@ -33,19 +33,20 @@ type heldExport struct {
 func newHoldExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export ID --output DIRECTORY",
-		Short: "Save the versions that were overwritten, deleted or expired during a user's hold",
-		Long: "Save each version that a hold has kept to a file in a new directory. " + heldIndexName + " there gives the key, time,\n" +
-			"headers and tags of each file. The files are plaintext, and no erasure reaches them. The user's current objects\n" +
-			"are included only while the user is suspended; otherwise copy them with any S3 client.\n" +
+		Short: "Save a held user's versions, those that were overwritten, deleted or expired included",
+		Long: "Save each version of a held or suspended user to a file in a new directory. " + heldIndexName + " there gives the key, time,\n" +
+			"headers and tags of each file, and marks the live ones. The files are plaintext, and no erasure reaches them.\n" +
 			"It needs the hold and the read permission.",
 		Example: "  shredstore hold export halina --output halina-held",
 		Args:    cobra.ExactArgs(1),
 	}
 	directory := command.Flags().String("output", "", "directory to create")
 	_ = command.MarkFlagRequired("output") // The flag exists.
+	isKeptOnly := command.Flags().Bool("kept-only", false, "leave out the versions that S3 clients can still read")
 	return clusterReport[heldExport]{
 		fetch: func(cluster *client.Client, arguments []string) (heldExport, error) {
-			return exportHeldVersions(command, cluster, arguments[0], *directory)
+			exporter := &heldExporter{cluster: cluster, userID: arguments[0], isKeptOnly: *isKeptOnly}
+			return exporter.exportVersions(command, *directory)
 		},
 		printText: func(output io.Writer, result heldExport) {
 			for _, failure := range result.Failures {
@@ -62,25 +63,40 @@ func newHoldExportCommand() *cobra.Command {
 	}.attachTo(command)
 }
 
-// listDistinctHeldVersions sorts by key and time. A hold keeps a version again each time that it leaves a record.
-func listDistinctHeldVersions(ctx context.Context, cluster *client.Client, userID string) (versions []client.HeldVersion, _ error) {
-	indexByIdentity := map[string]int{}
-	// The kept versions precede a suspended user's live ones, so a second pass finds those that expired in between.
-	for _, includesLive := range []bool{true, false} {
-		for version, err := range cluster.ListHeldVersions(ctx, userID) {
+// heldExporter saves the versions of one user.
+type heldExporter struct {
+	cluster    *client.Client
+	userID     string
+	isKeptOnly bool
+	// relisted holds the versions of the last listing that followed the replacement of a live one, by identity.
+	relisted map[string]client.HeldVersion
+}
+
+// getIdentity is the same for all copies of a version. A hold keeps a version again each time that it leaves a record.
+func getIdentity(version client.HeldVersion) string {
+	if version.IsDamaged {
+		return version.ID
+	}
+	return fmt.Sprintf("%q", []any{version.Key, version.VersionID, version.LastModified, version.ETag, version.Headers, version.Tags})
+}
+
+// listDistinctVersions sorts by key and time.
+func (e *heldExporter) listDistinctVersions(ctx context.Context) (versions []client.HeldVersion, _ error) {
+	listVersions, indexByIdentity := e.cluster.ListAllHeldVersions, map[string]int{}
+	if e.isKeptOnly {
+		listVersions = e.cluster.ListHeldVersions
+	}
+	// The kept versions precede the live ones, so a second pass finds those that were replaced or expired in between.
+	for range 2 {
+		for version, err := range listVersions(ctx, e.userID) {
 			if err != nil {
 				return nil, err
-			} else if version.IsLive && !includesLive {
-				break
 			}
-			identity := version.ID
-			if !version.IsDamaged {
-				identity = fmt.Sprintf("%q", []any{version.Key, version.VersionID, version.LastModified, version.ETag, version.Headers, version.Tags})
-			}
+			identity := getIdentity(version)
 			if index, isListed := indexByIdentity[identity]; !isListed {
 				indexByIdentity[identity], versions = len(versions), append(versions, version)
-			} else if versions[index].IsLive && !includesLive {
-				versions[index] = version // It has expired since the first pass.
+			} else if versions[index].IsLive && !version.IsLive {
+				versions[index] = version
 			}
 		}
 	}
@@ -90,8 +106,14 @@ func listDistinctHeldVersions(ctx context.Context, cluster *client.Client, userI
 	return versions, nil
 }
 
-func exportHeldVersions(command *cobra.Command, cluster *client.Client, userID, directory string) (result heldExport, err error) {
-	versions, err := listDistinctHeldVersions(command.Context(), cluster, userID)
+func (e *heldExporter) exportVersions(command *cobra.Command, directory string) (result heldExport, err error) {
+	versions, err := e.listDistinctVersions(command.Context())
+	if errors.Is(err, client.ErrInvalid) && !e.isKeptOnly {
+		e.isKeptOnly = true
+		if versions, err = e.listDistinctVersions(command.Context()); err == nil {
+			fmt.Fprintln(command.ErrOrStderr(), "Before cluster version 5 the export lacks the versions that S3 clients can read. Copy those with an S3 client.")
+		}
+	}
 	if err != nil {
 		return result, err
 	}
@@ -108,7 +130,7 @@ func exportHeldVersions(command *cobra.Command, cluster *client.Client, userID, 
 			result.Failures = append(result.Failures, fmt.Sprintf("held version %s is damaged on every replica; see `shredstore damage list`", version.ID))
 			continue
 		}
-		if err := saveHeldVersion(command.Context(), cluster, userID, version, filepath.Join(directory, fileName)); err != nil {
+		if err := e.saveVersion(command.Context(), version, filepath.Join(directory, fileName)); err != nil {
 			if command.Context().Err() != nil || errors.Is(err, syscall.ENOSPC) {
 				return result, err
 			}
@@ -125,12 +147,35 @@ func exportHeldVersions(command *cobra.Command, cluster *client.Client, userID, 
 	return result, os.WriteFile(filepath.Join(directory, heldIndexName), index.Bytes(), 0o600)
 }
 
-func saveHeldVersion(ctx context.Context, cluster *client.Client, userID string, version client.HeldVersion, path string) error {
+// saveVersion falls back on the copy that the hold has kept if version was live, and has been replaced.
+func (e *heldExporter) saveVersion(ctx context.Context, version client.HeldVersion, path string) error {
+	err := e.writeFile(ctx, version, path)
+	if !version.IsLive || !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	identity := getIdentity(version)
+	if kept, isListed := e.relisted[identity]; !isListed || kept.ID == version.ID {
+		versions, listErr := e.listDistinctVersions(ctx)
+		if listErr != nil {
+			return listErr
+		}
+		e.relisted = make(map[string]client.HeldVersion, len(versions))
+		for _, listed := range versions {
+			e.relisted[getIdentity(listed)] = listed
+		}
+	}
+	if kept, isListed := e.relisted[identity]; isListed && kept.ID != version.ID {
+		return e.writeFile(ctx, kept, path)
+	}
+	return err
+}
+
+func (e *heldExporter) writeFile(ctx context.Context, version client.HeldVersion, path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(cluster.WriteHeldVersion(ctx, userID, version, file), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(e.cluster.WriteHeldVersion(ctx, e.userID, version, file), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

@@ -28,7 +28,7 @@ func TestHoldExportListsAVersionThatExpiresBetweenTwoPages(t *testing.T) {
 	cluster := testutil.RequireValue(client.New(client.Config{Endpoints: []string{server.URL}, AccessKeyID: "id", SecretAccessKey: "secret"}))
 	t.Cleanup(cluster.Close)
 	var actual []string
-	for _, version := range testutil.RequireValue(listDistinctHeldVersions(t.Context(), cluster, "halina")) {
+	for _, version := range testutil.RequireValue((&heldExporter{cluster: cluster, userID: "halina"}).listDistinctVersions(t.Context())) {
 		actual = append(actual, version.ID)
 	}
 	if expected := []string{"ff01", "ff02", "03"}; !slices.Equal(actual, expected) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,21 +30,22 @@ const (
 	maxConcurrentVisibilityChecks = 64
 	// maxHeldContentBytes is the content of one response.
 	maxHeldContentBytes = 4 * envelope.ChunkBytes
-	// firstLiveCursor precedes every record key. The live versions of a suspended user follow
-	// the retained ones.
+	// firstLiveCursor precedes every record key. Live versions follow the retained ones.
 	firstLiveCursor = "00"
+	// fingerprintSeparator precedes the fingerprint in the ID of a live version that can be replaced.
+	fingerprintSeparator = "-"
 )
 
 var (
 	errNoHeldVersion = fmt.Errorf("the user has no held version with this ID: %w", wire.ErrNotFound)
 	// No write replaces a held version, so a client gains nothing by repeating the request.
 	errHeldContentLost = fmt.Errorf("the version's content is lost; see `shredstore damage list`: %w", wire.ErrNotFound)
-	errNotSuspended    = fmt.Errorf("the after parameter names a live version, and the user is not suspended: %w", wire.ErrInvalid)
+	errNoLiveVersions  = fmt.Errorf("the after parameter names a live version, and the user is no longer suspended or held: %w", wire.ErrInvalid)
 )
 
 func (b *backend) listHeldVersionRoutes() []s3api.AdminRoute {
 	return []s3api.AdminRoute{
-		newAdminRoute(http.MethodGet, "held-versions/{user}", wire.PermissionHold, b.serveHeldVersions((*userRequest).listHeldVersions), "after"),
+		newAdminRoute(http.MethodGet, "held-versions/{user}", wire.PermissionHold, b.serveHeldVersions((*userRequest).listHeldVersions), "after", "live"),
 		newAdminRoute(http.MethodGet, "held-versions/{user}/{id}", wire.PermissionHold, b.serveHeldVersions((*userRequest).readHeldVersion), "offset"),
 	}
 }
@@ -77,10 +80,10 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 			return nil, err
 		}
 	}
-	state, err := r.getUserState()
+	scope, err := r.getHeldScope(request)
 	isLive := len(after) > 0 && !storageapi.IsRetainedKey(after)
-	if err != nil || isLive && state != keyapi.UserSuspended {
-		return nil, cmp.Or(err, errNotSuspended)
+	if err != nil || isLive && !scope.listsLive {
+		return nil, cmp.Or(err, errNoLiveVersions)
 	}
 	page, err := r.storage.Scan(r.ctx, storageapi.Scan{
 		User: r.keyHandle.StorageID(), After: after, Limit: heldVersionsPerPage, IncludeValues: true, IsRetained: !isLive, ToleratesDamage: true,
@@ -89,18 +92,51 @@ func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error)
 		return nil, err
 	}
 	var response adminapi.HeldVersionsResponse
-	if !page.More && !isLive && state == keyapi.UserSuspended {
+	if !page.More && !isLive && scope.listsLive {
 		response.After = firstLiveCursor
 	}
 	if page.More {
 		response.After = hex.EncodeToString(page.Records[len(page.Records)-1].Key)
 	}
-	response.Versions, err = r.describeHeldRecords(page.Records, isLive, !isLive && state != keyapi.UserClosed)
+	response.Versions, err = r.describeHeldRecords(page.Records, isLive, scope)
 	return response, err
 }
 
-// describeHeldRecords returns those of records that have content and, with omitsVisible, that clients cannot read.
-func (r *userRequest) describeHeldRecords(records []storageapi.Record, isLive, omitsVisible bool) ([]adminapi.HeldVersion, error) {
+// heldScope says which versions a listing has besides those that only the hold keeps.
+type heldScope struct {
+	isClosed, listsLive bool
+	// toleratesWrites means that the listing stays complete, and each ID names one version, while clients write.
+	toleratesWrites bool
+}
+
+func (r *userRequest) getHeldScope(request *s3api.AdminRequest) (heldScope, error) {
+	state, err := r.getUserState()
+	scope := heldScope{isClosed: state == keyapi.UserClosed, listsLive: state == keyapi.UserSuspended}
+	if err != nil || !request.Query.Has("live") {
+		return scope, err
+	}
+	// A gateway of release 0.5.0 gives the same status, and could not serve the IDs.
+	if request.Query.Get("live") != "true" || r.getClusterVersion() < wire.ClusterVersion5 {
+		return scope, s3api.ErrInvalidArgument.WithMessage("The live parameter must be true, and needs cluster version %d.", wire.ClusterVersion5)
+	}
+	page, err := r.keyService.GetSchedules(r.ctx, []string{r.bucket})
+	if err != nil {
+		return scope, err
+	}
+	scope.listsLive = scope.listsLive || page.Schedules[0].IsHeld && !scope.isClosed
+	scope.toleratesWrites = scope.listsLive
+	return scope, nil
+}
+
+// computeFingerprint differs between the versions that one record holds in turn.
+func computeFingerprint(version *record) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d %d %q", version.VersionID, version.ModifiedMillis, version.Size, version.ETag))
+	return hex.EncodeToString(digest[:16])
+}
+
+// describeHeldRecords returns those of records that have content. It omits a retained version that clients can still
+// read or, if scope.toleratesWrites, lists it as live: it may have moved to a record that the live pages have passed.
+func (r *userRequest) describeHeldRecords(records []storageapi.Record, isLive bool, scope heldScope) ([]adminapi.HeldVersion, error) {
 	versions := make([]adminapi.HeldVersion, len(records))
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentVisibilityChecks)
@@ -118,12 +154,15 @@ func (r *userRequest) describeHeldRecords(records []storageapi.Record, isLive, o
 		if version.DeleteMarker || version.expiry.HasNoValue || !version.isVersion() {
 			continue
 		}
-		if versions[index] = describeHeldVersion(id, isLive, &version); !omitsVisible {
+		if isLive && scope.toleratesWrites {
+			id += fingerprintSeparator + computeFingerprint(&version)
+		}
+		if versions[index] = describeHeldVersion(id, isLive, &version); isLive || scope.isClosed {
 			continue
 		}
 		checks.Go(func() error {
 			isVisible, err := serveUser(r.ctx, r.backend, r.bucket, func(check *userRequest) (bool, error) { return check.isStillVisible(&version) })
-			if isVisible {
+			if versions[index].IsLive = isVisible; isVisible && !scope.toleratesWrites {
 				versions[index].ID = ""
 			}
 			return err
@@ -171,7 +210,8 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 	if err != nil || offset < 0 {
 		return nil, s3api.ErrInvalidArgument.WithMessage("The offset parameter is not a number of bytes.")
 	}
-	key, err := hex.DecodeString(request.PathValues["id"])
+	encodedKey, fingerprint, hasFingerprint := strings.Cut(request.PathValues["id"], fingerprintSeparator)
+	key, err := hex.DecodeString(encodedKey)
 	if err != nil {
 		return nil, errNoHeldVersion
 	}
@@ -183,14 +223,14 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 	if len(page.Records) == 0 || !bytes.Equal(page.Records[0].Key, key) {
 		return nil, errNoHeldVersion
 	}
-	if isLive {
+	if isLive && !hasFingerprint {
 		// After a cancellation the version could be replaced between two requests.
 		if state, err := r.getUserState(); err != nil || state != keyapi.UserSuspended {
 			return nil, cmp.Or(err, errNoHeldVersion)
 		}
 	}
 	version, err := r.decryptRecord(&page.Records[0])
-	if err == nil && version.expiry.HasNoValue {
+	if err == nil && (version.expiry.HasNoValue || hasFingerprint && computeFingerprint(&version) != fingerprint) {
 		return nil, errNoHeldVersion
 	}
 	if err != nil || offset >= version.Size {

@@ -67,7 +67,7 @@ func TestHoldExportLeavesOutNoncurrentVersions(t *testing.T) {
 
 	_, err := d.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &userID, Key: new("note-0"), VersionId: new("null")})
 	harness.RequireNoError(t, err)
-	if output := d.RunCLI("hold", "export", userID, "--output", t.TempDir()+"/export"); !strings.Contains(output, "Saved 1 versions") {
+	if output := d.RunCLI("hold", "export", userID, "--kept-only", "--output", t.TempDir()+"/export"); !strings.Contains(output, "Saved 1 versions") {
 		t.Fatalf("hold export printed %q, expected one version", output)
 	}
 }

@@ -89,7 +89,7 @@ func TestDamagedNameBlocksNoHoldExportAndCanBeDeleted(t *testing.T) {
 	f.put(user, "note", []byte("current"))
 
 	directory := filepath.Join(t.TempDir(), "held")
-	result := f.TryCLI("hold", "export", user, "--output", directory)
+	result := f.TryCLI("hold", "export", user, "--kept-only", "--output", directory)
 	if result.ExitCode != 1 || strings.Count(result.Stdout, "damaged on every replica") != 1 {
 		t.Fatalf("hold export = %+v, expected a report of one damaged version", result)
 	}

@@ -20,7 +20,7 @@ import (
 func (f *fixture) exportHeldVersions(userID string) map[string][][]byte {
 	f.t.Helper()
 	directory := filepath.Join(f.t.TempDir(), "held")
-	f.RunCLI("hold", "export", userID, "--output", directory)
+	f.RunCLI("hold", "export", userID, "--kept-only", "--output", directory)
 	return f.readExportedVersions(directory)
 }
 

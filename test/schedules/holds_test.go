@@ -107,5 +107,5 @@ func TestNewHoldKeepsNothingOfAReleasedOne(t *testing.T) {
 	}
 	f.RunCLI("hold", "release", "halina", "--yes")
 	f.RunCLI("hold", "set", "halina")
-	f.expectCLI("hold export halina --output "+filepath.Join(t.TempDir(), "held"), 0, "Saved 0 versions")
+	f.expectCLI("hold export halina --kept-only --output "+filepath.Join(t.TempDir(), "held"), 0, "Saved 0 versions")
 }

@@ -216,9 +216,7 @@ func (u *user) listExportedVersions() []version {
 		exported[getIndex(v)] = v
 	}
 	for _, v := range u.listVersions() {
-		if u.isServed() {
-			delete(exported, getIndex(*v))
-		} else if u.getErrorCode() == "UserSuspended" && !v.isMarker() {
+		if (u.isServed() || u.getErrorCode() == "UserSuspended") && !v.isMarker() {
 			exported[getIndex(*v)] = *v
 		}
 	}

@@ -5,9 +5,9 @@ import (
 )
 
 // HeldVersion is a version of an object that was overwritten, deleted or expired while
-// its user was under a legal hold, or any version of a suspended user.
+// its user was under a legal hold, or a live version of a suspended or held user.
 type HeldVersion struct {
-	// ID names the held copy. It consists of hexadecimal digits.
+	// ID names the held copy. It consists of hexadecimal digits and hyphens.
 	ID           string            `json:"id"`
 	Key          string            `json:"key"`
 	VersionID    string            `json:"version_id,omitempty"`
@@ -16,7 +16,7 @@ type HeldVersion struct {
 	LastModified time.Time         `json:"last_modified"`
 	Headers      map[string]string `json:"headers,omitempty"`
 	Tags         map[string]string `json:"tags,omitempty"`
-	// IsLive marks a version that S3 clients would see if the user were not suspended.
+	// IsLive marks a version that S3 clients see, or would see if the user were not suspended.
 	IsLive bool `json:"live,omitempty"`
 	// IsDamaged means that no replica has an intact copy. Only ID and IsLive are set then.
 	IsDamaged bool `json:"damaged,omitempty"`
