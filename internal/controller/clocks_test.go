@@ -2,8 +2,10 @@ package controller
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/clustertime"
 )
 
 func TestHalfOfTheGatewaysConfirmTheClusterTime(t *testing.T) {
@@ -22,5 +24,14 @@ func TestHalfOfTheGatewaysConfirmTheClusterTime(t *testing.T) {
 		if actual := confirmsClusterTime(test.gateways); actual != test.expected {
 			t.Errorf("%s: confirmsClusterTime = %t, expected %t", name, actual, test.expected)
 		}
+	}
+}
+
+func TestPruningUsesTheLowerBoundOfAWideInterval(t *testing.T) {
+	l, now := &leader{Controller: new(Controller)}, time.Now()
+	estimate := now.Add(72 * time.Hour)
+	l.clusterClock.SetInterval(clustertime.Interval{Earliest: now, Estimate: estimate, Latest: estimate}, now)
+	if actual := l.limitPruningTime(estimate); actual.Sub(now).Abs() > time.Hour {
+		t.Errorf("limitPruningTime = %s, expected the lower bound %s", actual, now)
 	}
 }

@@ -134,4 +134,11 @@ func TestGatewayRefusesPartitionThatLostAWitnessedEntry(t *testing.T) {
 		f.commit(newPut(newUser(2), newKey(number), nil))
 	}
 	f.expectUnavailable(witness)
+
+	// The witness has seen no entry of the child of a split, which lacks the write too.
+	const child = 1
+	parent := f.beginSplit(0, child, newUser(1))
+	f.finishSplit(parent)
+	f.expectValue(newUser(1), newKey(1), []byte("old"))
+	f.expectUnavailable(witness)
 }
