@@ -1,8 +1,10 @@
-# KEY-18: the archive does not open after a repository outage of 12 hours (not fixed)
+# KEY-18: the archive does not open after a repository outage of 12 hours
+
+[Mirrors on storage nodes](key-archive-mirrors.md) now keep an archive that opens. The argument below still applies if they fail too, for 20 hours.
 
 - **Found by** an independent tester of the key service. An erasure waited 13 hours for the repository and got its receipt. All key data directories were then lost before the repository returned, and `recover` refused the archive.
 - **Cause:** after 12 hours, members destroy their older seal keys without waiting for the archive.
-- **Test:** its case in test/knownissues.
+- **Test:** `TestMirrorsOpenAfterReceiptsThatPassedOverTheRepository`.
 - **What limits it:** the archive opens again once the leader has caught it up. During the first 12 hours, an operator can move it with `--key-archive` and `confirm-archive`.
 
 ## Why no fix keeps all promises

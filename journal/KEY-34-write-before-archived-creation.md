@@ -8,5 +8,5 @@
   after the archive's known end, as after a restart, every user counts until the leader has found the end. The 5 s count from the opening of the root, not from the election.
 - **Tests:** `TestKeyOfNewUserIsServedOnlyAfterTheWaitForTheArchive`, `TestNewLeaderWaitsForTheArchiveBeforeItServesAnUnarchivedKey` and `TestOnlyUsersAfterTheKnownEndOfTheArchiveAreUnarchived`.
 - **Cost:** the other lookups of the same batch wait too, for one write to the repository and at most 5 s. A new leader decodes its buffer, at most 128 MiB, before it serves.
-- **Limit:** as in KEY-7, nothing waits during an outage of the repository.
+- **Limit:** during an outage of the repository, nothing waited until there were [mirrors](key-archive-mirrors.md).
 - **Rejected:** making every lookup of a new leader wait for its first segment. Each failover would then depend on the repository.

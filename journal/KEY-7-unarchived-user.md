@@ -8,7 +8,7 @@ A creation did not wait for the archive.
 ## Fix
 It waits, unless the archive has failed or is 5 s behind.
 
-The loss remains possible during an outage of the repository. A key that no surviving medium holds cannot be recovered, so the only fix is to refuse sign-ups, and one repository must not stop the service.
+The loss remained possible during an outage of the repository, and refusing sign-ups then seemed the only fix. That overlooked the storage nodes: see [the mirrors](key-archive-mirrors.md).
 
 ## Test
 `TestAcknowledgedCreationsAndErasuresAreArchived`.

@@ -92,6 +92,14 @@ groups:
           summary: "The key archive has a gap or the current seal stores do not open it, so losing the key nodes' data directories could lose all data."
           runbook: "Run shredstore status, which shows the archive's error. The leader closes a gap by writing a new base. Check that the real repository is mounted on the key leader, and that a majority of key nodes is up. A cluster without a repository has no archive."
 
+      - alert: ShredstoreKeyArchiveMirrorMissing
+        expr: max(shredstore_key_archive_missing_mirrors) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "A mirror of the key archive is unreachable or behind. Without two of them, a repository outage stops sign-ups."
+          runbook: "Run shredstore status, which names the storage node and its error. Start it, free space in its data directory, or add a storage node."
+
       - alert: ShredstoreTPMWear
         expr: rate(shredstore_seal_store_writes_total[1d]) * 365 * 86400 + shredstore_seal_store_writes_total > 100000
         for: 1h

@@ -1,18 +1,23 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harbornote/shredstore/internal/api/mirrorapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/cli/console"
 	"github.com/harbornote/shredstore/internal/keyservice"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/node"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 func init() {
@@ -21,15 +26,21 @@ func init() {
 	})
 }
 
+type dialerKey struct{}
+
+// WithDialer returns a context in which `key-service recover` reaches storage nodes through dial, as in a simulation.
+func WithDialer(ctx context.Context, dial transport.DialFunc) context.Context {
+	return context.WithValue(ctx, dialerKey{}, dial)
+}
+
 type recoverOptions struct {
 	tokenFile     string
 	keyArchive    string
 	dataDirectory string
 	sealStore     node.KeyOptions
 	isCheck       bool
-	// config holds the flags that accept a risk.
-	config keyservice.RecoveryConfig
-	isJSON bool
+	config        keyservice.RecoveryConfig
+	isJSON        bool
 }
 
 func newRecoverCommand() *cobra.Command {
@@ -41,6 +52,7 @@ func newRecoverCommand() *cobra.Command {
 Stop every key node, run this command on each key node's host, then start the key
 nodes. It reads only that host's seal store, and changes neither the store nor the
 archive. A majority of the key nodes must succeed; the others rejoin by themselves.
+Keep the storage nodes running: their mirrors of the archive are read if they are newer.
 
 With --check it is a drill that is safe beside a running key node: it rebuilds the
 state in the temporary directory, checks this host's share, and deletes the state.`,
@@ -57,6 +69,9 @@ state in the temporary directory, checks this host's share, and deletes the stat
 	flags.BoolVar(&options.config.AllowsGap, "allow-gap", false, "accept the loss of every change after a missing archive file")
 	flags.BoolVar(&options.config.AllowsRollback, "allow-rollback", false, "accept a repository that was rolled back; newer changes may be lost")
 	flags.BoolVar(&options.config.AllowsUnsigned, "allow-unsigned", false, "accept an archive whose signers this seal store does not know, as of release 0.2.0")
+	flags.StringArrayVar(&options.config.Mirrors, "mirror", nil,
+		"also read the archive's mirror at this storage node's `HOST:PORT`, or a copy of its directory "+mirrorapi.DirectoryName+" at an absolute path; repeatable")
+	flags.BoolVar(&options.config.AllowsMissingMirrors, "storage-lost", false, "accept the loss of the users that only unreachable mirrors have")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	addKeyArchiveFlag(flags, &options.keyArchive)
 	flags.AddFlagSet(newSealStoreFlags(&options.sealStore))
@@ -66,6 +81,11 @@ state in the temporary directory, checks this host's share, and deletes the stat
 func (o *recoverOptions) run(command *cobra.Command) error {
 	if o.tokenFile == "" || (o.dataDirectory == "" && !o.isCheck) {
 		return newUsageError("--token-file is required, and so is --data-dir unless --check is given")
+	}
+	for _, location := range o.config.Mirrors {
+		if _, _, err := net.SplitHostPort(location); err != nil && !filepath.IsAbs(location) {
+			return newUsageError("--mirror %q is neither HOST:PORT nor an absolute path", location)
+		}
 	}
 	if err := o.sealStore.Validate(); err != nil {
 		return classifyInvalidAsUsage(err)
@@ -82,7 +102,14 @@ func (o *recoverOptions) run(command *cobra.Command) error {
 		run = o.checkRecovery
 	}
 	progress := console.NewProgressLine(command)
-	o.config.Settings = token.Settings
+	credentials, err := token.NewCredentials("recovery")
+	if err != nil {
+		return err
+	}
+	dial, _ := command.Context().Value(dialerKey{}).(transport.DialFunc)
+	o.config.Endpoint = transport.NewEndpoint(transport.Config{Credentials: credentials, Dial: dial})
+	defer o.config.Endpoint.Close()
+	o.config.Settings, o.config.IsDrill = token.Settings, o.isCheck
 	o.config.ReportProgress = func(doneBytes, totalBytes int64) {
 		progress.Update("Read %d of %d MiB of the key archive", doneBytes>>20, totalBytes>>20)
 	}
@@ -100,9 +127,12 @@ func (o *recoverOptions) run(command *cobra.Command) error {
 func addRecoveryAdvice(err error) error {
 	switch {
 	case errors.Is(err, archive.ErrGap):
-		return fmt.Errorf("%w; put the file back, or pass --allow-gap", err)
+		return fmt.Errorf("%w; put the file back, name a mirror with --mirror, or pass --allow-gap", err)
 	case errors.Is(err, archive.ErrRolledBack):
-		return fmt.Errorf("%w; mount the current repository or, if there is none, pass --allow-rollback", err)
+		return fmt.Errorf("%w; mount the current repository, name a mirror with --mirror, or pass --allow-rollback", err)
+	case errors.Is(err, keyservice.ErrMirrorsMissing):
+		return fmt.Errorf("%w; pass --mirror for each copy of a storage node's %s directory or, if those are gone for good, --storage-lost",
+			err, mirrorapi.DirectoryName)
 	case errors.Is(err, keyservice.ErrUnsigned):
 		return fmt.Errorf("%w; if you trust the repository, pass --allow-unsigned", err)
 	}
@@ -146,6 +176,12 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "The key archive ends at epoch %d: %d users, %d receipts, %d pending erasures.\n",
 		recovery.Epoch, recovery.UserCount, recovery.ReceiptCount, recovery.PendingErasureCount)
+	if recovery.Mirror != "" {
+		fmt.Fprintf(output, "It was read from the mirror at %s.\n", recovery.Mirror)
+	}
+	if recovery.LacksMirrors {
+		fmt.Fprintln(output, "Warning: too few mirrors were read, so users who were created while the repository was failing may be lost.")
+	}
 	if recovery.UnusedFile != "" {
 		fmt.Fprintf(output, "Warning: the archive file before %s is missing, so later changes are lost.\n", recovery.UnusedFile)
 	}
@@ -154,6 +190,9 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 	}
 	if recovery.IsUnconfirmed {
 		fmt.Fprintln(output, "Warning: the key service found this repository rolled back. Check that no newer one exists.")
+	}
+	if recovery.UnusedFile != "" || recovery.IsUnconfirmed {
+		fmt.Fprintln(output, "No partition will run until you run `shredstore partition adopt`, once all storage nodes run.")
 	}
 	fmt.Fprintf(output, "The seal store of %s opens its share. Recovery needs %d of %s.\n",
 		recovery.Name, recovery.ShareThreshold, strings.Join(recovery.Members, ", "))

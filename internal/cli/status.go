@@ -106,6 +106,7 @@ func printKeyStatus(output io.Writer, status keyapi.Status) {
 		fmt.Fprintf(output, "Key archive:\trecoverable: %s, lag %s\n", formatYesNo(status.Archive.Recoverable), formatSeconds(status.Archive.LagSeconds))
 	}
 	printIfSet(output, "Key archive error", status.Archive.LastError)
+	printMirrors(output, status.Archive)
 }
 
 func printIfSet(output io.Writer, label, value string) {

@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 var errNoLocation = errors.New("the cluster has a key archive, but this node was started without --key-archive")
@@ -49,4 +50,14 @@ func pinSigners(store *seal.Store, view *state.View) error {
 		return nil
 	}
 	return store.PinSigners(pin)
+}
+
+// pinInitialSigners spares a new cluster the wait for its first base, before which a recovery would call
+// the archive unsigned. A cluster that has always signed its files can have no others.
+func (o *storeOwner) pinInitialSigners(view *state.View) error {
+	hasAlwaysSigned := o.archive != nil && o.Settings.InitialVersion >= wire.ClusterVersion2
+	if !hasAlwaysSigned || view.Incarnation == 0 || view.Archive.SignersHash != (receipt.Hash{}) || o.store.GetSignersPin() != (seal.SignersPin{}) {
+		return nil
+	}
+	return o.store.PinSigners(seal.NewSignersPin(view.InitialSigners.Hash()))
 }

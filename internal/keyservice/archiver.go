@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -24,15 +25,6 @@ const (
 	maxCreationLag = 5 * time.Second
 	// tailCheckInterval also separates the state's records of the archived sequence.
 	tailCheckInterval = 2 * time.Second
-	// Listings take at most 1/listingPauseRatio of the time, within these intervals.
-	listingPauseRatio  = 100
-	maxListingInterval = 5 * time.Minute
-	baseBytesPerSecond = 200 << 20
-	// rebaseBytesPerSecond applies to a base that only replaces segments, for which nothing waits.
-	rebaseBytesPerSecond = 32 << 20
-	// archiveScrubBytesPerSecond reads 22 GB a day. A file counts as at least minScrubFileBytes.
-	archiveScrubBytesPerSecond = 256 << 10
-	minScrubFileBytes          = 16 << 10
 )
 
 // archiver writes the key archive during one term.
@@ -57,9 +49,9 @@ type archiver struct {
 	lastError error
 	// isCompared means that an attempt to compare the archive with the state has ended.
 	isCompared bool
-	// The term serves while isServingRequested is set and conflict is empty.
-	isServingRequested bool
-	conflict           string
+	// The term serves while isServingRequested is set and both conflicts are empty.
+	isServingRequested       bool
+	conflict, mirrorConflict string
 }
 
 // start runs the archiver. The time that the term took to open the root does not count as the archive's lag.
@@ -73,8 +65,12 @@ func (a *archiver) start() {
 
 // mayLackAnyUser reports whether the creation of one of userIDs, in this or an earlier term, may be unarchived.
 func (a *archiver) mayLackAnyUser(userIDs []string) bool {
+	if a.creations.containsAny(userIDs) {
+		return true
+	}
 	inherited := a.inheritedUsers.Load()
-	return a.creations.containsAny(userIDs) || (inherited != nil && slices.ContainsFunc(a.term.unlocked.DeriveSubjects(userIDs), inherited.MayContain))
+	return inherited != nil && !a.term.mirrors.isStored(inherited.Sequence) &&
+		slices.ContainsFunc(a.term.unlocked.DeriveSubjects(userIDs), inherited.MayContain)
 }
 
 func (a *archiver) run() {
@@ -99,13 +95,8 @@ func (a *archiver) run() {
 func (a *archiver) writeArchive() error {
 	ctx, fail := context.WithCancelCause(a.term.ctx)
 	defer fail(nil)
-	source := archive.Source{
-		State: a.term.state, Buffer: a.term.machine.unarchived, Sign: a.term.signArchiveFile, HasArchive: a.hadArchive,
-		ListVoters: func() []wire.ReplicaID { return a.term.logic.GetGroupStatus().Voters },
-		ReportUndeleted: func(fileCount int, err error) {
-			a.term.Logger.Warn("the key archive keeps files that a new base has replaced", "file_count", fileCount, "error", err)
-		},
-	}
+	source := a.term.newArchiveSource()
+	source.HasArchive = a.hadArchive
 	writer, err := a.term.archive.OpenWriter(ctx, source)
 	if errors.Is(err, archive.ErrDiverged) {
 		return errors.Join(err, a.recordConflict(ctx, err))
@@ -119,9 +110,12 @@ func (a *archiver) writeArchive() error {
 	a.verifyHistory(writer)
 	a.updateStatus(func() { a.isCompared = true })
 	var loops sync.WaitGroup
-	loops.Go(func() { fail(a.writeBases(ctx, writer)) })
+	publish := func() error { return a.publishProgress(ctx, writer) }
+	loops.Go(func() { fail(a.term.maintainBase(ctx, writer, &a.advanced, publish)) })
 	loops.Go(func() { fail(a.checkTail(ctx, writer)) })
-	fail(a.writeSegments(ctx, writer))
+	fail(writeSegments(ctx, writer, a.getAwaitedSequence, publish, func(writtenAt time.Time) {
+		a.updateStatus(func() { a.currentAt = writtenAt })
+	}))
 	loops.Wait()
 	return context.Cause(ctx)
 }
@@ -131,30 +125,6 @@ func (a *archiver) verifyHistory(writer *archive.Writer) {
 	if writer.IsOriginal() {
 		a.term.replica.logic.IsHistoryVerified.Store(true)
 	}
-}
-
-func (a *archiver) writeSegments(ctx context.Context, writer *archive.Writer) error {
-	var writtenAt time.Time
-	var writtenSequence uint64
-	for isRunning := true; isRunning; isRunning = waitForEvent(ctx, archivePollInterval, nil) {
-		if time.Since(writtenAt) < segmentInterval && a.getAwaitedSequence() <= writtenSequence {
-			continue
-		}
-		writtenAt = time.Now()
-		for isFull := true; isFull; {
-			var err error
-			if writtenSequence, isFull, err = writer.WriteSegments(ctx); err == nil {
-				err = a.publishProgress(ctx, writer)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if writer.GetArchivedSequence() >= writtenSequence {
-			a.updateStatus(func() { a.currentAt = writtenAt })
-		}
-	}
-	return nil
 }
 
 // checkTail measures the archive's health, and records its end in the state.
@@ -176,40 +146,6 @@ func (a *archiver) checkTail(ctx context.Context, writer *archive.Writer) error 
 		}
 	}
 	return nil
-}
-
-// writeBases also verifies the archive while it needs no base.
-func (a *archiver) writeBases(ctx context.Context, writer *archive.Writer) (err error) {
-	pace := func(partBytes int) {
-		bytesPerSecond := baseBytesPerSecond
-		if writer.IsContiguous() && writer.CheckHealth() == nil {
-			bytesPerSecond = rebaseBytesPerSecond
-		}
-		waitForEvent(ctx, time.Duration(partBytes)*time.Second/time.Duration(bytesPerSecond), nil)
-	}
-	nextListingAt := time.Now().Add(tailCheckInterval)
-	for delay := time.Duration(0); err == nil && ctx.Err() == nil; {
-		switch {
-		case a.advanced.waitUntil(ctx, delay, writer.NeedsBase):
-			if err = a.publishProgress(ctx, writer); err == nil {
-				snapshot := a.term.machine.database.OpenSnapshot()
-				err = writer.WriteBase(ctx, snapshot, pace)
-				snapshot.Close()
-			}
-			if err == nil {
-				err = a.publishProgress(ctx, writer)
-			}
-		case time.Now().After(nextListingAt):
-			startedAt := time.Now()
-			err = writer.VerifyListing(ctx)
-			nextListingAt = time.Now().Add(min(max(listingPauseRatio*time.Since(startedAt), tailCheckInterval), maxListingInterval))
-		default:
-			var sizeBytes int
-			sizeBytes, err = writer.ScrubNextFile(ctx)
-			delay = time.Duration(max(sizeBytes, minScrubFileBytes)) * time.Second / archiveScrubBytesPerSecond
-		}
-	}
-	return err
 }
 
 // publishProgress lets the protocol rely on what writer has archived. The state first
@@ -268,9 +204,10 @@ func (a *archiver) waitForSequence(ctx context.Context, sequence uint64, timeout
 	return a.advanced.waitUntil(ctx, timeout, func() bool { return a.term.logic.GetArchivedSequence() >= sequence })
 }
 
-// waitUnlessUnavailable returns nil once the archive has reached sequence, has failed, or is
-// maxCreationLag behind, so that an outage of the repository does not stop the caller.
-func (a *archiver) waitUnlessUnavailable(ctx context.Context, sequence uint64) error {
+// waitUntilStored returns nil once a recovery would find the command at sequence. It waits for the mirrors
+// only if the repository has failed or is maxCreationLag behind. Without mirrors it then returns nil, so
+// that an outage of the repository does not stop the caller.
+func (a *archiver) waitUntilStored(ctx context.Context, sequence uint64) error {
 	a.mutex.Lock()
 	a.requestedSequence = max(a.requestedSequence, sequence)
 	timeout := maxCreationLag - time.Since(a.currentAt)
@@ -280,5 +217,18 @@ func (a *archiver) waitUnlessUnavailable(ctx context.Context, sequence uint64) e
 		defer a.mutex.Unlock()
 		return a.lastError != nil || a.term.logic.GetArchivedSequence() >= sequence
 	})
-	return ctx.Err()
+	if ctx.Err() != nil || !a.term.mirrors.isEnabled() {
+		return ctx.Err()
+	}
+	return a.term.mirrors.waitUntilStored(ctx, sequence)
+}
+
+// retainCreations keeps userIDs pending until a recovery would find the command at sequence.
+func (a *archiver) retainCreations(userIDs []string, sequence uint64) {
+	a.creations.adjustCounts(userIDs, 1)
+	a.term.logic.Go(func() {
+		if a.advanced.waitUntil(a.term.ctx, driver.NoTimeout, func() bool { return a.term.mirrors.isStored(sequence) }) {
+			a.creations.adjustCounts(userIDs, -1)
+		}
+	})
 }

@@ -41,7 +41,7 @@ func (a *archiver) updateStatus(edit func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	edit()
-	a.term.logic.SetServing(a.isServingRequested && a.conflict == "")
+	a.term.logic.SetServing(a.isServingRequested && a.conflict == "" && a.mirrorConflict == "")
 	a.advanced.Broadcast()
 }
 
@@ -65,8 +65,8 @@ func (a *archiver) startServing() bool {
 // recordConflict stops this and every later leader from serving. A deposed leader
 // also finds commands in the archive that it lacks, so it confirms its leadership first.
 func (a *archiver) recordConflict(ctx context.Context, conflict error) error {
-	if _, err := a.term.group.ReadIndexAndWait(ctx); err != nil || !a.term.logic.IsCurrent() {
-		return fmt.Errorf("term %d may have ended: %w", a.term.logic.Number, cmp.Or(err, wire.ErrUnavailable))
+	if err := a.term.confirmLeadership(ctx); err != nil {
+		return err
 	}
 	a.updateStatus(func() { a.conflict = conflict.Error() })
 	if view := a.term.state.View(); view.Version < wire.ClusterVersion2 || view.Archive.Conflict != "" {
@@ -114,7 +114,7 @@ func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
 		health := a.term.logic.Members.GetHealth(member)
 		return view.IsOutgoing(member) || !health.HasShare || (member.ShareSequence > archivedSequence && !health.HasOlderKey)
 	})
-	status := keyapi.ArchiveStatus{Enabled: true}
+	status := keyapi.ArchiveStatus{Enabled: true, Mirrors: a.term.mirrors.getStatus(view), NeedsMirrors: view.Archive.Mirrors.IsRequired}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if archivedSequence < view.Mark.Sequence {
@@ -125,6 +125,8 @@ func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
 		gapError = writer.CheckGap()
 	}
 	switch age := time.Since(a.checkedAt); {
+	case a.mirrorConflict != "":
+		status.LastError = a.mirrorConflict
 	case a.lastError != nil:
 		status.LastError = a.lastError.Error()
 	case age > maxTailCheckAge && time.Since(a.currentAt) > maxTailCheckAge:

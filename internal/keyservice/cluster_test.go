@@ -50,6 +50,7 @@ type fakeStorage struct {
 	fenced      []wire.StorageID
 	unavailable []wire.PartitionID
 	holds       map[wire.StorageID]fakeHold
+	partitions  []*placement.Partition
 }
 
 func (s *fakeStorage) setUnavailable(partitions ...wire.PartitionID) {
@@ -86,7 +87,11 @@ func (s *fakeStorage) ListFences(_ context.Context, users wire.Range) ([]wire.St
 	return fenced, users.ListGaps([]wire.Range{held}), nil
 }
 
-func (*fakeStorage) ListPartitions() []*placement.Partition { return nil }
+func (s *fakeStorage) ListPartitions() []*placement.Partition {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.partitions
+}
 
 type testNode struct {
 	name          string
@@ -174,7 +179,8 @@ func (c *testCluster) startNode(node *testNode, endpoint *transport.Endpoint) {
 	store := c.openStore(node)
 	config := Config{
 		Name: node.name, DataDirectory: node.dataDirectory, Endpoint: endpoint, instrumentNode: c.instrumentNode,
-		Settings: c.settings, InitialAccessKey: c.accessKey, Replaces: node.replaces, Storage: c.storage,
+		omitsMirrors: len(c.storage.ListPartitions()) == 0,
+		Settings:     c.settings, InitialAccessKey: c.accessKey, Replaces: node.replaces, Storage: c.storage,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.name), SetReady: node.isReady.Store,
 	}
 	if c.hasControllers {

@@ -99,4 +99,6 @@ type Config struct {
 
 	// instrumentNode, which only tests set, is called once the archive is open.
 	instrumentNode func(*node)
+	// omitsMirrors is for tests without storage nodes.
+	omitsMirrors bool
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,8 @@ type machine struct {
 	loadedState atomic.Pointer[state.State]
 	// unarchived is nil if there is no key archive.
 	unarchived *archive.Buffer
+	// unmirrored is nil unless that has mirrors.
+	unmirrored *archive.Buffer
 
 	durableIndex  atomic.Uint64
 	flushRequests chan struct{}
@@ -66,6 +69,9 @@ func (m *machine) loadState(ctx context.Context) error {
 	if m.unarchived != nil {
 		m.unarchived.Reset(view.Mark)
 	}
+	if m.unmirrored != nil {
+		m.unmirrored.Reset(view.Mark)
+	}
 	m.state.Store(loaded)
 	m.durableIndex.Store(view.AppliedIndex)
 	m.controlChanged.Broadcast()
@@ -84,6 +90,10 @@ func (m *machine) Apply(entries []multiraft.Entry) error {
 		entry.Result = result
 		if m.unarchived != nil && len(entry.Data) > 0 {
 			m.unarchived.Append(entry.Data, current.View().Mark)
+		}
+		if m.unmirrored != nil && len(entry.Data) > 0 {
+			// The buffer keeps a command for days, and the entry may be a part of a large message.
+			m.unmirrored.Append(slices.Clone(entry.Data), current.View().Mark)
 		}
 	}
 	after := current.View()

@@ -60,6 +60,10 @@ var leaderGauges = []metric[keyapi.Status]{
 		func(s keyapi.Status) float64 { return s.Archive.LagSeconds }),
 	newMetric("key_archive_recoverable", "1 if a majority of the current seal stores opens the key archive.",
 		func(s keyapi.Status) float64 { return convertToNumber(s.Archive.Recoverable) }),
+	newMetric("key_archive_missing_mirrors", "Mirrors of the key archive on storage nodes that are unreachable or behind.",
+		func(s keyapi.Status) float64 {
+			return float64(len(s.Archive.Mirrors) - s.Archive.CountCurrentMirrors())
+		}),
 }
 
 func countErasureRequests(r *replica) float64 {

@@ -45,6 +45,8 @@ type node struct {
 	// archive is nil if the cluster has no backup repository.
 	archive         *archive.Archive
 	signArchiveFile archive.FileSigner
+	// getMarkedGeneration is seal.Store.GetMirrorGeneration.
+	getMarkedGeneration func() uint64
 	// storeTimeout is defaultStoreTimeout, except in tests.
 	storeTimeout time.Duration
 

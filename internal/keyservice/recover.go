@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 var errNoArchive = fmt.Errorf("the token names no backup repository, and --key-archive is not given: %w", wire.ErrInvalid)
@@ -66,6 +67,15 @@ type RecoveryConfig struct {
 	DataDirectory string
 	// AllowsUnsigned and AllowsRollback accept the archive instead of ErrUnsigned and archive.ErrRolledBack.
 	AllowsUnsigned, AllowsRollback bool
+	// Endpoint, which needs no certificate, reaches the archive's mirrors. It may be nil.
+	Endpoint *transport.Endpoint
+	// Mirrors are addresses of storage nodes, and paths of their mirrors, besides those that the archive names.
+	// With one, the repository may be unusable.
+	Mirrors []string
+	// AllowsMissingMirrors accepts the newest archive that was read instead of ErrMirrorsMissing.
+	AllowsMissingMirrors bool
+	// IsDrill means that the key service may be running, and that the repository must open by itself unless Mirrors is set.
+	IsDrill bool
 	archive.RestoreOptions
 }
 
@@ -88,9 +98,13 @@ type Recovery struct {
 	IsAuthenticated bool `json:"authenticated"`
 	// IsUnconfirmed means that the key service found the repository rolled back.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+	// Mirror names the mirror that the state was read from, if not from the repository.
+	Mirror string `json:"mirror,omitempty"`
+	// LacksMirrors means that the recovery needed AllowsMissingMirrors.
+	LacksMirrors bool `json:"lacks_mirrors,omitempty"`
 }
 
-// Recover rebuilds one key node's state from the key archive, and checks that its
+// Recover rebuilds one key node's state from the key archive or a newer mirror, and checks that its
 // seal store opens its share of the archived root. Once Run has started on a
 // majority of directories so prepared, they start the next incarnation. After an
 // error the data directory is as before.
@@ -106,32 +120,41 @@ func Recover(ctx context.Context, config RecoveryConfig) (Recovery, error) {
 			"start the node, or move the directory away to recover: %w", config.DataDirectory, wire.ErrConflict)
 	}
 	config.Pin = config.SealStore.GetSignersPin()
-	directory := generateDirectoryName()
-	recovery, err := prepareDirectory(ctx, config, directory)
+	search := &archiveSearch{RecoveryConfig: config}
+	recovery, err := prepareDirectory(ctx, search)
 	if err != nil {
-		return Recovery{}, errors.Join(err, os.RemoveAll(filepath.Join(config.DataDirectory, directory)))
+		return Recovery{}, errors.Join(err, search.newest.removeDirectory(config))
 	}
 	return recovery, nil
 }
 
-func prepareDirectory(ctx context.Context, config RecoveryConfig, directory string) (Recovery, error) {
-	restored, err := restoreDatabase(ctx, config, filepath.Join(config.DataDirectory, directory))
-	if err != nil {
+// checkRestored returns the member that the seal store belongs to, if it can recover from restored.
+func (c *RecoveryConfig) checkRestored(restored archive.Restored) (*state.Member, error) {
+	member, err := membership.CheckArchivedShare(restored.State.View(), c.SealStore)
+	switch {
+	case err != nil && restored.UnusedFile != "":
+		return nil, fmt.Errorf("%w; the archive file before %s is missing", err, restored.UnusedFile)
+	case err != nil:
+		return nil, err
+	case c.Pin == (seal.SignersPin{}) && !c.AllowsUnsigned:
+		return nil, ErrUnsigned
+	}
+	return member, nil
+}
+
+func prepareDirectory(ctx context.Context, search *archiveSearch) (Recovery, error) {
+	if err := search.findNewest(ctx); err != nil {
 		return Recovery{}, err
 	}
+	config, restored, directory := search.RecoveryConfig, search.newest.Restored, search.newest.directory
 	view := restored.State.View()
-	member, err := membership.CheckArchivedShare(view, config.SealStore)
-	if err != nil && restored.UnusedFile != "" {
-		err = fmt.Errorf("%w; the archive file before %s is missing", err, restored.UnusedFile)
-	}
+	member, err := config.checkRestored(restored)
 	if err != nil {
-		return Recovery{}, err
+		return Recovery{}, search.appendProblems(err)
 	}
-	if config.Pin == (seal.SignersPin{}) && !config.AllowsUnsigned {
-		return Recovery{}, ErrUnsigned
-	}
-	if restored.IsUnconfirmed && !config.AllowsRollback {
-		return Recovery{}, archive.ErrRolledBack
+	mirrorsErr := search.checkMirrorMajority()
+	if mirrorsErr != nil && !config.AllowsMissingMirrors {
+		return Recovery{}, search.appendProblems(mirrorsErr)
 	}
 	file, err := openRecordFile(config.DataDirectory, config.Settings, member.Signer.Name)
 	if err != nil && !isRecordAbsent(err) {
@@ -149,21 +172,20 @@ func prepareDirectory(ctx context.Context, config RecoveryConfig, directory stri
 		UnusedFile:          restored.UnusedFile,
 		IsAuthenticated:     config.Pin != seal.SignersPin{},
 		IsUnconfirmed:       restored.IsUnconfirmed,
+		Mirror:              search.newest.mirror,
+		LacksMirrors:        mirrorsErr != nil,
 	}
 	for _, signer := range view.ListSigners() {
 		recovery.Members = append(recovery.Members, signer.Name)
 	}
 	return recovery, file.Update(func(record *membership.NodeRecord) {
 		*record = membership.NewRecoveredRecord(view, directory, config.SealStore)
+		record.Origin.MayLackChanges = restored.UnusedFile != "" || restored.IsUnconfirmed
 	})
 }
 
 // restoreDatabase returns a state of which only the view remains usable.
-func restoreDatabase(ctx context.Context, config RecoveryConfig, directory string) (archive.Restored, error) {
-	source, err := openArchive(config.Settings)
-	if err != nil {
-		return archive.Restored{}, err
-	}
+func restoreDatabase(ctx context.Context, config RecoveryConfig, source *archive.Archive, directory string) (archive.Restored, error) {
 	// A read of damaged data also returns the error that the callback receives.
 	opened, err := database.Open(database.Config{
 		ParentDirectory: directory, Logger: slog.Default(), OnCorruption: func(error) {},

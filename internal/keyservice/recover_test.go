@@ -23,7 +23,7 @@ func (c *testCluster) removeDataDirectories(nodes ...*testNode) {
 func (c *testCluster) recoverNode(node *testNode) error {
 	_, err := Recover(c.ctx, RecoveryConfig{
 		Settings: c.settings, SealStore: c.openStore(node), DataDirectory: node.dataDirectory,
-		AllowsUnsigned: true, // A store records the signers up to a second after the cluster's creation.
+		AllowsUnsigned: true, // A test may stop a node before its first report, with which it records the signers.
 	})
 	return err
 }

@@ -115,6 +115,9 @@ func (n *node) newReplica(opened *database.Database) *replica {
 	if n.archive != nil {
 		r.machine.unarchived = &archive.Buffer{}
 	}
+	if n.archive != nil && !n.omitsMirrors {
+		r.machine.unmirrored = archive.NewMirrorBuffer()
+	}
 	return r
 }
 

@@ -21,6 +21,8 @@ const (
 	methodJoinWithUnusedStore
 	methodRecordDestruction
 	methodGetReachability
+	// methodMarkSealStore needs wire.ClusterVersion5.
+	methodMarkSealStore
 )
 
 // What a handler needs from the term.
@@ -77,6 +79,7 @@ func (n *node) registerPeerHandlers(owner *storeOwner) {
 	const withCandidates = wire.RoleKey | wire.RoleCandidate
 	transport.HandleJSON(n.Endpoint, methodProbe, withCandidates, owner.answerProbe)
 	transport.HandleJSON(n.Endpoint, methodGetShare, wire.RoleKey, owner.releaseShare)
+	transport.HandleJSON(n.Endpoint, methodMarkSealStore, wire.RoleKey, owner.markSealStore)
 	transport.HandleJSON(n.Endpoint, methodConfirmTerm, wire.RoleKey, n.confirmTerm)
 	transport.HandleJSON(n.Endpoint, methodGetReachability, wire.RoleKey, n.reportReachability)
 	transport.HandleJSON(n.Endpoint, methodReport, withCandidates, onLeader(n, withoutRoot, leaderCall.acceptReport))

@@ -1,6 +1,9 @@
 package keyservice
 
 import (
+	"cmp"
+	"errors"
+
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -28,7 +31,7 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	results, err := c.wrapUserKeys(userIDs, cipher)
 	// A recovery that loses a key also loses every write that was acknowledged under it.
 	if err == nil && c.archiver.mayLackAnyUser(userIDs) {
-		err = c.archiver.waitUnlessUnavailable(c.ctx, c.state.View().Mark.Sequence)
+		err = c.withholdUnstoredKeys(userIDs, results)
 	}
 	for index := range results {
 		if reply = append(reply, byte(results[index].userState)); results[index].userState.HasKey() {
@@ -37,6 +40,19 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	}
 	c.lookupCount.Add(uint64(len(results)))
 	return reply, err
+}
+
+// withholdUnstoredKeys waits for the archive. If that fails, it refuses only the users that a recovery may lose.
+func (c leaderCall) withholdUnstoredKeys(userIDs []string, results []lookupResult) error {
+	if err := c.archiver.waitUntilStored(c.ctx, c.state.View().Mark.Sequence); !errors.Is(err, errNoKeyStorage) {
+		return err
+	}
+	for index := range results {
+		if results[index].userState.HasKey() && c.archiver.mayLackAnyUser(userIDs[index:][:1]) {
+			results[index].userState = keyapi.UserUnverified
+		}
+	}
+	return nil
 }
 
 type lookupResult struct {
@@ -99,7 +115,7 @@ func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
 	if err == nil && len(userIDs) > 1 {
 		err = c.archiver.waitForCapacity(c.ctx)
 	}
-	if err != nil {
+	if err = cmp.Or(err, c.mirrors.checkAvailability()); err != nil {
 		return nil, err
 	}
 	c.archiver.creations.adjustCounts(userIDs, 1)
@@ -107,7 +123,10 @@ func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
 	// A queued creation commits even if c.ctx ends, so it stays pending regardless.
 	states, err := c.logic.CreateUsers(c.term.ctx, userIDs)
 	if err == nil {
-		err = c.archiver.waitUnlessUnavailable(c.term.ctx, c.state.View().Mark.Sequence)
+		sequence := c.state.View().Mark.Sequence
+		if err = c.archiver.waitUntilStored(c.term.ctx, sequence); errors.Is(err, errNoKeyStorage) {
+			c.archiver.retainCreations(userIDs, sequence)
+		}
 	}
 	reply := make([]byte, len(states))
 	for index, userState := range states {

@@ -19,7 +19,7 @@ type storeOwner struct {
 }
 
 func newStoreOwner(n *node, store *seal.Store) *storeOwner {
-	n.signArchiveFile = archive.NewFileSigner(store)
+	n.signArchiveFile, n.getMarkedGeneration = archive.NewFileSigner(store), store.GetMirrorGeneration
 	n.markIncarnation()
 	return &storeOwner{node: n, store: store, logic: &driver.Node{
 		Environment: n.getEnvironment(), Store: store, Cluster: n.Settings.ClusterID,
@@ -34,6 +34,7 @@ func (o *storeOwner) runMember(ctx context.Context, r *replica) error {
 	hasServed := false
 	return o.logic.RunMember(ctx, r.logic, func(reply driver.ReportReply) {
 		isReady := reply.IsServing && !r.group.GetStatus().IsRecovering
+		o.reportProblem(ctx, "pin the archive's signers", o.pinInitialSigners(r.machine.getView()))
 		o.SetReady(isReady)
 		if r.machine.unarchived != nil {
 			r.machine.unarchived.Trim(reply.ArchivedSequence)

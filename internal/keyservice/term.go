@@ -29,6 +29,7 @@ type term struct {
 	hasRoot atomic.Bool
 
 	archiver archiver
+	mirrors  mirrorSet
 	// receiptSlots holds one element for each call that is building receipts.
 	receiptSlots chan struct{}
 
@@ -38,6 +39,7 @@ type term struct {
 
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {
 	t := &term{replica: r, logic: logic, ctx: logic.Context, state: logic.State, receiptSlots: newReceiptSlots(), electedAt: time.Now()}
+	t.mirrors.term = t
 	t.archiver.initialize(t)
 	return t, pacing.NewEpochSchedule(r.scheduler, t.state.Tree().Shape())
 }
@@ -52,6 +54,7 @@ func (t *term) Start() bool {
 	if !t.archiver.startServing() {
 		return false
 	}
+	t.mirrors.start()
 	t.logic.Go(t.maintainAuthority)
 	go t.maintainAuthorityFile()
 	t.logic.Go(func() { t.retryUntilDone("scan fences", t.scanFences) })

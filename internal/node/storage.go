@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/storage/agent"
+	"github.com/harbornote/shredstore/internal/storage/keymirror"
 )
 
 // runStorageNode returns once either the records or the blobs have stopped, and the other after it.
@@ -23,6 +24,7 @@ func (n *instance) runStorageNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	keymirror.Serve(n.endpoint, n.Environment.FS, n.pinnedDataDirectory)
 	repositories := backup.ServeRepositories(n.endpoint, n.Token.Settings, n.blobs)
 	parts, ctx := errgroup.WithContext(ctx)
 	var mutex sync.Mutex

@@ -3,6 +3,7 @@ package credentials
 import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/mirrorapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -43,6 +44,7 @@ const (
 	methodJoinWithUnusedStore
 	methodRecordDestruction
 	methodGetReachability
+	methodMarkSealStore
 )
 
 const (
@@ -71,6 +73,7 @@ var methodGroups = []methodGroup{
 	{"shares, removals, approvals and backup tags", wire.RoleKey, wire.RoleKey, []wire.Method{
 		methodGetShare, methodConfirmTerm, keyapi.MethodRemoveNodes, keyapi.MethodApproveAdminKey, keyapi.MethodListHeld, keyapi.MethodComputeTag,
 		keyapi.MethodSaveControllerState, keyapi.MethodGetControllerState, keyapi.MethodCheckAccessKey, methodGetReachability,
+		methodMarkSealStore,
 	}},
 	{"user keys and leases", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodLookupKeys, keyapi.MethodLookupKeysUnderLease, keyapi.MethodRenewLease, keyapi.MethodReleaseLease,
@@ -122,6 +125,8 @@ var methodGroups = []methodGroup{
 	{"check of a witnessed entry", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodCheckWitnessedEntry}},
 	{"witnessed entries", wire.RoleGateway, wire.RoleStorage, []wire.Method{storageapi.MethodListWitnessedEntries}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
+	{"writing the key archive's mirror", wire.RoleStorage, wire.RoleKey, []wire.Method{mirrorapi.MethodPut, mirrorapi.MethodDelete}},
+	{"reading that mirror, with a member's proof", wire.RoleStorage, wire.AnyCaller, []wire.Method{mirrorapi.MethodGet, mirrorapi.MethodList}},
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
 		storageapi.MethodListReferencedVolumes,
 		storageapi.MethodListFences, storageapi.MethodFindUnknownUploads, placement.MethodDescribeReplicas, placement.MethodChooseSplitKey, methodRunBackupTask,

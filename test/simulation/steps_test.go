@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/cli"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/node"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/simdisk"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -166,7 +168,10 @@ func TestBackupAndRestoreInterruptedAtAnyStep(t *testing.T) {
 func (c *cluster) recoverKeyNode(m *machine) {
 	c.t.Helper()
 	var output bytes.Buffer
-	if status := cli.Run(c.t.Context(), []string{
+	ctx := cli.WithDialer(c.t.Context(), func(ctx context.Context, peer transport.PeerInfo) (net.Conn, error) {
+		return c.clientSockets.Dial(ctx, peer.Address)
+	})
+	if status := cli.Run(ctx, []string{
 		"key-service", "recover", "--token-file", node.GetTokenPath(c.directory, wire.RoleKey),
 		"--data-dir", m.config.DataDirectory, "--seal-store", "file", "--seal-dir", m.config.Key.SealDirectory,
 	}, nil, &output, &output); status != 0 {

@@ -18,6 +18,7 @@ var credentialSteps = []step{
 	{name: "create and revoke credentials", weight: 1, execute: changeCredentials,
 		commands: []string{"access-key create", "access-key revoke", "access-key list", "token create", "token revoke", "token list"}},
 	{name: "revoke a key during an archive outage, and recover", weight: 0.4, commands: []string{"access-key revoke"}, execute: revokeDuringOutage},
+	{name: "create a user during an archive outage, and recover", weight: 0.4, commands: []string{"user create"}, execute: createUserDuringOutage},
 	{name: "regain the admin permission", weight: 0.5, commands: []string{"access-key recover"}, execute: recoverAdminKey},
 	{name: "rotate the authority", weight: 0.15, commands: []string{"authority rotate"}, execute: func(r *run) {
 		r.runCLI(0, "authority rotate")
@@ -83,6 +84,16 @@ func revokeDuringOutage(r *run) {
 	r.server.setFaults(s3Faults{})
 	r.recoverKeyService()
 	compareCredentials(r)
+}
+
+// createUserDuringOutage leaves the user's key only in the mirrors.
+func createUserDuringOutage(r *run) {
+	r.waitForArchive()
+	r.server.setFaults(s3Faults{getStatus: func(*http.Request) int { return http.StatusBadGateway }})
+	createUser(r)
+	harness.KillNodes(r.listActiveNodes(wire.RoleKey))
+	r.server.setFaults(s3Faults{})
+	r.recoverKeyService()
 }
 
 func recoverAdminKey(r *run) {

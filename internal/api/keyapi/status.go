@@ -105,4 +105,25 @@ type ArchiveStatus struct {
 	// LagSeconds is the age of the oldest change that is not archived.
 	LagSeconds float64 `json:"lag_seconds"`
 	LastError  string  `json:"last_error,omitempty"`
+	// Mirrors is empty before wire.ClusterVersion5, and until a partition has been placed.
+	Mirrors []MirrorStatus `json:"mirrors,omitempty"`
+	// NeedsMirrors means that a recovery must read a majority of Mirrors, because the repository has recently failed.
+	NeedsMirrors bool `json:"needs_mirrors,omitempty"`
+}
+
+// CountCurrentMirrors returns the number of Mirrors without a problem.
+func (s ArchiveStatus) CountCurrentMirrors() (count int) {
+	for _, mirror := range s.Mirrors {
+		if mirror.Problem == "" {
+			count++
+		}
+	}
+	return count
+}
+
+// MirrorStatus describes the copy of the key archive on one storage node.
+type MirrorStatus struct {
+	Address string `json:"address"`
+	// Problem is empty if the mirror is complete and has just been read.
+	Problem string `json:"problem,omitempty"`
 }

@@ -14,4 +14,5 @@ const (
 	BackupMethodBase
 	AgentMethodBase
 	BlobMethodBase
+	MirrorMethodBase
 )

@@ -8,6 +8,12 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
+// The number of an identity holds the incarnation, and above it the mirror generation.
+const (
+	incarnationBitCount = 24
+	incarnationMask     = 1<<incarnationBitCount - 1
+)
+
 var errNoIdentity = fmt.Errorf("seal store has no signing key: %w", wire.ErrNotFound)
 
 // findIdentity returns the newest identity record, or nil.
@@ -27,7 +33,7 @@ func (s *Store) Identity() (Identity, bool) {
 	if current == nil {
 		return Identity{}, false
 	}
-	return Identity{Cluster: wire.ClusterID(current.label[:]), Incarnation: current.number, SigningKey: current.publicKey}, true
+	return Identity{Cluster: wire.ClusterID(current.label[:]), Incarnation: current.number & incarnationMask, SigningKey: current.publicKey}, true
 }
 
 // Initialize generates the signing key. It fails with wire.ErrConflict if the
@@ -37,7 +43,7 @@ func (s *Store) Initialize(cluster wire.ClusterID, incarnation uint64) error {
 	defer s.mutex.Unlock()
 	if current := s.findIdentity(); current != nil {
 		return fmt.Errorf("seal store already belongs to cluster %s, incarnation %d: %w",
-			wire.ClusterID(current.label[:]), current.number, wire.ErrConflict)
+			wire.ClusterID(current.label[:]), current.number&incarnationMask, wire.ErrConflict)
 	}
 	identity := record{number: incarnation, secret: keymem.GenerateKey()}
 	copy(identity.label[:], cluster[:])
@@ -47,7 +53,7 @@ func (s *Store) Initialize(cluster wire.ClusterID, incarnation uint64) error {
 
 // SetIncarnation atomically moves the store, with its keys, to incarnation.
 func (s *Store) SetIncarnation(incarnation uint64) error {
-	return s.updateIdentity(func(identity *record) { identity.number = incarnation })
+	return s.updateIdentity(func(identity *record) { identity.number = identity.number&^incarnationMask | incarnation })
 }
 
 func (s *Store) updateIdentity(edit func(*record)) error {

@@ -35,14 +35,10 @@ func (s *Store) PinSigners(pin SignersPin) error {
 func (s *Store) SignStatement(purpose string, statement []byte) ([]byte, error) {
 	s.recordMutex.RLock()
 	defer s.recordMutex.RUnlock()
-	return s.signMessage(encodeStatement(purpose, statement))
+	return s.signMessage(wire.EncodeStatement(purpose, statement))
 }
 
 // VerifyStatement reports whether signature is from SignStatement of the store with signingKey.
 func VerifyStatement(signingKey receipt.PublicKey, purpose string, statement, signature []byte) bool {
-	return ed25519.Verify(signingKey[:], encodeStatement(purpose, statement), signature)
-}
-
-func encodeStatement(purpose string, statement []byte) []byte {
-	return append([]byte("shredstore "+purpose+" v1\n"), statement...)
+	return ed25519.Verify(signingKey[:], wire.EncodeStatement(purpose, statement), signature)
 }

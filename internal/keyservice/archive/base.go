@@ -36,7 +36,7 @@ func (w *Writer) NeedsBase() bool {
 	if expected := w.source.getSignersHash(view); expected != w.signersHash && expected != view.Archive.SignersHash && expected != (receipt.Hash{}) {
 		return true
 	}
-	return !w.isContiguous() || w.isDamaged || w.isConfirming || w.segmentCount > maxSegmentCount ||
+	return !w.isContiguous() || w.hasOutdatedSigner() || w.isDamaged || w.isConfirming || w.segmentCount > maxSegmentCount ||
 		w.segmentBytes > max(minRebaseBytes, maxSegmentToBaseRatio*w.baseBytes)
 }
 
@@ -68,6 +68,9 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 		if err := w.archive.clearFlag(ctx, w.archive.getDamageName()); err != nil {
 			return err
 		}
+	}
+	if w.source.IsMirror {
+		w.deleteFiles(ctx, slices.DeleteFunc(slices.Clone(found.files), func(stored file) bool { return stored.incarnation >= w.incarnation }))
 	}
 	if w.IsOriginal() {
 		w.deleteFiles(ctx, listReplaced(found.files, manifest, view.Archive))

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -30,6 +31,8 @@ type Buffer struct {
 	commands  []bufferedCommand
 	sizeBytes int
 	endOffset int64
+	// limitBytes replaces maxBufferBytes unless it is zero.
+	limitBytes int
 	// archivedSequence is the largest argument of Trim.
 	archivedSequence uint64
 }
@@ -48,7 +51,7 @@ func (b *Buffer) Append(data []byte, end state.Mark) {
 	defer b.mutex.Unlock()
 	b.commands = append(b.commands, bufferedCommand{data: data, end: end, offset: b.endOffset})
 	b.endOffset += int64(len(data))
-	for b.sizeBytes += len(data); b.sizeBytes > maxBufferBytes; {
+	for b.sizeBytes += len(data); b.sizeBytes > cmp.Or(b.limitBytes, maxBufferBytes); {
 		b.dropOldest()
 	}
 }

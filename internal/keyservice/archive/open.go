@@ -53,6 +53,9 @@ type Source struct {
 	// HasArchive means that the archive exists even if State has no record of it, as
 	// in a cluster that an earlier release created.
 	HasArchive bool
+	// IsMirror means that the archive is a mirror. One that lacks files simply gets a new base, since a
+	// recovery reads a majority of them. Buffer must then be one of NewMirrorBuffer.
+	IsMirror bool
 	// ReportUndeleted, if set, learns that a base could not delete the files that it replaces.
 	ReportUndeleted func(fileCount int, err error)
 }
@@ -60,7 +63,15 @@ type Source struct {
 // getExpectedSequence returns a sequence that the archive is known to have held. It
 // is zero only if the archive has yet to be created.
 func (s Source) getExpectedSequence() uint64 {
-	expected := s.Buffer.getKnownSequence(s.State.View())
+	if s.IsMirror {
+		return 0
+	}
+	view := s.State.View()
+	expected := s.Buffer.getKnownSequence(view)
+	if len(view.Archive.Mirrors.Nodes) > 0 && view.Archive.Sequence != 0 {
+		// The last recovery may have read a mirror, so the repository need not have its origin.
+		expected = max(view.Archive.Sequence, s.Buffer.GetArchivedSequence())
+	}
 	if s.HasArchive {
 		return max(expected, 1)
 	}
@@ -70,13 +81,14 @@ func (s Source) getExpectedSequence() uint64 {
 // checkAncestry fails with ErrDiverged unless every file ends at a mark of this history.
 func (s Source) checkAncestry(found listing) error {
 	view := s.State.View()
-	if isNewerThanOrigin(found.chain, view) {
+	if isNewerThanOrigin(found.chain, view) && !s.IsMirror {
 		return fmt.Errorf("the key archive reaches sequence %d of incarnation %d, but the last recovery read an outdated archive, "+
 			"which ended at sequence %d of incarnation %d: %w", found.end.Sequence, found.manifest.incarnation,
 			view.Archive.OriginSequence, view.Archive.OriginIncarnation, ErrDiverged)
 	}
 	for _, stored := range found.files {
-		if stored.incarnation < view.Incarnation || (stored.incarnation == view.Incarnation && stored.end.Sequence < view.Archive.Sequence) {
+		isVerified := stored.incarnation == view.Incarnation && stored.end.Sequence < view.Archive.Sequence && !s.IsMirror
+		if stored.incarnation < view.Incarnation || isVerified {
 			continue
 		}
 		mark, isKnown, err := s.State.GetMark(stored.end.Sequence)
@@ -158,9 +170,15 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 				w.gapEnd = max(w.gapEnd, stored.end.Sequence)
 			}
 		}
+		if verifiedCount := len(found.segments) - maxPipelinedSegmentCount; source.IsMirror && verifiedCount > 0 {
+			expectedSequence = found.segments[verifiedCount-1].end.Sequence
+		}
 		if err := w.verifyRecentFiles(ctx, found.chain, expectedSequence); err != nil {
 			return nil, err
 		}
+	}
+	if source.IsMirror {
+		w.deleteFiles(ctx, found.listAbandonedParts(view))
 	}
 	return w, nil
 }

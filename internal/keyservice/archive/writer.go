@@ -64,7 +64,7 @@ type Writer struct {
 func (w *Writer) GetArchivedSequence() uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isUnconfirmed || w.isCopy || w.isDamaged {
+	if w.isUnconfirmed || w.isCopy || w.isDamaged || w.hasOutdatedSigner() {
 		return 0
 	}
 	return w.archivedSequence

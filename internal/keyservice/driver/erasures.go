@@ -37,7 +37,7 @@ func (t *Term) runErasures() {
 		}
 		if age, blocker := t.DescribeOldestErasure(); age >= erasure.OverdueTimeout {
 			t.reportProblem("issue overdue receipt", fmt.Errorf("an erasure request is %s old and waits for %s; "+
-				"fences and the key archive no longer delay it", age.Round(time.Second), blocker))
+				"fences and the key archive's repository no longer delay it", age.Round(time.Second), blocker))
 		}
 	}
 }

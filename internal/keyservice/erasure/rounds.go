@@ -14,8 +14,13 @@ import (
 
 const (
 	// OverdueTimeout is the age of an erasure request at which the waits for its
-	// fence and for the key archive end.
+	// fence and for the key archive's repository end.
 	OverdueTimeout = 12 * time.Hour
+	// MirrorTimeout is the age at which the wait for the archive's mirrors ends too. It exceeds OverdueTimeout by
+	// more than the longest round interval, so the round that covers the request has opened by then or opens at once.
+	MirrorTimeout = 20 * time.Hour
+	// minMirrorWait is minOverdueWait for the mirrors, which may need a new base after an outage.
+	minMirrorWait = 2 * time.Minute
 	// minOverdueWait is how long the current leader must itself have waited. A
 	// request also ages during an outage of the key service, or by a clock step.
 	minOverdueWait = 30 * time.Second
@@ -44,12 +49,11 @@ type LeaderConfig struct {
 type Leader struct {
 	Erasures *Tracker
 
-	config           LeaderConfig
-	archivedSequence atomic.Uint64
-	// The archive is stalled if it lacks awaitedSequence long after awaitedSince.
-	isArchiveStalled atomic.Bool
-	awaitedSequence  uint64
-	awaitedSince     time.Duration
+	config                             LeaderConfig
+	archivedSequence, mirroredSequence atomic.Uint64
+	// mirrorStall counts the progress of the repository too.
+	archiveStall, mirrorStall           stallTimer
+	isArchiveStalled, areMirrorsStalled atomic.Bool
 	// majorityAt is when the round of log size majoritySize had a majority.
 	majoritySize uint64
 	majorityAt   time.Duration
@@ -71,15 +75,26 @@ func (l *Leader) SetArchivedSequence(sequence uint64) { l.archivedSequence.Store
 // GetArchivedSequence returns the last argument of SetArchivedSequence.
 func (l *Leader) GetArchivedSequence() uint64 { return l.archivedSequence.Load() }
 
-// GetReleasedSequence returns the sequence up to which nothing waits for the key
-// archive: the archived sequence or, while an erasure is overdue and the archive
-// is stalled, the current one.
+// SetMirroredSequence records the Mark.Sequence up to which a majority of the archive's mirrors is complete.
+func (l *Leader) SetMirroredSequence(sequence uint64) { l.mirroredSequence.Store(sequence) }
+
+func (l *Leader) getStoredSequence() uint64 {
+	return max(l.GetArchivedSequence(), l.mirroredSequence.Load())
+}
+
+// GetReleasedSequence returns the sequence up to which nothing waits for the key archive:
+//  1. Normally that of the repository, which a seal round on the mirrors' account would make unopenable.
+//  2. While an erasure is overdue and the repository is stalled, that of the mirrors.
+//  3. The current one if there are no mirrors, or after MirrorTimeout while they are stalled too.
 func (l *Leader) GetReleasedSequence() uint64 {
-	current := l.config.State.View().Mark.Sequence
-	if age, _ := l.DescribeOldestErasure(); age >= OverdueTimeout && l.isArchiveStalled.Load() {
-		return current
+	view := l.config.State.View()
+	switch age, _ := l.DescribeOldestErasure(); {
+	case age < OverdueTimeout || !l.isArchiveStalled.Load():
+		return min(l.GetArchivedSequence(), view.Mark.Sequence)
+	case len(view.Archive.Mirrors.Nodes) > 0 && (age < MirrorTimeout || !l.areMirrorsStalled.Load()):
+		return min(l.getStoredSequence(), view.Mark.Sequence)
 	}
-	return min(l.GetArchivedSequence(), current)
+	return view.Mark.Sequence
 }
 
 // Step returns the commands to propose now, once the root is open and the leases of
@@ -101,20 +116,34 @@ func (l *Leader) Step(view *state.View, confirmed uint64) ([]state.Command, erro
 }
 
 func (l *Leader) observeArchive(view *state.View) {
-	now := l.config.Clock.GetMonotonicTime()
-	if l.GetArchivedSequence() >= l.awaitedSequence {
-		l.awaitedSequence, l.awaitedSince = view.Mark.Sequence, now
-	}
-	l.isArchiveStalled.Store(now-l.awaitedSince >= getMinOverdueWait(view, l.config.Clock))
+	clock := l.config.Clock
+	now := clock.GetMonotonicTime()
+	archiveStall := l.archiveStall.measureStall(view, l.GetArchivedSequence(), now)
+	mirrorStall := l.mirrorStall.measureStall(view, l.getStoredSequence(), now)
+	l.isArchiveStalled.Store(archiveStall >= getMinWait(view, clock, OverdueTimeout, minOverdueWait))
+	l.areMirrorsStalled.Store(mirrorStall >= minMirrorWait && archiveStall >= getMinWait(view, clock, MirrorTimeout, 0))
 }
 
-// getMinOverdueWait returns minOverdueWait, unless a request may be backdated and not yet overdue.
-// Only the leader's monotonic clock then shows that OverdueTimeout has passed.
-func getMinOverdueWait(view *state.View, clock timing.Clock) time.Duration {
-	if view.MaxRequestMillis != 0 && timing.GetAge(clock, view.MaxRequestMillis) < OverdueTimeout {
-		return OverdueTimeout
+// stallTimer measures how long a location has lacked awaitedSequence.
+type stallTimer struct {
+	awaitedSequence uint64
+	awaitedSince    time.Duration
+}
+
+func (t *stallTimer) measureStall(view *state.View, storedSequence uint64, now time.Duration) time.Duration {
+	if storedSequence >= t.awaitedSequence {
+		t.awaitedSequence, t.awaitedSince = view.Mark.Sequence, now
 	}
-	return minOverdueWait
+	return now - t.awaitedSince
+}
+
+// getMinWait returns minWait, unless a request may be backdated and younger than timeout.
+// Only the leader's monotonic clock then shows that timeout has passed.
+func getMinWait(view *state.View, clock timing.Clock, timeout, minWait time.Duration) time.Duration {
+	if view.MaxRequestMillis != 0 && timing.GetAge(clock, view.MaxRequestMillis) < timeout {
+		return timeout
+	}
+	return minWait
 }
 
 func (l *Leader) shouldCloseRound(view *state.View) bool {

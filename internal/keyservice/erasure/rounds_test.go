@@ -74,3 +74,34 @@ func TestBackdatedErasureWaitsForTheArchiveUntilItIsCertainlyOverdue(t *testing.
 		}
 	}
 }
+
+func TestMirrorsReleaseOnlyAnOverdueErasureAndArePassedOverLast(t *testing.T) {
+	f := newTrackerFixture(t)
+	record := &state.RecordMirrors{MirrorPlan: state.MirrorPlan{Nodes: []state.Mirror{{Node: 1}}}, Generation: 1}
+	testutil.RequireNoError(t, testutil.RequireValue(f.state.Apply(2, state.Encode(record))).Rejection)
+	view := f.state.View()
+	mirrored, current := view.Mark.Sequence-1, view.Mark.Sequence
+	var leader *Leader
+	for _, step := range []struct {
+		age       time.Duration
+		isElected bool
+		expected  uint64
+	}{
+		{0, true, 0},
+		{OverdueTimeout - time.Minute, false, 0},
+		{OverdueTimeout + time.Minute, false, mirrored},
+		{MirrorTimeout - time.Minute, false, mirrored},
+		{MirrorTimeout + time.Minute, false, current},
+		{24 * time.Hour, true, 0},
+		{24*time.Hour + minOverdueWait, false, mirrored},
+		{24*time.Hour + minMirrorWait, false, current},
+	} {
+		if f.clock.Now = step.age; step.isElected {
+			leader = NewLeader(LeaderConfig{State: f.state, Clock: &f.clock, PartitionCount: trackedPartitionCount})
+			leader.SetMirroredSequence(mirrored)
+		}
+		if testutil.RequireValue(leader.Step(view, 0)); leader.GetReleasedSequence() != step.expected {
+			t.Errorf("released sequence = %d at age %s, expected %d", leader.GetReleasedSequence(), step.age, step.expected)
+		}
+	}
+}

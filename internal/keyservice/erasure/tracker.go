@@ -58,7 +58,7 @@ func (t *Tracker) step(view *state.View, confirmed uint64) (commands []state.Com
 		firstWaitingSequence = t.waiting[0].sequence
 	}
 	overdue, err := t.unfenced.TakeOverdue(t.state,
-		t.clock.GetMonotonicTime()-getMinOverdueWait(view, t.clock), t.clock.GetWallTime().Add(-OverdueTimeout), firstWaitingSequence)
+		t.clock.GetMonotonicTime()-getMinWait(view, t.clock, OverdueTimeout, minOverdueWait), t.clock.GetWallTime().Add(-OverdueTimeout), firstWaitingSequence)
 	if len(overdue) > 0 {
 		commands = append(commands, &state.LogRemovals{Sequences: overdue, IsUnfenced: true})
 	}

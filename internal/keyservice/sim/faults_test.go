@@ -174,7 +174,7 @@ func (n *node) loseSealKeys() {
 // recoverFromArchive loses every data directory and follows keyservice.Recover.
 func (s *simulator) recoverFromArchive() {
 	records := memoryStore{}
-	restored := requireValue(s.archive.Restore(context.Background(), s.newStateConfig(records), archive.RestoreOptions{}))
+	restored := requireValue(s.findNewestArchive().Restore(context.Background(), s.newStateConfig(records), archive.RestoreOptions{AllowsGap: len(s.mirrors) > 0}))
 	view := restored.State.View()
 	s.traceEvent("recovery from sequence %d", view.Mark.Sequence)
 	s.faults.recoveryCount++

@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+const maxWallOffset = 10 * time.Minute
+
 // host is a machine with its own clocks. It implements timing.Clock.
 type host struct {
 	*simulator
@@ -18,7 +20,7 @@ type host struct {
 }
 
 func (s *simulator) newHost() *host {
-	const maxRateError, maxWallOffset = 0.02, 10 * time.Minute
+	const maxRateError = 0.02
 	return &host{simulator: s, wallOffset: s.drawDuration(maxWallOffset), clockRate: 1 + maxRateError*(2*s.random.Float64()-1)}
 }
 

@@ -33,7 +33,8 @@ type replica struct {
 	records    memoryStore
 	state      *state.State
 	isLoading  bool
-	unarchived archive.Buffer
+	// unmirrored is never trimmed.
+	unarchived, unmirrored archive.Buffer
 
 	controlChanged, requestsChanged driver.Signal
 	// ledTerm is zero unless the replica leads and has applied the entries of earlier terms.
@@ -63,6 +64,7 @@ func (p *process) openReplica() *replica {
 	r.logic = &driver.Replica{
 		Environment: p.logic.Environment, Group: r, ControlChanged: &r.controlChanged, RequestsChanged: &r.requestsChanged,
 		PartitionCount: partitionCount, GetClusterVersion: func() wire.ClusterVersion { return p.clusterVersion }, PrepareTerm: r.prepareTerm,
+		RoundInterval: p.roundInterval,
 	}
 	r.loadSnapshot(disk.snapshot)
 	disk.hardState.Commit = max(disk.hardState.Commit, disk.snapshot.Metadata.Index)
@@ -84,6 +86,7 @@ func (r *replica) loadSnapshot(snapshot raftpb.Snapshot) {
 	requireNoError(state.ImportChunk(r.records, snapshot.Data))
 	r.state = requireValue(state.Open(r.newStateConfig(r.records)))
 	r.unarchived.Reset(r.state.View().Mark)
+	r.unmirrored.Reset(r.state.View().Mark)
 	r.controlChanged.Broadcast()
 }
 
@@ -156,6 +159,7 @@ func (r *replica) applyEntry(entry raftpb.Entry) {
 	}
 	if len(entry.Data) > 0 {
 		r.unarchived.Append(entry.Data, r.state.View().Mark)
+		r.unmirrored.Append(entry.Data, r.state.View().Mark)
 		r.oracle.observeApply(r, entry.Data, result)
 		if r.ledTerm != 0 {
 			r.callbacks[0](result)

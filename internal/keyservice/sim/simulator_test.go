@@ -62,6 +62,9 @@ type simulator struct {
 	bug       plantedBug
 	// recordsArchive makes leaders propose state.RecordArchive.
 	recordsArchive bool
+	// mirrors and roundInterval must be set before the first step.
+	mirrors       []*mirror
+	roundInterval time.Duration
 
 	network        network
 	faults         faultInjector

@@ -50,6 +50,9 @@ func (t *term) Start() bool {
 			t.writeArchive()
 		}
 	})
+	if len(t.mirrors) > 0 {
+		t.logic.Go(t.writeMirrors)
+	}
 	t.replica.logic.IsHistoryVerified.Store(true)
 	t.logic.SetServing(true)
 	return true

@@ -26,6 +26,7 @@ type ArchiveRecord struct {
 	OriginSequence    uint64 `json:"origin_sequence,omitempty"`
 
 	Identity ArchiveIdentity `json:"identity,omitzero"`
+	Mirrors  MirrorRecord    `json:"mirrors,omitzero"`
 }
 
 // ArchiveIdentity tells the repository that an incarnation uses from its copies. It needs wire.ClusterVersion4.

@@ -68,6 +68,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RestrictUsers](),
 	reflect.TypeFor[AbortClosure](),
 	reflect.TypeFor[GrantShare](),
+	// The commands below need wire.ClusterVersion5.
+	reflect.TypeFor[RecordMirrors](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

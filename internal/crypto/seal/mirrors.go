@@ -1,0 +1,25 @@
+package seal
+
+// GetMirrorGeneration returns the largest argument of RaiseMirrorGeneration, or zero.
+func (s *Store) GetMirrorGeneration() uint64 {
+	s.recordMutex.RLock()
+	defer s.recordMutex.RUnlock()
+	if current := s.findIdentity(); current != nil {
+		return current.number >> incarnationBitCount
+	}
+	return 0
+}
+
+// RaiseMirrorGeneration durably records that the key archive's mirrors of generation, which has at most
+// 40 bits, may hold the only copy of a user's key. A recovery with this store then needs them, or a
+// later archive. Release 0.5.0 cannot use the store afterwards.
+func (s *Store) RaiseMirrorGeneration(generation uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.GetMirrorGeneration() >= generation {
+		return nil
+	}
+	return s.writeIdentity(func(identity *record) {
+		identity.number = generation<<incarnationBitCount | identity.number&incarnationMask
+	})
+}

@@ -1,0 +1,102 @@
+package keyservice
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
+)
+
+// These limits apply to the repository and to each mirror.
+const (
+	// Listings take at most 1/listingPauseRatio of the time, within these intervals.
+	listingPauseRatio  = 100
+	maxListingInterval = 5 * time.Minute
+	baseBytesPerSecond = 200 << 20
+	// rebaseBytesPerSecond applies to a base that only replaces segments, for which nothing waits.
+	rebaseBytesPerSecond = 32 << 20
+	// archiveScrubBytesPerSecond reads 22 GB a day. A file counts as at least minScrubFileBytes.
+	archiveScrubBytesPerSecond = 256 << 10
+	minScrubFileBytes          = 16 << 10
+)
+
+func (t *term) newArchiveSource() archive.Source {
+	return archive.Source{
+		State: t.state, Buffer: t.machine.unarchived, Sign: t.signArchiveFile,
+		ListVoters: func() []wire.ReplicaID { return t.logic.GetGroupStatus().Voters },
+		ReportUndeleted: func(fileCount int, err error) {
+			t.Logger.Warn("the key archive keeps files that a new base has replaced", "file_count", fileCount, "error", err)
+		},
+	}
+}
+
+// confirmLeadership fails if a later leader may have written archive files before the call.
+func (t *term) confirmLeadership(ctx context.Context) error {
+	if _, err := t.group.ReadIndexAndWait(ctx); err != nil || !t.logic.IsCurrent() {
+		return fmt.Errorf("term %d may have ended: %w", t.logic.Number, cmp.Or(err, wire.ErrUnavailable))
+	}
+	return nil
+}
+
+// writeSegments writes every segmentInterval, and at once up to the awaited sequence. It calls publish after
+// each write, and recordCurrent with a time at which writer had every applied command.
+func writeSegments(ctx context.Context, writer *archive.Writer, getAwaitedSequence func() uint64, publish func() error, recordCurrent func(time.Time)) error {
+	var writtenAt time.Time
+	var writtenSequence uint64
+	for isRunning := true; isRunning; isRunning = waitForEvent(ctx, archivePollInterval, nil) {
+		if time.Since(writtenAt) < segmentInterval && getAwaitedSequence() <= writtenSequence {
+			continue
+		}
+		writtenAt = time.Now()
+		for isFull := true; isFull; {
+			var err error
+			if writtenSequence, isFull, err = writer.WriteSegments(ctx); err == nil {
+				err = publish()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if writer.GetArchivedSequence() >= writtenSequence {
+			recordCurrent(writtenAt)
+		}
+	}
+	return nil
+}
+
+// maintainBase writes a base whenever writer needs one, and verifies its files meanwhile. advanced must follow its segments.
+func (t *term) maintainBase(ctx context.Context, writer *archive.Writer, advanced *signal, publish func() error) (err error) {
+	pace := func(partBytes int) {
+		bytesPerSecond := baseBytesPerSecond
+		if writer.IsContiguous() && writer.CheckHealth() == nil {
+			bytesPerSecond = rebaseBytesPerSecond
+		}
+		waitForEvent(ctx, time.Duration(partBytes)*time.Second/time.Duration(bytesPerSecond), nil)
+	}
+	nextListingAt := time.Now().Add(tailCheckInterval)
+	for delay := time.Duration(0); err == nil && ctx.Err() == nil; {
+		switch {
+		case advanced.waitUntil(ctx, delay, writer.NeedsBase):
+			if err = publish(); err == nil {
+				snapshot := t.machine.database.OpenSnapshot()
+				err = writer.WriteBase(ctx, snapshot, pace)
+				snapshot.Close()
+			}
+			if err == nil {
+				err = publish()
+			}
+		case time.Now().After(nextListingAt):
+			startedAt := time.Now()
+			err = writer.VerifyListing(ctx)
+			nextListingAt = time.Now().Add(min(max(listingPauseRatio*time.Since(startedAt), tailCheckInterval), maxListingInterval))
+		default:
+			var sizeBytes int
+			sizeBytes, err = writer.ScrubNextFile(ctx)
+			delay = time.Duration(max(sizeBytes, minScrubFileBytes)) * time.Second / archiveScrubBytesPerSecond
+		}
+	}
+	return err
+}

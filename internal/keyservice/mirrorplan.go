@@ -1,0 +1,152 @@
+package keyservice
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
+	"github.com/harbornote/shredstore/internal/keyservice/mirrors"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+const (
+	mirrorChoiceInterval = time.Second
+	// mirrorFailureTimeout lets a storage node restart. While creations are refused, mirrorWaitTimeout replaces it.
+	mirrorFailureTimeout = time.Minute
+	// mirrorRetryTimeout is how long a failed node is not chosen again.
+	mirrorRetryTimeout = 10 * time.Minute
+	// minRequiredDuration keeps a repository that fails repeatedly from starting a generation each time.
+	minRequiredDuration = 10 * time.Second
+	// maxFormerMirrorCount bounds the state if former mirrors never return.
+	maxFormerMirrorCount = 16
+	formerMirrorInterval = 5 * time.Second
+)
+
+// mirrorPlanner keeps state.MirrorRecord current.
+type mirrorPlanner struct {
+	*mirrorSet
+	chosenAt, requiredAt, cleanedAt time.Time
+	failedAt                        map[wire.NodeID]time.Time
+	// cleanups receives the result of each attempt to empty former mirrors, of which one runs at a time.
+	cleanups   chan []wire.NodeID
+	isCleaning bool
+}
+
+func (p *mirrorPlanner) run() {
+	p.requiredAt, p.failedAt, p.cleanups = time.Now(), map[wire.NodeID]time.Time{}, make(chan []wire.NodeID, 1)
+	p.repeatStep(func(view *state.View) {
+		// A later generation would hide from a recovery that a rolled-back history lacks users.
+		if !p.term.logic.IsServing() {
+			return
+		}
+		record := &view.Archive.Mirrors
+		plan := state.MirrorPlan{IsRequired: p.areMirrorsRequired(view), FormerNodes: p.cleanFormerNodes(view)}
+		// A former mirror that is being emptied must not be chosen again meanwhile.
+		if plan.Nodes = record.Nodes; !p.isCleaning && (len(plan.Nodes) == 0 || time.Since(p.chosenAt) >= mirrorChoiceInterval) {
+			p.chooseNodes(&plan)
+		}
+		isCurrent := record.Generation >= view.GetFirstMirrorGeneration() && record.SignersHash == view.Archive.SignersHash
+		if len(plan.Nodes) == 0 || (isCurrent && reflect.DeepEqual(plan, record.MirrorPlan)) {
+			return
+		}
+		generation := max(record.Generation+1, view.GetFirstMirrorGeneration())
+		if p.term.replica.logic.IsHistoryVerified.Load() && !p.term.archiver.isFailing() && p.getMirroredSequence(view) >= record.Sequence {
+			// After an accepted rollback, the seal stores may have recorded generations that this history lacks.
+			generation = max(generation, p.term.getMarkedGeneration()+1)
+		}
+		_, err := p.term.logic.Propose(p.term.ctx, &state.RecordMirrors{MirrorPlan: plan, PreviousGeneration: record.Generation, Generation: generation})
+		if p.term.reportProblem(p.term.ctx, "record the key archive's mirrors", err); err == nil {
+			p.changed.Broadcast()
+		}
+	})
+}
+
+// areMirrorsRequired keeps them required for a round interval, because each generation costs a TPM one write.
+func (p *mirrorPlanner) areMirrorsRequired(view *state.View) bool {
+	isAwaited := p.term.logic.GetArchivedSequence() < p.awaitedSequence.Load()
+	if !view.Archive.Mirrors.IsRequired {
+		p.requiredAt = time.Now()
+		return isAwaited
+	}
+	duration := minRequiredDuration
+	for _, member := range view.Members {
+		duration = max(duration, seal.RoundInterval(member.Signer.SealStore))
+	}
+	return isAwaited || time.Since(p.requiredAt) < duration || !p.isRepositoryCurrent(view)
+}
+
+// isRepositoryCurrent reports whether the repository works, and has all that earlier mirrors were written for.
+func (p *mirrorPlanner) isRepositoryCurrent(view *state.View) bool {
+	return !p.term.archiver.isFailing() && p.term.logic.GetArchivedSequence() >= view.Archive.Mirrors.Sequence
+}
+
+func (p *mirrorPlanner) chooseNodes(plan *state.MirrorPlan) {
+	p.chosenAt = time.Now()
+	current, timeout := listMirrorNodes(*plan), mirrorFailureTimeout
+	if p.checkAvailability() != nil {
+		timeout = mirrorWaitTimeout
+	}
+	for _, node := range current {
+		if writer := p.findWriter(node); writer == nil || writer.getIdleTime() < timeout || writer.conflict.Load() != nil {
+			delete(p.failedAt, node)
+		} else {
+			p.failedAt[node] = time.Now()
+		}
+	}
+	hasFailed := func(node wire.NodeID) bool { return time.Since(p.failedAt[node]) < mirrorRetryTimeout }
+	var chosen []state.Mirror
+	for _, node := range mirrors.ChooseNodes(current, p.term.Storage.ListPartitions(), hasFailed) {
+		if peer, isKnown := p.term.Endpoint.GetPeer(node); isKnown {
+			chosen = append(chosen, state.Mirror{Node: node, Address: peer.Address})
+		} else if index := slices.Index(current, node); index >= 0 {
+			chosen = append(chosen, plan.Nodes[index])
+		} else {
+			return
+		}
+	}
+	plan.Nodes = chosen
+	plan.FormerNodes = selectFormerNodes(slices.Concat(plan.FormerNodes, current), listMirrorNodes(*plan))
+}
+
+// selectFormerNodes returns the last of nodes that are not among excluded, or nil.
+func selectFormerNodes(nodes, excluded []wire.NodeID) (former []wire.NodeID) {
+	for _, node := range nodes {
+		if !slices.Contains(excluded, node) {
+			former = append(former, node)
+		}
+	}
+	return former[max(len(former)-maxFormerMirrorCount, 0):]
+}
+
+// cleanFormerNodes deletes the files of former mirrors once the repository and the current
+// mirrors have replaced them, and returns the former mirrors that may still have some.
+func (p *mirrorPlanner) cleanFormerNodes(view *state.View) []wire.NodeID {
+	record := &view.Archive.Mirrors
+	select {
+	case cleaned := <-p.cleanups:
+		p.isCleaning, p.cleanedAt = false, time.Now()
+		return selectFormerNodes(record.FormerNodes, cleaned)
+	default:
+	}
+	isDue := len(record.FormerNodes) > 0 && !p.isCleaning && time.Since(p.cleanedAt) >= formerMirrorInterval
+	if isDue && !record.IsRequired && p.isRepositoryCurrent(view) && p.getMirroredSequence(view) >= record.Sequence {
+		p.isCleaning = true
+		p.term.logic.Go(func() { p.cleanups <- p.emptyMirrors(record.FormerNodes) })
+	}
+	return record.FormerNodes
+}
+
+// emptyMirrors returns those of nodes that are empty or removed. The next call continues after a timeout.
+func (p *mirrorPlanner) emptyMirrors(nodes []wire.NodeID) []wire.NodeID {
+	ctx, cancel := context.WithTimeout(p.term.ctx, formerMirrorInterval)
+	defer cancel()
+	if p.term.confirmLeadership(ctx) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool {
+		return !p.term.Endpoint.IsDenied(node) && mirrors.DeleteAll(ctx, mirrors.NewClient(p.term.Endpoint, node)) != nil
+	})
+}

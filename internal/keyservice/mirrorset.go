@@ -1,0 +1,196 @@
+package keyservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+const (
+	mirrorStepInterval = 250 * time.Millisecond
+	// mirrorWaitTimeout is how long a creation that the repository lacks waits for the mirrors.
+	mirrorWaitTimeout = 5 * time.Second
+)
+
+var errNoKeyStorage = fmt.Errorf("the key archive and a majority of its mirrors are %w, so a recovery could lose a new user", wire.ErrUnavailable)
+
+// mirrorSet writes the key archive to storage nodes during one term. While the repository works, nothing waits
+// for it. A creation that the repository lacks is acknowledged in these steps:
+//  1. The state records that the mirrors are required, which starts a generation.
+//  2. A majority of the mirrors stores that record.
+//  3. A majority of the seal stores records the generation, so that no recovery omits the mirrors.
+//  4. A majority of the mirrors stores the creation.
+//
+// Only the first creation of an outage waits for steps 1 to 3.
+type mirrorSet struct {
+	term *term
+	// changed covers awaitedSequence, markedGeneration and the progress of the writers.
+	changed signal
+	// awaitedSequence is the largest sequence that a caller has waited for, and timedOutSequence
+	// the largest for which a wait has timed out.
+	awaitedSequence, timedOutSequence atomicMaximum
+	// markedGeneration has passed step 3, and securedSequence step 4.
+	markedGeneration atomic.Uint64
+	securedSequence  atomicMaximum
+
+	mutex   sync.Mutex
+	writers map[wire.NodeID]*mirrorWriter
+}
+
+// atomicMaximum only grows.
+type atomicMaximum struct{ atomic.Uint64 }
+
+func (m *atomicMaximum) raise(value uint64) (hasGrown bool) {
+	for current := m.Load(); value > current; current = m.Load() {
+		if m.CompareAndSwap(current, value) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *mirrorSet) isEnabled() bool {
+	return s.term.machine.unmirrored != nil && s.term.state.View().Version >= wire.ClusterVersion5
+}
+
+func (s *mirrorSet) start() {
+	if s.term.machine.unmirrored != nil {
+		s.term.logic.Go(s.followRecord)
+		s.term.logic.Go((&mirrorPlanner{mirrorSet: s}).run)
+		s.term.logic.Go(s.markSealStores)
+	}
+}
+
+// repeatStep calls step after each change, and at least every mirrorStepInterval.
+func (s *mirrorSet) repeatStep(step func(*state.View)) {
+	for isRunning := true; isRunning; {
+		changed := s.changed.Subscribe()
+		if s.isEnabled() {
+			step(s.term.state.View())
+		}
+		isRunning = waitForEvent(s.term.ctx, mirrorStepInterval, changed)
+	}
+}
+
+// followRecord runs a writer for each mirror of the state, and publishes their progress.
+func (s *mirrorSet) followRecord() {
+	var publishedConflict string
+	s.repeatStep(func(view *state.View) {
+		conflict := s.updateWriters(view.Archive.Mirrors.MirrorPlan)
+		if conflict != "" {
+			s.term.reportProblem(s.term.ctx, "serve", errors.New(conflict))
+		}
+		if conflict != publishedConflict {
+			publishedConflict = conflict
+			s.term.archiver.updateStatus(func() { s.term.archiver.mirrorConflict = conflict })
+		}
+		sequence := s.getMirroredSequence(view)
+		s.term.logic.SetMirroredSequence(sequence)
+		record := &view.Archive.Mirrors
+		if record.IsRequired && record.Generation == s.markedGeneration.Load() && s.securedSequence.raise(sequence) {
+			s.term.archiver.advanced.Broadcast()
+		}
+	})
+}
+
+// updateWriters returns the conflict of any writer.
+func (s *mirrorSet) updateWriters(plan state.MirrorPlan) (conflict string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	writers := map[wire.NodeID]*mirrorWriter{}
+	for _, mirror := range plan.Nodes {
+		// The controller, which names the storage nodes, may not have started yet.
+		if _, isKnown := s.term.Endpoint.GetPeer(mirror.Node); !isKnown {
+			s.term.Endpoint.SetPeer(transport.PeerInfo{ID: mirror.Node, Role: wire.RoleStorage, Address: mirror.Address})
+		}
+		if writers[mirror.Node] = s.writers[mirror.Node]; writers[mirror.Node] == nil {
+			writers[mirror.Node] = s.startWriter(mirror.Node)
+		}
+		if found := writers[mirror.Node].conflict.Load(); found != nil {
+			conflict = *found
+		}
+	}
+	for node, writer := range s.writers {
+		if writers[node] == nil {
+			writer.stop()
+		}
+	}
+	s.writers = writers
+	return conflict
+}
+
+func (s *mirrorSet) findWriter(node wire.NodeID) *mirrorWriter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writers[node]
+}
+
+// getMirroredSequence returns the sequence that a majority of the mirrors of view has. It stops at
+// view, because a later command may have named other mirrors.
+func (s *mirrorSet) getMirroredSequence(view *state.View) uint64 {
+	record := &view.Archive.Mirrors
+	var sequences []uint64
+	for _, mirror := range record.Nodes {
+		if writer := s.findWriter(mirror.Node); writer != nil {
+			sequences = append(sequences, writer.getSequence())
+		}
+	}
+	if len(sequences) < record.Majority() || record.SignersHash != view.Archive.SignersHash {
+		return 0
+	}
+	slices.Sort(sequences)
+	return min(sequences[len(sequences)-record.Majority()], view.Mark.Sequence)
+}
+
+// isStored reports whether a recovery would find the command at sequence.
+func (s *mirrorSet) isStored(sequence uint64) bool {
+	return max(s.term.logic.GetArchivedSequence(), s.securedSequence.Load()) >= sequence
+}
+
+// checkAvailability fails from the timeout of a wait until the awaited command is stored.
+func (s *mirrorSet) checkAvailability() error {
+	if !s.isStored(s.timedOutSequence.Load()) {
+		return errNoKeyStorage
+	}
+	return nil
+}
+
+// waitUntilStored returns nil once isStored holds for sequence.
+func (s *mirrorSet) waitUntilStored(ctx context.Context, sequence uint64) error {
+	if s.isStored(sequence) {
+		return nil
+	}
+	if s.awaitedSequence.raise(sequence) {
+		s.changed.Broadcast()
+	}
+	if err := s.checkAvailability(); err != nil {
+		return err
+	}
+	if s.term.archiver.advanced.waitUntil(ctx, mirrorWaitTimeout, func() bool { return s.isStored(sequence) }) {
+		return nil
+	}
+	if ctx.Err() == nil {
+		s.timedOutSequence.raise(sequence)
+	}
+	return errNoKeyStorage
+}
+
+func (s *mirrorSet) getStatus(view *state.View) (statuses []keyapi.MirrorStatus) {
+	for _, mirror := range view.Archive.Mirrors.Nodes {
+		status := keyapi.MirrorStatus{Address: mirror.Address, Problem: "it is not open yet"}
+		if writer := s.findWriter(mirror.Node); writer != nil {
+			status.Problem = writer.describeProblem()
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}

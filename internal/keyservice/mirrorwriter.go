@@ -1,0 +1,163 @@
+package keyservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/mirrorapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/mirrors"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+const mirrorRetryDelay = 500 * time.Millisecond
+
+// mirrorWriter keeps one mirror current, during one term.
+type mirrorWriter struct {
+	set     *mirrorSet
+	node    wire.NodeID
+	archive archive.Archive
+	stop    context.CancelFunc
+	// writer is nil from a failure until the mirror is open again.
+	writer atomic.Pointer[archive.Writer]
+	// checkedAt is when the mirror last answered a check, and writtenAt when it last took the buffered
+	// commands. Both start at the creation of this writer.
+	checkedAt, writtenAt atomic.Pointer[time.Time]
+	lastError            atomic.Pointer[error]
+	// conflict, if set, says that the mirror has acknowledged users that this history lacks.
+	conflict atomic.Pointer[string]
+}
+
+func (s *mirrorSet) startWriter(node wire.NodeID) *mirrorWriter {
+	ctx, stop := context.WithCancel(s.term.ctx)
+	w := &mirrorWriter{set: s, node: node, stop: stop}
+	w.archive = archive.Archive{Repository: mirrors.NewClient(s.term.Endpoint, node), Cluster: s.term.Settings.ClusterID}
+	w.checkedAt.Store(new(time.Now()))
+	w.writtenAt.Store(new(time.Now()))
+	s.term.logic.Go(func() {
+		for isRunning := true; isRunning; isRunning = waitForEvent(ctx, mirrorRetryDelay, nil) {
+			err := w.writeMirror(ctx)
+			w.writer.Store(nil)
+			w.lastError.Store(&err)
+		}
+	})
+	return w
+}
+
+// getSequence returns the sequence that a restore from the mirror is known to reach, or zero.
+func (w *mirrorWriter) getSequence() uint64 {
+	if writer := w.writer.Load(); writer != nil {
+		return writer.GetArchivedSequence()
+	}
+	return 0
+}
+
+// getIdleTime returns for how long the mirror has failed or not answered.
+func (w *mirrorWriter) getIdleTime() time.Duration {
+	return max(time.Since(*w.checkedAt.Load()), time.Since(*w.writtenAt.Load()))
+}
+
+// writeMirror writes segments and bases until one fails or ctx ends.
+func (w *mirrorWriter) writeMirror(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	writer, err := w.openWriter(ctx)
+	if err != nil {
+		return err
+	}
+	w.writer.Store(writer)
+	var advanced signal
+	publish := func() error {
+		w.writtenAt.Store(new(time.Now()))
+		advanced.Broadcast()
+		w.set.changed.Broadcast()
+		return nil
+	}
+	var loops sync.WaitGroup
+	loops.Go(func() { fail(w.set.term.maintainBase(ctx, writer, &advanced, publish)) })
+	loops.Go(func() { fail(w.checkTail(ctx, writer)) })
+	fail(writeSegments(ctx, writer, w.set.awaitedSequence.Load, publish, func(time.Time) {}))
+	loops.Wait()
+	return context.Cause(ctx)
+}
+
+func (w *mirrorWriter) openWriter(ctx context.Context) (*archive.Writer, error) {
+	t := w.set.term
+	// Opening deletes unfinished bases, which must not be those of a later leader.
+	if err := t.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	source := t.newArchiveSource()
+	source.Buffer, source.IsMirror = t.machine.unmirrored, true
+	writer, err := w.archive.OpenWriter(ctx, source)
+	if errors.Is(err, archive.ErrDiverged) {
+		return nil, errors.Join(err, w.resolveDivergence(ctx))
+	} else if err != nil {
+		return nil, err
+	}
+	w.conflict.Store(nil)
+	return writer, w.updateDescriptor(ctx)
+}
+
+// resolveDivergence handles a mirror with commands that this history lacks. They are deleted only if
+// the repository agrees with this history, and no creation was acknowledged on their account.
+func (w *mirrorWriter) resolveDivergence(ctx context.Context) error {
+	t := w.set.term
+	if err := t.confirmLeadership(ctx); err != nil {
+		return err
+	}
+	view := t.state.View()
+	if record, marked := view.Archive.Mirrors, t.getMarkedGeneration(); marked > record.Generation || (marked == record.Generation && record.IsRequired) {
+		w.conflict.Store(new(fmt.Sprintf("every key node was rolled back, and the key archive's mirrors may have users that they lack; "+
+			"recover with 'shredstore key-service recover' or, to give those users up, delete the directory %s on each storage node", mirrorapi.DirectoryName)))
+		return nil
+	}
+	if !t.replica.logic.IsHistoryVerified.Load() || !t.logic.IsServing() || t.archiver.isFailing() {
+		return nil
+	}
+	return mirrors.DeleteAll(ctx, w.archive.Repository)
+}
+
+func (w *mirrorWriter) updateDescriptor(ctx context.Context) error {
+	descriptor := mirrorapi.Descriptor{Node: w.node}
+	for _, member := range w.set.term.state.View().ListParticipants() {
+		descriptor.Readers = append(descriptor.Readers, member.Signer.PublicKey)
+	}
+	return mirrors.UpdateDescriptor(ctx, w.archive.Repository, descriptor)
+}
+
+// checkTail leaves checkedAt unchanged at first, so that a mirror that opens but accepts no write counts as failed.
+func (w *mirrorWriter) checkTail(ctx context.Context, writer *archive.Writer) error {
+	for waitForEvent(ctx, tailCheckInterval, nil) {
+		if err := errors.Join(writer.CheckTail(ctx), w.updateDescriptor(ctx)); err != nil {
+			return err
+		}
+		w.checkedAt.Store(new(time.Now()))
+	}
+	return nil
+}
+
+// describeProblem returns an empty string if the mirror is complete and answers.
+func (w *mirrorWriter) describeProblem() string {
+	switch writer, lastError := w.writer.Load(), w.lastError.Load(); {
+	case writer == nil && lastError != nil && *lastError != nil:
+		return (*lastError).Error()
+	case w.getIdleTime() > maxTailCheckAge:
+		return fmt.Sprintf("it has not answered within %s", maxTailCheckAge)
+	case writer == nil || writer.GetArchivedSequence() == 0 || !writer.IsContiguous():
+		return "it awaits a new base"
+	}
+	return ""
+}
+
+func listMirrorNodes(plan state.MirrorPlan) (nodes []wire.NodeID) {
+	for _, mirror := range plan.Nodes {
+		nodes = append(nodes, mirror.Node)
+	}
+	return nodes
+}

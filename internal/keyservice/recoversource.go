@@ -1,0 +1,214 @@
+package keyservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/mirrors"
+)
+
+// drillLagTimeout is how long a drill lets the repository of a running cluster catch up with a mirror.
+const drillLagTimeout = 2 * time.Second
+
+// ErrMirrorsMissing means that a recovery would lose users whose creation was acknowledged.
+var ErrMirrorsMissing = fmt.Errorf("users were created while the repository was failing, so the recovery needs "+
+	"a majority of the key archive's mirrors on storage nodes: %w", wire.ErrUnavailable)
+
+// restoredCopy is the state of one copy of the archive. It is zero if there is none.
+type restoredCopy struct {
+	archive.Restored
+	// directory holds its database, under the data directory.
+	directory string
+	// mirror is empty for the repository.
+	mirror string
+}
+
+func (c *restoredCopy) removeDirectory(config RecoveryConfig) error {
+	if c.directory == "" {
+		return nil
+	}
+	return os.RemoveAll(filepath.Join(config.DataDirectory, c.directory))
+}
+
+// listedMirror is a mirror at an address or a path. It is usable unless problem is set.
+type listedMirror struct {
+	location string
+	archive  archive.Archive
+	node     wire.NodeID
+	end      archive.End
+	hasGap   bool
+	problem  error
+}
+
+// archiveSearch finds the copy of the key archive that reaches furthest.
+type archiveSearch struct {
+	RecoveryConfig
+	newest        restoredCopy
+	repository    *archive.Archive
+	repositoryErr error
+	listed        []*listedMirror
+}
+
+// findNewest sets s.newest, or fails.
+func (s *archiveSearch) findNewest(ctx context.Context) error {
+	if s.repository, s.repositoryErr = openArchive(s.Settings); s.repositoryErr == nil {
+		s.repositoryErr = s.restoreCopy(ctx, s.repository, "", s.RestoreOptions)
+	}
+	if len(s.Mirrors) == 0 {
+		if s.repositoryErr == nil && s.IsDrill {
+			_, s.repositoryErr = s.checkRestored(s.newest.Restored)
+		}
+		if s.repositoryErr != nil {
+			return s.repositoryErr
+		}
+		if isLossAccepted := s.newest.UnusedFile != "" || s.newest.IsUnconfirmed; isLossAccepted && s.checkMirrorMajority() == nil {
+			return nil
+		}
+	}
+	// The state in a mirror may name further ones.
+	for listed := s.listNewMirrors(ctx); len(listed) > 0; listed = s.listNewMirrors(ctx) {
+		s.restoreNewestMirror(ctx, listed)
+	}
+	if s.newest.State == nil {
+		return s.appendProblems(s.repositoryErr)
+	}
+	if s.IsDrill && len(s.Mirrors) == 0 && s.newest.mirror != "" {
+		return s.checkRepositoryEnd(ctx)
+	}
+	return nil
+}
+
+// restoreCopy replaces s.newest with the state in source, unless that fails.
+func (s *archiveSearch) restoreCopy(ctx context.Context, source *archive.Archive, mirror string, options archive.RestoreOptions) (err error) {
+	config, restored := s.RecoveryConfig, restoredCopy{directory: generateDirectoryName(), mirror: mirror}
+	config.RestoreOptions = options
+	restored.Restored, err = restoreDatabase(ctx, config, source, filepath.Join(s.DataDirectory, restored.directory))
+	if err == nil && restored.IsUnconfirmed && !s.AllowsRollback {
+		err = archive.ErrRolledBack
+	}
+	if err == nil {
+		s.newest, restored = restored, s.newest
+	}
+	return errors.Join(err, restored.removeDirectory(config))
+}
+
+// listNewMirrors lists the mirrors that s.Mirrors and s.newest name and that are not in s.listed yet.
+func (s *archiveSearch) listNewMirrors(ctx context.Context) []*listedMirror {
+	locations, knownCount := slices.Clone(s.Mirrors), len(s.listed)
+	if s.newest.State != nil && s.Endpoint != nil {
+		for _, mirror := range s.newest.State.View().Archive.Mirrors.Nodes {
+			locations = append(locations, mirror.Address)
+		}
+	}
+	var listings sync.WaitGroup
+	for _, location := range locations {
+		if !slices.ContainsFunc(s.listed, func(known *listedMirror) bool { return known.location == location }) {
+			mirror := &listedMirror{location: location, archive: archive.Archive{Cluster: s.Settings.ClusterID}}
+			s.listed = append(s.listed, mirror)
+			listings.Go(func() { mirror.problem = s.listMirror(ctx, mirror) })
+		}
+	}
+	listings.Wait()
+	return slices.Clone(s.listed[knownCount:])
+}
+
+func (s *archiveSearch) listMirror(ctx context.Context, mirror *listedMirror) (err error) {
+	if filepath.IsAbs(mirror.location) {
+		mirror.archive.Repository, err = repository.Open(mirror.location)
+	} else {
+		mirror.archive.Repository, err = mirrors.OpenForRecovery(ctx, s.Endpoint, mirror.location, s.SealStore)
+	}
+	if err != nil {
+		return err
+	}
+	descriptor, err := mirrors.ReadDescriptor(ctx, mirror.archive.Repository)
+	if mirror.node = descriptor.Node; err == nil {
+		mirror.end, mirror.hasGap, err = mirror.archive.FindEnd(ctx)
+	}
+	return err
+}
+
+// restoreNewestMirror restores the first intact one of listed that is newer than s.newest.
+func (s *archiveSearch) restoreNewestMirror(ctx context.Context, listed []*listedMirror) {
+	// A mirror with a gap is valid up to it, but does not count toward a majority.
+	options := s.RestoreOptions
+	options.AllowsGap = true
+	slices.SortStableFunc(listed, func(left, right *listedMirror) int { return right.end.Compare(left.end) })
+	for _, mirror := range listed {
+		if mirror.problem != nil {
+			continue
+		}
+		if s.newest.State != nil && (mirror.end.Compare(archive.GetEnd(s.newest.State.View())) <= 0 || s.doesRepositoryFollow(ctx, mirror.end)) {
+			return
+		}
+		if mirror.problem = s.restoreCopy(ctx, &mirror.archive, mirror.location, options); mirror.problem == nil {
+			s.newest.UnusedFile = ""
+			return
+		}
+	}
+}
+
+// doesRepositoryFollow spares a drill a second restore if the repository soon reaches end.
+func (s *archiveSearch) doesRepositoryFollow(ctx context.Context, end archive.End) bool {
+	if !s.IsDrill || len(s.Mirrors) > 0 || s.newest.mirror != "" || s.newest.State.View().Archive.Mirrors.Generation < s.SealStore.GetMirrorGeneration() {
+		return false
+	}
+	for startedAt := time.Now(); time.Since(startedAt) < drillLagTimeout && waitForEvent(ctx, segmentInterval/2, nil); {
+		if current, _, err := s.repository.FindEnd(ctx); err == nil && current.Compare(end) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// checkRepositoryEnd fails if s.newest has recorded a later end of the repository than that has now.
+func (s *archiveSearch) checkRepositoryEnd(ctx context.Context) error {
+	end, _, err := s.repository.FindEnd(ctx)
+	if recorded := s.newest.State.View().Archive.Sequence; err == nil && end.Sequence < recorded && !s.AllowsRollback {
+		return fmt.Errorf("it ends at sequence %d, but mirror %s shows that it held %d: %w", end.Sequence, s.newest.mirror, recorded, archive.ErrRolledBack)
+	}
+	return err
+}
+
+// checkMirrorMajority fails if s.newest may lack a creation that was acknowledged on the mirrors' account.
+func (s *archiveSearch) checkMirrorMajority() error {
+	record, marked := &s.newest.State.View().Archive.Mirrors, s.SealStore.GetMirrorGeneration()
+	if marked == 0 || record.Generation > marked {
+		return nil
+	}
+	readCount := 0
+	for _, node := range listMirrorNodes(record.MirrorPlan) {
+		if slices.ContainsFunc(s.listed, func(mirror *listedMirror) bool { return mirror.node == node && mirror.problem == nil && !mirror.hasGap }) {
+			readCount++
+		}
+	}
+	if record.Generation < marked {
+		return fmt.Errorf("%w; no copy that was read has mirror generation %d, which the seal store has recorded", ErrMirrorsMissing, marked)
+	} else if readCount < record.Majority() {
+		return fmt.Errorf("%w; %d of %d were read", ErrMirrorsMissing, readCount, len(record.Nodes))
+	}
+	return nil
+}
+
+// appendProblems adds to err why mirrors were not used.
+func (s *archiveSearch) appendProblems(err error) error {
+	var problems strings.Builder
+	for _, mirror := range s.listed {
+		if mirror.problem != nil {
+			fmt.Fprintf(&problems, "; mirror %s: %v", mirror.location, mirror.problem)
+		} else if mirror.hasGap {
+			fmt.Fprintf(&problems, "; mirror %s has a gap", mirror.location)
+		}
+	}
+	return fmt.Errorf("%w%s", err, problems.String())
+}

@@ -1,0 +1,70 @@
+// Package keymirror keeps a storage node's mirror of the key archive: plain files that the key
+// leader writes, and that a recovery of the key service reads. It does not interpret them.
+package keymirror
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harbornote/shredstore/internal/api/mirrorapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/receipt"
+)
+
+type server struct {
+	node  wire.NodeID
+	files *directory
+}
+
+// Serve registers the methods of package mirrorapi. It changes nothing in dataDirectory until a key node writes.
+func Serve(endpoint *transport.Endpoint, filesystem vfs.FS, dataDirectory string) {
+	s := server{node: endpoint.ID(), files: &directory{filesystem: filesystem, root: filesystem.PathJoin(dataDirectory, mirrorapi.DirectoryName)}}
+	register := func(method wire.Method, roles wire.Role, handle func(mirrorapi.Request) ([]byte, error)) {
+		endpoint.Handle(method, roles, func(_ context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
+			request, err := mirrorapi.DecodeRequest(payload)
+			if err != nil {
+				return nil, err
+			}
+			if peer.Role != wire.RoleKey && !s.isReader(request.Proof) {
+				return nil, fmt.Errorf("the node has no mirror of the key archive that this seal store may read: %w", wire.ErrDenied)
+			}
+			if method != mirrorapi.MethodList && (!fs.ValidPath(request.Name) || request.Name == ".") {
+				return nil, fmt.Errorf("mirror file name %q is not a clean relative path: %w", request.Name, wire.ErrInvalid)
+			}
+			return handle(request)
+		})
+	}
+	register(mirrorapi.MethodPut, wire.RoleKey, func(request mirrorapi.Request) ([]byte, error) {
+		return nil, s.files.writeFile(request.Name, request.Content)
+	})
+	register(mirrorapi.MethodDelete, wire.RoleKey, func(request mirrorapi.Request) ([]byte, error) {
+		return nil, s.files.deleteFile(request.Name)
+	})
+	register(mirrorapi.MethodGet, wire.AnyCaller, func(request mirrorapi.Request) ([]byte, error) {
+		return s.files.readFile(request.Name, request.MaxBytes)
+	})
+	register(mirrorapi.MethodList, wire.AnyCaller, func(request mirrorapi.Request) ([]byte, error) {
+		files, err := s.files.listFiles("", request.Name)
+		return mirrorapi.EncodeListing(files), err
+	})
+}
+
+func (s server) isReader(proof []byte) bool {
+	if len(proof) != ed25519.PublicKeySize+ed25519.SignatureSize {
+		return false
+	}
+	var descriptor mirrorapi.Descriptor
+	content, err := s.files.readFile(mirrorapi.DescriptorName, transport.MaxPayloadBytes)
+	if err != nil || json.Unmarshal(content, &descriptor) != nil || !slices.Contains(descriptor.Readers, receipt.PublicKey(proof)) {
+		return false
+	}
+	message := wire.EncodeStatement(mirrorapi.ProofPurpose, mirrorapi.EncodeProofStatement(s.node))
+	return ed25519.Verify(proof[:ed25519.PublicKeySize], message, proof[ed25519.PublicKeySize:])
+}

@@ -1,0 +1,39 @@
+# Mirrors of the key archive on storage nodes
+
+## Problem
+
+Two reproductions lost data when the key data directories were lost during a repository outage: the users created meanwhile ([KEY-7](KEY-7-unarchived-user.md)),
+and after 12 hours of a pending erasure everything ([KEY-18](KEY-18-long-archive-outage.md)). The archive holds only what the adversary already gets, so storage nodes can keep it.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What a mirror holds | A whole archive, written by the same `archive.Writer` | Only the segments of an outage. That needs no base, but a second kind of chain, and does not survive a lost repository. |
+| Which nodes | The voters of one partition | A placement of its own, which would repeat the controller's rules for zones, hosts and drains |
+| How `recover` knows that it needs them | A generation in the seal stores, written before the first sign-up of an outage | Always requiring two mirrors or a flag: every recovery with stopped storage nodes would change, although the repository nearly always suffices. Comparing after the start: a seal round in between makes the loss final. |
+| How that requirement ends | A later generation in the repository | Clearing the mark, which costs a second TPM write and races with acknowledgements |
+| How the set changes during an outage | A new generation, which needs new marks | Joint consensus of both sets, which stops for good if two old mirrors are dead |
+| How `recover` authenticates | It signs the storage node's ID with the seal store | A certificate needs a key leader. A key of the TLS session is unknown to the server for a caller without one. |
+| What continues a mirror after an election | A buffer of the last 32 MiB that is never trimmed | The repository's buffer, which is trimmed when a mirror may still be behind, so most elections would cost three bases |
+
+A seal round relies on the mirrors only after 12 hours, because it makes the repository unopenable. After 20 hours it relies on nothing, as the counting argument of KEY-18 demands.
+
+## Evidence
+
+- Both reproductions pass with an unchanged `recover` command.
+- `TestArchiveMirrorModel`: no violation in 1.5 million states with 3 commands, and 30 million with 4. Each of six planted bugs is found. It omits elections, replacements of members and rolled-back mirrors.
+- `TestReceiptDeadlineModel`: at most 21 hours with a lease of 75 minutes and rounds of 1 or 4 hours. Rounds of 13 hours miss 24.
+- The key service's simulation covers seal rounds and recovery with mirrors. The marks are outside `driver`, so the Spin model, `mirrorset_test.go` and the cluster simulation cover those.
+- `audit` recovers a live user from the mirrors and seal stores alone, and no erased one, also with a mirror from before the erasure.
+
+## Wrong guesses
+
+- Refusing an archive whose signers the seal store has not recorded also refused a cluster in its first second, since members recorded them only after the first base. They now record the initial members at once.
+- A recovery from a mirror made the leader call the returning repository rolled back, because it lacks the recovery's origin. With mirrors it now expects only the last recorded end, which is up to 2 s older.
+- The first bound on a stalled mirror counted 20 hours from the stall for a request that may be backdated. A mirror that failed in hour 11 would have missed the 24.
+
+## Cost
+
+The leader signs, sends and reads back each file four times instead of once, and each key node keeps 32 MiB more. Sign-ups wait for no mirror while the repository works
+(`TestCreationsNeedNoMirrorWhileTheRepositoryWorks`). The effect on an erasure wave has not been measured. A seal store that has recorded a generation cannot be used by 0.5.0.

@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+// Users are created until all key nodes lose their disks, while the key leader and mirrors lose power in turn.
+func TestUsersOfARepositoryOutageSurviveTheLossOfKeyDirectories(t *testing.T) {
+	simulate(t, layout{storageNodeCount: 5}, func(c *cluster) {
+		c.requireProgress()
+		c.load.StopLoad()
+		c.waitForRepair()
+		repository, keyNodes := filepath.Join(c.directory, repositoryDirectory), c.listMachines(wire.RoleKey)
+		testutil.RequireNoError(c.t, os.Rename(repository, repository+".unmounted"))
+		var userIDs []string
+		createUser := func() {
+			userIDs = append(userIDs, fmt.Sprintf("outage-%d", len(userIDs)))
+			testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), userIDs[len(userIDs)-1]))
+		}
+		for range 4 {
+			leader, _ := c.findLeaders()
+			failed := []*machine{leader, c.shuffleMachines(wire.RoleStorage)[0]}[c.random.IntN(2)]
+			createUser()
+			failed.losePower()
+			createUser()
+			failed.start()
+			c.waitForRepair()
+		}
+		createUser()
+		forEach(keyNodes, (*machine).wipeDataDirectory)
+		testutil.RequireNoError(c.t, os.Rename(repository+".unmounted", repository))
+		for _, m := range keyNodes {
+			c.recoverKeyNode(m)
+		}
+		forEach(keyNodes, (*machine).start)
+		c.waitForRepair()
+		for _, userID := range userIDs {
+			testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), userID, "note", nil))
+		}
+	})
+}
