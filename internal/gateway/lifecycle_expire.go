@@ -58,6 +58,10 @@ func (r *userRequest) expireIfDue(rules *expiryRules, stored *record, schedule *
 		return false, err
 	}
 	err = r.commitExpiry(rules)
+	// A full disk must not fail reads, so the version stays until its marker has room. One that release 0.5.0 has hidden cannot.
+	if errors.Is(err, wire.ErrDiskFull) && !rules.legacy.AppliesTo(&stored.expiry) {
+		return false, nil
+	}
 	return err == nil, err
 }
 

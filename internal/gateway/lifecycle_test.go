@@ -48,6 +48,23 @@ func TestVersionThatNoRuleSelectsNeedsNoConfig(t *testing.T) {
 	}
 }
 
+func TestReadIsRepeatedOnceIfTheRulesAreNewerThanItsRecords(t *testing.T) {
+	for name, test := range map[string]struct {
+		bits              uint64
+		expectedReadCount int
+	}{"rules": {flagHasRuleHistory, 2}, "no rules": {0, 1}} {
+		request, readCount := openRuleRequest(t.Context(), t, placement.NewStaticWatcher(1)), 0
+		err := request.repeatForNewerRules(func() (storageapi.Revision, error) {
+			readCount++
+			request.cacheBucketFlags(cachedBucketFlags{configRevision: storageapi.Revision(readCount + 1), bits: test.bits})
+			return storageapi.Revision(readCount), nil
+		})
+		if err != nil || readCount != test.expectedReadCount {
+			t.Errorf("%s: %d reads, error = %v, expected %d reads", name, readCount, err, test.expectedReadCount)
+		}
+	}
+}
+
 func TestSummaryExpirationOfVersion2(t *testing.T) {
 	var opened record
 	opened.Expiration = &envelope.Expiration{At: 10, KeepsVersion: true}

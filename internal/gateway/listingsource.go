@@ -68,10 +68,13 @@ func (s *listingSource) scanBatches(ctx context.Context, since storageapi.Partit
 
 // scanFirstBatch returns the first page of scan, and advances scan.After.
 func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, error) {
-	page, err := s.request.storage.Scan(s.ctx, *scan)
-	if err == nil {
-		err = s.request.checkExists(page.ConfigRevision)
-	}
+	var page storageapi.ScanResult
+	err := s.request.repeatForNewerRules(func() (_ storageapi.Revision, err error) {
+		if page, err = s.request.storage.Scan(s.ctx, *scan); err == nil {
+			err = s.request.checkExists(page.ConfigRevision)
+		}
+		return page.ConfigRevision, err
+	})
 	if err == nil {
 		s.rules, err = s.request.loadExpiryRules()
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
@@ -171,4 +172,37 @@ func TestGatewayExpiryKeepsTheChunksOfMissingReplicas(t *testing.T) {
 	f.waitUntilAbsent(user, newKey(2))
 	f.setHold(user, true, 1)
 	f.expectRetained(user, "manifest+photo")
+}
+
+func TestImportTreatsOnlyCurrentHintsAsDue(t *testing.T) {
+	t.Parallel()
+	const replaced, current = 1000, 2000
+	source, target, user := newTestCluster(t, 1, newSmallConfig()), newTestCluster(t, 1, newSmallConfig()), newUser(1)
+	due := storageapi.Expiry{IsHint: true, At: time.Now().Unix() - 60, Source: storageapi.SourceDefaultRules, BucketGeneration: current}
+	outdated, marker := due, due
+	outdated.BucketGeneration, marker.IsMarker = replaced, true
+	for _, c := range []*testCluster{source, target} {
+		c.commit(storageapi.Commit{User: user, NewConfig: storageapi.JoinConfig(storageapi.RuleHistory{0, replaced, current}, []byte("config"))})
+		c.setRestoring(true) // The leader must not expire the records first.
+	}
+	putRecord := func(c *testCluster, key []byte, value string, expiry storageapi.Expiry) {
+		commit := newPut(user, key, []byte(value))
+		commit.IgnoreConfig, commit.Mutations[0].Expiry = true, expiry
+		testutil.RequireValue(c.keyClient.Commit(t.Context(), &commit))
+	}
+	for number, expiry := range []storageapi.Expiry{due, outdated, marker, {}, {}} {
+		putRecord(source, newKey(number), "restored", expiry)
+	}
+	putRecord(source, storageapi.NewNoncurrentKey(newKey(2), storageapi.VersionID{1}), "older", storageapi.Expiry{})
+	putRecord(target, newKey(3), "due", due)
+	putRecord(target, newKey(4), "existing", outdated)
+	stream, _ := source.exportPartition(0)
+
+	options := export.ImportOptions{BackupTime: time.Now(), HasUnsweptUsers: true}
+	target.expectImport(options, export.ImportSummary{RestoredObjects: 3, ExistingObjects: 1}, stream)
+	for number, expected := range []string{"", "restored", "restored", "restored", "existing"} {
+		if actual := testutil.RequireValue(target.keyClient.Get(t.Context(), user, newKey(number))).Record.Value; string(actual) != expected {
+			t.Errorf("value of key %d = %q, expected %q", number, actual, expected)
+		}
+	}
 }
