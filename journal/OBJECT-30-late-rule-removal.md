@@ -1,5 +1,7 @@
 # OBJECT-30: a slow DeleteBucketLifecycle brought back expired objects
 
+Closed in 0.6.0 by [committed expiry](committed-expiry.md). What follows describes 0.5.0.
+
 - **Found by** an independent tester of pauses and power loss. A gateway was paused for 2 s inside the request, and 13 of 112 objects that had expired meanwhile came back.
 - **Cause:** the gateway dated the new rule generation before its commit. The old rule applied until the commit, but the times in between then counted as superseded.
 - **Fix:** the partition's leader moves a new generation to the time of its proposal, and the controller does so for the defaults. Both take the earlier of their own and the

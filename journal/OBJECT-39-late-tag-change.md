@@ -1,5 +1,7 @@
 # OBJECT-39: a late tag change brought back an expired object
 
+Closed in 0.6.0 by [committed expiry](committed-expiry.md). What follows describes 0.5.0.
+
 - **Found by** an independent tester of request histories. A gateway paused over midnight inside DeleteObjectTagging. Objects that had got 404 for 2 s were readable again.
 - **Cause:** the commit depended only on the record's revision, which an expiry does not change. Conditional writes, new versions, deletions of versions and completions had the same gap.
 - **Fix:** a commit carries a deadline, the next expiry time of any record that its plan has read. From then on the leader makes it fail like a condition, and the gateway plans it again.

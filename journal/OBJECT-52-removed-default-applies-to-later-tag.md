@@ -1,5 +1,7 @@
 # OBJECT-52: a removed default rule deleted an object that was tagged afterwards
 
+Closed in 0.6.0 by [committed expiry](committed-expiry.md). What follows describes 0.5.0.
+
 - **Found by** an independent tester of request histories. A gateway was cut off from the key nodes while a wrong default rule for a tag was set and corrected. An object that
   it tagged 3 s after the correction was lost.
 - **Cause:** the record named the generation before the wrong one, so reads evaluated it by that one ([OBJECT-4](OBJECT-4-replaced-default.md)). They skipped only the

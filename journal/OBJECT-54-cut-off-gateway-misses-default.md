@@ -1,5 +1,7 @@
 # OBJECT-54: a cut-off gateway served and revived an object that a new default rule had expired
 
+Closed in 0.6.0 by [committed expiry](committed-expiry.md). What follows describes 0.5.0.
+
 - **Found by** an independent tester of request histories. A gateway that was cut off from the key nodes answered 200 to a GET, and 204 to DeleteObjectTagging, for an object
   that got 404 from another. The object was then readable everywhere.
 - **Cause:** a gateway confirmed its defaults only before it treated a time as passed. It treated an object as live by defaults as old as its lease.

@@ -1,4 +1,6 @@
-# OBJECT-58: a default rule that is corrected at once can delete an object that is tagged meanwhile (open)
+# OBJECT-58: a default rule that is corrected at once can delete an object that is tagged meanwhile
+
+Closed in 0.6.0 by [committed expiry](committed-expiry.md). What follows describes 0.5.0.
 
 - **Found by** a developer of the second fix of [OBJECT-52](OBJECT-52-removed-default-applies-to-later-tag.md). The commit of a tag change was delayed for under a second, in which a
   default rule for the tag was set and corrected. The object was readable after the correction, and then got 404.

@@ -1,4 +1,6 @@
-# RESTORE-42: a restore brings back objects that an unswept default rule had expired (open)
+# RESTORE-42: a restore brings back objects that an unswept default rule had expired
+
+Closed in 0.6.0 by [committed expiry](committed-expiry.md). What follows describes 0.5.0.
 
 - **Found by** an independent tester of request histories. It is the converse of [RESTORE-39](RESTORE-39-unswept-expiry.md). Objects got 404 by a new default rule, a backup ran before the sweep reached them, and its restore made them readable.
 - **Cause:** the backup holds the times of the replaced rule. The import has no key, so it cannot evaluate the newer one.

@@ -15,4 +15,4 @@ Testers and developers noted these. None was reproduced with a control.
 | `erase --after` can start a fraction of a second early while a key node is paused | Seen once, by 0.4 s. Reports of clocks are dated by their arrival. |
 | One unreadable source prefix can stop a whole `migrate --sync --file` | By reading the guard of [ERASE-27](ERASE-27-sync-empties-batch.md) |
 | A restore of one partition copied a part that it could have adopted | Seen in the first test of [RESTORE-51](RESTORE-51-abort-frees-completed-photo.md) |
-| A conditional PUT gets 412 for an expired object while DeleteBucketLifecycle uncovers a default with a past date | A tester's checker rejected two histories under faults. One is probably the bucket's pass, which is not atomic, and the other is unexplained. |
+| A conditional PUT gets 412 for an expired object while DeleteBucketLifecycle uncovers a default with a past date | A tester's checker rejected two histories under faults. The bucket's pass was not atomic, which a test has since reproduced on 0.5.0. [Committed expiry](committed-expiry.md#evidence) excludes both. |

@@ -1,5 +1,7 @@
 # Expiry by the current rules
 
+Replaced in 0.6.0 by [committed expiry](committed-expiry.md).
+
 ## Problem
 
 [A stored expiry time](lifecycle-expiration.md) outlived its rule. A removed default went on deleting until the sweep reached each user, which takes
