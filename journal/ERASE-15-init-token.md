@@ -50,3 +50,5 @@ A gateway or storage node that still trusts generation 0 now opens one handshake
 
 **Remains:** the other cluster has a majority of the addresses, or no real key node answers in those 3 s, as in the case in test/knownissues. So does a node that starts before any key node runs.
 **Test:** `TestNewNodeFollowsTheMajorityOfItsKeyNodes` in test/credentials.
+
+**Size of the survey:** 98 lines added and 8 deleted, without tests.

@@ -59,3 +59,5 @@ A rebuilt controller has lost its records, and refuses every position from befor
 
 **Remains:** requests without a position, and so all of S3. The proof above holds for them, so the manual states it as a limit and the case in test/knownissues is gone.
 **Tests:** test/schedules/position_test.go.
+
+**Size of log positions:** 257 lines added and 35 deleted, without tests.

@@ -31,3 +31,7 @@ The export left out what S3 clients could read, unless the user was suspended. A
 - A live record can change between two requests for its content, so its ID carries a fingerprint of the version. After a mismatch the export lists again and saves the copy that the hold has kept.
 - A version that becomes noncurrent may move behind the cursor of the live pages. Its kept copy is therefore listed as live, where the earlier listing omits it.
 - **Test:** `TestExportHasALiveVersionThatIsReplacedDuringItsDownload` overwrites the object between two parts of its download.
+
+**Size of holds and requests by reference:** 645 lines added and 135 deleted, without tests.
+
+**Size of the export:** 141 lines added and 44 deleted, without tests.

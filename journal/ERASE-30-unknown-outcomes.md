@@ -7,3 +7,5 @@
 - A 403 after an unanswered attempt is not final, because a gateway refuses a revoked key without asking for the earlier outcome. 400, 404, 409 and the quota are.
 - `access-key revoke` lists the key's waiting requests after the revocation. Listing them first would delay it, and could miss a last request. A key that revokes itself lists first, for at most 1 s.
 - **Tests:** internal/cli/outcome_test.go, `TestOutcomeIsUnknownOnlyIfAChangeMayHaveArrived`, `TestLateCancellationIsNotCalledInForceWithoutTheArchive`.
+
+**Size of the change:** 308 lines added and 44 deleted, without tests.

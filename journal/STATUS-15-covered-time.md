@@ -18,3 +18,7 @@ The dash of a signature line is the only character outside ASCII, and is not sig
 | Accept what each single-byte code page makes of it | Chosen. A multi-byte code page, or two conversions, gets a message that names the cause. |
 
 **Test:** `TestReceiptSavedThroughACodePageIsAccepted`.
+
+**Size of STATUS-15:** 178 lines added and 51 deleted, without tests.
+
+**Size of STATUS-17:** 60 lines added and 3 deleted, without tests.
