@@ -55,6 +55,8 @@ func (l *leader) fetchStoppedReplicas(ctx context.Context) (reports []placement.
 		if node.Session == 0 || node.IsRemoved {
 			continue
 		}
+		// This node's watcher may not have passed on the address of a node that has just registered.
+		l.config.Endpoint.SetPeer(transport.PeerInfo{ID: id, Role: node.Role, Address: node.Address})
 		calls.Go(func() error {
 			report, err := transport.CallJSON[placement.ReplicaReport](ctx, l.config.Endpoint.To(id), transport.LaneControl, placement.MethodListStoppedReplicas, struct{}{})
 			if err != nil {

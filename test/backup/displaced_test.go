@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"os"
 	"strings"
 	"testing"
 
@@ -23,27 +22,23 @@ func TestDisksThatReturnTogetherCostNoWriteSinceTheRestore(t *testing.T) {
 	d.unmountDataDirectories(nodes...)
 	d.restoreLostPartitions(backup)
 	d.putObject(userID, "after-the-restore", noteBytes)
-	swapDataDirectories := func(nodes ...*harness.Node) {
+	restartOnOtherDirectories := func(nodes ...*harness.Node) {
 		harness.KillNodes(nodes)
-		for _, node := range nodes {
-			harness.RequireNoError(t, os.Rename(node.DataDirectory, node.DataDirectory+".swapped"))
-			harness.RequireNoError(t, os.Rename(node.DataDirectory+".unmounted", node.DataDirectory))
-			harness.RequireNoError(t, os.Rename(node.DataDirectory+".swapped", node.DataDirectory+".unmounted"))
-		}
+		swapDataDirectories(t, nodes...)
 		d.StartNodes(nodes...)
 	}
-	swapDataDirectories(nodes...)
+	restartOnOtherDirectories(nodes...)
 	d.waitForReturnedNodes(len(nodes))
 	result := d.TryCLI("backup", "restore", backup.ID, "--all", "--lost-only", "--yes")
 	if result.ExitCode != 1 || !strings.Contains(result.Stderr, "only the directories that they used since have the later writes") {
 		t.Fatalf("restore = %+v, expected a refusal that names the displaced directories", result)
 	}
 
-	swapDataDirectories(nodes...)
+	restartOnOtherDirectories(nodes...)
 	d.waitForReturnedNodes(0)
 	for index, node := range nodes[:2] {
 		harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
-		swapDataDirectories(node)
+		restartOnOtherDirectories(node)
 		d.waitForReturnedNodes(index + 1)
 	}
 	d.recoverAndDiscardReturned()
