@@ -78,8 +78,6 @@ func (c *testCluster) WaitForArchivedUsers(context.Context) (keyapi.ArchivedUser
 	return keyapi.ArchivedUsers{ListingChunkCount: new(uint64(testListingChunkCount))}, nil
 }
 
-func (c *testCluster) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
-
 func (c *testCluster) GetCoverage(wire.Range) storageapi.Coverage { return nil }
 
 func (c *testCluster) GetTerm() uint64                     { return 1 }

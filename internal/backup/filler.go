@@ -40,8 +40,6 @@ type filler struct {
 	files  *taskRepository
 	// indexes is empty for a backup of format 1.
 	indexes []layers.Index
-	// ancestries is as in fillReport.
-	ancestries []export.Ancestry
 	// leftoverUsers may have records of another backup.
 	leftoverUsers []wire.StorageID
 
@@ -116,15 +114,10 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 		return err
 	}
 	if f.fill, err = f.target.GetFill(ctx); err == nil && len(f.fill.Report) > 0 {
-		var report fillReport
-		err = json.Unmarshal(f.fill.Report, &report)
-		f.report, f.ancestries = report.TaskResult, report.Ancestries
+		err = json.Unmarshal(f.fill.Report, &f.report)
 	}
 	f.task.fillRevision, f.report.Damage = f.fill.Revision, f.report.Damage.Add(reader.ListDamage()...)
 	f.report.PartialRanges = wire.JoinRanges(partialRanges...)
-	if err == nil {
-		err = f.importAncestries(ctx)
-	}
 	if err == nil && f.fill.HasLeftovers {
 		err = f.keepWriters(ctx)
 	}
@@ -305,7 +298,7 @@ func (f *filler) commitCompleted(ctx context.Context) (err error) {
 	defer f.commitMutex.Unlock()
 	f.mutex.Lock()
 	change := storageapi.Fill{Revision: f.task.fillRevision, Done: wire.JoinRanges(f.completed...), LostSpans: storageapi.JoinSpans(f.lostSpans...)}
-	change.Report, err = json.Marshal(fillReport{TaskResult: f.report, Ancestries: f.ancestries})
+	change.Report, err = json.Marshal(f.report)
 	f.completed, f.lostSpans = nil, nil
 	f.mutex.Unlock()
 	if err != nil || len(change.Done) == 0 {

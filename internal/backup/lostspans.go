@@ -9,7 +9,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
-	"github.com/harbornote/shredstore/internal/backup/returned"
 )
 
 // maxSpansPerCommand keeps a command far below storageapi.MaxCommitBytes.
@@ -85,16 +84,4 @@ func listSpanUsers(spans storageapi.SpanSet) (ranges []wire.Range) {
 	}
 	ranges, _ = parseRanges(appendRanges(nil, ranges))
 	return ranges
-}
-
-// findMergedSpans returns the addresses for which the replica of a complete merge had all that the partition's source had.
-func findMergedSpans(merge *returned.Merge) storageapi.SpanSet {
-	var ranges []wire.Range
-	for _, source := range merge.PartitionBase.Sources {
-		hasSource := source.Position.Incarnation == merge.Replica.IncarnationOrder && source.Position.Index <= merge.Replica.LastIndex
-		if hasSource && !merge.ReplicaBase.IsActive && source.Range.Overlaps(merge.Users) {
-			ranges = append(ranges, source.Range.Intersect(merge.Users))
-		}
-	}
-	return storageapi.NewRangeSpans(ranges...).Subtract(merge.ReplicaBase.LostSpans)
 }

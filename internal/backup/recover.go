@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,7 +14,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
-	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/returned"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -25,7 +23,7 @@ import (
 type ReturnedReplica struct {
 	placement.ReturnedReplica
 	Node placement.Node `json:"node"`
-	// These are as in returned.History.
+	// These are as in returned.Merge.
 	IsNewestOfMajority     bool `json:"newest_of_majority,omitempty"`
 	IsOnlyUnorderedRestore bool `json:"only_unordered_restore,omitempty"`
 }
@@ -53,8 +51,8 @@ func ComputeComparisonDigest(cluster Cluster) string {
 }
 
 // recoverReturned merges the returned replicas into the current partitions. Of each
-// incarnation only the newest replica of a user counts. Later incarnations go first, and
-// what they write counts as a later change for the earlier ones.
+// incarnation only the newest replica of a user counts. Later incarnations go first, so
+// that nothing which they have deleted appears in between.
 func (r *jobRun) recoverReturned(ctx context.Context) error {
 	if r.job.Request.DryRun {
 		r.state.Result.ComparisonDigest = ComputeComparisonDigest(r.Cluster)
@@ -144,13 +142,7 @@ func (r *jobRun) recoverReplicas(ctx context.Context, incarnation uint64, replic
 		if !isDryRun {
 			_, task.StartIndex = findByUser(r.state.Merge.StartIndexes, task.Range.Start)
 		}
-		fill, err := r.fetchFill(ctx, task)
-		if err == nil && fill.FillBackupID != "" && r.Files != nil {
-			readContext, cancel := context.WithTimeout(ctx, returned.BackupReadTimeout)
-			defer cancel()
-			_ = r.setFillEntries(readContext, task, fill.FillBackupID) // Without the repository, the merge reports what it cannot order.
-		}
-		return err
+		return nil
 	}})
 	return cmp.Or(err, r.failure)
 }
@@ -165,25 +157,10 @@ func findByUser[Value any](values map[wire.Range]Value, user wire.StorageID) (_ 
 	return wire.Range{}, zero
 }
 
-// listInexactRanges covers the users whose first contents may differ from the state at fill.Sources.
-func listInexactRanges(fill *storageapi.Fill) []wire.Range {
-	if fill.BackupID == "" {
-		return nil // The source is a surviving replica.
-	}
-	if !fill.IsActive && len(fill.Report) == 0 {
-		return nil // Builds before release 0.4.0 kept no report of a finished fill, and every release does.
-	}
-	var report TaskResult
-	if json.Unmarshal(fill.Report, &report) != nil || report.DivergedUserCount > 0 {
-		return []wire.Range{{}}
-	}
-	return slices.Concat(report.IncompleteRanges, report.PartialRanges)
-}
-
 // recoverReplica runs a TaskRecover.
 func (w *Worker) recoverReplica(ctx context.Context, files *taskRepository, task Task) (result TaskResult, _ error) {
 	node, endpoint := task.Returned.Node, w.config.Endpoint
-	if err := endpoint.GetClusterVersion().Require(wire.ClusterVersion4, "the recovery of returned replicas"); err != nil {
+	if err := endpoint.GetClusterVersion().Require(wire.ClusterVersion5, "the recovery of returned replicas"); err != nil {
 		return result, err
 	}
 	endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})
@@ -199,7 +176,7 @@ func (w *Worker) recoverReplica(ctx context.Context, files *taskRepository, task
 	if err != nil {
 		return result, err
 	}
-	replicaFill, tombstoneHorizon, err := returned.DecodeFill(items.Header())
+	description, err := returned.DecodeDescription(items.Header())
 	if err != nil {
 		return result, err
 	}
@@ -211,31 +188,16 @@ func (w *Worker) recoverReplica(ctx context.Context, files *taskRepository, task
 			return fmt.Errorf("the restore or recovery of partition %d is unfinished: %w", task.Partition, wire.ErrConflict)
 		}
 		merge := returned.Merge{
-			History: returned.History{
-				Replica: task.Returned.ReturnedReplica, IsNewestOfMajority: task.Returned.IsNewestOfMajority,
-				IsDiverged:             task.Returned.IncarnationOrder >= target.GetIncarnationOrder(),
-				IsOnlyUnorderedRestore: task.Returned.IsOnlyUnorderedRestore && target.GetIncarnationOrder() == 0,
-				PartitionBase:          newBase(fill), ReplicaBase: newBase(replicaFill),
-			},
-			Ancestors: decodeAncestors(&fill), IsVersionedByDefault: w.config.Repositories.settings.Versioning,
-			Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
-			TombstoneHorizon: tombstoneHorizon, FindFilled: newFillSource(files, task).findVersion,
+			Replica: description, IsNewestOfMajority: task.Returned.IsNewestOfMajority, IsOnlyUnorderedRestore: task.Returned.IsOnlyUnorderedRestore,
+			Fill: fill, Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
 		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects
-		result.DamagedObjects, result.UnorderedObjects = summary.UnreadableObjects, summary.UnorderedObjects
-		if err != nil || task.DryRun && result.RestoredObjects > 0 || result.DamagedObjects+result.UnorderedObjects > 0 {
-			return err
-		}
-		coverage, err := returned.DecodeCoverage(items.Header())
-		if err == nil && len(coverage) > 0 && !merge.IsDiverged {
-			change := storageapi.Fill{Sources: []storageapi.FillSource{{Coverage: coverage.SelectUsers(task.Range)}}}
-			err = target.ChangeFill(ctx, storageapi.CommandAddCoverage, task.Range.Start, change)
-		}
+		result.DamagedObjects, result.UnorderedObjects, result.LeftSpans = summary.UnreadableObjects, summary.UnorderedObjects, summary.LeftSpans
 		if err != nil || task.DryRun {
 			return err
 		}
-		return removeLostSpans(ctx, target, findMergedSpans(&merge))
+		return removeLostSpans(ctx, target, summary.CompleteSpans)
 	})
 	if errors.Is(err, wire.ErrDenied) || errors.Is(err, wire.ErrWrongRange) {
 		err = fmt.Errorf("this node no longer leads all users of the task: %w", wire.ErrNotLeader)

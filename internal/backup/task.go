@@ -143,6 +143,8 @@ type TaskResult struct {
 	IncompleteRanges []wire.Range `json:"incomplete_ranges,omitempty"`
 	// PartialRanges covers the users of a fill of whom the backup has left out an object, or has an older copy.
 	PartialRanges []wire.Range `json:"partial_ranges,omitempty"`
+	// LeftSpans is as in returned.Summary.
+	LeftSpans storageapi.SpanSet `json:"left_spans,omitempty"`
 	// AppliedIndex is the result of a TaskRecordDeletions.
 	AppliedIndex uint64 `json:"applied_index,omitempty"`
 	// FillBackupID and HasLostSpans are the result of a TaskReadFill.

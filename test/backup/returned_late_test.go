@@ -3,6 +3,7 @@ package backup
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -44,7 +45,9 @@ func TestLateReturnedReplicaUndoesNoDeletionOfADiscardedOne(t *testing.T) {
 	d.RunCLI("partition", "returned", "discard", "--yes")
 	d.waitForReturnedNodes(0)
 	d.remountInTurn(remount, nodes[2])
-	d.expectReturnedFailure("that may have been changed or deleted later", "recover")
+	if output := d.RunCLI("partition", "returned", "recover", "--yes"); !strings.Contains(output, "Recovered 0 objects") {
+		t.Errorf("recover printed %q, expected no recovered object", output)
+	}
 	d.checkObjects()
 	if ids := d.listVersionIDs(versionedID, "diary"); slices.Contains(ids, versionID) {
 		t.Errorf("versions of diary = %v, expected none with the deleted ID %s", ids, versionID)

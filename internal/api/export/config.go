@@ -1,6 +1,7 @@
 package export
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -18,28 +19,19 @@ type MigrationProgress struct {
 	Run string
 }
 
-// Merge returns a progress that permits only the writes that both p and other permit.
-func (p MigrationProgress) Merge(other MigrationProgress) MigrationProgress {
-	if p != other {
-		return MigrationProgress{IsEnded: p.IsEnded || other.IsEnded}
-	}
-	return p
-}
-
 // ConfigValue is the parsed value of a storageapi.UserConfig.
 type ConfigValue struct {
 	// Settings is a result of storageapi.JoinConfig.
 	Settings []byte
 	Progress MigrationProgress
-	// previousRevision is that of the config that AddProgress has replaced, or zero.
-	previousRevision storageapi.Revision
 }
 
 // ParseConfigValue copies value. A malformed one becomes Settings, and fails to decrypt.
 func ParseConfigValue(value []byte) ConfigValue {
 	if history, remainder, err := storageapi.SplitConfig(value); err == nil && len(remainder) > 0 && remainder[0] == migrationProgressTag {
 		decoder := wire.NewDecoder(remainder[1:])
-		parsed := ConfigValue{previousRevision: decoder.Uvarint(), Progress: MigrationProgress{IsEnded: decoder.Bool(), Run: string(decoder.Bytes())}}
+		decoder.Uvarint() // Release 0.5.0 stored a revision here.
+		parsed := ConfigValue{Progress: MigrationProgress{IsEnded: decoder.Bool(), Run: string(decoder.Bytes())}}
 		if decoder.Err() == nil {
 			parsed.Settings = storageapi.JoinConfig(history, slices.Clone(remainder[1+decoder.Offset():]))
 			return parsed
@@ -54,34 +46,18 @@ func (v ConfigValue) Encode() []byte {
 	if err != nil || v.Progress == (MigrationProgress{}) {
 		return v.Settings
 	}
-	prefix := wire.AppendUvarint([]byte{migrationProgressTag}, v.previousRevision)
-	prefix = wire.AppendBytes(wire.AppendBool(prefix, v.Progress.IsEnded), []byte(v.Progress.Run))
+	prefix := wire.AppendBytes(wire.AppendBool([]byte{migrationProgressTag, 0}, v.Progress.IsEnded), []byte(v.Progress.Run))
 	return storageapi.JoinConfig(history, append(prefix, ciphertext...))
 }
 
-// GetMarkerKey returns the key of the tombstone which records that a user's config derives from v.Settings.
-func (v ConfigValue) GetMarkerKey() []byte { return NewMarkerKey(v.Settings) }
+// GetMarkerKey returns the key of the tombstone by which release 0.5.0 knows that a user's config derives from v.Settings.
+func (v ConfigValue) GetMarkerKey() []byte {
+	digest := sha256.Sum256(v.Settings)
+	return digest[:storageapi.ObjectIDBytes]
+}
 
 // AddProgress makes commit change only the progress of v, the config at commit.ConfigRevision.
 func (v ConfigValue) AddProgress(commit *storageapi.Commit, progress MigrationProgress) {
-	v.Progress, v.previousRevision = progress, commit.ConfigRevision
+	v.Progress = progress
 	commit.NewConfig = v.Encode()
-	commit.Mutations = append(slices.Clip(commit.Mutations), storageapi.Mutation{Operation: storageapi.OperationDelete, Key: v.getProgressMarkerKey()})
-}
-
-func (v ConfigValue) getProgressMarkerKey() []byte {
-	return NewMarkerKey([]byte("progress"), v.Encode())
-}
-
-// FindSettingsRevision returns a revision at which user's config had v.Settings already, given that it is v at revision.
-// A restore may have copied v from another log, so previousRevision counts only with the tombstone of the same commit.
-func (v ConfigValue) FindSettingsRevision(target Target, user wire.StorageID, revision storageapi.Revision) (storageapi.Revision, error) {
-	if v.previousRevision == 0 {
-		return revision, nil
-	}
-	marker, err := target.ReadObjectState(user, v.getProgressMarkerKey())
-	if err == nil && len(marker.Records) > 0 && marker.Records[0].Revision == revision {
-		return v.previousRevision, nil
-	}
-	return revision, err
 }

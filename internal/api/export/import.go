@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -73,8 +72,6 @@ type ImportSummary struct {
 	Fences        uint64 `json:"fences"`
 	// UnorderedObjects were skipped because they may have been changed, or may have expired.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
-	// SequenceLimit exceeds the sequence of each version that a fill has read. It is zero for another import.
-	SequenceLimit uint64 `json:"sequence_limit,omitempty"`
 }
 
 // Add adds other to s.
@@ -84,7 +81,6 @@ func (s *ImportSummary) Add(other ImportSummary) {
 	s.ErasedObjects += other.ErasedObjects
 	s.Fences += other.Fences
 	s.UnorderedObjects += other.UnorderedObjects
-	s.SequenceLimit = max(s.SequenceLimit, other.SequenceLimit)
 }
 
 // Import restores source, a full stream or the result of Merge, through Raft.
@@ -98,12 +94,7 @@ func Import(ctx context.Context, client *storageclient.Client, source Source, op
 	commits, ctx := errgroup.WithContext(ctx)
 	commits.SetLimit(maxConcurrentCommits)
 	im := &importer{client: client, source: source, options: options, commits: commits}
-	err := VisitItems(source, func(item *Item) error {
-		if options.FillRevision != 0 && item.Kind == KindRecord && !item.Record.Deleted && !storageapi.IsUploadKey(item.Record.Key) {
-			im.addSummary(ImportSummary{SequenceLimit: getSequenceLimit(item.Record)})
-		}
-		return im.importItem(ctx, item)
-	})
+	err := VisitItems(source, func(item *Item) error { return im.importItem(ctx, item) })
 	if err == nil {
 		err = errors.Join(im.commitFences(ctx), im.finishObject(ctx))
 	}
@@ -113,14 +104,6 @@ func Import(ctx context.Context, client *storageclient.Client, source Source, op
 		err = commitErr
 	}
 	return im.summary, err
-}
-
-// getSequenceLimit returns math.MaxUint64 if the sequence of record is encrypted.
-func getSequenceLimit(record storageapi.Record) uint64 {
-	if version := ParseVersion(record); version.HasLabel {
-		return version.Label.GetSequence() + 1
-	}
-	return math.MaxUint64
 }
 
 type importer struct {

@@ -20,8 +20,6 @@ type View interface {
 	GetIndex() uint64
 	// GetTerm returns the Raft term of the entry at that index, or a later one.
 	GetTerm() uint64
-	// DescribeAncestry returns the ancestry of users, or none if it is not needed or cannot be complete.
-	DescribeAncestry(users wire.Range) ([]Ancestry, error)
 	// GetCoverage returns which commands the view reflects for users. Below wire.ClusterVersion5 it is empty, and the items have no stamps.
 	GetCoverage(users wire.Range) storageapi.Coverage
 	// GetLostSpans returns the partition's storageapi.Fill.LostSpans.

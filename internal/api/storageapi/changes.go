@@ -47,21 +47,12 @@ const (
 	RestoredRevision
 	// StagedRevision marks a result of OperationStage.
 	StagedRevision
+	// MergedRevision marks a change that repeats one of a returned replica. It needs wire.ClusterVersion5.
+	MergedRevision
 
+	// recoveredRevisionFlag marks such a change by releases up to 0.5.0.
 	recoveredRevisionFlag = 1 << 62
 )
-
-// NewRecoveredRevision returns the Expiry.PayloadRevision of a change that repeats the one at
-// revision of a returned replica.
-func NewRecoveredRevision(revision Revision) int64 { return int64(revision) | recoveredRevisionFlag }
-
-// GetRecoveredRevision returns the argument of NewRecoveredRevision, or zero.
-func (e *Expiry) GetRecoveredRevision() Revision {
-	if e.PayloadRevision&recoveredRevisionFlag == 0 {
-		return 0
-	}
-	return Revision(e.PayloadRevision &^ recoveredRevisionFlag)
-}
 
 // IsStaged reports whether the record is a result of OperationStage, and not one that a hold keeps.
 func (e *Expiry) IsStaged() bool { return e.PayloadRevision == StagedRevision }
@@ -69,7 +60,7 @@ func (e *Expiry) IsStaged() bool { return e.PayloadRevision == StagedRevision }
 // GetChangeRevision returns the revision at which a client last wrote or deleted the record. If
 // none has, its entry index is zero.
 func (r *Record) GetChangeRevision() Revision {
-	if r.Expiry.GetRecoveredRevision() != 0 {
+	if r.Expiry.PayloadRevision&recoveredRevisionFlag != 0 {
 		return RestoredRevision
 	}
 	return cmp.Or(Revision(r.Expiry.PayloadRevision), r.Revision)

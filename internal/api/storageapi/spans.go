@@ -102,6 +102,23 @@ func JoinSpans(spans ...Span) (joined SpanSet) {
 	return joined
 }
 
+// JoinBounded returns at most maxCount spans that include those of s and other. Beyond that it joins neighbors, first those of one user.
+func (s SpanSet) JoinBounded(other SpanSet, maxCount int) SpanSet {
+	joined := JoinSpans(slices.Concat(s, other)...)
+	for keepsUsers := true; len(joined) > maxCount; keepsUsers = false {
+		coarser := joined[:1]
+		for index, span := range joined[1:] {
+			if last := &coarser[len(coarser)-1]; keepsUsers && last.Last.User == span.First.User || !keepsUsers && index%2 == 0 {
+				last.Last = span.Last
+			} else {
+				coarser = append(coarser, span)
+			}
+		}
+		joined = coarser
+	}
+	return joined
+}
+
 // NewRangeSpans returns the union of NewRangeSpan for each of ranges.
 func NewRangeSpans(ranges ...wire.Range) SpanSet {
 	spans := make([]Span, len(ranges))

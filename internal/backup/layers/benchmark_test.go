@@ -48,8 +48,6 @@ func (generatedView) VisitBlobRecords(wire.Range, func(*export.Item) error) erro
 func (generatedView) GetRange() wire.Range               { return wire.Range{} }
 func (v generatedView) GetLostSpans() storageapi.SpanSet { return nil }
 
-func (v generatedView) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
-
 func (v generatedView) GetCoverage(wire.Range) storageapi.Coverage { return nil }
 
 func (v generatedView) GetTerm() uint64             { return 1 }

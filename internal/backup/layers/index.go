@@ -18,7 +18,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -61,8 +60,6 @@ type Index struct {
 	LogIndex uint64 `json:"log_index"`
 	// Positions say as of which entry each user was copied. Releases up to 0.4.0 wrote none.
 	Positions []CopyPosition `json:"positions,omitempty"`
-	// Ancestries exist only while replicas of an earlier incarnation may return.
-	Ancestries []export.Ancestry `json:"ancestries,omitempty"`
 	// CompactedAt is when the oldest segment was written, or earlier.
 	CompactedAt time.Time `json:"compacted_at"`
 	// HasLocations means that every record with blobs says which volumes held them.
@@ -170,7 +167,7 @@ func (x *Index) appendContents(next Index) {
 		x.Layers[depth].Records = append(x.Layers[depth].Records, layer.Records...)
 		x.Layers[depth].Catalog = append(x.Layers[depth].Catalog, layer.Catalog...)
 	}
-	x.Positions, x.Ancestries = append(x.Positions, next.Positions...), append(x.Ancestries, next.Ancestries...)
+	x.Positions = append(x.Positions, next.Positions...)
 	x.LargeUsers = append(x.LargeUsers, next.LargeUsers...)
 	x.IncompleteUsers = append(x.IncompleteUsers, next.IncompleteUsers...)
 	x.LostSpans = append(x.LostSpans, next.LostSpans...)

@@ -202,8 +202,6 @@ type modelView struct {
 func (v modelView) GetRange() wire.Range             { return v.users }
 func (v modelView) GetLostSpans() storageapi.SpanSet { return nil }
 
-func (v modelView) DescribeAncestry(wire.Range) ([]export.Ancestry, error) { return nil, nil }
-
 func (v modelView) GetCoverage(wire.Range) storageapi.Coverage { return nil }
 
 func (v modelView) GetTerm() uint64  { return 1 }

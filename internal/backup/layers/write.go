@@ -74,9 +74,6 @@ func Write(ctx context.Context, files repository.Repository, view export.View, r
 		result.Entry = parents[0]
 		return result, nil
 	}
-	if index.Ancestries, err = view.DescribeAncestry(covered); err != nil {
-		return Result{}, err
-	}
 	// Reading the catalog back gives the sizes, and finds damage in the layers below it.
 	checker := NewReader(files)
 	sizes, err := checker.sumBlobs(ctx, index)

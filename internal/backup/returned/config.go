@@ -5,115 +5,82 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
-	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/returned/stampmerge"
 )
 
-// mergeConfig merges the config of item. If that brings back a migration, it ends it for a user whom a client has written since the fill.
-func (m *Merge) mergeConfig(ctx context.Context, item *export.Item) error {
-	outcome, returned := m.mergeConfigValue(ctx, item), export.ParseConfigValue(item.Record.Value)
-	if returned.Progress.Run == "" || outcome != nil && !errors.Is(outcome, errIdentical) && !errors.Is(outcome, errRecovered) {
-		return outcome
-	}
-	// The check follows the commit of the settings, because gateways end the migration for every write after that.
-	stored, err := m.fetchConfig(ctx, item.User)
-	if err != nil && !errors.Is(err, wire.ErrLostInBackup) {
+// mergeConfig merges the settings, and the progress of a migration, which changes without them.
+func (m *Merge) mergeConfig(ctx context.Context, item *object) error {
+	user := item.address.User
+	stored, err := m.fetchConfig(ctx, user)
+	if err != nil {
 		return err
 	}
-	current := export.ParseConfigValue(stored.Value)
-	if current.Progress.IsEnded {
-		return outcome
-	}
-	if isWritten, err := m.isWrittenBefore(item.User, stored.Revision, returned.GetMarkerKey()); err != nil || !isWritten {
-		return cmp.Or(err, outcome)
-	} else if m.IsDryRun {
-		return nil
-	}
-	commit := &storageapi.Commit{User: item.User, ConfigRevision: stored.Revision}
-	current.AddProgress(commit, export.MigrationProgress{IsEnded: true})
-	return m.commit(ctx, commit)
-}
-
-// isWrittenBefore reports whether a client may have changed a record of user between the fill and revision.
-// It ignores the tombstone at markerKey, which an earlier merge of the same settings has left.
-func (m *Merge) isWrittenBefore(user wire.StorageID, revision storageapi.Revision, markerKey []byte) (bool, error) {
-	filledIndex, err := m.Target.GetFilledIndex(user)
-	if err != nil || storageapi.GetEntryIndex(revision) <= filledIndex {
-		return false, err
-	}
-	isEarlierChange := func(record storageapi.Record) bool {
-		return record.IsChangedAfter(filledIndex) && record.GetChangeRevision() < revision && !bytes.Equal(record.Key, markerKey)
-	}
-	// Reading by the first byte of the key bounds the memory for a user with many records.
-	for prefix := range math.MaxUint8 + 1 {
-		state, err := m.Target.ReadObjectState(user, []byte{byte(prefix)})
-		if err != nil || !state.KnowsChangesAfter(filledIndex) || slices.ContainsFunc(state.Records, isEarlierChange) {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
-// mergeConfigValue merges the settings, and then the migration's progress unless it was written with them.
-func (m *Merge) mergeConfigValue(ctx context.Context, item *export.Item) error {
-	stored, err := m.Storage.GetConfig(ctx, item.User)
-	if err != nil && !errors.Is(err, wire.ErrLostInBackup) {
-		return err
-	}
-	current, returned := export.ParseConfigValue(stored.Value), export.ParseConfigValue(item.Record.Value)
-	progress := returned.Progress
-	if len(stored.Value) > 0 {
-		progress = progress.Merge(current.Progress)
-	}
-	commit := &storageapi.Commit{User: item.User, ConfigRevision: stored.Revision}
-	outcome := m.compareSettings(item, returned, current, stored.Revision)
-	keepsSettings := errors.Is(outcome, errIdentical) || errors.Is(outcome, errRecovered) || errors.Is(outcome, errChanged) || errors.Is(outcome, export.ErrUnordered)
+	current, returned := export.ParseConfigValue(stored.Value), export.ParseConfigValue(item.records[0].Value)
+	merged, commit := current, &storageapi.Commit{User: user, ConfigRevision: stored.Revision}
+	outcome := m.compareSettings(item, stored, bytes.Equal(current.Settings, returned.Settings))
 	switch {
 	case outcome == nil:
-		commit.NewConfig = export.ConfigValue{Settings: returned.Settings, Progress: progress}.Encode()
-		commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: returned.GetMarkerKey()}}
-	case !keepsSettings || len(stored.Value) == 0 || progress == current.Progress:
+		merged = returned
+		commit.IsInternal, commit.Mutations = true, []storageapi.Mutation{storageapi.NewConfigStamp(item.records[0].Attributes.Stamps)}
+	case !errors.Is(outcome, errNothingNew) && !errors.Is(outcome, errRecovered) && !errors.Is(outcome, export.ErrUnordered):
 		return outcome
-	default:
-		current.AddProgress(commit, progress)
+	case len(stored.Value) == 0:
+		return outcome
 	}
-	if !m.IsDryRun {
-		if err := m.commit(ctx, commit); err != nil {
-			return err
-		}
+	if !merged.Progress.IsEnded && (current.Progress.IsEnded || returned.Progress.IsEnded) {
+		merged.Progress = export.MigrationProgress{IsEnded: true}
 	}
-	return requireProof(!errors.Is(outcome, export.ErrUnordered), nil)
+	if outcome != nil && merged.Progress == current.Progress {
+		return outcome
+	} else if errors.Is(outcome, errNothingNew) || errors.Is(outcome, errRecovered) {
+		outcome = nil
+	}
+	if m.IsDryRun {
+		return outcome
+	}
+	commit.NewConfig = merged.Encode()
+	return cmp.Or(m.commit(ctx, commit), outcome)
 }
 
-// compareSettings returns nil if the settings of returned replace those of current, the config at storedRevision. It cannot
-// decrypt them. If both copies have changed, the changes may concern different settings, so neither supersedes the other.
-func (m *Merge) compareSettings(item *export.Item, returned, current export.ConfigValue, storedRevision storageapi.Revision) error {
-	if isIdentical := bytes.Equal(current.Settings, returned.Settings); isIdentical && m.StartIndex != 0 && storageapi.GetEntryIndex(storedRevision) > m.StartIndex {
+// fetchConfig returns no config if a damaged backup has lost it.
+func (m *Merge) fetchConfig(ctx context.Context, user wire.StorageID) (storageapi.UserConfig, error) {
+	config, err := m.Storage.GetConfig(ctx, user)
+	if errors.Is(err, wire.ErrLostInBackup) {
+		return storageapi.UserConfig{}, nil
+	}
+	return config, err
+}
+
+// compareSettings returns nil if the returned settings replace those of stored.
+func (m *Merge) compareSettings(item *object, stored storageapi.UserConfig, areIdentical bool) error {
+	order, isAbsent := m.getOrder(item.address.User), len(stored.Value) == 0
+	switch {
+	case areIdentical && m.StartIndex != 0 && storageapi.GetEntryIndex(stored.Revision) > m.StartIndex:
 		return errRecovered
-	} else if isIdentical {
-		return errIdentical
+	case areIdentical, order == orderSuperseded:
+		return errNothingNew
+	case order == orderOnlyAbsent && isAbsent:
+		return nil
+	case order >= orderOnlyAbsent:
+		return export.ErrUnordered
 	}
-	marker, markerErr := m.Target.ReadObjectState(item.User, returned.GetMarkerKey())
-	filledIndex, err := m.getBaseIndex(item.User)
-	filledIndex, order := m.adjustForSharedLog(filledIndex, marker.TombstoneHorizon, m)
-	if err == nil && storageapi.GetEntryIndex(storedRevision) > filledIndex {
-		storedRevision, err = current.FindSettingsRevision(m.Target, item.User, storedRevision)
+	storedCopy := stampmerge.Copy{Coverage: m.storedCoverage.SelectAddress(item.address)}
+	if !isAbsent {
+		stamps, err := m.Target.GetConfigStamps(item.address.User, stored.Revision)
+		if err != nil {
+			return err
+		}
+		storedCopy.Records = []storageapi.Record{{Attributes: storageapi.WriteAttributes{Stamps: stamps}}}
 	}
-	if err := errors.Join(markerErr, err); err != nil {
-		return err
-	} else if len(marker.Records) > 0 && marker.Records[0].Expiry.GetRecoveredRevision() == 0 {
-		return errChanged // A marker from recordDeletions describes the returned config, and not the partition's.
+	isNewer, err := stampmerge.IsConfigNewer(&storedCopy, &stampmerge.Copy{Records: item.records, Coverage: m.returnedCoverage.SelectAddress(item.address)})
+	if isNewer && order == orderByLowerBound && !isAbsent {
+		return export.ErrUnordered
+	} else if !isNewer {
+		return cmp.Or(err, errNothingNew)
 	}
-	d := difference{
-		user: item.User, returned: getReturnedRevision(&item.Record), stored: storedRevision,
-		isChanged: storageapi.GetEntryIndex(storedRevision) > filledIndex, existsInPartition: len(current.Settings) > 0,
-	}
-	if err := order.checkNewer(&d); err != nil {
-		return err
-	}
-	return requireProof(!d.isChanged, nil)
+	return nil
 }

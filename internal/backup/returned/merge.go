@@ -5,9 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"iter"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,12 +17,15 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-const maxConcurrentObjectCount = 32
+const (
+	maxConcurrentObjectCount = 32
+	// maxLeftSpanCount bounds the exceptions of a merged coverage, which are part of the partition's state.
+	maxLeftSpanCount = 1024
+)
 
 // The reasons, besides export.ErrUnordered, for which an object of a returned replica is not copied.
 var (
-	errIdentical  = errors.New("the partition has the same object")
-	errSuperseded = errors.New("the partition's first contents had the same object or a newer one")
+	errNothingNew = errors.New("the partition reflects every change of the returned object")
 	errRecovered  = errors.New("an interrupted attempt has recovered the object")
 	errChanged    = errors.New("the object has been written or deleted since")
 	errUnreadable = errors.New("a record or chunk of the object is lost or unavailable")
@@ -38,38 +40,46 @@ type Summary struct {
 	// UnorderedObjects were kept, because they may have been.
 	UnorderedObjects  uint64
 	UnreadableObjects uint64
+	// LeftSpans includes the last two kinds of objects.
+	LeftSpans storageapi.SpanSet
+	// CompleteSpans is where the replica had all that a damaged backup has lost.
+	CompleteSpans storageapi.SpanSet
 }
 
-// Merge makes the objects of Users in a partition equal to those of a returned replica, where
-// that has a change which the partition's contents lacked and the partition has none since.
-// It needs wire.ClusterVersion4.
+// Merge gives the objects of Users in a partition the changes of a returned replica, by the rule of package
+// stampmerge. It then adds the replica's coverage to the partition's. It needs wire.ClusterVersion5.
 type Merge struct {
-	History
-	// Ancestors holds the first contents of the partitions that the backup of PartitionBase has copied.
-	Ancestors map[wire.Range]Ancestor
-	Users     wire.Range
-	Target    export.Target
-	Storage   *storageclient.Client
-	// FindFilled reads the backup of PartitionBase.
-	FindFilled export.FindFilledFunc
+	Replica Description
+	// IsNewestOfMajority means that a majority of the group has returned, so Replica has every committed entry.
+	IsNewestOfMajority bool
+	// IsOnlyUnorderedRestore means that the partition was restored once, and below wire.ClusterVersion3.
+	IsOnlyUnorderedRestore bool
+	// Fill is that of Target.
+	Fill    storageapi.Fill
+	Users   wire.Range
+	Target  export.Target
+	Storage *storageclient.Client
 	// StartIndex, unless zero, is the partition's applied index before the first attempt at the merge.
 	StartIndex uint64
-	// TombstoneHorizon is the index up to which the replica may have purged its deletions, or unknownHorizon.
-	TombstoneHorizon uint64
-	// IsDryRun counts without changing any object. It records deletions too, because the replica is discarded next.
+	// IsDryRun counts without changing any object. It stores tombstones and coverage too, because the replica is discarded next.
 	IsDryRun bool
-	// IsVersionedByDefault is wire.ClusterSettings.Versioning.
-	IsVersionedByDefault bool
 
-	// startTime is the cluster's time at the start of Run.
-	startTime time.Time
-	// usersWithConfig is the set of users who have a config in the replica. Configs precede all records.
-	usersWithConfig sync.Map
-	// isBackupUnreadable means that FindFilled has failed.
-	isBackupUnreadable atomic.Bool
+	// Run sets these at its start.
+	startTime                        time.Time
+	storedCoverage, returnedCoverage storageapi.Coverage
+	orders                           []rangeOrder
 
 	mutex   sync.Mutex
 	summary Summary
+	// unmergedSpans includes the objects whose returned changes the partition still lacks.
+	unmergedSpans storageapi.SpanSet
+}
+
+// object holds the records and tombstones of one object in one copy, or else a config or a retained record.
+type object struct {
+	kind    export.Kind
+	address storageapi.ObjectAddress
+	records []storageapi.Record
 }
 
 // Run merges the items of the replica. It is safe to run again.
@@ -82,104 +92,106 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	m.storedCoverage, m.returnedCoverage = m.Target.GetCoverage().SelectUsers(m.Users), m.Replica.getCoverage().SelectUsers(m.Users)
+	m.orders = m.findOrders()
+	if err := m.mergeObjects(ctx, items); err != nil {
+		return m.summary, err
+	}
+	return m.summary, m.commitCoverage(ctx)
+}
+
+// mergeObjects reads both copies in order, because an object that only the partition has may have been deleted without a tombstone.
+func (m *Merge) mergeObjects(ctx context.Context, items export.Source) error {
 	merges, ctx := errgroup.WithContext(ctx)
 	merges.SetLimit(maxConcurrentObjectCount)
-	var object []*export.Item
-	var contents replicaContents
-	var runningMerges sync.WaitGroup
-	mergeAsync := func(complete []*export.Item) {
-		runningMerges.Add(1)
-		merges.Go(func() error {
-			defer runningMerges.Done()
-			return m.countOutcome(m.mergeItems(ctx, complete))
+	startMerge := func(returned *object, storedEntries []storageapi.Record) {
+		if returned.kind != export.KindRecord || m.mayDiffer(returned, storedEntries) {
+			merges.Go(func() error { return m.countOutcome(returned.address, m.mergeItems(ctx, returned)) })
+		}
+	}
+	nextStored, stop := iter.Pull2(m.listObjects(m.visitStoredEntries))
+	defer stop()
+	stored, err, _ := nextStored()
+	// skipStored returns the partition's entries at the address of returned, which is nil after the last object.
+	skipStored := func(returned *object) (entries []storageapi.Record) {
+		for ; stored != nil && err == nil && (returned == nil || stored.address.Compare(returned.address) <= 0); err = cmp.Or(err, ctx.Err()) {
+			if returned != nil && stored.address == returned.address {
+				entries = stored.records
+			} else {
+				startMerge(&object{kind: export.KindRecord, address: stored.address}, stored.records)
+			}
+			stored, err, _ = nextStored()
+		}
+		return entries
+	}
+	visitReturned := func(visit func(*export.Item) error) error {
+		return export.VisitItems(items, func(item *export.Item) error {
+			m.Replica.addStamps(item)
+			return visit(item)
 		})
 	}
-	startMerge := func() {
-		if len(object) > 0 {
-			if mergeAsync(object); m.mayLackDeletions(object[0].User) {
-				contents.addObject(object)
-			}
+	for returned, readErr := range m.listObjects(visitReturned) {
+		var storedEntries []storageapi.Record
+		if err = cmp.Or(err, readErr, ctx.Err()); err == nil && returned.kind == export.KindRecord {
+			storedEntries = skipStored(returned)
 		}
-		object = nil
+		if err != nil {
+			break
+		}
+		startMerge(returned, storedEntries)
 	}
-	err = export.VisitItems(items, func(item *export.Item) error {
-		if len(object) > 0 && !isSameObject(item, object[0]) {
-			startMerge()
-		}
-		if m.Users.Contains(item.User) {
-			if object = append(object, item); item.Kind == export.KindConfig {
-				m.usersWithConfig.Store(item.User, nil)
-			}
-		}
-		return ctx.Err()
+	skipStored(nil)
+	return cmp.Or(merges.Wait(), err)
+}
+
+func (m *Merge) visitStoredEntries(visit func(*export.Item) error) error {
+	return m.Target.VisitEntries(func(user wire.StorageID, record storageapi.Record) error {
+		record.Key = bytes.Clone(record.Key)
+		return visit(&export.Item{Kind: export.KindRecord, User: user, Record: record})
 	})
-	if err == nil {
-		startMerge()
-		runningMerges.Wait()
-		err = m.visitPurgedDeletions(ctx, &contents, m.readObject, mergeAsync)
-	}
-	err = cmp.Or(merges.Wait(), err)
-	return m.summary, err
 }
 
-// getObjectID returns nothing for a config.
-func getObjectID(item *export.Item) []byte {
-	return item.Record.Key[:min(len(item.Record.Key), storageapi.ObjectIDBytes)]
-}
-
-func isSameObject(left, right *export.Item) bool {
-	return left.User == right.User && bytes.Equal(getObjectID(left), getObjectID(right))
-}
-
-// mergeItems merges a config, a retained record, or the records and deletions of one object.
-func (m *Merge) mergeItems(ctx context.Context, items []*export.Item) error {
-	if !slices.ContainsFunc(items, func(item *export.Item) bool { return !m.isInBackup(item.User, getReturnedRevision(&item.Record)) }) {
-		return errSuperseded
-	}
-	outcome := m.mergeWithRetries(ctx, items, m)
-	if errors.Is(outcome, errChanged) && items[0].Kind == export.KindRecord && m.Target.IsHeld(items[0].User) {
-		outcome = m.retainRecords(ctx, items)
-	}
-	if outcome == nil && !m.IsDryRun || slices.Contains([]error{errIdentical, errSuperseded, errRecovered, errChanged}, outcome) {
-		return cmp.Or(m.recordDeletions(ctx, items), outcome)
-	}
-	return outcome
-}
-
-// retainRecords stores the records of a held user's object that was changed later as retained records, because
-// that change would have retained them. It returns errChanged if it stores none.
-func (m *Merge) retainRecords(ctx context.Context, items []*export.Item) error {
-	outcome := errChanged
-	current, err := m.readObject(ctx, items[0])
-	if err != nil {
-		return err
-	}
-	isStored := map[string]bool{} // A merged version may have another key and label.
-	for _, record := range current {
-		isStored[string(export.ParseVersion(record).EncryptedSummary)] = !record.Expiry.HasNoValue
-	}
-	for _, item := range items {
-		if item.Record.Deleted || item.Record.Expiry.HasNoValue || isStored[string(export.ParseVersion(item.Record).EncryptedSummary)] {
-			continue
-		}
-		retained := *item
-		retained.Kind, retained.Record.Key = export.KindRetained, m.Target.GetRetainedKey(&item.Record)
-		if err := m.mergeWithRetries(ctx, []*export.Item{&retained}, alwaysNewer{}); err == nil || errors.Is(err, errRecovered) {
-			outcome = nil
-		} else if !errors.Is(err, errIdentical) && !errors.Is(err, errSuperseded) {
-			return err
+// listObjects yields the objects of Users among the items that visitItems visits, and ends with an error or nothing.
+func (m *Merge) listObjects(visitItems func(func(*export.Item) error) error) iter.Seq2[*object, error] {
+	errStop := errors.New("the iteration has stopped")
+	return func(yield func(*object, error) bool) {
+		var pending *object
+		err := visitItems(func(item *export.Item) error {
+			// No object has the ID of storageapi.LostSpansKey, and its tombstone is a command.
+			address := storageapi.NewPrefixSpan(item.User, item.Record.Key).First
+			if !m.Users.Contains(item.User) || item.Kind == export.KindRecord && address.Object == storageapi.LostSpansKey {
+				return nil
+			}
+			if pending != nil && (pending.address != address || pending.kind != export.KindRecord || item.Kind != export.KindRecord) {
+				if !yield(pending, nil) {
+					return errStop
+				}
+				pending = nil
+			}
+			if pending == nil {
+				pending = &object{kind: item.Kind, address: address}
+			}
+			pending.records = append(pending.records, item.Record)
+			return nil
+		})
+		if err == nil && pending != nil {
+			yield(pending, nil)
+		} else if err != nil && !errors.Is(err, errStop) {
+			yield(nil, err)
 		}
 	}
-	return outcome
 }
 
-// mergeWithRetries compares again after a failed condition, whose cause may be a new expiry time.
-func (m *Merge) mergeWithRetries(ctx context.Context, items []*export.Item, order orderChecker) (err error) {
+// mergeItems compares again after a failed condition, because a client has then changed the partition's copy.
+func (m *Merge) mergeItems(ctx context.Context, returned *object) (err error) {
 	for range export.MaxAttemptCount {
-		if items[0].Kind == export.KindConfig {
-			err = m.mergeConfig(ctx, items[0])
-		} else {
-			err = m.mergeObject(ctx, items, order)
+		switch returned.kind {
+		case export.KindConfig:
+			err = m.mergeConfig(ctx, returned)
+		case export.KindRetained:
+			err = m.mergeRetained(ctx, returned)
+		default:
+			err = m.mergeObject(ctx, returned)
 		}
 		if _, isConfigChanged := errors.AsType[*storageapi.ConfigChangedError](err); !isConfigChanged && !errors.Is(err, storageapi.ErrConditionFailed) {
 			return err
@@ -188,21 +200,29 @@ func (m *Merge) mergeWithRetries(ctx context.Context, items []*export.Item, orde
 	return export.ErrUnordered
 }
 
-func (m *Merge) countOutcome(err error) error {
+func (m *Merge) countOutcome(address storageapi.ObjectAddress, err error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	isLeft := false
 	switch {
 	case err == nil, errors.Is(err, errRecovered):
 		m.summary.RecoveredObjects++
-	case errors.Is(err, errIdentical), errors.Is(err, errSuperseded), errors.Is(err, wire.ErrErased):
+	case errors.Is(err, errNothingNew), errors.Is(err, wire.ErrErased):
 	case errors.Is(err, errChanged):
 		m.summary.ChangedObjects++
 	case errors.Is(err, export.ErrUnordered):
-		m.summary.UnorderedObjects++
+		m.summary.UnorderedObjects, isLeft = m.summary.UnorderedObjects+1, true
 	case errors.Is(err, errUnreadable), errors.Is(err, storageclient.ErrNotAdopted), errors.Is(err, wire.ErrInvalid):
-		m.summary.UnreadableObjects++
+		m.summary.UnreadableObjects, isLeft = m.summary.UnreadableObjects+1, true
 	default:
 		return err
+	}
+	span := storageapi.SpanSet{{First: address, Last: address}}
+	if isLeft {
+		m.summary.LeftSpans = m.summary.LeftSpans.JoinBounded(span, maxLeftSpanCount)
+	}
+	if isLeft || err == nil && m.IsDryRun {
+		m.unmergedSpans = m.unmergedSpans.JoinBounded(span, maxLeftSpanCount)
 	}
 	return nil
 }
@@ -212,28 +232,4 @@ func (m *Merge) commit(ctx context.Context, commit *storageapi.Commit) error {
 		_, err := m.Storage.Commit(ctx, commit)
 		return err
 	})
-}
-
-// readObject returns the partition's records of the object of item, by key.
-func (m *Merge) readObject(ctx context.Context, item *export.Item) (map[string]storageapi.Record, error) {
-	records := map[string]storageapi.Record{}
-	scan := storageapi.Scan{User: item.User, Prefix: getObjectID(item), IncludeValues: true, IsRetained: item.Kind == export.KindRetained, ToleratesDamage: true}
-	for {
-		var page storageapi.ScanResult
-		err := storageclient.RetryOverload(ctx, func() (err error) {
-			page, err = m.Storage.Scan(ctx, scan)
-			return err
-		})
-		for _, record := range page.Records {
-			records[string(record.Key)], scan.After = record, record.Key
-		}
-		if !page.More {
-			return records, err
-		}
-	}
-}
-
-func containsRecord(records map[string]storageapi.Record, record *storageapi.Record) bool {
-	existing, exists := records[string(record.Key)]
-	return exists && bytes.Equal(existing.Meta, record.Meta) && bytes.Equal(existing.Value, record.Value)
 }

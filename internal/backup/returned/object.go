@@ -1,238 +1,233 @@
 package returned
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
-	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/returned/stampmerge"
 )
 
-// outcomePrecedence orders the outcomes of units. That of their object is the last one that occurs.
-var outcomePrecedence = []error{errSuperseded, errIdentical, errRecovered, errChanged, export.ErrUnordered}
+// maxTombstonesPerCommit keeps a commit below storageapi.MaxCommitBytes.
+const maxTombstonesPerCommit = 1024
 
-// objectPlan is the commit that gives some units of an object the contents of the returned replica.
-type objectPlan struct {
-	id     []byte
-	commit storageapi.Commit
-	// units are those that the commit changes, by upload ID. They were compared as of the entry at index.
-	units map[string]*unit
-	index uint64
-	// reusable holds the blobs of the records that the commit replaces.
-	reusable map[storageapi.BlobID]storageapi.BlobRef
-}
-
-// mergeObject changes all units in one commit, because the completion of an upload moves blobs between them.
-func (m *Merge) mergeObject(ctx context.Context, items []*export.Item, order orderChecker) error {
-	first := items[0]
-	if first.Kind == export.KindRetained && !m.Target.IsHeld(first.User) {
-		return errSuperseded // The partition would delete the record again.
+// mayDiffer is false if the stamps alone show that a merge would leave the object as it is. That spares most objects a read.
+func (m *Merge) mayDiffer(returned *object, storedEntries []storageapi.Record) bool {
+	user := returned.address.User
+	if order := m.getOrder(user); len(returned.records) == 0 && !m.Replica.mayLackTombstones(&m.Fill, user) {
+		return false
+	} else if order != orderByStamps {
+		return true
 	}
-	filledIndex, indexErr := m.getBaseIndex(first.User)
-	state, stateErr := m.readObjectState(items, filledIndex)
-	current, err := m.readObject(ctx, first)
-	if err := cmp.Or(stateErr, indexErr, err); err != nil {
-		return err
-	}
-	c := comparison{current: current, state: &state, filledIndex: filledIndex, order: order, now: m.startTime}
-	if first.Kind == export.KindRecord {
-		c.filledIndex, c.order = m.adjustForSharedLog(filledIndex, state.TombstoneHorizon, order)
-	}
-	var lookupErr error
-	c.isFilledCopy = func(stored *export.Version) bool {
-		isFilled, err := m.isFilledCopy(ctx, first.User, stored, filledIndex)
-		lookupErr = cmp.Or(lookupErr, err)
-		return isFilled
-	}
-	if c.mayBeVersioned, err = m.mayBeVersioned(ctx, first, current); err != nil {
-		return err
-	}
-	plan := objectPlan{id: getObjectID(first), units: map[string]*unit{}, index: state.Index}
-	outcome := errSuperseded
-	for id, u := range groupUnits(items, &state) {
-		reason := u.planChanges(&c)
-		if reason == nil {
-			if plan.units[id] = u; u.omitsVersions && m.Target.IsHeld(first.User) {
-				reason = errChanged
-			}
-		} else if errors.Is(reason, errIdentical) && m.isRecovered(u, current) {
-			reason = errRecovered
-		}
-		if slices.Index(outcomePrecedence, reason) > slices.Index(outcomePrecedence, outcome) {
-			outcome = reason
-		}
-	}
-	// An unordered version may need the chunks of the parts that the plan would delete.
-	if len(plan.units) == 0 || errors.Is(outcome, export.ErrUnordered) {
-		return cmp.Or(lookupErr, outcome)
-	}
-	if m.addsCoveredWrite(&plan, first.User) {
-		return export.ErrUnordered
-	}
-	if err := plan.buildCommit(m.continuesSource(first.User)); err != nil || m.IsDryRun {
-		return err
-	}
-	if !plan.commit.IsInternal && first.Kind == export.KindRecord {
-		plan.commit.Mutations = append(plan.commit.Mutations, m.getProvenance(items).newMarker(plan.id))
-	}
-	if err := m.commitPlan(ctx, &plan); err != nil || !errors.Is(outcome, errChanged) {
-		return err
-	}
-	return errChanged
-}
-
-// addsCoveredWrite reports whether plan has a returned write that the partition covers, and so has replaced or deleted.
-func (m *Merge) addsCoveredWrite(plan *objectPlan, user wire.StorageID) bool {
-	coverage := m.Target.GetCoverage().SelectAddress(storageapi.NewPrefixSpan(user, plan.id).First)
-	for _, u := range plan.units {
-		isDeleted := func(item *export.Item) bool {
-			stamps := item.Record.Attributes.Stamps
-			return !stamps.IsZero() && coverage.Covers(stamps.GetPresence()) && coverage.Covers(stamps.Tags) && !m.isInBackup(user, stamps.Write.Revision)
-		}
-		if slices.ContainsFunc(u.written, func(item *export.Item) bool { return slices.Contains(u.returned, item) && isDeleted(item) }) {
+	storedCoverage, returnedCoverage := m.storedCoverage.SelectAddress(returned.address), m.returnedCoverage.SelectAddress(returned.address)
+	returnedWrites := map[string]storageapi.Stamp{}
+	for index := range returned.records {
+		record := &returned.records[index]
+		if stamps := &record.Attributes.Stamps; !storedCoverage.Covers(stamps.Write) || !storedCoverage.Covers(stamps.Tags) || !storedCoverage.Covers(stamps.Restore) {
 			return true
+		} else if !record.Deleted {
+			returnedWrites[string(record.Key)] = stamps.Write
 		}
 	}
-	return false
+	return slices.ContainsFunc(storedEntries, func(entry storageapi.Record) bool {
+		stamps := &entry.Attributes.Stamps
+		presence := stamps.GetPresence()
+		mayBeDeleted := returnedCoverage.Covers(presence) || presence.Term == 0 || presence.Incarnation < returnedCoverage.GetPurgedIncarnation()
+		return !entry.Deleted && mayBeDeleted && returnedWrites[string(entry.Key)] != stamps.Write
+	})
 }
 
-// mayBeVersioned returns comparison.mayBeVersioned for the object whose first returned item is first.
-func (m *Merge) mayBeVersioned(ctx context.Context, first *export.Item, current map[string]storageapi.Record) (bool, error) {
-	lacksID := func(record storageapi.Record) bool {
-		version := export.ParseVersion(record)
-		return version.IsCurrent() && !version.Deleted && !version.HasLabel
+// readObject returns the partition's state of the object at address, in which the records have their contents.
+func (m *Merge) readObject(ctx context.Context, address storageapi.ObjectAddress) (export.ObjectState, error) {
+	state, err := m.Target.ReadObjectState(address.User, address.Object[:])
+	if err != nil || !slices.ContainsFunc(state.Records, isLive) {
+		return state, err
 	}
-	_, hasReturnedConfig := m.usersWithConfig.Load(first.User)
-	if m.IsVersionedByDefault || hasReturnedConfig || !lacksID(first.Record) && !lacksID(current[string(getObjectID(first))]) {
-		return true, nil
+	records, err := m.scanRecords(ctx, storageapi.Scan{User: address.User, Prefix: address.Object[:]})
+	for index := 0; index < len(state.Records) && err == nil; index++ {
+		if entry := &state.Records[index]; entry.Deleted {
+			continue
+		} else if record := records[string(entry.Key)]; record.Revision == entry.Revision {
+			entry.Meta, entry.Value, entry.Blobs = record.Meta, record.Value, record.Blobs
+		} else {
+			err = storageapi.ErrConditionFailed
+		}
 	}
-	config, err := m.fetchConfig(ctx, first.User)
-	return len(config.Value) > 0, err
+	return state, err
 }
 
-func (m *Merge) fetchConfig(ctx context.Context, user wire.StorageID) (config storageapi.UserConfig, err error) {
-	err = storageclient.RetryOverload(ctx, func() (err error) {
-		config, err = m.Storage.GetConfig(ctx, user)
+func isLive(record storageapi.Record) bool { return !record.Deleted }
+
+// scanRecords returns the records of scan by key. A damaged one lacks Meta and Value.
+func (m *Merge) scanRecords(ctx context.Context, scan storageapi.Scan) (map[string]storageapi.Record, error) {
+	records := map[string]storageapi.Record{}
+	scan.IncludeValues, scan.ToleratesDamage = true, true
+	for {
+		var page storageapi.ScanResult
+		err := storageclient.RetryOverload(ctx, func() (err error) {
+			page, err = m.Storage.Scan(ctx, scan)
+			return err
+		})
+		for _, record := range page.Records {
+			records[string(record.Key)], scan.After = record, record.Key
+		}
+		if !page.More {
+			return records, err
+		}
+	}
+}
+
+// mergeObject changes all versions and uploads in one commit, because the completion of an upload moves blobs between them.
+func (m *Merge) mergeObject(ctx context.Context, returned *object) error {
+	state, result, err := m.planObject(ctx, returned)
+	if err != nil {
 		return err
+	}
+	outcome := m.getOutcome(returned, &state, &result)
+	if len(result.Superseded) > 0 && m.Target.IsHeld(returned.address.User) {
+		// The later change would have retained these versions.
+		if err := m.retainVersions(ctx, returned.address, result.Superseded); err == nil || errors.Is(err, errRecovered) {
+			outcome = nil
+		} else if !errors.Is(err, errNothingNew) {
+			return err
+		}
+	}
+	if m.IsDryRun && len(result.Changes) > 0 {
+		return outcome
+	}
+	for err == nil && len(result.Changes)+len(result.Tombstones) > 0 {
+		isLast := len(result.Tombstones) <= maxTombstonesPerCommit
+		result.Tombstones = result.Tombstones[:min(len(result.Tombstones), maxTombstonesPerCommit)]
+		if err = m.commitResult(ctx, returned.address, &state, &result); err != nil || isLast {
+			break
+		}
+		if state, result, err = m.planObject(ctx, returned); m.IsDryRun && len(result.Changes) > 0 {
+			return storageapi.ErrConditionFailed
+		}
+	}
+	return cmp.Or(err, outcome)
+}
+
+func (m *Merge) planObject(ctx context.Context, returned *object) (state export.ObjectState, result stampmerge.Result, err error) {
+	address := returned.address
+	if state, err = m.readObject(ctx, address); err != nil || len(state.Records)+len(returned.records) == 0 {
+		return state, result, err
+	}
+	input := stampmerge.Input{
+		Stored:           stampmerge.Copy{Records: state.Records, Coverage: m.storedCoverage.SelectAddress(address)},
+		Returned:         stampmerge.Copy{Records: returned.records, Coverage: m.returnedCoverage.SelectAddress(address)},
+		MayLackDeletions: !m.Replica.hasStamps() && m.Replica.mayLackTombstones(&m.Fill, address.User), Now: m.startTime,
+	}
+	if m.IsNewestOfMajority {
+		input.CommittedTerm = storageapi.Stamp{Incarnation: m.Replica.IncarnationOrder, Term: m.Replica.LastTerm}
+	}
+	result, err = m.mergeInOrder(m.getOrder(address.User), &input)
+	return state, result, err
+}
+
+// getOutcome returns nil if result changes the object, and otherwise the reason.
+func (m *Merge) getOutcome(returned *object, state *export.ObjectState, result *stampmerge.Result) error {
+	isMerged := func(record storageapi.Record) bool {
+		return record.Expiry.PayloadRevision == storageapi.MergedRevision && storageapi.GetEntryIndex(record.Revision) > m.StartIndex
+	}
+	switch {
+	case len(result.Changes) > 0:
+		return nil
+	case m.StartIndex != 0 && result.HasNewChanges && slices.ContainsFunc(state.Records, isMerged):
+		return errRecovered
+	case result.HasNewChanges && !hasSameRecords(state.Records, returned.records):
+		return errChanged
+	default:
+		return errNothingNew
+	}
+}
+
+// hasSameRecords ignores tombstones and stamps.
+func hasSameRecords(left, right []storageapi.Record) bool {
+	listLive := func(records []storageapi.Record) []storageapi.Record {
+		return slices.DeleteFunc(slices.Clone(records), func(record storageapi.Record) bool { return record.Deleted })
+	}
+	return slices.EqualFunc(listLive(left), listLive(right), func(a, b storageapi.Record) bool {
+		return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Meta, b.Meta) && bytes.Equal(a.Value, b.Value)
 	})
-	return config, err
 }
 
-// getBaseIndex returns the index after which a change in the partition is later than every change of the replica.
-func (m *Merge) getBaseIndex(user wire.StorageID) (uint64, error) {
-	if m.IsDiverged {
-		return math.MaxUint64, nil
+// newMutation returns the mutation that stores record with its stamps.
+func newMutation(record *storageapi.Record, payloadRevision int64) (storageapi.Mutation, error) {
+	mutation := export.NewPut(record)
+	mutation.Blobs, mutation.Expiry.PayloadRevision = slices.Clone(mutation.Blobs), payloadRevision
+	if record.Deleted {
+		mutation.Operation = storageapi.OperationDelete
+	} else if len(record.Meta)+len(record.Value) == 0 {
+		return mutation, errUnreadable
 	}
-	return m.Target.GetFilledIndex(user)
+	return mutation, nil
 }
 
-// isRecovered reports whether u has become identical after StartIndex.
-func (m *Merge) isRecovered(u *unit, current map[string]storageapi.Record) bool {
-	if first := u.returned[0]; first.Kind == export.KindRetained {
-		return m.StartIndex != 0 && storageapi.GetEntryIndex(current[string(first.Record.Key)].Revision) > m.StartIndex
+// commitResult fails with storageapi.ErrConditionFailed if the object is no longer in state.
+func (m *Merge) commitResult(ctx context.Context, address storageapi.ObjectAddress, state *export.ObjectState, result *stampmerge.Result) error {
+	commit := &storageapi.Commit{User: address.User, IgnoreConfig: true, IsInternal: true}
+	replaced, reusable := map[string]storageapi.Record{}, map[storageapi.BlobID]storageapi.BlobRef{}
+	for _, record := range state.Records {
+		if isLive(record) {
+			replaced[string(record.Key)] = record
+		}
 	}
-	return m.StartIndex != 0 && u.isWrittenAfter(m.StartIndex)
-}
-
-// buildCommit lets the records keep the revisions of the returned changes if keepsRevisions is set. A newer replica
-// of the same incarnation can then replace them. Otherwise they count as changes, which no earlier incarnation replaces.
-func (p *objectPlan) buildCommit(keepsRevisions bool) error {
-	p.commit, p.reusable = storageapi.Commit{IgnoreConfig: true, IsInternal: keepsRevisions}, map[storageapi.BlobID]storageapi.BlobRef{}
-	var puts []storageapi.Mutation
-	for _, u := range p.units {
-		d := u.describeDifference(0)
-		p.commit.User = d.user
-		payloadRevision := storageapi.NewRecoveredRevision(d.returned)
-		for _, replaced := range u.replaced {
-			deletion := storageapi.Mutation{Operation: storageapi.OperationDelete, Key: replaced.Key, Expiry: storageapi.Expiry{PayloadRevision: payloadRevision}}
-			p.commit.Mutations = append(p.commit.Mutations, deletion)
-			for _, blob := range replaced.Blobs {
-				p.reusable[blob.ID] = blob
+	for index, record := range slices.Concat(result.Tombstones, result.Changes) {
+		payloadRevision := int64(storageapi.MergedRevision)
+		if index < len(result.Tombstones) {
+			payloadRevision = storageapi.InitialRevision
+		}
+		mutation, err := newMutation(&record, payloadRevision)
+		if err != nil {
+			return err
+		}
+		commit.Mutations = append(commit.Mutations, mutation)
+		for _, blob := range replaced[string(record.Key)].Blobs {
+			reusable[blob.ID] = blob
+		}
+		if storageapi.IsUploadKey(record.Key) { // storageapi.NewUnchangedCondition ignores these.
+			commit.Conditions = append(commit.Conditions, storageapi.Condition{Key: record.Key, Revision: replaced[string(record.Key)].Revision})
+		}
+	}
+	// A record takes a blob only after its previous owner is gone.
+	slices.SortStableFunc(commit.Mutations, func(a, b storageapi.Mutation) int { return cmp.Compare(b.Operation, a.Operation) })
+	return m.commitWithBlobs(ctx, commit, reusable, func() error {
+		return export.CommitIfUnchanged(ctx, m.Target, address.Object[:], commit, func(current *export.ObjectState) error {
+			hasSameRevisions := slices.EqualFunc(current.Records, state.Records, func(a, b storageapi.Record) bool { return a.Revision == b.Revision })
+			if !hasSameRevisions || !current.KnowsChangesAfter(state.Index) {
+				return storageapi.ErrConditionFailed
 			}
-		}
-		if !keepsRevisions {
-			p.commit.Mutations = append(p.commit.Mutations, u.listVersionDeletions()...)
-		}
-		for _, item := range u.written {
-			if item.IsDamaged {
-				return errUnreadable
-			}
-			put := export.NewPut(&item.Record)
-			put.Blobs, put.Expiry.PayloadRevision = slices.Clone(put.Blobs), cmp.Or(int64(u.changeRevisions[string(put.Key)]), payloadRevision)
-			puts = append(puts, put)
-		}
-	}
-	p.commit.Mutations = append(p.commit.Mutations, puts...)
-	return nil
-}
-
-// checkState fails with storageapi.ErrConditionFailed if any commit has changed a unit of the plan since its comparison.
-func (p *objectPlan) checkState(state *export.ObjectState) error {
-	isChanged := slices.ContainsFunc(state.Records, func(record storageapi.Record) bool {
-		return storageapi.GetEntryIndex(record.Revision) > p.index && p.units[string(storageapi.GetUploadID(record.Key))] != nil
+			return nil
+		}, m.commit)
 	})
-	if isChanged || !state.KnowsChangesAfter(p.index) {
-		return storageapi.ErrConditionFailed
-	}
-	return nil
 }
 
-func (m *Merge) commitPlan(ctx context.Context, plan *objectPlan) error {
-	commit := &plan.commit
+// commitWithBlobs calls apply once commit has an upload or one of reusable for each blob, and fits into storageapi.MaxCommitBytes.
+func (m *Merge) commitWithBlobs(ctx context.Context, commit *storageapi.Commit, reusable map[storageapi.BlobID]storageapi.BlobRef, apply func() error) error {
 	defer func() {
 		for _, upload := range commit.Uploads {
 			upload.Abort()
 		}
 	}()
-	if err := m.adoptBlobs(ctx, commit, plan.reusable); err != nil {
+	if err := m.adoptBlobs(ctx, commit, reusable); err != nil {
 		return err
 	}
-	plan.requireUploadRevisions()
 	const conditionBytes = 1 << 10
 	if sizeBytes, err := commit.Validate(); err != nil || sizeBytes+conditionBytes > storageapi.MaxCommitBytes {
 		staging := export.NewStaging(m.Target, commit.User, m.commit)
 		defer staging.Release()
-		if err := plan.stagePuts(ctx, staging); err != nil {
+		if err := staging.StagePuts(ctx, commit); err != nil {
 			return err
 		}
+		publication := staging.NewPublication()
+		publication.Expiry.PayloadRevision = storageapi.MergedRevision
+		commit.Mutations = append(commit.Mutations, publication)
 	}
-	return export.CommitIfUnchanged(ctx, m.Target, plan.id, commit, plan.checkState, m.commit)
-}
-
-// requireUploadRevisions adds conditions for the records that storageapi.NewUnchangedCondition ignores.
-func (p *objectPlan) requireUploadRevisions() {
-	revisions := map[string]storageapi.Revision{}
-	for _, u := range p.units {
-		for _, item := range u.written {
-			revisions[string(item.Record.Key)] = 0
-		}
-		for _, replaced := range u.replaced {
-			revisions[string(replaced.Key)] = replaced.Revision
-		}
-	}
-	for key, revision := range revisions {
-		if storageapi.IsUploadKey([]byte(key)) {
-			p.commit.Conditions = append(p.commit.Conditions, storageapi.Condition{Key: []byte(key), Revision: revision})
-		}
-	}
-}
-
-// stagePuts replaces the puts of the commit by their publication.
-func (p *objectPlan) stagePuts(ctx context.Context, staging *export.Staging) error {
-	payloadRevision := p.commit.Mutations[0].Expiry.PayloadRevision
-	if versions := p.units[""]; versions != nil {
-		payloadRevision = storageapi.NewRecoveredRevision(versions.describeDifference(0).returned)
-	}
-	if err := staging.StagePuts(ctx, &p.commit); err != nil {
-		return err
-	}
-	publication := staging.NewPublication()
-	publication.Expiry.PayloadRevision = payloadRevision
-	p.commit.Mutations = append(p.commit.Mutations, publication)
-	return nil
+	return apply()
 }

@@ -84,30 +84,25 @@ func (s *Store) addFile(path string) error {
 	return err
 }
 
-// fileDescription is the export.Header.ReplicaState of a replica's file.
-type fileDescription struct {
+// Description is the export.Header.ReplicaState of a replica's file. Its last three fields are the arguments of export.BeginReplicaFunc.
+type Description struct {
 	placement.ReturnedReplica
-	Fill             []byte              `json:"fill,omitempty"`
+	EncodedFill      []byte              `json:"fill,omitempty"`
 	TombstoneHorizon uint64              `json:"tombstone_horizon,omitempty"`
 	Coverage         storageapi.Coverage `json:"coverage,omitempty"`
+
+	fill storageapi.Fill
 }
 
-// DecodeFill returns the arguments of export.BeginReplicaFunc for the file that has header. A file of release 0.4.0 has no fill, and unknownHorizon.
-func DecodeFill(header export.Header) (_ storageapi.Fill, tombstoneHorizon uint64, _ error) {
-	var description fileDescription
-	if err := json.Unmarshal(header.ReplicaState, &description); err != nil || len(description.Fill) == 0 {
-		return storageapi.Fill{}, unknownHorizon, err
+// DecodeDescription reads the header of a replica's file. One of release 0.4.0 has no fill, and gets unknownHorizon.
+func DecodeDescription(header export.Header) (description Description, _ error) {
+	if err := json.Unmarshal(header.ReplicaState, &description); err != nil || len(description.EncodedFill) == 0 {
+		description.TombstoneHorizon = unknownHorizon
+		return description, err
 	}
-	decoder := wire.NewDecoder(description.Fill)
-	fill := storageapi.DecodeFill(decoder)
-	return fill, description.TombstoneHorizon, decoder.Finish()
-}
-
-// DecodeCoverage returns the coverage of the file that has header. It is empty if the file's items have no stamps.
-func DecodeCoverage(header export.Header) (storageapi.Coverage, error) {
-	var description fileDescription
-	err := json.Unmarshal(header.ReplicaState, &description)
-	return description.Coverage, err
+	decoder := wire.NewDecoder(description.EncodedFill)
+	description.fill = storageapi.DecodeFill(decoder)
+	return description, decoder.Finish()
 }
 
 // SaveReplica durably stores the items that writeItems writes and counts, if there are any.
@@ -123,7 +118,7 @@ func (s *Store) SaveReplica(replica placement.ReturnedReplica, writeItems func(p
 	defer func() { _, _ = file.Close(), os.Remove(file.Name()) }()
 	var writer *export.Writer
 	itemCount, err := writeItems(replica, func(fill *storageapi.Fill, tombstoneHorizon uint64, coverage storageapi.Coverage) (*export.Writer, error) {
-		description, err := json.Marshal(fileDescription{ReturnedReplica: replica, Fill: fill.Append(nil), TombstoneHorizon: tombstoneHorizon, Coverage: coverage})
+		description, err := json.Marshal(Description{ReturnedReplica: replica, EncodedFill: fill.Append(nil), TombstoneHorizon: tombstoneHorizon, Coverage: coverage})
 		if err == nil {
 			writer, err = export.NewWriter(file, export.Header{Partition: replica.Partition, Index: replica.LastIndex, ReplicaState: description})
 		}
