@@ -120,6 +120,7 @@ func (r *jobRun) addResult(covered wire.Range, result *TaskResult) {
 	total.RepairedVersions += result.RepairedVersions
 	total.UnrepairedVersions += result.UnrepairedVersions
 	total.UnorderedObjects += result.UnorderedObjects
+	addLeftSpans(total, result.LeftSpans)
 	total.DivergedUsers += result.DivergedUserCount
 	for _, users := range result.DivergedRanges {
 		total.DivergedRanges = appendBounded(total.DivergedRanges, users)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
@@ -27,6 +28,8 @@ const (
 	methodCopyPart
 	// methodRecordDeletions takes a TaskRecordDeletions from a follower of its partition. It needs wire.ClusterVersion5.
 	methodRecordDeletions
+	// methodReadReturnedRecords takes a returned.RecordsRequest from the controller. It needs wire.ClusterVersion5.
+	methodReadReturnedRecords
 )
 
 const (
@@ -101,6 +104,9 @@ func StartWorker(config WorkerConfig) *Worker {
 	transport.HandleJSON(config.Endpoint, methodRecordDeletions, wire.RoleStorage, func(ctx context.Context, _ transport.Peer, task Task) (TaskResult, error) {
 		return worker.recordDeletions(ctx, task)
 	})
+	transport.HandleJSON(config.Endpoint, methodReadReturnedRecords, wire.RoleKey, func(_ context.Context, _ transport.Peer, request returned.RecordsRequest) (placement.ReturnedRecords, error) {
+		return config.Returned.ReadRecords(request)
+	})
 	return worker
 }
 
@@ -108,6 +114,7 @@ func StartWorker(config WorkerConfig) *Worker {
 func (w *Worker) Stop() {
 	w.config.Endpoint.RemoveHandler(methodRunTask)
 	w.config.Endpoint.RemoveHandler(methodReadReturned)
+	w.config.Endpoint.RemoveHandler(methodReadReturnedRecords)
 	w.config.Endpoint.RemoveHandler(methodRecordDeletions)
 	w.mutex.Lock()
 	w.isStopped = true

@@ -11,8 +11,8 @@ import (
 )
 
 func newPartitionReturnedCommand() *cobra.Command {
-	return newCommandGroup("returned", "List, recover and discard replicas that came back after their partition was replaced",
-		newReturnedListCommand(), newReturnedRecoverCommand(), newReturnedDiscardCommand())
+	return newCommandGroup("returned", "List, recover, export and discard replicas that came back after their partition was replaced",
+		newReturnedListCommand(), newReturnedRecoverCommand(), newReturnedExportCommand(), newReturnedDiscardCommand())
 }
 
 func printReturnedReplicas(output io.Writer, response client.ReturnedReplicasResponse) {

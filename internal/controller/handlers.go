@@ -29,6 +29,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodAssessStores, wire.RoleStorage, (*leader).assessStores)
 	handleOnLeader(c, placement.MethodListGateways, wire.RoleStorage, (*leader).listGateways)
 	handleAdminRequest(c, placement.MethodListReturned, (*leader).describeReturned)
+	handleAdminRequest(c, placement.MethodReadReturnedRecords, (*leader).readReturnedRecords)
 	handleAdminRequest(c, placement.MethodDiscardReturned, (*leader).discardReturned)
 	handleAdminRequest(c, placement.MethodListPartitions, (*leader).listPartitions)
 	handleAdminRequest(c, placement.MethodSplitPartition, (*leader).splitPartition)

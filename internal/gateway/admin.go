@@ -26,6 +26,7 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 		b.listDrillRoutes(),
 		b.listDamageRoutes(),
 		b.listHeldVersionRoutes(),
+		b.listReturnedRoutes(),
 		b.listBucketRoutes(),
 		[]s3api.AdminRoute{
 			newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust),

@@ -233,15 +233,23 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 	if err == nil && (version.expiry.HasNoValue || hasFingerprint && computeFingerprint(&version) != fingerprint) {
 		return nil, errNoHeldVersion
 	}
-	if err != nil || offset >= version.Size {
-		return adminapi.HeldContentResponse{}, err
+	var response adminapi.HeldContentResponse
+	if err == nil {
+		response.Content, err = r.readVersionContent(&version, offset)
 	}
-	if len(version.Blobs) == 0 {
-		return adminapi.HeldContentResponse{Content: version.Inline[offset:]}, nil
+	return response, err
+}
+
+// readVersionContent returns up to maxHeldContentBytes of version from offset, which are valid until the request ends.
+func (r *userRequest) readVersionContent(version *record, offset int64) ([]byte, error) {
+	if offset >= version.Size {
+		return nil, nil
+	} else if len(version.Blobs) == 0 {
+		return version.Inline[offset:], nil
 	}
 	content := make([]byte, min(version.Size-offset, maxHeldContentBytes))
 	r.plaintext.Adopt(content)
-	reader, err := r.openBlobReader(r.ctx, request.PathValues["user"], blobCursor{blobs: version.Blobs, blobRefs: version.blobRefs, offset: offset, remaining: int64(len(content))})
+	reader, err := r.openBlobReader(r.ctx, r.bucket, blobCursor{blobs: version.Blobs, blobRefs: version.blobRefs, offset: offset, remaining: int64(len(content))})
 	if err == nil {
 		defer reader.Close()
 		_, err = io.ReadFull(reader, content)
@@ -249,5 +257,5 @@ func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) 
 	if errors.Is(err, errBlobReclaimed) {
 		return nil, errHeldContentLost
 	}
-	return adminapi.HeldContentResponse{Content: content}, err
+	return content, err
 }

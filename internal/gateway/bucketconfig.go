@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -227,10 +226,6 @@ func (r *userRequest) commitConfig(config *bucketConfig, commit storageapi.Commi
 
 // addEncryptedConfig makes commit replace the settings and the migration's progress with those of config.
 func (r *userRequest) addEncryptedConfig(commit *storageapi.Commit, config bucketConfig) error {
-	if len(config.stored.Settings) > 0 {
-		// A returned replica that has the replaced config then counts as older.
-		commit.Mutations = append(slices.Clip(commit.Mutations), storageapi.Mutation{Operation: storageapi.OperationDelete, Key: config.stored.GetMarkerKey()})
-	}
 	value := export.ConfigValue{Progress: config.getMigrationProgress()}
 	config.MigrationRun = ""
 	return r.keyHandle.UseKey(func(userKey keymem.UserKey) error {

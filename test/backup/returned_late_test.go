@@ -56,14 +56,17 @@ func TestLateReturnedReplicaUndoesNoDeletionOfADiscardedOne(t *testing.T) {
 
 func TestRecoveredWriteOfAnEarlierIncarnationHidesNoLaterOne(t *testing.T) {
 	t.Parallel()
-	d := startReturningDataset(t, 1)
-	userID, nodes := d.userIDs[0], d.ListNodes(wire.RoleStorage)
+	d := startReturningDataset(t, 2)
+	userID, versionedID, nodes := d.userIDs[0], d.userIDs[1], d.ListNodes(wire.RoleStorage)
+	d.enableVersioning(versionedID)
+	versioned := d.createVersionedObject(versionedID, "diary", 1)
 	var remount func(...*harness.Node)
 	suffixes := []string{".first", ".second"}
 	for _, suffix := range suffixes {
 		backup := d.createBackup()
 		d.stopAndWriteBarrier(nodes[2])
 		d.putObject(userID, "diary", noteBytes)
+		versioned.putVersion()
 		remount = d.unmountDataDirectories(nodes...)
 		harness.RequireNoError(t, os.Rename(nodes[0].DataDirectory+".unmounted", nodes[0].DataDirectory+suffix))
 		for _, node := range nodes[1:] {
@@ -80,4 +83,28 @@ func TestRecoveredWriteOfAnEarlierIncarnationHidesNoLaterOne(t *testing.T) {
 		d.waitForReturnedNodes(0)
 	}
 	d.checkObjects()
+	versioned.checkVersions(false)
+}
+
+// A backup keeps no tombstone of the first incarnation, so after the second restore only the coverage shows the deletion.
+func TestLateReturnedReplicaUndoesNoDeletionWithoutATombstone(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 1)
+	userID, nodes, backup := d.userIDs[0], d.ListNodes(wire.RoleStorage), d.createBackup()
+	d.stopAndWriteBarrier(nodes[1])
+	d.putObject(userID, "deleted", noteBytes)
+	d.StartNodes(nodes[1])
+	d.stopAndWriteBarrier(nodes[2])
+	d.deleteObject(objectPath{userID, "deleted"})
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+	d.remountInTurn(remount, nodes[0])
+	d.RunCLI("partition", "returned", "discard", "--yes")
+	d.waitForReturnedNodes(0)
+
+	backup = d.createBackup()
+	d.wipeStorageNodes(len(nodes))
+	d.restoreLostPartitions(backup)
+	d.remountInTurn(remount, nodes[2])
+	d.recoverAndDiscardReturned()
 }

@@ -117,6 +117,7 @@ func TestReturnedDeletionOfANullOrTaggedVersionIsRepeatedBelowALaterWrite(t *tes
 	remount := d.unmountDataDirectories(nodes...)
 	d.restoreLostPartitions(backup)
 
+	d.removeRecordFiles(backup.ID) // The merge needs nothing of the backup.
 	retagged.versionIDs = retaggedIDs
 	retagged.tagCurrentVersion()
 	for _, object := range objects {

@@ -50,11 +50,8 @@ var disasterSteps = []step{
 		conditions: []condition{hasRecords, hasBackup, hasNoReturnedRecords}, execute: unmountDataDirectories},
 	{name: "return the data directories", weight: 15, isInEverySeed: true, commands: []string{"partition returned list"},
 		conditions: []condition{hasRecords, func(r *run) bool { return r.hasUnmountedRecords }}, execute: returnDataDirectories},
-	{name: "recover returned replicas", weight: 20, isInEverySeed: true, commands: []string{"partition returned recover"},
-		conditions: []condition{hasReturnedRecords, (*run).isRecoveryPredictable}, execute: func(r *run) {
-			r.requireOutcome("partition returned recover", r.tryCLI("partition returned recover --yes"), r.recoverReturnedRecords())
-			r.areReturnedRecordsRecovered = true
-		}},
+	{name: "recover returned replicas", weight: 20, isInEverySeed: true, commands: []string{"partition returned recover", "partition returned export"},
+		conditions: []condition{hasReturnedRecords, (*run).isRecoveryPredictable}, execute: recoverReturnedReplicas},
 	{name: "discard returned replicas", weight: 8, isInEverySeed: true, commands: []string{"partition returned discard"},
 		conditions: []condition{hasReturnedRecords}, execute: discardReturnedReplicas},
 	{name: "compare damage", weight: 3, isInEverySeed: true, commands: []string{"damage list"}, conditions: []condition{hasRecords}, execute: compareDamage},
@@ -249,6 +246,19 @@ func (r *run) remountDataDirectories(nodes []*harness.Node) {
 func returnDataDirectories(r *run) {
 	r.remountDataDirectories(r.recordNodes)
 	r.hasUnmountedRecords, r.hasReturnedRecords, r.areReturnedRecordsRecovered = false, true, false
+}
+
+// recoverReturnedReplicas also exports, which must save nothing after a complete merge.
+func recoverReturnedReplicas(r *run) {
+	result := r.tryCLI("partition returned recover --yes")
+	r.requireOutcome("partition returned recover", result, r.recoverReturnedRecords())
+	r.areReturnedRecordsRecovered = true
+	exported := parseJSON[struct {
+		RecordCount int `json:"record_count"`
+	}](r, r.runCLI(0, "partition returned export --json --output", filepath.Join(r.t.TempDir(), "export")))
+	if result.ExitCode == 0 && exported.RecordCount > 0 {
+		r.t.Fatalf("the export has %d records after a complete merge, expected none", exported.RecordCount)
+	}
 }
 
 func discardReturnedReplicas(r *run) {

@@ -25,7 +25,7 @@ type BackupRequest struct {
 	// BackupID names the backup to verify or restore.
 	BackupID string `json:"backup_id,omitempty"`
 	// DryRun makes a restore or prune count without changing anything. With FromReturned it is the comparison
-	// that precedes a discard: it changes no object, but stores the returned tombstones of absent records.
+	// that precedes a discard: it changes no object, but stores which deletions the replicas had.
 	DryRun bool `json:"dry_run,omitempty"`
 
 	// Full makes a new backup write every record again, and read back every blob that
@@ -89,6 +89,10 @@ type BackupResult struct {
 	// UnorderedObjects counts the objects that were not restored or recovered, because
 	// the cluster cannot tell whether they were changed or deleted later, or have expired.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
+	// HasComparedAll means that a job with FromReturned has read every returned replica to its end. LeftSpans then includes
+	// the objects that it has left, as ranges of storage IDs and object IDs in hexadecimal.
+	HasComparedAll bool     `json:"compared_all,omitempty"`
+	LeftSpans      []string `json:"left_spans,omitempty"`
 	// ComparisonDigest identifies the returned replicas and partitions that a dry run has compared.
 	ComparisonDigest string `json:"comparison_digest,omitempty"`
 	// RepairedVersions counts the existing versions whose lost, damaged or unavailable chunks

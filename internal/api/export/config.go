@@ -1,7 +1,6 @@
 package export
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -48,12 +47,6 @@ func (v ConfigValue) Encode() []byte {
 	}
 	prefix := wire.AppendBytes(wire.AppendBool([]byte{migrationProgressTag, 0}, v.Progress.IsEnded), []byte(v.Progress.Run))
 	return storageapi.JoinConfig(history, append(prefix, ciphertext...))
-}
-
-// GetMarkerKey returns the key of the tombstone by which release 0.5.0 knows that a user's config derives from v.Settings.
-func (v ConfigValue) GetMarkerKey() []byte {
-	digest := sha256.Sum256(v.Settings)
-	return digest[:storageapi.ObjectIDBytes]
 }
 
 // AddProgress makes commit change only the progress of v, the config at commit.ConfigRevision.

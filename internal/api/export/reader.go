@@ -14,9 +14,11 @@ import (
 
 // Reader decodes and verifies one stream. It implements Source.
 type Reader struct {
-	input           *bufio.Reader
-	header          Header
-	frameCount      uint32
+	input      *bufio.Reader
+	header     Header
+	frameCount uint32
+	// offset counts the bytes of the stream that have been consumed.
+	offset          int64
 	payload         []byte
 	previous        Item
 	remainingChunks uint64
@@ -121,6 +123,7 @@ func (r *Reader) readFrame() (Kind, error) {
 func (r *Reader) readPayload(length int) error {
 	r.payload = slices.Grow(r.payload[:0], length)[:length]
 	_, err := io.ReadFull(r.input, r.payload)
+	r.offset += int64(length)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return r.newCorruptionError("stream is truncated")
 	}

@@ -72,14 +72,17 @@ func (v *Version) IsSameWrite(other *Version) bool {
 	return len(v.EncryptedSummary) > 0 && bytes.Equal(v.EncryptedSummary, other.EncryptedSummary)
 }
 
-// Move returns the noncurrent record of a current version, or the reverse. A version that had expired
-// at now stays expired, and gateways evaluate the rules for any other again.
+// Move returns the noncurrent record of a current version, or the reverse. A version that release 0.5.0 had
+// hidden by now stays due, and gateways evaluate the rules for any other again.
 func (v *Version) Move(now time.Time) storageapi.Record {
 	moved, label := v.Record, v.Label
-	if expiresAt := cmp.Or(v.Expiry.ValueAt, v.Expiry.At); storageapi.HasPassed(expiresAt, now.Unix()) {
+	if expiresAt := cmp.Or(v.Expiry.ValueAt, v.Expiry.At); !v.Expiry.IsHint && storageapi.HasPassed(expiresAt, now.Unix()) {
 		moved.Expiry.At, moved.Expiry.MarkerAt, moved.Expiry.ValueAt = expiresAt, 0, 0
 	} else {
-		moved.Expiry = storageapi.Expiry{Source: v.Expiry.Source, SupersededAt: now.Unix(), NotBefore: v.Expiry.NotBefore}
+		moved.Expiry = storageapi.Expiry{IsHint: v.Expiry.IsHint, SupersededAt: now.Unix(), NotBefore: v.Expiry.NotBefore}
+		if v.Expiry.Source != storageapi.SourceFixed {
+			moved.Expiry.Source = v.Expiry.Source
+		}
 	}
 	if v.IsCurrent() {
 		moved.Key, label.SupersededAt = storageapi.NewNoncurrentKey(v.Key, label.ID), now.Unix()
@@ -93,7 +96,9 @@ func (v *Version) Move(now time.Time) storageapi.Record {
 // SelectSuccessor returns the one of the noncurrent versions that becomes current when the current one is
 // deleted, or nil if all had expired at now. It fails with ErrUnordered if a null version has no sequence.
 func SelectSuccessor(versions []*Version, now time.Time) (successor *Version, _ error) {
-	versions = slices.DeleteFunc(slices.Clone(versions), func(version *Version) bool { return storageapi.HasPassed(version.Expiry.At, now.Unix()) })
+	versions = slices.DeleteFunc(slices.Clone(versions), func(version *Version) bool {
+		return !version.Expiry.IsHint && storageapi.HasPassed(version.Expiry.At, now.Unix())
+	})
 	for _, version := range versions {
 		if version.Label.GetSequence() == 0 && len(versions) > 1 {
 			return nil, ErrUnordered

@@ -22,3 +22,30 @@ type ReturnedReplica struct {
 func (r ReturnedReplica) FormatName() string {
 	return fmt.Sprintf("%d-%x-%d", r.Partition, r.IncarnationOrder, r.LastIndex)
 }
+
+// MethodReadReturnedRecords takes a ReturnedRecordsRequest from a gateway, and returns ReturnedRecords. It needs wire.ClusterVersion5.
+const MethodReadReturnedRecords = wire.ControllerMethodBase + 61
+
+// ReturnedRecordsRequest selects records of the replica whose adminapi.ReturnedReplica.ID is ReplicaID.
+type ReturnedRecordsRequest struct {
+	ReplicaID string `json:"replica_id"`
+	// JobID names a merge of returned replicas, and lists the records of the objects that it has left.
+	// If it is empty, the result is the one record at Position, with its contents.
+	JobID    string `json:"job_id,omitempty"`
+	Position string `json:"position,omitempty"`
+}
+
+// ReturnedRecords is a page of a returned replica's records. It may be empty.
+type ReturnedRecords struct {
+	Records []ReturnedRecord `json:"records,omitempty"`
+	// NextPosition is empty on the last page.
+	NextPosition string `json:"next_position,omitempty"`
+}
+
+// ReturnedRecord is a record, a tombstone or a config in a returned replica.
+type ReturnedRecord struct {
+	Position string         `json:"position"`
+	User     wire.StorageID `json:"user"`
+	// Encoded is a result of storageapi.AppendRecord, and so ciphertext. A config has no key.
+	Encoded []byte `json:"encoded,omitempty"`
+}

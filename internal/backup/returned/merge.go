@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 )
 
 const (
@@ -85,15 +86,16 @@ type object struct {
 // Run merges the items of the replica. It is safe to run again.
 func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	// The update that carries the history also reports the time.
+	var now clustertime.Interval
 	_, err := m.Storage.FetchDefaultRuleHistory(ctx, time.Now())
 	if err == nil {
-		m.startTime, err = m.Storage.GetClusterTime()
+		now, err = m.Storage.GetClusterInterval()
 	}
 	if err != nil {
 		return Summary{}, err
 	}
 	m.storedCoverage, m.returnedCoverage = m.Target.GetCoverage().SelectUsers(m.Users), m.Replica.getCoverage().SelectUsers(m.Users)
-	m.orders = m.findOrders()
+	m.startTime, m.orders = now.Earliest, m.findOrders()
 	if err := m.mergeObjects(ctx, items); err != nil {
 		return m.summary, err
 	}

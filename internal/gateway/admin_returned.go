@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/replication/transport"
+)
+
+// The routes in this file export what the merge of returned replicas has left. Only a
+// gateway decrypts those records, under the key of their user, so an erased user has none.
+
+var errNoReturnedRecord = fmt.Errorf("the replica has no record of the user at this position: %w", wire.ErrNotFound)
+
+func (b *backend) listReturnedRoutes() []s3api.AdminRoute {
+	const path = "partitions/returned/"
+	return []s3api.AdminRoute{
+		newAdminRoute(http.MethodGet, path+"records", wire.PermissionAdmin, b.handleListReturnedRecords, "replica", "job", "after"),
+		newAdminRoute(http.MethodPost, path+"owners", wire.PermissionAdmin, b.handleOwnerLookup),
+		// The records include held copies and those of suspended users.
+		newAdminRoute(http.MethodGet, path+"records/{user}", wire.PermissionHold, b.serveHeldVersions((*userRequest).readReturnedRecord), "replica", "position", "offset"),
+	}
+}
+
+func (b *backend) fetchReturnedRecords(ctx context.Context, request placement.ReturnedRecordsRequest) (placement.ReturnedRecords, error) {
+	return transport.CallJSON[placement.ReturnedRecords](ctx, b.controller, transport.LaneBulk, placement.MethodReadReturnedRecords, request)
+}
+
+func (b *backend) handleListReturnedRecords(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	query := request.Query
+	if query.Get("job") == "" {
+		return 0, nil, s3api.ErrInvalidArgument.WithMessage("The job parameter is missing.")
+	}
+	page, err := b.fetchReturnedRecords(ctx, placement.ReturnedRecordsRequest{ReplicaID: query.Get("replica"), JobID: query.Get("job"), Position: query.Get("after")})
+	response := adminapi.ReturnedRecordsResponse{Records: []adminapi.ReturnedRecordRef{}, After: page.NextPosition}
+	for _, record := range page.Records {
+		response.Records = append(response.Records, adminapi.ReturnedRecordRef{Position: record.Position, StorageID: hex.EncodeToString(record.User[:])})
+	}
+	return http.StatusOK, response, err
+}
+
+func (b *backend) handleOwnerLookup(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+	var lookup adminapi.OwnerLookup
+	if err := request.DecodeJSON(&lookup); err != nil {
+		return 0, nil, err
+	} else if len(lookup.StorageIDs) > adminapi.MaxOwnerLookupCount {
+		return 0, nil, storageapi.NewLimitError("storage ID count", len(lookup.StorageIDs), adminapi.MaxOwnerLookupCount)
+	}
+	isRequested := map[string]bool{}
+	for _, storageID := range lookup.StorageIDs {
+		isRequested[storageID] = true
+	}
+	page, err := b.keyService.ListUsers(ctx, lookup.Cursor, keyapi.MaxBatchUserCount)
+	response := adminapi.OwnerLookupResponse{Users: map[string]string{}, Cursor: page.NextCursor}
+	for _, user := range page.Users {
+		if storageID := hex.EncodeToString(user.StorageID[:]); isRequested[storageID] {
+			response.Users[storageID] = user.ID
+		}
+	}
+	return http.StatusOK, response, err
+}
+
+func (r *userRequest) readReturnedRecord(request *s3api.AdminRequest) (any, error) {
+	query := request.Query
+	offset, err := strconv.ParseInt(cmp.Or(query.Get("offset"), "0"), 10, 64)
+	if request.AccessKey.Permissions&wire.PermissionAdmin == 0 {
+		return nil, fmt.Errorf("returned records need the admin, the hold and the read permission: %w", wire.ErrDenied)
+	} else if err != nil || offset < 0 || query.Get("position") == "" {
+		return nil, s3api.ErrInvalidArgument.WithMessage("The position parameter is missing, or the offset parameter is not a number of bytes.")
+	}
+	page, err := r.fetchReturnedRecords(r.ctx, placement.ReturnedRecordsRequest{ReplicaID: query.Get("replica"), Position: query.Get("position")})
+	if err != nil || len(page.Records) != 1 || page.Records[0].User != r.keyHandle.StorageID() {
+		return nil, cmp.Or(err, errNoReturnedRecord)
+	}
+	decoder := wire.NewDecoder(page.Records[0].Encoded)
+	stored := storageapi.DecodeRecord(decoder)
+	switch {
+	case decoder.Finish() != nil:
+		return nil, errNoReturnedRecord
+	case len(stored.Key) == 0:
+		return r.describeReturnedSettings(stored.Value)
+	case stored.Deleted:
+		return r.describeReturnedDeletion(stored.Key, query.Get("position"))
+	case len(stored.Meta) == 0:
+		return nil, fmt.Errorf("the record is damaged in the returned replica: %w", wire.ErrNotFound)
+	default:
+		return r.readReturnedVersion(&stored, query.Get("position"), offset)
+	}
+}
+
+func (r *userRequest) describeReturnedSettings(value []byte) (response adminapi.ReturnedRecord, _ error) {
+	var config bucketConfig
+	err := r.keyHandle.UseKey(func(userKey keymem.UserKey) error {
+		return decodeConfig(userKey, storageapi.UserConfig{Value: value}, &config)
+	})
+	if err == nil {
+		response.Kind = adminapi.ReturnedSettings
+		response.Settings, err = json.Marshal(config.BucketConfig)
+	}
+	return response, err
+}
+
+// describeReturnedDeletion names the cluster's version at key, because a tombstone has no name.
+func (r *userRequest) describeReturnedDeletion(key []byte, position string) (response adminapi.ReturnedRecord, _ error) {
+	var versionID string
+	if id, isNoncurrent := storageapi.ParseNoncurrentKey(key); isNoncurrent && id.IsNull() {
+		versionID = s3api.NullVersionID
+	} else if isNoncurrent {
+		versionID = formatID(envelope.ID(id))
+	}
+	version, err := r.findVersion(envelope.ObjectID(key), versionID)
+	if errors.Is(err, s3api.ErrNoSuchKey) || errors.Is(err, s3api.ErrNoSuchVersion) || errors.Is(err, s3api.ErrNoSuchBucket) {
+		return response, nil
+	}
+	return adminapi.ReturnedRecord{Kind: adminapi.ReturnedDeletion, Version: describeHeldVersion(position, false, &version)}, err
+}
+
+func (r *userRequest) readReturnedVersion(stored *storageapi.Record, position string, offset int64) (response adminapi.ReturnedRecord, _ error) {
+	isRetained := !bytes.Equal(storageapi.GetOriginalKey(stored.Key), stored.Key)
+	version, err := r.decryptRecord(stored)
+	if err != nil || version.expiry.HasNoValue || !version.isVersion() {
+		return response, err
+	}
+	if offset == 0 {
+		// A copy that the cluster cannot read is no reason to omit this one.
+		if isVisible, err := r.isStillVisible(&version); isVisible || err != nil && !errors.Is(err, wire.ErrLostInBackup) {
+			return response, err
+		}
+	}
+	response.Kind, response.Version = adminapi.ReturnedVersion, describeHeldVersion(position, false, &version)
+	if version.DeleteMarker {
+		response.Kind = adminapi.ReturnedDeleteMarker
+		return response, nil
+	} else if isRetained {
+		response.Kind = adminapi.ReturnedHeldVersion
+	}
+	response.Content, err = r.readVersionContent(&version, offset)
+	return response, err
+}
