@@ -3,6 +3,8 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
+	"math"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -12,10 +14,13 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
-// A partition keeps neither the deletions nor the original labels of the backup that has filled it.
-// A task that needs them reads that backup again, if it still exists.
+// A partition does not keep the deletions of the backup that has filled it. The restore of
+// an earlier backup into its lost spans reads that backup again, if it still exists.
 
-// maxCachedUserCount bounds fillSource.versions. Tasks visit users in order, a few at a time.
+// maxReportedVersionCount bounds adminapi.BackupResult.AddedVersions.
+const maxReportedVersionCount = 1000
+
+// maxCachedUserCount bounds fillSource.deletions. Tasks visit users in order, a few at a time.
 const maxCachedUserCount = 64
 
 // readFill runs a TaskReadFill.
@@ -65,37 +70,37 @@ type fillSource struct {
 	reader  *layers.Reader
 	entries []layers.Entry
 
-	mutex    sync.Mutex
-	indexes  map[wire.Range]layers.Index
-	versions map[wire.StorageID]filledVersions
+	mutex     sync.Mutex
+	indexes   map[wire.Range]layers.Index
+	deletions map[wire.StorageID]filledDeletions
 }
 
 func newFillSource(files repository.Repository, task Task) *fillSource {
 	return &fillSource{
 		reader: layers.NewReader(files), entries: task.FillEntries,
-		indexes: map[wire.Range]layers.Index{}, versions: map[wire.StorageID]filledVersions{},
+		indexes: map[wire.Range]layers.Index{}, deletions: map[wire.StorageID]filledDeletions{},
 	}
 }
 
-// findVersion is an export.FindFilledFunc.
-func (s *fillSource) findVersion(ctx context.Context, user wire.StorageID, noncurrentKey []byte) (_ export.FilledVersion, err error) {
+// findDeletion is an export.FindDeletionFunc.
+func (s *fillSource) findDeletion(ctx context.Context, user wire.StorageID, noncurrentKey []byte) (_ storageapi.Stamp, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	versions, isCached := s.versions[user]
+	deletions, isCached := s.deletions[user]
 	if !isCached {
-		if versions, err = s.readVersions(ctx, user); dropPermanentError(ctx, err) != nil {
-			return export.FilledVersion{}, err
+		if deletions, err = s.readDeletions(ctx, user); dropPermanentError(ctx, err) != nil {
+			return storageapi.Stamp{}, err
 		}
-		if len(s.versions) == maxCachedUserCount {
-			clear(s.versions)
+		if len(s.deletions) == maxCachedUserCount {
+			clear(s.deletions)
 		}
-		s.versions[user] = versions
+		s.deletions[user] = deletions
 	}
-	return versions.byKey[string(noncurrentKey)], nil
+	return deletions.byKey[string(noncurrentKey)], nil
 }
 
-func (s *fillSource) readVersions(ctx context.Context, user wire.StorageID) (versions filledVersions, err error) {
-	versions.byKey = map[string]export.FilledVersion{}
+func (s *fillSource) readDeletions(ctx context.Context, user wire.StorageID) (deletions filledDeletions, err error) {
+	deletions.byKey = map[string]storageapi.Stamp{}
 	for _, entry := range s.entries {
 		if !entry.Range.Contains(user) {
 			continue
@@ -103,37 +108,48 @@ func (s *fillSource) readVersions(ctx context.Context, user wire.StorageID) (ver
 		index, isCached := s.indexes[entry.Range]
 		if !isCached {
 			if index, err = s.reader.ReadRestorableIndex(ctx, entry); err != nil {
-				return versions, err
+				return deletions, err
 			}
 			s.indexes[entry.Range] = index
 		}
-		err = s.reader.VisitIntactRecords(ctx, index, user, versions.addRecord)
+		err = errors.Join(
+			s.reader.VisitStampedTombstones(ctx, index, user, deletions.addStampedTombstone),
+			s.reader.VisitIntactRecords(ctx, index, user, deletions.addRecord),
+		)
 	}
-	return versions, err
+	return deletions, err
 }
 
-// filledVersions holds the versions of one user by their noncurrent key.
-type filledVersions struct {
-	byKey map[string]export.FilledVersion
-	// identifiedObjectID is the last object that is known to have no current version, or one with a label.
-	identifiedObjectID []byte
+// unstampedDeletion stands for the stamp of a tombstone that has none. No intact or damaged layer supersedes that.
+var unstampedDeletion = storageapi.Stamp{Incarnation: math.MaxUint64}
+
+// filledDeletions holds the deletions of one user's versions by their noncurrent key.
+type filledDeletions struct {
+	byKey map[string]storageapi.Stamp
+	// current is the last current record or tombstone that is known to have no version, or one with a label.
+	current export.Version
 }
 
-// addRecord takes the records and deletions of the user in order.
-func (v *filledVersions) addRecord(record storageapi.Record) {
+// addStampedTombstone takes the tombstones of the user in any order.
+func (d *filledDeletions) addStampedTombstone(tombstone storageapi.Record) {
+	key, stamps := tombstone.Key, &tombstone.Attributes.Stamps
+	if len(key) == storageapi.ObjectIDBytes {
+		key = storageapi.NewNoncurrentKey(key, storageapi.VersionID{})
+	}
+	d.byKey[string(key)] = storageapi.GetLaterStamp(d.byKey[string(key)], stamps.Write)
+}
+
+// addRecord takes the records and deletions of the user in order, and adds the expiries and the deletions without stamps.
+// A version that became current again left the same tombstone as a deleted one, so the current record must show another ID.
+func (d *filledDeletions) addRecord(record storageapi.Record) {
 	version := export.ParseVersion(record)
-	if _, isNoncurrent := storageapi.ParseNoncurrentKey(record.Key); !isNoncurrent && !version.IsCurrent() {
-		return
-	}
-	objectID := record.Key[:storageapi.ObjectIDBytes]
-	if version.IsCurrent() && (record.Deleted || version.HasLabel) {
-		v.identifiedObjectID = objectID
-	}
-	switch key := string(storageapi.NewNoncurrentKey(objectID, version.Label.ID)); {
-	case version.HasLabel:
-		v.byKey[key] = export.FilledVersion{Label: version.Label, HasLabel: true}
-	case record.Deleted && !version.IsCurrent() && bytes.Equal(objectID, v.identifiedObjectID) && !v.byKey[key].HasLabel:
-		// A version that becomes current again leaves the same tombstone.
-		v.byKey[key] = export.FilledVersion{IsDeleted: true}
+	_, isNoncurrent := storageapi.ParseNoncurrentKey(record.Key)
+	stamps := &record.Attributes.Stamps
+	switch {
+	case version.IsCurrent() && (record.Deleted || version.HasLabel):
+		d.current = version
+	case !isNoncurrent || !record.Deleted || stamps.IsVacated || stamps.Write.Term != 0 && !stamps.IsDerived:
+	case bytes.Equal(record.Key[:storageapi.ObjectIDBytes], d.current.Key) && (d.current.Deleted || d.current.Label.ID != version.Label.ID):
+		d.byKey[string(record.Key)] = unstampedDeletion
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
@@ -19,15 +18,15 @@ func TestTombstoneProvesADeletionOnlyBesideAnIdentifiedCurrentVersion(t *testing
 	otherMeta, otherObjectID := storageapi.VersionLabel{ID: storageapi.VersionID{2}}.Append(nil), append([]byte{1}, objectID[1:]...)
 	for name, test := range map[string]struct {
 		current  storageapi.Record
-		expected export.FilledVersion
+		expected storageapi.Stamp
 	}{
-		"other current version":   {storageapi.Record{Key: objectID, Meta: otherMeta}, export.FilledVersion{IsDeleted: true}},
-		"deleted current version": {storageapi.Record{Key: objectID, Deleted: true}, export.FilledVersion{IsDeleted: true}},
-		"promoted":                {storageapi.Record{Key: objectID, Meta: label.Append(nil)}, export.FilledVersion{Label: label, HasLabel: true}},
-		"current without a label": {storageapi.Record{Key: objectID, Meta: []byte{1}}, export.FilledVersion{}},
-		"current version is lost": {storageapi.Record{Key: otherObjectID, Meta: otherMeta}, export.FilledVersion{}},
+		"other current version":   {storageapi.Record{Key: objectID, Meta: otherMeta}, unstampedDeletion},
+		"deleted current version": {storageapi.Record{Key: objectID, Deleted: true}, unstampedDeletion},
+		"promoted":                {storageapi.Record{Key: objectID, Meta: label.Append(nil)}, storageapi.Stamp{}},
+		"current without a label": {storageapi.Record{Key: objectID, Meta: []byte{1}}, storageapi.Stamp{}},
+		"current version is lost": {storageapi.Record{Key: otherObjectID, Meta: otherMeta}, storageapi.Stamp{}},
 	} {
-		versions := filledVersions{byKey: map[string]export.FilledVersion{}}
+		versions := filledDeletions{byKey: map[string]storageapi.Stamp{}}
 		versions.addRecord(test.current)
 		versions.addRecord(tombstone)
 		if actual := versions.byKey[string(tombstone.Key)]; actual != test.expected {
@@ -49,8 +48,8 @@ func TestOnlyTransientReadErrorsOfTheFillBackupFailATask(t *testing.T) {
 	entries := []layers.Entry{{Range: layers.GetUserRange(user, user), Index: "index.json"}}
 	for readErr, expected := range map[error]error{fs.ErrPermission: nil, wire.ErrNotFound: nil, wire.ErrUnavailable: wire.ErrUnavailable} {
 		files := readErrorRepository{err: readErr}
-		filled, err := newFillSource(files, Task{FillEntries: entries}).findVersion(t.Context(), user, nil)
-		if !errors.Is(err, expected) || filled != (export.FilledVersion{}) {
+		filled, err := newFillSource(files, Task{FillEntries: entries}).findDeletion(t.Context(), user, nil)
+		if !errors.Is(err, expected) || !filled.IsZero() {
 			t.Errorf("index read fails with %v: version = %+v, error = %v, expected zero and %v", readErr, filled, err, expected)
 		}
 		run := jobRun{Coordinator: &Coordinator{Store: &Store{Files: files}}}

@@ -97,7 +97,7 @@ func getRecoveryError(result *adminapi.BackupResult, isDryRun bool) error {
 	addClause(successVerb, result.RestoredObjects, "")
 	addClause(failureVerb, result.DamagedObjects, " whose data is lost or unavailable")
 	addClause(failureVerb, result.UnorderedObjects, " that may have been changed or deleted later")
-	return fmt.Errorf("%s; `shredstore partition returned export` saves what is left: %w", strings.Join(clauses, "; "), wire.ErrConflict)
+	return fmt.Errorf("%s: %w", strings.Join(clauses, "; "), wire.ErrConflict)
 }
 
 // selectNewestReplicas returns the newest of replicas for each of some disjoint ranges.

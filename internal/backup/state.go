@@ -120,6 +120,8 @@ func (r *jobRun) addResult(covered wire.Range, result *TaskResult) {
 	total.RepairedVersions += result.RepairedVersions
 	total.UnrepairedVersions += result.UnrepairedVersions
 	total.UnorderedObjects += result.UnorderedObjects
+	total.AddedVersionCount += result.AddedVersionCount
+	total.AddedVersions = slices.Concat(total.AddedVersions, result.AddedVersions[:min(len(result.AddedVersions), maxReportedVersionCount-len(total.AddedVersions))])
 	addLeftSpans(total, result.LeftSpans)
 	total.DivergedUsers += result.DivergedUserCount
 	for _, users := range result.DivergedRanges {

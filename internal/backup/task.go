@@ -105,9 +105,10 @@ type Task struct {
 	locateBlobs  func() storageclient.BlobLocations
 	target       export.Target
 	// lostSpans are those of target when a restore of served users began.
-	lostSpans        storageapi.SpanSet
-	reportIncomplete func(storageapi.ObjectAddress)
-	findFilled       export.FindFilledFunc
+	lostSpans          storageapi.SpanSet
+	reportIncomplete   func(storageapi.ObjectAddress)
+	findDeletion       export.FindDeletionFunc
+	reportAddedVersion func(wire.StorageID, storageapi.VersionID)
 }
 
 func (t *Task) isFill() bool { return t.Kind == TaskFill || t.Kind == TaskFinishFill }
@@ -153,6 +154,8 @@ type TaskResult struct {
 	// These are as in client.BackupResult.
 	RepairedVersions   uint64   `json:"repaired_versions,omitempty"`
 	UnrepairedVersions uint64   `json:"unrepaired_versions,omitempty"`
+	AddedVersionCount  uint64   `json:"added_version_count,omitempty"`
+	AddedVersions      []string `json:"added_versions,omitempty"`
 	DivergedUserCount  uint64   `json:"diverged_users,omitempty"`
 	DivergedRanges     []string `json:"diverged_ranges,omitempty"`
 	// Damage and OlderDamage are as in layers.InspectionResult.
@@ -251,13 +254,24 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 			}
 			return true
 		}
-		task.findFilled = newFillSource(files, task).findVersion
+		var added TaskResult
+		task.reportAddedVersion = func(user wire.StorageID, id storageapi.VersionID) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if added.AddedVersionCount++; len(added.AddedVersions) < maxReportedVersionCount {
+				added.AddedVersions = append(added.AddedVersions, fmt.Sprintf("%x/%x", user[:], id[:]))
+			}
+		}
+		task.findDeletion = newFillSource(files, task).findDeletion
 		if task.target, task.lostSpans = target, fill.LostSpans; task.Kind == TaskRestore {
 			result, err = w.restoreUsers(ctx, files, task)
 		} else {
 			result, err = w.executeChainTask(ctx, files, task)
 		}
 		result.IncompleteRanges = append(result.IncompleteRanges, listSpanUsers(incomplete)...)
+		if w.config.Storage.StoresStamps() { // An earlier controller would refuse these fields in the job's result.
+			result.AddedVersionCount, result.AddedVersions = added.AddedVersionCount, added.AddedVersions
+		}
 		if err != nil || len(task.lostSpans) == 0 || task.DryRun || len(task.ObjectIDs) > 0 || result.UnorderedObjects > 0 {
 			return err
 		}
@@ -325,7 +339,7 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 		Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime, HasUnsweptUsers: task.HasUnsweptUsers,
 		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
 		Target: task.target, StartIndex: task.StartIndex, LocateBlobs: task.locateBlobs, LostSpans: task.lostSpans, ReportIncomplete: task.reportIncomplete,
-		FindFilled: task.findFilled,
+		FindDeletion: task.findDeletion, ReportAddedVersion: task.reportAddedVersion,
 	})
 	// A leader accepts no commits from other storage nodes. That stops an import
 	// on a node that was paused while another node finished the task.

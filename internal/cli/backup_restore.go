@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -64,7 +65,9 @@ func newBackupRestoreCommand() *cobra.Command {
 					return client.BackupJob{}, err
 				}
 			}
-			return runBackupJob(command, cluster, request)
+			job, err := runBackupJob(command, cluster, request)
+			printAddedVersions(command, cluster, &job.Result)
+			return job, err
 		},
 		printText: func(output io.Writer, job client.BackupJob) {
 			printDryRunNotice(output, job)
@@ -102,4 +105,26 @@ func formatRestoreQuestion(request client.BackupRequest) string {
 			"If those disks are only unmounted, mount them instead.\n" + question
 	}
 	return question + "?"
+}
+
+// printAddedVersions warns of the versions that may have been deleted in a damaged backup. It names a user by the storage ID if the lookup fails.
+func printAddedVersions(command *cobra.Command, cluster *client.Client, result *client.BackupResult) {
+	if result.AddedVersionCount == 0 {
+		return
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Warning: %d older versions were added to existing objects. Their users may have deleted some since this backup. The first %d, by user and version ID:\n",
+		result.AddedVersionCount, len(result.AddedVersions))
+	var storageIDs []string
+	for _, version := range result.AddedVersions {
+		storageID, _, _ := strings.Cut(version, "/")
+		storageIDs = append(storageIDs, storageID)
+	}
+	owners, _ := cluster.FindOwners(command.Context(), slices.Compact(slices.Sorted(slices.Values(storageIDs))))
+	for _, version := range result.AddedVersions {
+		storageID, versionID, _ := strings.Cut(version, "/")
+		if strings.Trim(versionID, "0") == "" {
+			versionID = "null"
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "  %s %s\n", cmp.Or(owners[storageID], storageID), versionID)
+	}
 }

@@ -60,7 +60,11 @@ func newReturnedRecoverCommand() *cobra.Command {
 					return client.BackupJob{}, err
 				}
 			}
-			return runBackupJob(command, cluster, client.BackupRequest{Operation: client.BackupRestore, FromReturned: true})
+			job, err := runBackupJob(command, cluster, client.BackupRequest{Operation: client.BackupRestore, FromReturned: true})
+			if err != nil && len(job.Result.LeftSpans) > 0 {
+				err = fmt.Errorf("%w; `shredstore partition returned export` saves what is left", err)
+			}
+			return job, err
 		},
 		printText: func(output io.Writer, job client.BackupJob) {
 			fmt.Fprintf(output, "Recovered %d objects; kept %d that were changed later\n", job.Result.RestoredObjects, job.Result.ExistingObjects)

@@ -178,6 +178,35 @@ func TestEarlierBackupAddsTheOlderVersionsThatDamageLeftOut(t *testing.T) {
 	d.RunCLI("backup", "verify", d.createBackup().ID, "--decrypt")
 }
 
+func TestEarlierBackupAddsNoVersionThatADamagedLayerDeleted(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 1)
+	userID := d.userIDs[0]
+	d.putObject(userID, "unversioned", noteBytes)
+	d.enableVersioning(userID)
+	written, hidden := d.createVersionedObject(userID, "written", 2), d.createVersionedObject(userID, "hidden", 2)
+	earlier := d.createBackup()
+	d.deleteVersion(userID, "unversioned", "null")
+	delete(d.expected, objectPath{userID, "unversioned"})
+	written.deleteVersion(0)
+	hidden.deleteVersion(0)
+	d.expected[hidden.objectPath] = hidden.bodies[hidden.versionIDs[0]]
+	written.putVersion()
+	damaged := d.createBackup()
+	written.putVersion()
+	newest := d.createBackup()
+	d.removeRecordFiles(damaged.ID)
+	ranges := d.fillFromDamagedBackup(newest.ID)
+
+	result := d.TryCLI("backup", "restore", earlier.ID, "--range", ranges, "--yes")
+	if expected := "1 older versions"; result.ExitCode != 0 || !strings.Contains(result.Stderr, expected) || !strings.Contains(result.Stderr, userID+" "+written.versionIDs[2]) {
+		t.Errorf("restore = %+v, expected a warning of %s with ID %s", result, expected, written.versionIDs[2])
+	}
+	written.checkVersions(false)
+	hidden.checkVersions(false)
+	d.checkObjects()
+}
+
 func TestBackupThatPredatesAUserKeepsItsLostSpan(t *testing.T) {
 	t.Parallel()
 	const userID = "later-user"

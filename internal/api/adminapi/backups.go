@@ -89,6 +89,10 @@ type BackupResult struct {
 	// UnorderedObjects counts the objects that were not restored or recovered, because
 	// the cluster cannot tell whether they were changed or deleted later, or have expired.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
+	// AddedVersionCount counts the older versions that a restore has added to existing objects within lost spans. A client may have
+	// deleted them after the backup. AddedVersions names the first 1,000 as STORAGE_ID/VERSION_ID, in hexadecimal.
+	AddedVersionCount uint64   `json:"added_version_count,omitempty"`
+	AddedVersions     []string `json:"added_versions,omitempty"`
 	// HasComparedAll means that a job with FromReturned has read every returned replica to its end. LeftSpans then includes
 	// the objects that it has left, as ranges of storage IDs and object IDs in hexadecimal.
 	HasComparedAll bool     `json:"compared_all,omitempty"`

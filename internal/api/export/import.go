@@ -53,8 +53,10 @@ type ImportOptions struct {
 	// If that fails, ReportIncomplete is called, possibly repeatedly and concurrently.
 	LostSpans        storageapi.SpanSet
 	ReportIncomplete func(storageapi.ObjectAddress)
-	// FindFilled is required with LostSpans. The versions that it reports as deleted are not added.
-	FindFilled FindFilledFunc
+	// The next two are required with LostSpans. A version whose deletion FindDeletion proves is not added there. Any
+	// other may have been deleted all the same, so ReportAddedVersion is called, concurrently, if its object exists.
+	FindDeletion       FindDeletionFunc
+	ReportAddedVersion func(wire.StorageID, storageapi.VersionID)
 	// LocateBlobs, unless nil, finds the surviving chunks of the blobs for which the source has no location.
 	LocateBlobs func() storageclient.BlobLocations
 	// RenewalInterval is how often an object's finished uploads are renewed while

@@ -106,6 +106,9 @@ func (im *importer) commitUnlessChanged(ctx context.Context, object *importedObj
 		case !state.KnowsChangesAfter(im.options.StartIndex):
 			return ErrUnordered
 		}
+		for _, id := range object.deletedIDs {
+			changes.DeletedIDs[id] = true
+		}
 		if object.commit.Mutations = mutations; len(changes.DeletedIDs) > 0 {
 			if err := im.omitDeletedVersions(object, records, changes.DeletedIDs); err != nil {
 				return err

@@ -35,6 +35,8 @@ type importedObject struct {
 	stored *storedRecords
 	// partial is set if the commit only adds versions to an existing object.
 	partial *partialObject
+	// deletedIDs are the versions of an absent object that the commit must omit, because a later backup proves their deletion.
+	deletedIDs []storageapi.VersionID
 	// refusal is wire.ErrConflict, wire.ErrErased or ErrUnordered once the object is skipped.
 	refusal error
 }
@@ -115,12 +117,16 @@ func (im *importer) addRecord(ctx context.Context, object *importedObject, recor
 	} else if wasExpired {
 		return im.retainExpiredRecord(ctx, object.commit.User, record)
 	}
-	if object.partial != nil {
-		if !im.convertMissingVersion(object.partial, record) {
-			return nil
-		} else if filled, err := im.options.FindFilled(ctx, object.commit.User, record.Key); err != nil || filled.IsDeleted {
-			return err
-		}
+	if object.partial != nil && !im.convertMissingVersion(object.partial, record) {
+		return nil
+	}
+	switch isDeleted, err := im.isDeletedLater(ctx, object, record); {
+	case err != nil, isDeleted && object.partial != nil:
+		return err
+	case isDeleted:
+		object.deletedIDs = append(object.deletedIDs, ParseVersion(*record).Label.ID)
+	case object.partial != nil:
+		object.partial.addedIDs = append(object.partial.addedIDs, ParseVersion(*record).Label.ID)
 	}
 	if object.recordCount++; object.recordCount == 1 {
 		object.firstRecord = storageapi.Record{Key: record.Key, Meta: record.Meta, Value: record.Value}

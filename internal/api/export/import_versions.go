@@ -8,15 +8,20 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// FilledVersion is what the backup that has filled a partition proves of a version. It is zero if that is nothing.
-type FilledVersion struct {
-	// Label is valid if HasLabel.
-	Label               storageapi.VersionLabel
-	HasLabel, IsDeleted bool
-}
+// FindDeletionFunc returns the stamp of the last deletion that the backup which has filled a partition proves of a version, or zero.
+// noncurrentKey is the key that the version has while it is noncurrent.
+type FindDeletionFunc func(ctx context.Context, user wire.StorageID, noncurrentKey []byte) (storageapi.Stamp, error)
 
-// FindFilledFunc returns the FilledVersion that has noncurrentKey while it is noncurrent.
-type FindFilledFunc func(ctx context.Context, user wire.StorageID, noncurrentKey []byte) (FilledVersion, error)
+// isDeletedLater reports whether record is a version within a lost span whose deletion a later backup proves.
+func (im *importer) isDeletedLater(ctx context.Context, object *importedObject, record *storageapi.Record) (bool, error) {
+	user, version := object.commit.User, ParseVersion(*record)
+	isInSpan := object.partial != nil || object.mustBeAbsent && im.options.LostSpans.Overlaps(storageapi.NewPrefixSpan(user, object.id))
+	if !isInSpan || object.isUploads || object.isRetained || version.IsCurrent() && !version.HasLabel {
+		return false, nil
+	}
+	deletion, err := im.options.FindDeletion(ctx, user, storageapi.NewNoncurrentKey(object.id, version.Label.ID))
+	return deletion.IsAfter(record.Attributes.Stamps.GetPresence()), err
+}
 
 // partialObject is an existing object in ImportOptions.LostSpans, to which an import adds the older versions that it lacks.
 type partialObject struct {
@@ -24,6 +29,7 @@ type partialObject struct {
 	current Version
 	// knownKeys holds the noncurrent versions that exist, or that a client has deleted since the partition was restored.
 	knownKeys map[string]bool
+	addedIDs  []storageapi.VersionID
 }
 
 // findPartialObject sets object.partial if it applies.
@@ -47,13 +53,19 @@ func (im *importer) findPartialObject(ctx context.Context, object *importedObjec
 	}
 	partial := &partialObject{address: span.First, current: ParseVersion(stored.page.Records[0]), knownKeys: map[string]bool{}}
 	for _, record := range state.Records {
-		if _, isNoncurrent := storageapi.ParseNoncurrentKey(record.Key); isNoncurrent && (!record.Deleted || record.IsChangedAfter(filledIndex)) {
+		if _, isNoncurrent := storageapi.ParseNoncurrentKey(record.Key); isNoncurrent && (!record.Deleted || isClientDeletion(&record, filledIndex)) {
 			partial.knownKeys[string(record.Key)] = true
 		}
 	}
 	object.partial, object.mustBeAbsent, object.isChecked = partial, false, true
 	object.commit.Conditions = []storageapi.Condition{{Key: partial.current.Key, Revision: partial.current.Revision}}
 	return nil
+}
+
+// isClientDeletion reports whether a client has written tombstone after filledIndex, or a merge has repeated such a deletion.
+func isClientDeletion(tombstone *storageapi.Record, filledIndex uint64) bool {
+	stamps := &tombstone.Attributes.Stamps
+	return tombstone.IsChangedAfter(filledIndex) || stamps.Write.Term != 0 && !stamps.IsDerived
 }
 
 // convertMissingVersion reports whether partial lacks the version of record, and then makes that noncurrent.
@@ -81,6 +93,9 @@ func (im *importer) commitMissingVersions(ctx context.Context, object *importedO
 	err := im.commit(ctx, &object.commit)
 	if errors.Is(err, storageapi.ErrConditionFailed) {
 		im.options.ReportIncomplete(object.partial.address)
+	}
+	for index := 0; index < len(object.partial.addedIDs) && err == nil; index++ {
+		im.options.ReportAddedVersion(object.commit.User, object.partial.addedIDs[index])
 	}
 	return err
 }

@@ -93,7 +93,7 @@ type UserSize struct {
 // Layer is the changes between two backups.
 type Layer struct {
 	Records []Segment `json:"records,omitempty"`
-	// Catalog repeats the changes to records with blobs, without Meta and Value. It
+	// Catalog repeats the changes to records with blobs, without Meta and Value, and the deletions by clients. It
 	// tells which blobs a backup needs, at a small part of the cost of its records.
 	Catalog []Segment `json:"catalog,omitempty"`
 }

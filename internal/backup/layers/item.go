@@ -44,6 +44,9 @@ func (i *item) getAddress() ObjectAddress {
 // stripPayload returns the item of a catalog that corresponds to i.
 func (i *item) stripPayload() *item {
 	record := storageapi.Record{Key: i.Record.Key, Deleted: i.Kind == export.KindRecord && len(i.blobs) == 0}
+	if i.isStampedTombstone() {
+		record.Attributes.Stamps = i.Record.Attributes.Stamps
+	}
 	return &item{Item: export.Item{Kind: i.Kind, User: i.User, Record: record}, blobs: i.blobs}
 }
 

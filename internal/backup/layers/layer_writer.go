@@ -190,7 +190,7 @@ func (w *layerWriter) writeItem(ctx context.Context, queued *queuedItem) error {
 		queued.blobs, queued.Record = nil, storageapi.Record{Key: queued.Record.Key, Revision: queued.Record.Revision, Deleted: queued.isErased}
 	}
 	sizeBytes, err := w.records.addItem(ctx, &queued.item)
-	if w.userBytes[queued.User] += int64(sizeBytes); err == nil && (len(queued.blobs) > 0 || queued.hidesCatalogItems) {
+	if w.userBytes[queued.User] += int64(sizeBytes); err == nil && (len(queued.blobs) > 0 || queued.hidesCatalogItems || queued.isStampedTombstone()) {
 		_, err = w.catalog.addItem(ctx, queued.stripPayload())
 	}
 	return err

@@ -49,3 +49,27 @@ func (r *Reader) mergeStampedRecords(ctx context.Context, index Index, users wir
 		}
 	}
 }
+
+// isStampedTombstone reports whether the item proves a client's deletion by itself. The catalog repeats
+// such an item, so that one damaged file does not make a deleted version look like a lost one.
+func (i *item) isStampedTombstone() bool {
+	stamps := &i.Record.Attributes.Stamps
+	return i.Record.Deleted && stamps.Write.Term != 0 && !stamps.IsDerived && !storageapi.IsUploadKey(i.Record.Key)
+}
+
+// VisitStampedTombstones passes visit, in no order and possibly twice, each deletion of user that
+// has stamps and is in an intact block of any layer. A layer that was rewritten has few or none.
+func (r *Reader) VisitStampedTombstones(ctx context.Context, index Index, user wire.StorageID, visit func(storageapi.Record)) error {
+	for _, segment := range clipSegments(index.listSegments(), GetUserRange(user, user)) {
+		elements, err := r.loadSegment(ctx, segment)
+		if err != nil {
+			return err
+		}
+		for _, next := range elements {
+			if next.item != nil && next.item.isStampedTombstone() {
+				visit(next.item.Record)
+			}
+		}
+	}
+	return nil
+}
