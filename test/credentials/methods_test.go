@@ -48,11 +48,12 @@ const (
 )
 
 const (
-	methodRunBackupTask   = wire.BackupMethodBase
-	methodReadReturned    = wire.BackupMethodBase + 1
-	methodCopyPart        = wire.BackupMethodBase + 2
-	methodRecordDeletions = wire.BackupMethodBase + 3
-	methodGetLatency      = wire.AgentMethodBase
+	methodRunBackupTask       = wire.BackupMethodBase
+	methodReadReturned        = wire.BackupMethodBase + 1
+	methodCopyPart            = wire.BackupMethodBase + 2
+	methodRecordDeletions     = wire.BackupMethodBase + 3
+	methodReadReturnedRecords = wire.BackupMethodBase + 4
+	methodGetLatency          = wire.AgentMethodBase
 )
 
 var (
@@ -93,7 +94,7 @@ var methodGroups = []methodGroup{
 		placement.MethodCheckSafeToStop, placement.MethodUpdatePolicy, placement.MethodSubmitBackupJob, placement.MethodGetBackupJob,
 		placement.MethodListBackups, placement.MethodCancelBackupJob, placement.MethodLocateBackup, placement.MethodSetBackupRepository,
 		placement.MethodListPartitions, placement.MethodSplitPartition, placement.MethodRecoverPartitions, placement.MethodSwapBucketDefaults,
-		placement.MethodSetPreferredZone, placement.MethodListReturned, placement.MethodDiscardReturned, placement.MethodListBackupRecords,
+		placement.MethodSetPreferredZone, placement.MethodListReturned, placement.MethodReadReturnedRecords, placement.MethodDiscardReturned, placement.MethodListBackupRecords,
 		placement.MethodAdoptReplicas,
 	}},
 	{"user states and new events", wire.RoleKey, wire.RoleKey | wire.RoleGateway, []wire.Method{
@@ -130,6 +131,6 @@ var methodGroups = []methodGroup{
 	{"controller tasks", wire.RoleStorage, wire.RoleKey, []wire.Method{
 		storageapi.MethodListReferencedVolumes,
 		storageapi.MethodListFences, storageapi.MethodFindUnknownUploads, placement.MethodDescribeReplicas, placement.MethodChooseSplitKey, methodRunBackupTask,
-		placement.MethodDiscardReplicas, placement.MethodProbeReplicas, blobapi.MethodProbeDisks, placement.MethodDialNode, placement.MethodListStoppedReplicas,
+		methodReadReturnedRecords, placement.MethodDiscardReplicas, placement.MethodProbeReplicas, blobapi.MethodProbeDisks, placement.MethodDialNode, placement.MethodListStoppedReplicas,
 	}},
 }
