@@ -72,12 +72,14 @@ func (v *Version) IsSameWrite(other *Version) bool {
 	return len(v.EncryptedSummary) > 0 && bytes.Equal(v.EncryptedSummary, other.EncryptedSummary)
 }
 
-// Move returns the noncurrent record of a current version, or the reverse. A version that release 0.5.0 had
-// hidden by now stays due, and gateways evaluate the rules for any other again.
+// Move returns the noncurrent record of a current version, or the reverse. A version that release 0.5.0 had hidden
+// by now, or whose value has expired, stays due, and gateways evaluate the rules for any other again.
 func (v *Version) Move(now time.Time) storageapi.Record {
 	moved, label := v.Record, v.Label
 	if expiresAt := cmp.Or(v.Expiry.ValueAt, v.Expiry.At); !v.Expiry.IsHint && storageapi.HasPassed(expiresAt, now.Unix()) {
 		moved.Expiry.At, moved.Expiry.MarkerAt, moved.Expiry.ValueAt = expiresAt, 0, 0
+	} else if valueAt := v.Expiry.GetFixedTimes().ValueAt; valueAt != 0 {
+		moved.Expiry = storageapi.Expiry{IsHint: v.Expiry.IsHint, At: valueAt, HasNoValue: v.Expiry.HasNoValue, Source: storageapi.SourceFixed}
 	} else {
 		moved.Expiry = storageapi.Expiry{IsHint: v.Expiry.IsHint, SupersededAt: now.Unix(), NotBefore: v.Expiry.NotBefore}
 		if v.Expiry.Source != storageapi.SourceFixed {
