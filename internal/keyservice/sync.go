@@ -48,9 +48,17 @@ func waitForEvent(ctx context.Context, timeout time.Duration, event <-chan struc
 	return systemScheduler{}.Wait(ctx, timeout, event)
 }
 
+// timeoutScheduler is for waits that measure no lease, and so need no node's clock.
+type timeoutScheduler struct {
+	systemScheduler
+	createdAt time.Time
+}
+
+func (s timeoutScheduler) GetMonotonicTime() time.Duration { return time.Since(s.createdAt) }
+
 // signal is a driver.Signal for goroutines.
 type signal struct{ driver.Signal }
 
 func (s *signal) waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) bool {
-	return s.WaitUntil(ctx, systemScheduler{}, timeout, condition)
+	return s.WaitUntil(ctx, timeoutScheduler{createdAt: time.Now()}, timeout, condition)
 }
