@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -25,6 +24,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/storage/agent"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 const (
@@ -40,7 +40,6 @@ type testCluster struct {
 	ctx       context.Context
 	network   *transporttest.Network
 	directory string
-	storageFS vfs.FS
 	settings  wire.ClusterSettings
 	stoppers  map[string]func()
 	metrics   map[string]*prometheus.Registry
@@ -52,14 +51,11 @@ type testCluster struct {
 	keyRecoveryCount uint64
 }
 
-func startTestCluster(t *testing.T) *testCluster { return startTestClusterOnFS(t, vfs.Default) }
-
-func startTestClusterOnFS(t *testing.T, storageFS vfs.FS) *testCluster {
-	t.Parallel()
+func startTestCluster(t *testing.T) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{
-		t: t, ctx: ctx, network: transporttest.NewNetwork(t), directory: t.TempDir(), storageFS: storageFS,
+		t: t, ctx: ctx, network: transporttest.NewNetwork(t), directory: t.TempDir(),
 		settings: wire.ClusterSettings{PartitionCount: testPartitionCount, InitialStorageNodes: 3},
 		stoppers: map[string]func(){}, metrics: map[string]*prometheus.Registry{},
 	}
@@ -152,7 +148,6 @@ func (c *testCluster) startStorageNode(name string) {
 	c.startNode(name, wire.RoleStorage, func(ctx context.Context, endpoint *transport.Endpoint, watcher *placement.Watcher) error {
 		return agent.Run(ctx, agent.Config{
 			DataDirectory: filepath.Join(c.directory, name), Endpoint: endpoint, Placement: watcher, Settings: c.settings, Metrics: prometheus.NewRegistry(),
-			FS: c.storageFS,
 		})
 	})
 }
@@ -200,55 +195,61 @@ func (c *testCluster) checkRecords() {
 }
 
 func TestStateIsRebuiltFromStorageNodes(t *testing.T) {
-	c := startTestCluster(t)
-	c.archiveStorageNodes()
-	c.wipeNodes("storage-3")
-	c.rebuildControllers()
-	c.waitForPartitions(testPartitionCount)
-	c.checkRecords()
-	c.startStorageNode("storage-3")
-	c.waitForPartitions(0)
-	c.wipeNodes("storage-1")
-	c.checkRecords()
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.archiveStorageNodes()
+		c.wipeNodes("storage-3")
+		c.rebuildControllers()
+		c.waitForPartitions(testPartitionCount)
+		c.checkRecords()
+		c.startStorageNode("storage-3")
+		c.waitForPartitions(0)
+		c.wipeNodes("storage-1")
+		c.checkRecords()
+	})
 }
 
 func TestNodeThatHasNotRegisteredSinceARebuildIsRemovedOnlyByForce(t *testing.T) {
-	c := startTestCluster(t)
-	c.archiveStorageNodes()
-	c.wipeNodes("storage-3")
-	c.rebuildControllers()
-	c.waitForPartitions(testPartitionCount)
-	testutil.WaitUntil(t, testTimeout, "the removal is refused", func() bool {
-		_, err := transport.CallJSON[any](c.ctx, c.admin, transport.LaneControl, placement.MethodRemoveNode, adminapi.RemoveRequest{Node: "storage-3"})
-		if err == nil {
-			t.Fatal("the node was removed without force")
-		}
-		return strings.Contains(err.Error(), "has not registered since")
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.archiveStorageNodes()
+		c.wipeNodes("storage-3")
+		c.rebuildControllers()
+		c.waitForPartitions(testPartitionCount)
+		testutil.WaitUntil(t, testTimeout, "the removal is refused", func() bool {
+			_, err := transport.CallJSON[any](c.ctx, c.admin, transport.LaneControl, placement.MethodRemoveNode, adminapi.RemoveRequest{Node: "storage-3"})
+			if err == nil {
+				t.Fatal("the node was removed without force")
+			}
+			return strings.Contains(err.Error(), "has not registered since")
+		})
 	})
 }
 
 func TestStateSurvivesRestart(t *testing.T) {
-	c := startTestCluster(t)
-	updatePolicy := func(changes map[string]int64) (adminapi.Policy, error) {
-		return transport.CallJSON[adminapi.Policy](c.ctx, c.admin, transport.LaneControl, placement.MethodUpdatePolicy, changes)
-	}
-	expected, err := updatePolicy(map[string]int64{"max_moves_per_node": 7})
-	testutil.RequireNoError(t, err)
-	if _, err := updatePolicy(map[string]int64{"repair_delay_seconds": 5, "max_moves_per_node": 0}); !errors.Is(err, wire.ErrInvalid) {
-		t.Fatalf("error = %v, expected ErrInvalid", err)
-	}
-	for _, name := range keyNodeNames {
-		c.stoppers[name]()
-	}
-	c.checkRecords()
-	c.startControllers(false)
-	if policy, err := updatePolicy(nil); policy != expected || policy.MaxMovesPerNode != 7 {
-		t.Fatalf("policy = %+v, %v, expected %+v", policy, err, expected)
-	}
-	families, err := c.metrics[c.waitForPartitions(0).ControllerLeader].Gather()
-	if err != nil || len(families) == 0 {
-		t.Fatalf("gathered %d metrics: %v", len(families), err)
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		updatePolicy := func(changes map[string]int64) (adminapi.Policy, error) {
+			return transport.CallJSON[adminapi.Policy](c.ctx, c.admin, transport.LaneControl, placement.MethodUpdatePolicy, changes)
+		}
+		expected, err := updatePolicy(map[string]int64{"max_moves_per_node": 7})
+		testutil.RequireNoError(t, err)
+		if _, err := updatePolicy(map[string]int64{"repair_delay_seconds": 5, "max_moves_per_node": 0}); !errors.Is(err, wire.ErrInvalid) {
+			t.Fatalf("error = %v, expected ErrInvalid", err)
+		}
+		for _, name := range keyNodeNames {
+			c.stoppers[name]()
+		}
+		c.checkRecords()
+		c.startControllers(false)
+		if policy, err := updatePolicy(nil); policy != expected || policy.MaxMovesPerNode != 7 {
+			t.Fatalf("policy = %+v, %v, expected %+v", policy, err, expected)
+		}
+		families, err := c.metrics[c.waitForPartitions(0).ControllerLeader].Gather()
+		if err != nil || len(families) == 0 {
+			t.Fatalf("gathered %d metrics: %v", len(families), err)
+		}
+	})
 }
 
 func TestDamagedStateFileIsCorrupt(t *testing.T) {
@@ -274,16 +275,18 @@ func TestPausedLeaderDeclaresNoNodeDead(t *testing.T) {
 }
 
 func TestNodeQueryThatEndsEarlyStopsNoController(t *testing.T) {
-	c := startTestCluster(t)
-	for _, name := range append([]string{"storage-3"}, keyNodeNames...) {
-		c.stoppers[name]()
-	}
-	c.startControllers(false)
-	// A new leader waits for the node that is down, so the first calls end before their answer.
-	for err := context.DeadlineExceeded; err != nil; {
-		testutil.RequireNoError(t, c.ctx.Err())
-		ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
-		_, err = transport.CallJSON[adminapi.NodeStatus](ctx, c.admin, transport.LaneControl, placement.MethodGetNode, "storage-1")
-		cancel()
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		for _, name := range append([]string{"storage-3"}, keyNodeNames...) {
+			c.stoppers[name]()
+		}
+		c.startControllers(false)
+		// A new leader waits for the node that is down, so the first calls end before their answer.
+		for err := context.DeadlineExceeded; err != nil; {
+			testutil.RequireNoError(t, c.ctx.Err())
+			ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
+			_, err = transport.CallJSON[adminapi.NodeStatus](ctx, c.admin, transport.LaneControl, placement.MethodGetNode, "storage-1")
+			cancel()
+		}
+	})
 }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"net"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/agent"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestCopyIsRedundantOnlyIfARunningMajorityHasItsEntries(t *testing.T) {
@@ -49,41 +49,43 @@ func TestCopyIsRedundantOnlyIfARunningMajorityHasItsEntries(t *testing.T) {
 }
 
 func TestVoterThatAcceptsNoConnectionProvesCopyRedundant(t *testing.T) {
-	c := startTestCluster(t)
-	c.waitForPartitions(0)
-	c.stoppers["storage-1"]()
-	c.stoppers["storage-2"]()
-	idleListener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
-	defer idleListener.Close()
-	self := placement.Node{Name: "storage-1", Role: wire.RoleStorage, Address: idleListener.Addr().String()}
-	endpoint := c.network.AddEndpoint(self.Name, self.Role)
-	watcher := placement.NewWatcher(placement.WatcherConfig{Endpoint: endpoint, Self: self, PartitionCount: testPartitionCount})
-	ctx, cancel := context.WithCancel(c.ctx)
-	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
-	defer cancel()
-	goroutines.Go(func() { watcher.Run(ctx) })
-	goroutines.Go(func() {
-		config := agent.Config{DataDirectory: filepath.Join(c.directory, self.Name), Endpoint: endpoint, Placement: watcher, Settings: c.settings, Metrics: prometheus.NewRegistry()}
-		if err := agent.Run(ctx, config); err != nil {
-			t.Errorf("%s: %v", self.Name, err)
-		}
-	})
-	// A node that is down is not asked, so afterwards the majority needs storage-1.
-	testutil.WaitUntil(t, testTimeout, "storage-2 is down", func() bool {
-		status, err := transport.CallJSON[adminapi.NodeStatus](ctx, c.admin, transport.LaneControl, placement.MethodGetNode, "storage-2")
-		return err == nil && !status.IsUp
-	})
-	controller := placement.NewClient(c.network.AddEndpoint("storage-4", wire.RoleStorage))
-	testutil.WaitUntil(t, testTimeout, "the copy is redundant", func() bool {
-		older := placement.ReplicaCopy{ReturnedReplica: placement.ReturnedReplica{LastTerm: 1, LastIndex: 1}, Replica: wire.NewReplicaID(9, 1)}
-		newer := older
-		newer.LastTerm = 1 << 60
-		verdicts, err := controller.AssessCopies(ctx, []placement.ReplicaCopy{older, newer})
-		if err == nil && verdicts[1] != placement.CopyUndecided {
-			t.Fatalf("verdict = %d for a copy with entries that the voters lack", verdicts[1])
-		}
-		return err == nil && verdicts[0] == placement.CopyRedundant
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.waitForPartitions(0)
+		c.stoppers["storage-1"]()
+		c.stoppers["storage-2"]()
+		idleListener := testutil.RequireValue(c.network.Listen())
+		defer idleListener.Close()
+		self := placement.Node{Name: "storage-1", Role: wire.RoleStorage, Address: idleListener.Addr().String()}
+		endpoint := c.network.AddEndpoint(self.Name, self.Role)
+		watcher := placement.NewWatcher(placement.WatcherConfig{Endpoint: endpoint, Self: self, PartitionCount: testPartitionCount})
+		ctx, cancel := context.WithCancel(c.ctx)
+		var goroutines sync.WaitGroup
+		defer goroutines.Wait()
+		defer cancel()
+		goroutines.Go(func() { watcher.Run(ctx) })
+		goroutines.Go(func() {
+			config := agent.Config{DataDirectory: filepath.Join(c.directory, self.Name), Endpoint: endpoint, Placement: watcher, Settings: c.settings, Metrics: prometheus.NewRegistry()}
+			if err := agent.Run(ctx, config); err != nil {
+				t.Errorf("%s: %v", self.Name, err)
+			}
+		})
+		// A node that is down is not asked, so afterwards the majority needs storage-1.
+		testutil.WaitUntil(t, testTimeout, "storage-2 is down", func() bool {
+			status, err := transport.CallJSON[adminapi.NodeStatus](ctx, c.admin, transport.LaneControl, placement.MethodGetNode, "storage-2")
+			return err == nil && !status.IsUp
+		})
+		controller := placement.NewClient(c.network.AddEndpoint("storage-4", wire.RoleStorage))
+		testutil.WaitUntil(t, testTimeout, "the copy is redundant", func() bool {
+			older := placement.ReplicaCopy{ReturnedReplica: placement.ReturnedReplica{LastTerm: 1, LastIndex: 1}, Replica: wire.NewReplicaID(9, 1)}
+			newer := older
+			newer.LastTerm = 1 << 60
+			verdicts, err := controller.AssessCopies(ctx, []placement.ReplicaCopy{older, newer})
+			if err == nil && verdicts[1] != placement.CopyUndecided {
+				t.Fatalf("verdict = %d for a copy with entries that the voters lack", verdicts[1])
+			}
+			return err == nil && verdicts[0] == placement.CopyRedundant
+		})
 	})
 }
 
@@ -103,23 +105,25 @@ func TestStateQueryAcceptsOnlyItsOwnAnswer(t *testing.T) {
 }
 
 func TestKeptCopiesOfAStoppedNodeSurviveAControllerRestart(t *testing.T) {
-	c := startTestCluster(t)
-	testutil.WaitUntil(t, testTimeout, "the cluster version is current", func() bool {
-		return wire.ClusterVersion(c.waitForPartitions(0).ClusterVersion) == wire.MaxClusterVersion
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		testutil.WaitUntil(t, testTimeout, "the cluster version is current", func() bool {
+			return wire.ClusterVersion(c.waitForPartitions(0).ClusterVersion) == wire.MaxClusterVersion
+		})
+		node := placement.Node{Name: "storage-4", Role: wire.RoleStorage}
+		controller := placement.NewClient(c.network.AddEndpoint(node.Name, node.Role))
+		_, err := controller.RegisterStore(c.ctx, placement.Registration{Node: node, Session: 1, Store: 1})
+		testutil.RequireNoError(t, err)
+		// The disk problem keeps the planner from placing replicas on the node.
+		_, err = controller.SendHeartbeat(c.ctx, placement.Heartbeat{Session: 1, KeptCopyCount: 1, Disk: diskprobe.Health{Problem: "read-only"}})
+		testutil.RequireNoError(t, err)
+		for _, name := range keyNodeNames {
+			c.stoppers[name]()
+		}
+		c.startControllers(false)
+		_, err = transport.CallJSON[adminapi.NodeStatus](c.ctx, c.admin, transport.LaneControl, placement.MethodRemoveNode, adminapi.RemoveRequest{Node: node.Name})
+		if err == nil || !strings.Contains(err.Error(), "keeps 1 retired stores") {
+			t.Fatalf("removal of %s = %v, expected a refusal because of its retired store", node.Name, err)
+		}
 	})
-	node := placement.Node{Name: "storage-4", Role: wire.RoleStorage}
-	controller := placement.NewClient(c.network.AddEndpoint(node.Name, node.Role))
-	_, err := controller.RegisterStore(c.ctx, placement.Registration{Node: node, Session: 1, Store: 1})
-	testutil.RequireNoError(t, err)
-	// The disk problem keeps the planner from placing replicas on the node.
-	_, err = controller.SendHeartbeat(c.ctx, placement.Heartbeat{Session: 1, KeptCopyCount: 1, Disk: diskprobe.Health{Problem: "read-only"}})
-	testutil.RequireNoError(t, err)
-	for _, name := range keyNodeNames {
-		c.stoppers[name]()
-	}
-	c.startControllers(false)
-	_, err = transport.CallJSON[adminapi.NodeStatus](c.ctx, c.admin, transport.LaneControl, placement.MethodRemoveNode, adminapi.RemoveRequest{Node: node.Name})
-	if err == nil || !strings.Contains(err.Error(), "keeps 1 retired stores") {
-		t.Fatalf("removal of %s = %v, expected a refusal because of its retired store", node.Name, err)
-	}
 }

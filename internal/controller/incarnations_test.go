@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 var storageNodeNames = []string{"storage-1", "storage-2", "storage-3"}
@@ -32,46 +33,50 @@ func (c *testCluster) recreatePartitions(isFinal func(error) bool) (partitions [
 }
 
 func TestRestoreProceedsOnlyOnceTheKeyArchiveHasItsIncarnation(t *testing.T) {
-	c := startTestCluster(t)
-	c.waitForVersion4()
-	c.archive.isFailing.Store(true)
-	c.wipeNodes(storageNodeNames...)
-	for _, name := range storageNodeNames {
-		c.startStorageNode(name)
-	}
-	// The second call re-creates no partition, as when a restore is repeated.
-	for range 2 {
-		c.recreatePartitions(func(err error) bool {
-			if err == nil {
-				t.Fatal("the restore proceeds although the key archive fails")
-			}
-			return strings.Contains(err.Error(), "the test's key archive fails")
-		})
-	}
-	c.archive.isFailing.Store(false)
-	for _, partition := range c.recreatePartitions(func(err error) bool { return err == nil }) {
-		if archived := c.archive.getArchivedState().MinIncarnations; !archived.Covers(partition) {
-			t.Fatalf("archived incarnations = %v, expected %x for partition %d", archived, partition.Incarnation, partition.Partition)
-		}
-	}
-}
-
-func TestRestoreByARebuiltControllerOfVersion3ReusesNoReplicaID(t *testing.T) {
-	c := startTestCluster(t)
-	c.settings.InitialVersion = wire.ClusterVersion3
-	var previousGeneration uint32
-	for range 2 {
-		c.wipeNodes(slices.Concat(storageNodeNames, keyNodeNames)...)
-		c.startControllers(true)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.waitForVersion4()
+		c.archive.isFailing.Store(true)
+		c.wipeNodes(storageNodeNames...)
 		for _, name := range storageNodeNames {
 			c.startStorageNode(name)
 		}
-		generation := c.recreatePartitions(func(err error) bool { return err == nil })[0].Target[0].Generation()
-		if generation < previousGeneration+1024 {
-			t.Fatalf("generation = %d, expected one far above %d, which the previous restore issued", generation, previousGeneration)
+		// The second call re-creates no partition, as when a restore is repeated.
+		for range 2 {
+			c.recreatePartitions(func(err error) bool {
+				if err == nil {
+					t.Fatal("the restore proceeds although the key archive fails")
+				}
+				return strings.Contains(err.Error(), "the test's key archive fails")
+			})
 		}
-		previousGeneration = generation
-	}
+		c.archive.isFailing.Store(false)
+		for _, partition := range c.recreatePartitions(func(err error) bool { return err == nil }) {
+			if archived := c.archive.getArchivedState().MinIncarnations; !archived.Covers(partition) {
+				t.Fatalf("archived incarnations = %v, expected %x for partition %d", archived, partition.Incarnation, partition.Partition)
+			}
+		}
+	})
+}
+
+func TestRestoreByARebuiltControllerOfVersion3ReusesNoReplicaID(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.settings.InitialVersion = wire.ClusterVersion3
+		var previousGeneration uint32
+		for range 2 {
+			c.wipeNodes(slices.Concat(storageNodeNames, keyNodeNames)...)
+			c.startControllers(true)
+			for _, name := range storageNodeNames {
+				c.startStorageNode(name)
+			}
+			generation := c.recreatePartitions(func(err error) bool { return err == nil })[0].Target[0].Generation()
+			if generation < previousGeneration+1024 {
+				t.Fatalf("generation = %d, expected one far above %d, which the previous restore issued", generation, previousGeneration)
+			}
+			previousGeneration = generation
+		}
+	})
 }
 
 // archiveStorageNodes returns once the key archive names the storage nodes, as it does within a second in a real cluster.
@@ -106,30 +111,34 @@ func (c *testCluster) waitForAdoption() (partitions []*topology.Partition) {
 }
 
 func TestIncarnationThatLostARebuildDoesNotRunAfterTheNext(t *testing.T) {
-	c := startTestCluster(t)
-	c.rebuildControllers()
-	c.archive.isFailing.Store(true) // The archive never learns which group has won.
-	c.waitForPartitions(0)
-	c.wipeNodes(storageNodeNames...)
-	c.rebuildControllers()
-	// The adopted incarnation, one that the first controller began, and one that the second began.
-	stored := placement.StoredIncarnations{0: {}, 1: {Order: placement.NewIncarnation(1, 100)}, 2: {Order: placement.NewIncarnation(2, 1)}}
-	c.waitUntilLeaderSatisfies("the replicas are assessed", func(l *leader) bool {
-		superseded, err := l.findUnpermittedReplicas(c.ctx, 1, stored)
-		if expected := (map[wire.PartitionID]bool{1: true}); err == nil && !maps.Equal(superseded, expected) {
-			t.Fatalf("superseded = %v, expected %v", superseded, expected)
-		}
-		return err == nil
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.rebuildControllers()
+		c.archive.isFailing.Store(true) // The archive never learns which group has won.
+		c.waitForPartitions(0)
+		c.wipeNodes(storageNodeNames...)
+		c.rebuildControllers()
+		// The adopted incarnation, one that the first controller began, and one that the second began.
+		stored := placement.StoredIncarnations{0: {}, 1: {Order: placement.NewIncarnation(1, 100)}, 2: {Order: placement.NewIncarnation(2, 1)}}
+		c.waitUntilLeaderSatisfies("the replicas are assessed", func(l *leader) bool {
+			superseded, err := l.findUnpermittedReplicas(c.ctx, 1, stored)
+			if expected := (map[wire.PartitionID]bool{1: true}); err == nil && !maps.Equal(superseded, expected) {
+				t.Fatalf("superseded = %v, expected %v", superseded, expected)
+			}
+			return err == nil
+		})
 	})
 }
 
 func TestAdoptionReusesNoReplicaID(t *testing.T) {
-	const minVersionOfSecondKeyIncarnation = 1 << 16
-	c := startTestCluster(t)
-	c.rebuildControllers()
-	for _, partition := range c.waitForAdoption() {
-		if partition.Version < minVersionOfSecondKeyIncarnation {
-			t.Errorf("partition %d: version = %d, expected at least %d", partition.Partition, partition.Version, minVersionOfSecondKeyIncarnation)
+	virtualtime.Run(t, func(t *testing.T) {
+		const minVersionOfSecondKeyIncarnation = 1 << 16
+		c := startTestCluster(t)
+		c.rebuildControllers()
+		for _, partition := range c.waitForAdoption() {
+			if partition.Version < minVersionOfSecondKeyIncarnation {
+				t.Errorf("partition %d: version = %d, expected at least %d", partition.Partition, partition.Version, minVersionOfSecondKeyIncarnation)
+			}
 		}
-	}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestSettingIsRefusedAfterALaterRequestHasSetIt(t *testing.T) {
@@ -36,15 +37,17 @@ func TestSettingIsRefusedAfterALaterRequestHasSetIt(t *testing.T) {
 }
 
 func TestRebuiltControllerRefusesEarlierRequests(t *testing.T) {
-	c := startTestCluster(t)
-	nowMillis := time.Now().UnixMilli()
-	ctx := wire.WithRequestIdentity(c.ctx, wire.RequestIdentity{RequestTime: wire.RequestTime{ReceivedAtMillis: nowMillis, SignedAtMillis: nowMillis}})
-	c.wipeNodes(keyNodeNames...)
-	c.startControllers(true)
-	caller, changes := transport.ForwardRequestIdentity(c.admin), map[string]int64{"backup_retention_seconds": 60}
-	if _, err := transport.CallJSON[any](ctx, caller, transport.LaneControl, placement.MethodUpdatePolicy, changes); !errors.Is(err, wire.ErrStale) {
-		t.Fatalf("error = %v, expected ErrStale", err)
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		nowMillis := time.Now().UnixMilli()
+		ctx := wire.WithRequestIdentity(c.ctx, wire.RequestIdentity{RequestTime: wire.RequestTime{ReceivedAtMillis: nowMillis, SignedAtMillis: nowMillis}})
+		c.wipeNodes(keyNodeNames...)
+		c.startControllers(true)
+		caller, changes := transport.ForwardRequestIdentity(c.admin), map[string]int64{"backup_retention_seconds": 60}
+		if _, err := transport.CallJSON[any](ctx, caller, transport.LaneControl, placement.MethodUpdatePolicy, changes); !errors.Is(err, wire.ErrStale) {
+			t.Fatalf("error = %v, expected ErrStale", err)
+		}
+	})
 }
 
 func TestRebuiltControllerRefusesAnEarlierPosition(t *testing.T) {

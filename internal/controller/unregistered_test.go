@@ -11,47 +11,50 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestNodeThatIsDownDuringARebuildIsListedAndRemovable(t *testing.T) {
-	const name = "blobs-1"
-	c := startTestCluster(t)
-	c.waitForVersion4()
-	// Like a node with --blobs-only, it is admitted and registers no store.
-	c.startNode(name, wire.RoleStorage, func(context.Context, *transport.Endpoint, *placement.Watcher) error { return nil })
-	isListed := func(l *leader, state adminapi.NodeState) bool {
-		return slices.ContainsFunc(l.observe(l.contacts.createdAt).describeNodes(), func(node adminapi.NodeStatus) bool {
-			return node.Name == name && node.Address != "" && node.State == state && !node.IsUp
-		})
-	}
-	// The second rebuild reads what a controller has saved that never saw the node.
-	for range 2 {
-		c.waitUntilLeaderSatisfies("the node is listed and archived", func(l *leader) bool {
-			return isListed(l, adminapi.NodeActive) && l.saveRecoveryState(c.ctx) == nil && l.keys.WaitUntilArchived(c.ctx) == nil
-		})
-		c.wipeNodes(name)
-		c.rebuildControllers()
+	virtualtime.Run(t, func(t *testing.T) {
+		const name = "blobs-1"
+		c := startTestCluster(t)
 		c.waitForVersion4()
-	}
-	for node, expected := range map[string]string{name: "has not registered since", "blobs-2": wire.ErrNotFound.Error()} {
-		c.waitUntilLeaderSatisfies("the removal of "+node+" is refused", func(l *leader) bool {
-			_, err := l.removeNode(c.ctx, adminapi.RemoveRequest{Node: node, Force: node != name})
-			if err == nil {
-				t.Fatalf("node %q was removed", node)
-			}
-			return strings.Contains(err.Error(), expected)
-		})
-	}
-	c.waitUntilLeaderSatisfies("the drain is refused and the stop is assessed", func(l *leader) bool {
-		_, drainErr := l.drainNode(c.ctx, adminapi.DrainRequest{Node: name})
-		_, stopErr := l.checkSafeToStop(c.ctx, adminapi.SafeToStopRequest{Nodes: []string{name}})
-		if drainErr == nil || errors.Is(drainErr, wire.ErrNotFound) || errors.Is(stopErr, wire.ErrNotFound) {
-			t.Fatalf("drain error = %v, safe-to-stop error = %v, expected ErrConflict and nil", drainErr, stopErr)
+		// Like a node with --blobs-only, it is admitted and registers no store.
+		c.startNode(name, wire.RoleStorage, func(context.Context, *transport.Endpoint, *placement.Watcher) error { return nil })
+		isListed := func(l *leader, state adminapi.NodeState) bool {
+			return slices.ContainsFunc(l.observe(l.contacts.createdAt).describeNodes(), func(node adminapi.NodeStatus) bool {
+				return node.Name == name && node.Address != "" && node.State == state && !node.IsUp
+			})
 		}
-		return errors.Is(drainErr, wire.ErrConflict) && stopErr == nil
-	})
-	c.waitUntilLeaderSatisfies("the node is removed", func(l *leader) bool {
-		_, err := l.removeNode(c.ctx, adminapi.RemoveRequest{Node: name, Force: true})
-		return err == nil && isListed(l, adminapi.NodeRemoved)
+		// The second rebuild reads what a controller has saved that never saw the node.
+		for range 2 {
+			c.waitUntilLeaderSatisfies("the node is listed and archived", func(l *leader) bool {
+				return isListed(l, adminapi.NodeActive) && l.saveRecoveryState(c.ctx) == nil && l.keys.WaitUntilArchived(c.ctx) == nil
+			})
+			c.wipeNodes(name)
+			c.rebuildControllers()
+			c.waitForVersion4()
+		}
+		for node, expected := range map[string]string{name: "has not registered since", "blobs-2": wire.ErrNotFound.Error()} {
+			c.waitUntilLeaderSatisfies("the removal of "+node+" is refused", func(l *leader) bool {
+				_, err := l.removeNode(c.ctx, adminapi.RemoveRequest{Node: node, Force: node != name})
+				if err == nil {
+					t.Fatalf("node %q was removed", node)
+				}
+				return strings.Contains(err.Error(), expected)
+			})
+		}
+		c.waitUntilLeaderSatisfies("the drain is refused and the stop is assessed", func(l *leader) bool {
+			_, drainErr := l.drainNode(c.ctx, adminapi.DrainRequest{Node: name})
+			_, stopErr := l.checkSafeToStop(c.ctx, adminapi.SafeToStopRequest{Nodes: []string{name}})
+			if drainErr == nil || errors.Is(drainErr, wire.ErrNotFound) || errors.Is(stopErr, wire.ErrNotFound) {
+				t.Fatalf("drain error = %v, safe-to-stop error = %v, expected ErrConflict and nil", drainErr, stopErr)
+			}
+			return errors.Is(drainErr, wire.ErrConflict) && stopErr == nil
+		})
+		c.waitUntilLeaderSatisfies("the node is removed", func(l *leader) bool {
+			_, err := l.removeNode(c.ctx, adminapi.RemoveRequest{Node: name, Force: true})
+			return err == nil && isListed(l, adminapi.NodeRemoved)
+		})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -58,70 +59,73 @@ func (c *testCluster) appendToArchive(command state.Command, signer *seal.Store,
 }
 
 func TestRecoveryRefusesFilesThatNoCurrentMemberSigned(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.createUser("halina")
-	c.waitUntilHealthy(c.nodes...)
-	retired := c.nodes[0]
-	c.waitForPins(c.nodes...)
-	c.stopNodes(retired)
-	successor := c.addNode()
-	successor.replaces = retired.name
-	c.startNodes(successor)
-	c.waitForPins(c.nodes[1:]...)
-	c.stopNodes(c.nodes...)
-	original := filepath.Join(t.TempDir(), "original")
-	copyDirectory(t, c.settings.BackupRepository, original)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.createUser("halina")
+		c.waitUntilHealthy(c.nodes...)
+		retired := c.nodes[0]
+		c.waitForPins(c.nodes...)
+		c.stopNodes(retired)
+		successor := c.addNode()
+		successor.replaces = retired.name
+		c.startNodes(successor)
+		c.waitForPins(c.nodes[1:]...)
+		c.stopNodes(c.nodes...)
+		original := filepath.Join(t.TempDir(), "original")
+		copyDirectory(t, c.settings.BackupRepository, original)
 
-	for name, signer := range map[string]*seal.Store{"nobody": nil, "a replaced member": c.openStore(retired)} {
-		for _, writesBase := range []bool{false, true} {
-			c.appendToArchive(&state.FinishFenceScan{}, signer, writesBase)
-			c.removeDataDirectories(c.nodes[1])
-			t.Logf("signed by %s, with a base: %t", name, writesBase)
-			requireErrorClass(t, c.recoverNode(c.nodes[1]), archive.ErrUnauthenticated)
-			copyDirectory(t, original, c.settings.BackupRepository)
+		for name, signer := range map[string]*seal.Store{"nobody": nil, "a replaced member": c.openStore(retired)} {
+			for _, writesBase := range []bool{false, true} {
+				c.appendToArchive(&state.FinishFenceScan{}, signer, writesBase)
+				c.removeDataDirectories(c.nodes[1])
+				t.Logf("signed by %s, with a base: %t", name, writesBase)
+				requireErrorClass(t, c.recoverNode(c.nodes[1]), archive.ErrUnauthenticated)
+				copyDirectory(t, original, c.settings.BackupRepository)
+			}
 		}
-	}
-	testutil.RequireNoError(t, c.recoverNode(c.nodes[1]))
+		testutil.RequireNoError(t, c.recoverNode(c.nodes[1]))
+	})
 }
 
 func TestSealKeyPublicationNeedsTheMembersSignature(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
-	c.stopNodes(c.nodes...)
-	restored := testutil.RequireValue(testutil.RequireValue(openArchive(c.settings)).Restore(c.ctx, c.newStateConfig(), archive.RestoreOptions{}))
-	members := restored.State.View().Members
-	command := &state.PublishSealKey{SigningKey: members[0].Signer.PublicKey, Previous: members[0].SealKeyID, SealKey: members[1].SealKey}
-	for index, expected := range []error{nil, wire.ErrDenied} {
-		testutil.RequireNoError(t, command.Sign(c.openStore(c.nodes[index])))
-		requireErrorClass(t, c.appendToArchive(command, nil, false).Rejection, expected)
-		command.Previous, command.SigningKey = members[2].SealKeyID, members[2].Signer.PublicKey
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
+		c.stopNodes(c.nodes...)
+		restored := testutil.RequireValue(testutil.RequireValue(openArchive(c.settings)).Restore(c.ctx, c.newStateConfig(), archive.RestoreOptions{}))
+		members := restored.State.View().Members
+		command := &state.PublishSealKey{SigningKey: members[0].Signer.PublicKey, Previous: members[0].SealKeyID, SealKey: members[1].SealKey}
+		for index, expected := range []error{nil, wire.ErrDenied} {
+			testutil.RequireNoError(t, command.Sign(c.openStore(c.nodes[index])))
+			requireErrorClass(t, c.appendToArchive(command, nil, false).Rejection, expected)
+			command.Previous, command.SigningKey = members[2].SealKeyID, members[2].Signer.PublicKey
+		}
+	})
 }
 
 func TestArchiveInItsOwnLocationAndTagsSurviveARecovery(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, func(c *testCluster) { c.settings.KeyArchive = t.TempDir() })
-	storageID, label, message := c.createUser("halina"), "backup manifest", []byte("manifest")
-	keyNode := keyclient.New(c.nodes[0].endpoint)
-	tag := testutil.RequireValue(keyNode.ComputeTag(c.ctx, label, message))
-	_, err := c.client.ComputeTag(c.ctx, label, message)
-	requireErrorClass(t, err, wire.ErrDenied)
-	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
-	c.stopNodes(c.nodes...)
-	if entries := testutil.RequireValue(os.ReadDir(c.settings.BackupRepository)); len(entries) != 1 || entries[0].IsDir() {
-		t.Fatalf("the backup repository holds %v, expected only its marker", entries)
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startCluster(t, 3, func(c *testCluster) { c.settings.KeyArchive = t.TempDir() })
+		storageID, label, message := c.createUser("halina"), "backup manifest", []byte("manifest")
+		keyNode := keyclient.New(c.nodes[0].endpoint)
+		tag := testutil.RequireValue(keyNode.ComputeTag(c.ctx, label, message))
+		_, err := c.client.ComputeTag(c.ctx, label, message)
+		requireErrorClass(t, err, wire.ErrDenied)
+		testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
+		c.stopNodes(c.nodes...)
+		if entries := testutil.RequireValue(os.ReadDir(c.settings.BackupRepository)); len(entries) != 1 || entries[0].IsDir() {
+			t.Fatalf("the backup repository holds %v, expected only its marker", entries)
+		}
 
-	c.removeDataDirectories(c.nodes...)
-	for _, node := range c.nodes {
-		testutil.RequireNoError(t, c.recoverNode(node))
-	}
-	c.startNodes(c.nodes...)
-	c.requireLive("halina", storageID)
-	keyNode = keyclient.New(c.nodes[0].endpoint)
-	testutil.RequireNoError(t, keyNode.VerifyTag(c.ctx, label, message, tag))
-	requireErrorClass(t, keyNode.VerifyTag(c.ctx, label, []byte("other"), tag), wire.ErrCorrupt)
-	requireErrorClass(t, keyNode.VerifyTag(c.ctx, "other", message, tag), wire.ErrCorrupt)
+		c.removeDataDirectories(c.nodes...)
+		for _, node := range c.nodes {
+			testutil.RequireNoError(t, c.recoverNode(node))
+		}
+		c.startNodes(c.nodes...)
+		c.requireLive("halina", storageID)
+		keyNode = keyclient.New(c.nodes[0].endpoint)
+		testutil.RequireNoError(t, keyNode.VerifyTag(c.ctx, label, message, tag))
+		requireErrorClass(t, keyNode.VerifyTag(c.ctx, label, []byte("other"), tag), wire.ErrCorrupt)
+		requireErrorClass(t, keyNode.VerifyTag(c.ctx, "other", message, tag), wire.ErrCorrupt)
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -24,7 +23,6 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
-	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -310,23 +308,9 @@ func newSubmission(accessKeyID string, userIDs []string) keyapi.ErasureSubmissio
 	return keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: accessKeyID}, Users: userIDs}}
 }
 
-// newTestContext returns a context that ends after 2*testTimeout, plus the time that the
-// disk takes meanwhile for serialSyncCount syncs, which the longest tests run one after another.
+// newTestContext returns a context that ends after 2*testTimeout.
 func newTestContext(t testing.TB) context.Context {
-	const serialSyncCount, sampleCount = 1200, 120
-	ctx, cancel := context.WithCancel(t.Context())
-	file := testutil.RequireValue(os.Create(filepath.Join(t.TempDir(), "sync-probe")))
-	go func() {
-		defer cancel()
-		defer file.Close()
-		for range sampleCount {
-			startedAt := time.Now()
-			_, _ = file.Write([]byte{0}) // Only the duration matters.
-			_ = file.Sync()
-			if wait.Sleep(ctx, (2*testTimeout+serialSyncCount*time.Since(startedAt))/sampleCount) != nil {
-				return
-			}
-		}
-	}()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	t.Cleanup(cancel)
 	return ctx
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // isolateLeaderWithLease returns a client that reaches only the leader, which has
@@ -39,15 +40,17 @@ func TestDeposedLeaderContradictsNoAcknowledgement(t *testing.T) {
 		"created": func(c *testCluster) { c.createUser("created") },
 	} {
 		t.Run(userID, func(t *testing.T) {
-			c := startCluster(t, 3)
-			c.createUser("erased")
-			isolated := c.isolateLeaderWithLease("erased")
-			changeUser(c)
-			ctx, cancel := context.WithTimeout(c.ctx, leases.LeaderLeaseDuration)
-			defer cancel()
-			if _, err := isolated.LookupKey(ctx, userID); !errors.Is(err, wire.ErrUnavailable) {
-				t.Fatalf("lookup on the deposed leader has error %v, expected %v", err, wire.ErrUnavailable)
-			}
+			virtualtime.Run(t, func(t *testing.T) {
+				c := startCluster(t, 3)
+				c.createUser("erased")
+				isolated := c.isolateLeaderWithLease("erased")
+				changeUser(c)
+				ctx, cancel := context.WithTimeout(c.ctx, leases.LeaderLeaseDuration)
+				defer cancel()
+				if _, err := isolated.LookupKey(ctx, userID); !errors.Is(err, wire.ErrUnavailable) {
+					t.Fatalf("lookup on the deposed leader has error %v, expected %v", err, wire.ErrUnavailable)
+				}
+			})
 		})
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/keymirror"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // mirrorNode is a storage node that serves only its mirror.
@@ -103,110 +104,115 @@ func (c *mirroredCluster) recoverAll(config RecoveryConfig) (recovery Recovery, 
 }
 
 func TestUserCreatedDuringARepositoryOutageSurvivesARecovery(t *testing.T) {
-	t.Parallel()
-	c := startMirroredCluster(t, 3)
-	mount := c.unmountRepository()
-	stopMirrors(c.mirrors[2])
-	storageID := c.createUser("halina")
-	c.loseKeyDirectories()
-	mount()
-	stopMirrors(c.mirrors[0])
-	_, err := c.recoverAll(RecoveryConfig{})
-	requireErrorClass(t, err, ErrMirrorsMissing)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		mount := c.unmountRepository()
+		stopMirrors(c.mirrors[2])
+		storageID := c.createUser("halina")
+		c.loseKeyDirectories()
+		mount()
+		stopMirrors(c.mirrors[0])
+		_, err := c.recoverAll(RecoveryConfig{})
+		requireErrorClass(t, err, ErrMirrorsMissing)
 
-	// The third mirror lacks the user, but completes the majority.
-	if recovery := testutil.RequireValue(c.recoverAll(RecoveryConfig{Mirrors: []string{c.mirrors[2].getPath()}})); recovery.Mirror == "" {
-		t.Errorf("recovery = %+v, expected one from a mirror", recovery)
-	}
-	c.startMirrors(c.mirrors[0], c.mirrors[2])
-	c.startNodes(c.nodes...)
-	c.requireLive("halina", storageID)
-	// The repository needs no confirmation, and suffices again.
-	c.waitForMirrors()
-	c.eraseUser("marek")
-	c.loseKeyDirectories()
-	stopMirrors(c.mirrors...)
-	testutil.RequireValue(c.recoverAll(RecoveryConfig{}))
-	c.startNodes(c.nodes...)
-	c.requireLive("halina", storageID)
+		// The third mirror lacks the user, but completes the majority.
+		if recovery := testutil.RequireValue(c.recoverAll(RecoveryConfig{Mirrors: []string{c.mirrors[2].getPath()}})); recovery.Mirror == "" {
+			t.Errorf("recovery = %+v, expected one from a mirror", recovery)
+		}
+		c.startMirrors(c.mirrors[0], c.mirrors[2])
+		c.startNodes(c.nodes...)
+		c.requireLive("halina", storageID)
+		// The repository needs no confirmation, and suffices again.
+		c.waitForMirrors()
+		c.eraseUser("marek")
+		c.loseKeyDirectories()
+		stopMirrors(c.mirrors...)
+		testutil.RequireValue(c.recoverAll(RecoveryConfig{}))
+		c.startNodes(c.nodes...)
+		c.requireLive("halina", storageID)
+	})
 }
 
 func TestRecoveryWithoutMirrorsNeedsPermissionOnlyDuringAnOutage(t *testing.T) {
-	t.Parallel()
-	c := startMirroredCluster(t, 3)
-	mount := c.unmountRepository()
-	c.createUser("halina")
-	mount()
-	c.waitForMirrors()
-	testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
-	if recovery := testutil.RequireValue(Recover(c.ctx, RecoveryConfig{
-		Settings: c.settings, SealStore: testutil.RequireValue(seal.Open(c.nodes[0].device.Clone())), DataDirectory: t.TempDir(),
-	})); recovery.UserCount != 1 {
-		t.Errorf("recovery after the outage = %+v, expected 1 user", recovery)
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		mount := c.unmountRepository()
+		c.createUser("halina")
+		mount()
+		c.waitForMirrors()
+		testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
+		if recovery := testutil.RequireValue(Recover(c.ctx, RecoveryConfig{
+			Settings: c.settings, SealStore: testutil.RequireValue(seal.Open(c.nodes[0].device.Clone())), DataDirectory: t.TempDir(),
+		})); recovery.UserCount != 1 {
+			t.Errorf("recovery after the outage = %+v, expected 1 user", recovery)
+		}
 
-	mount = c.unmountRepository()
-	c.createUser("marek")
-	c.loseKeyDirectories()
-	mount()
-	stopMirrors(c.mirrors...)
-	if recovery := testutil.RequireValue(c.recoverAll(RecoveryConfig{AllowsMissingMirrors: true})); recovery.UserCount != 1 {
-		t.Errorf("recovery without the mirrors = %+v, expected 1 user", recovery)
-	}
+		mount = c.unmountRepository()
+		c.createUser("marek")
+		c.loseKeyDirectories()
+		mount()
+		stopMirrors(c.mirrors...)
+		if recovery := testutil.RequireValue(c.recoverAll(RecoveryConfig{AllowsMissingMirrors: true})); recovery.UserCount != 1 {
+			t.Errorf("recovery without the mirrors = %+v, expected 1 user", recovery)
+		}
+	})
 }
 
 func TestMirrorsAloneRecoverTheKeyService(t *testing.T) {
-	t.Parallel()
-	c := startMirroredCluster(t, 3)
-	mount := c.unmountRepository()
-	storageID, address := c.createUser("halina"), c.getStatus().Archive.Mirrors[0].Address
-	c.loseKeyDirectories()
-	mount()
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(c.settings.BackupRepository, "keys")))
-	_, err := c.recoverAll(RecoveryConfig{})
-	requireErrorClass(t, err, wire.ErrNotFound)
-	testutil.RequireValue(c.recoverAll(RecoveryConfig{Mirrors: []string{address}}))
-	c.startNodes(c.nodes...)
-	testutil.RequireNoError(t, ConfirmArchive(c.ctx, c.settings))
-	c.requireLive("halina", storageID)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		mount := c.unmountRepository()
+		storageID, address := c.createUser("halina"), c.getStatus().Archive.Mirrors[0].Address
+		c.loseKeyDirectories()
+		mount()
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(c.settings.BackupRepository, "keys")))
+		_, err := c.recoverAll(RecoveryConfig{})
+		requireErrorClass(t, err, wire.ErrNotFound)
+		testutil.RequireValue(c.recoverAll(RecoveryConfig{Mirrors: []string{address}}))
+		c.startNodes(c.nodes...)
+		testutil.RequireNoError(t, ConfirmArchive(c.ctx, c.settings))
+		c.requireLive("halina", storageID)
+	})
 }
 
 func TestCreationsNeedNoMirrorWhileTheRepositoryWorks(t *testing.T) {
-	t.Parallel()
-	c := startMirroredCluster(t, 3)
-	stopMirrors(c.mirrors...)
-	c.createUser("halina")
-	c.eraseUser("halina")
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		stopMirrors(c.mirrors...)
+		c.createUser("halina")
+		c.eraseUser("halina")
+	})
 }
 
 func TestKeyThatNoLocationHasIsNotServed(t *testing.T) {
-	t.Parallel()
-	c := startMirroredCluster(t, 3)
-	liveID := c.createUser("marek")
-	c.unmountRepository()
-	stopMirrors(c.mirrors[:2]...)
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	acknowledged := make(chan error, 1)
-	go func() {
-		_, err := c.client.CreateUsers(ctx, []string{"halina"})
-		acknowledged <- err
-	}()
-	testutil.WaitUntil(t, testTimeout, "the creation is applied", func() bool { return c.getStatus().UserCount == 2 })
-	// The second lookup follows the timeout of the creation.
-	for range 2 {
-		_, err := c.client.LookupKey(c.ctx, "halina")
-		requireErrorClass(t, err, wire.ErrUnavailable)
-	}
-	c.requireLive("marek", liveID)
-	cancel()
-	if err := <-acknowledged; err == nil {
-		t.Error("the creation was acknowledged with one mirror and without the repository")
-	}
-	c.startMirrors(c.mirrors[0])
-	testutil.WaitUntil(t, testTimeout, "the key is served", func() bool {
-		_, err := c.lookupStorageID("halina")
-		return err == nil
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		liveID := c.createUser("marek")
+		c.unmountRepository()
+		stopMirrors(c.mirrors[:2]...)
+		ctx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
+		acknowledged := make(chan error, 1)
+		go func() {
+			_, err := c.client.CreateUsers(ctx, []string{"halina"})
+			acknowledged <- err
+		}()
+		testutil.WaitUntil(t, testTimeout, "the creation is applied", func() bool { return c.getStatus().UserCount == 2 })
+		// The second lookup follows the timeout of the creation.
+		for range 2 {
+			_, err := c.client.LookupKey(c.ctx, "halina")
+			requireErrorClass(t, err, wire.ErrUnavailable)
+		}
+		c.requireLive("marek", liveID)
+		cancel()
+		if err := <-acknowledged; err == nil {
+			t.Error("the creation was acknowledged with one mirror and without the repository")
+		}
+		c.startMirrors(c.mirrors[0])
+		testutil.WaitUntil(t, testTimeout, "the key is served", func() bool {
+			_, err := c.lookupStorageID("halina")
+			return err == nil
+		})
 	})
 }
 
@@ -239,79 +245,82 @@ func TestFailedMirrorsAreReplacedDuringAnOutageAndEmptiedAfterIt(t *testing.T) {
 }
 
 func TestRollbackOfKeyNodesDuringAnOutageIsFoundInTheMirrors(t *testing.T) {
-	t.Parallel()
-	c := startMirroredCluster(t, 3)
-	c.stopNodes(c.nodes...)
-	snapshots := t.TempDir()
-	for _, node := range c.nodes {
-		copyDirectory(t, node.dataDirectory, filepath.Join(snapshots, node.name))
-	}
-	c.startNodes(c.nodes...)
-	c.waitForMirrors()
-	mount := c.unmountRepository()
-	storageID := c.createUser("halina")
-	c.loseKeyDirectories()
-	for _, node := range c.nodes {
-		copyDirectory(t, filepath.Join(snapshots, node.name), node.dataDirectory)
-	}
-	c.startNodes(c.nodes...)
-	testutil.WaitUntil(t, testTimeout, "the leader stops serving", func() bool {
-		status := c.getStatus()
-		return !status.RootOpen && strings.Contains(status.Archive.LastError, "mirrors may have users")
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		c.stopNodes(c.nodes...)
+		snapshots := t.TempDir()
+		for _, node := range c.nodes {
+			copyDirectory(t, node.dataDirectory, filepath.Join(snapshots, node.name))
+		}
+		c.startNodes(c.nodes...)
+		c.waitForMirrors()
+		mount := c.unmountRepository()
+		storageID := c.createUser("halina")
+		c.loseKeyDirectories()
+		for _, node := range c.nodes {
+			copyDirectory(t, filepath.Join(snapshots, node.name), node.dataDirectory)
+		}
+		c.startNodes(c.nodes...)
+		testutil.WaitUntil(t, testTimeout, "the leader stops serving", func() bool {
+			status := c.getStatus()
+			return !status.RootOpen && strings.Contains(status.Archive.LastError, "mirrors may have users")
+		})
+		c.loseKeyDirectories()
+		mount()
+		testutil.RequireValue(c.recoverAll(RecoveryConfig{}))
+		c.startNodes(c.nodes...)
+		c.requireLive("halina", storageID)
 	})
-	c.loseKeyDirectories()
-	mount()
-	testutil.RequireValue(c.recoverAll(RecoveryConfig{}))
-	c.startNodes(c.nodes...)
-	c.requireLive("halina", storageID)
 }
 
 func TestMirrorsRevealAnOldCopyOfTheRepository(t *testing.T) {
-	t.Parallel()
-	c := startMirroredCluster(t, 3)
-	oldRepository := t.TempDir()
-	copyDirectory(t, c.settings.BackupRepository, oldRepository)
-	c.createUser("halina")
-	testutil.WaitUntil(t, testTimeout, "a drill refuses the copy", func() bool {
-		config := RecoveryConfig{Settings: c.settings, DataDirectory: t.TempDir(), IsDrill: true}
-		config.Settings.BackupRepository, config.SealStore = oldRepository, testutil.RequireValue(seal.Open(c.nodes[0].device.Clone()))
-		config.Endpoint = c.network.AddEndpoint("recovery", wire.RoleGateway)
-		_, err := Recover(c.ctx, config)
-		return errors.Is(err, archive.ErrRolledBack)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		oldRepository := t.TempDir()
+		copyDirectory(t, c.settings.BackupRepository, oldRepository)
+		c.createUser("halina")
+		testutil.WaitUntil(t, testTimeout, "a drill refuses the copy", func() bool {
+			config := RecoveryConfig{Settings: c.settings, DataDirectory: t.TempDir(), IsDrill: true}
+			config.Settings.BackupRepository, config.SealStore = oldRepository, testutil.RequireValue(seal.Open(c.nodes[0].device.Clone()))
+			config.Endpoint = c.network.AddEndpoint("recovery", wire.RoleGateway)
+			_, err := Recover(c.ctx, config)
+			return errors.Is(err, archive.ErrRolledBack)
+		})
+		c.loseKeyDirectories()
+		testutil.RequireValue(c.recoverAll(RecoveryConfig{IsDrill: true}))
+		c.settings.BackupRepository = oldRepository
+		if recovery := testutil.RequireValue(c.recoverAll(RecoveryConfig{})); recovery.UserCount != 1 {
+			t.Errorf("recovery = %+v, expected the user that only the mirrors have", recovery)
+		}
 	})
-	c.loseKeyDirectories()
-	testutil.RequireValue(c.recoverAll(RecoveryConfig{IsDrill: true}))
-	c.settings.BackupRepository = oldRepository
-	if recovery := testutil.RequireValue(c.recoverAll(RecoveryConfig{})); recovery.UserCount != 1 {
-		t.Errorf("recovery = %+v, expected the user that only the mirrors have", recovery)
-	}
 }
 
 func TestMirrorsFollowAReplacedMember(t *testing.T) {
-	t.Parallel()
-	c := startMirroredCluster(t, 3)
-	retired, successor := c.nodes[0], c.addNode()
-	// Every member signs some segment, or the base, of the mirrors.
-	for _, node := range c.nodes[:3] {
-		c.stopNodes(c.findLeader())
-		c.createUser("user-of-" + node.name)
-		c.startNodes(slices.DeleteFunc(slices.Clone(c.nodes[:3]), func(other *testNode) bool { return other.stop != nil })...)
-		c.waitUntilHealthy(c.nodes[:3]...)
-	}
-	stopMirrors(c.mirrors...)
-	c.stopNodes(retired)
-	successor.replaces = retired.name
-	c.startNodes(successor)
-	c.nodes = c.nodes[1:]
-	c.waitForPins(c.nodes...)
-	c.startMirrors(c.mirrors...)
-	mount := c.unmountRepository()
-	c.createUser("halina")
-	c.loseKeyDirectories()
-	mount()
-	// The mirrors have restarted on addresses that the repository may lack.
-	config := RecoveryConfig{Mirrors: []string{c.mirrors[0].getPath(), c.mirrors[1].getPath(), c.mirrors[2].getPath()}}
-	if recovery := testutil.RequireValue(c.recoverAll(config)); recovery.UserCount != 4 {
-		t.Errorf("recovery = %+v, expected 4 users", recovery)
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		retired, successor := c.nodes[0], c.addNode()
+		// Every member signs some segment, or the base, of the mirrors.
+		for _, node := range c.nodes[:3] {
+			c.stopNodes(c.findLeader())
+			c.createUser("user-of-" + node.name)
+			c.startNodes(slices.DeleteFunc(slices.Clone(c.nodes[:3]), func(other *testNode) bool { return other.stop != nil })...)
+			c.waitUntilHealthy(c.nodes[:3]...)
+		}
+		stopMirrors(c.mirrors...)
+		c.stopNodes(retired)
+		successor.replaces = retired.name
+		c.startNodes(successor)
+		c.nodes = c.nodes[1:]
+		c.waitForPins(c.nodes...)
+		c.startMirrors(c.mirrors...)
+		mount := c.unmountRepository()
+		c.createUser("halina")
+		c.loseKeyDirectories()
+		mount()
+		// The mirrors have restarted on addresses that the repository may lack.
+		config := RecoveryConfig{Mirrors: []string{c.mirrors[0].getPath(), c.mirrors[1].getPath(), c.mirrors[2].getPath()}}
+		if recovery := testutil.RequireValue(c.recoverAll(config)); recovery.UserCount != 4 {
+			t.Errorf("recovery = %+v, expected 4 users", recovery)
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/pacing"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // startPurge requests all batches of userIDs at once, and repeats those that are refused.
@@ -43,25 +44,27 @@ func (c *testCluster) requireCreationsRefused(userIDs []string) {
 }
 
 func TestPurgeBeyondTheBacklogLimitSurvivesASnapshotOnEveryNode(t *testing.T) {
-	c, purgedIDs := startCluster(t, 3), generateUserIDs(0, pacing.MaxUnremovedCount+keyapi.MaxBatchUserCount)
-	testutil.RequireValue(c.client.CreateUsers(c.ctx, purgedIDs[:keyapi.MaxBatchUserCount]))
-	liveStorageID := c.createUser("live")
-	waitUntilAccepted := c.startPurge(purgedIDs)
-	for _, userID := range generateUserIDs(len(purgedIDs), 3) {
-		c.createUser(userID)
-		c.eraseUser(userID)
+	virtualtime.Run(t, func(t *testing.T) {
+		c, purgedIDs := startCluster(t, 3), generateUserIDs(0, pacing.MaxUnremovedCount+keyapi.MaxBatchUserCount)
+		testutil.RequireValue(c.client.CreateUsers(c.ctx, purgedIDs[:keyapi.MaxBatchUserCount]))
+		liveStorageID := c.createUser("live")
+		waitUntilAccepted := c.startPurge(purgedIDs)
+		for _, userID := range generateUserIDs(len(purgedIDs), 3) {
+			c.createUser(userID)
+			c.eraseUser(userID)
+			c.requireLive("live", liveStorageID)
+		}
+		waitUntilAccepted()
+		for _, node := range c.nodes {
+			c.stopNodes(node)
+			testutil.RequireNoError(t, os.RemoveAll(node.dataDirectory))
+			c.startNodes(node)
+			c.waitUntilHealthy(c.nodes...)
+		}
+		c.requireCreationsRefused(purgedIDs)
+		for batch := range slices.Chunk(purgedIDs, keyapi.MaxBatchUserCount) {
+			c.waitForReceipt(batch[len(batch)-1])
+		}
 		c.requireLive("live", liveStorageID)
-	}
-	waitUntilAccepted()
-	for _, node := range c.nodes {
-		c.stopNodes(node)
-		testutil.RequireNoError(t, os.RemoveAll(node.dataDirectory))
-		c.startNodes(node)
-		c.waitUntilHealthy(c.nodes...)
-	}
-	c.requireCreationsRefused(purgedIDs)
-	for batch := range slices.Chunk(purgedIDs, keyapi.MaxBatchUserCount) {
-		c.waitForReceipt(batch[len(batch)-1])
-	}
-	c.requireLive("live", liveStorageID)
+	})
 }

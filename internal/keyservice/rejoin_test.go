@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func copyDirectory(t testing.TB, source, destination string) {
@@ -105,111 +106,116 @@ func TestDamagedNodeRejoins(t *testing.T) {
 	t.Parallel()
 	for name, damageNode := range nodeFaults {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, 3)
-			storageID := c.createUser("marek")
-			c.createUser("halina")
-			c.eraseUser("halina")
-			c.waitUntilHealthy(c.nodes...)
-			damaged := c.nodes[0]
-			c.stopNodes(damaged)
-			damageNode(c, damaged)
-			c.startNodes(damaged)
-			c.confirmAfterSealFault(name, damaged)
-			testutil.WaitUntil(t, testTimeout, "the node has a new replica", func() bool {
-				file, _ := openRecordFile(damaged.dataDirectory, c.settings, damaged.name)
-				return file.Get().Replica.Generation() > 0
-			})
-			c.waitUntilHealthy(c.nodes...)
+			virtualtime.Run(t, func(t *testing.T) {
+				c := startCluster(t, 3)
+				storageID := c.createUser("marek")
+				c.createUser("halina")
+				c.eraseUser("halina")
+				c.waitUntilHealthy(c.nodes...)
+				damaged := c.nodes[0]
+				c.stopNodes(damaged)
+				damageNode(c, damaged)
+				c.startNodes(damaged)
+				c.confirmAfterSealFault(name, damaged)
+				testutil.WaitUntil(t, testTimeout, "the node has a new replica", func() bool {
+					file, _ := openRecordFile(damaged.dataDirectory, c.settings, damaged.name)
+					return file.Get().Replica.Generation() > 0
+				})
+				c.waitUntilHealthy(c.nodes...)
 
-			// The bare majority that remains needs the vote, share and signature of the node.
-			c.stopNodes(c.nodes...)
-			c.startNodes(c.nodes[:2]...)
-			c.requireLive("marek", storageID)
-			c.requireErased("halina")
-			c.waitForReceipt("halina")
-			c.eraseUser("marek")
+				// The bare majority that remains needs the vote, share and signature of the node.
+				c.stopNodes(c.nodes...)
+				c.startNodes(c.nodes[:2]...)
+				c.requireLive("marek", storageID)
+				c.requireErased("halina")
+				c.waitForReceipt("halina")
+				c.eraseUser("marek")
+			})
 		})
 	}
 }
 
 func TestWrongSealMountWithoutQuorumDestroysNothing(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	storageID := c.createUser("marek")
-	c.waitUntilHealthy(c.nodes...)
-	c.stopNodes(c.nodes...)
-	var devices []*sealtest.Device
-	for _, node := range c.nodes {
-		devices, node.device = append(devices, node.device), &sealtest.Device{}
-	}
-	c.startNodes(c.nodes...)
-	c.waitForRefusal("check its mount")
-	c.stopNodes(c.nodes...)
-	for index, node := range c.nodes {
-		node.device = devices[index]
-	}
-	c.startNodes(c.nodes...)
-	c.requireLive("marek", storageID)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		storageID := c.createUser("marek")
+		c.waitUntilHealthy(c.nodes...)
+		c.stopNodes(c.nodes...)
+		var devices []*sealtest.Device
+		for _, node := range c.nodes {
+			devices, node.device = append(devices, node.device), &sealtest.Device{}
+		}
+		c.startNodes(c.nodes...)
+		c.waitForRefusal("check its mount")
+		c.stopNodes(c.nodes...)
+		for index, node := range c.nodes {
+			node.device = devices[index]
+		}
+		c.startNodes(c.nodes...)
+		c.requireLive("marek", storageID)
+	})
 }
 
 func TestEmptyDataDirectoriesDoNotCreateANewCluster(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.waitUntilHealthy(c.nodes...)
-	c.stopNodes(c.nodes...)
-	before := c.nodes[0].device.Clone()
-	c.removeDataDirectories(c.nodes...)
-	c.startNodes(c.nodes...)
-	c.waitForRefusal("key-service recover")
-	c.stopNodes(c.nodes...)
-	if !reflect.DeepEqual(c.nodes[0].device.Clone(), before) {
-		t.Fatal("the seal store changed")
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.waitUntilHealthy(c.nodes...)
+		c.stopNodes(c.nodes...)
+		before := c.nodes[0].device.Clone()
+		c.removeDataDirectories(c.nodes...)
+		c.startNodes(c.nodes...)
+		c.waitForRefusal("key-service recover")
+		c.stopNodes(c.nodes...)
+		if !reflect.DeepEqual(c.nodes[0].device.Clone(), before) {
+			t.Fatal("the seal store changed")
+		}
+	})
 }
 
 func TestDeadNodeIsReplacedByAnotherName(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	storageID := c.createUser("marek")
-	c.waitUntilHealthy(c.nodes...)
-	outgoing, incoming := c.nodes[0], c.addNode()
-	c.stopNodes(outgoing)
-	incoming.replaces = outgoing.name
-	c.startNodes(incoming)
-	c.waitUntilHealthy(c.nodes[1:]...)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		storageID := c.createUser("marek")
+		c.waitUntilHealthy(c.nodes...)
+		outgoing, incoming := c.nodes[0], c.addNode()
+		c.stopNodes(outgoing)
+		incoming.replaces = outgoing.name
+		c.startNodes(incoming)
+		c.waitUntilHealthy(c.nodes[1:]...)
 
-	c.startNodes(outgoing)
-	testutil.WaitUntil(t, testTimeout, "the returning node has retired", func() bool { return c.readRecord(outgoing).IsRetired })
-	c.stopNodes(c.nodes...)
-	if _, hasSigningKey := c.openStore(outgoing).Identity(); hasSigningKey {
-		t.Fatal("the retired node kept its signing key")
-	}
-	c.startNodes(c.nodes[2:]...)
-	c.requireLive("marek", storageID)
-	c.eraseUser("marek")
+		c.startNodes(outgoing)
+		testutil.WaitUntil(t, testTimeout, "the returning node has retired", func() bool { return c.readRecord(outgoing).IsRetired })
+		c.stopNodes(c.nodes...)
+		if _, hasSigningKey := c.openStore(outgoing).Identity(); hasSigningKey {
+			t.Fatal("the retired node kept its signing key")
+		}
+		c.startNodes(c.nodes[2:]...)
+		c.requireLive("marek", storageID)
+		c.eraseUser("marek")
+	})
 }
 
 func TestIsolatedLeaderServesNoErasedKey(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.createUser("halina")
-	c.waitUntilHealthy(c.nodes...)
-	deposed := c.findLeader()
-	staleGateway := c.network.AddEndpoint("gateway-2", wire.RoleGateway)
-	for _, node := range c.nodes {
-		if node != deposed {
-			c.network.Cut(wire.NewNodeID(node.name), wire.NewNodeID(deposed.name))
-			c.network.Cut(wire.NewNodeID(node.name), staleGateway.ID())
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.createUser("halina")
+		c.waitUntilHealthy(c.nodes...)
+		deposed := c.findLeader()
+		staleGateway := c.network.AddEndpoint("gateway-2", wire.RoleGateway)
+		for _, node := range c.nodes {
+			if node != deposed {
+				c.network.Cut(wire.NewNodeID(node.name), wire.NewNodeID(deposed.name))
+				c.network.Cut(wire.NewNodeID(node.name), staleGateway.ID())
+			}
 		}
-	}
-	c.requestErasures("halina")
-	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-	defer cancel()
-	_, err := keyclient.New(staleGateway).LookupKey(ctx, "halina")
-	requireErrorClass(t, err, wire.ErrUnavailable)
-	c.waitForReceipt("halina")
-	c.network.Heal()
-	c.waitUntilHealthy(c.nodes...)
-	c.requireErased("halina")
+		c.requestErasures("halina")
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		_, err := keyclient.New(staleGateway).LookupKey(ctx, "halina")
+		requireErrorClass(t, err, wire.ErrUnavailable)
+		c.waitForReceipt("halina")
+		c.network.Heal()
+		c.waitUntilHealthy(c.nodes...)
+		c.requireErased("halina")
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // dependencyFaults selects the key nodes whose calls fail or block.
@@ -114,22 +115,23 @@ func startWithDependencyFaults(t *testing.T) (*testCluster, *dependencyFaults) {
 }
 
 func TestStoppingLeaderWithAHungRepositoryLeavesItsGroup(t *testing.T) {
-	t.Parallel()
-	c, faults := startWithDependencyFaults(t)
-	c.injectFault(&faults.hungRepositories)
-	var shutdown sync.WaitGroup
-	defer shutdown.Wait()
-	defer faults.hungRepositories.Clear()
-	storageID := c.createUser("halina")
-	var leader *testNode
-	testutil.WaitUntil(t, testTimeout, "a write of the archive blocks on the leader", func() bool {
-		leader = c.findLeader()
-		return hasFault(&faults.blockedWriters, leader.name)
+	virtualtime.Run(t, func(t *testing.T) {
+		c, faults := startWithDependencyFaults(t)
+		c.injectFault(&faults.hungRepositories)
+		var shutdown sync.WaitGroup
+		defer shutdown.Wait()
+		defer faults.hungRepositories.Clear()
+		storageID := c.createUser("halina")
+		var leader *testNode
+		testutil.WaitUntil(t, testTimeout, "a write of the archive blocks on the leader", func() bool {
+			leader = c.findLeader()
+			return hasFault(&faults.blockedWriters, leader.name)
+		})
+		c.restrictFault(&faults.hungRepositories, leader)
+		shutdown.Go(func() { c.stopNodes(leader) })
+		testutil.WaitUntil(t, testTimeout, "another node leads", func() bool { return c.findLeader() != leader })
+		c.requireLive("halina", storageID)
 	})
-	c.restrictFault(&faults.hungRepositories, leader)
-	shutdown.Go(func() { c.stopNodes(leader) })
-	testutil.WaitUntil(t, testTimeout, "another node leads", func() bool { return c.findLeader() != leader })
-	c.requireLive("halina", storageID)
 }
 
 func TestLeaderResignsOnlyForAnOutageThatOthersDoNotShare(t *testing.T) {
@@ -139,82 +141,85 @@ func TestLeaderResignsOnlyForAnOutageThatOthersDoNotShare(t *testing.T) {
 		"partition":  func(f *dependencyFaults) *sync.Map { return &f.missingPartitions },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, faults := startWithDependencyFaults(t)
-			c.injectFault(selectFault(faults))
-			var request sync.WaitGroup
-			defer request.Wait()
-			request.Go(func() {
-				// Without the archive the call fails, but the erasure is in force.
-				_, _ = c.client.SubmitErasures(c.ctx, newSubmission(c.accessKey.ID, []string{"marek"}))
-			})
-			time.Sleep(isolationTimeout + 3*reachabilityInterval)
-			// The leader may also change because of a slow sync or a late ping.
-			if count := faults.resignationCount.Load(); count != 0 {
-				t.Errorf("resignationCount = %d during an outage of all nodes, expected 0", count)
-			}
-			c.restrictFault(selectFault(faults), c.findLeader())
-			c.waitForReceipt("marek")
-			// If such a change preceded the resignation, the fault moves to the new leader.
-			for _, userID := range []string{"halina", "zofia"} {
-				if faults.resignationCount.Load() == 0 {
-					selectFault(faults).Clear()
-					c.createUser(userID)
-					selectFault(faults).Store(c.findLeader().name, true)
-					c.eraseUser(userID)
+			virtualtime.Run(t, func(t *testing.T) {
+				c, faults := startWithDependencyFaults(t)
+				c.injectFault(selectFault(faults))
+				var request sync.WaitGroup
+				defer request.Wait()
+				request.Go(func() {
+					// Without the archive the call fails, but the erasure is in force.
+					_, _ = c.client.SubmitErasures(c.ctx, newSubmission(c.accessKey.ID, []string{"marek"}))
+				})
+				time.Sleep(isolationTimeout + 3*reachabilityInterval)
+				// The leader may also change because of a slow sync or a late ping.
+				if count := faults.resignationCount.Load(); count != 0 {
+					t.Errorf("resignationCount = %d during an outage of all nodes, expected 0", count)
 				}
-			}
-			if faults.resignationCount.Load() == 0 {
-				t.Error("resignationCount = 0 after an outage of only the leader, expected at least 1")
-			}
+				c.restrictFault(selectFault(faults), c.findLeader())
+				c.waitForReceipt("marek")
+				// If such a change preceded the resignation, the fault moves to the new leader.
+				for _, userID := range []string{"halina", "zofia"} {
+					if faults.resignationCount.Load() == 0 {
+						selectFault(faults).Clear()
+						c.createUser(userID)
+						selectFault(faults).Store(c.findLeader().name, true)
+						c.eraseUser(userID)
+					}
+				}
+				if faults.resignationCount.Load() == 0 {
+					t.Error("resignationCount = 0 after an outage of only the leader, expected at least 1")
+				}
+			})
 		})
 	}
 }
 
 func TestLeaderResignsIfACallerReachesOnlyItsFollowers(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, enableControllers)
-	c.waitUntilHealthy(c.nodes...)
-	gateway := c.network.AddEndpoint("gateway-2", wire.RoleGateway)
-	for group, method := range map[wire.GroupID]wire.Method{wire.KeyServiceGroup: keyapi.MethodRenewLease, wire.ControllerGroup: placement.MethodGetStatus} {
-		getLeader := func() wire.NodeID { return c.nodes[0].host.Load().GetGroup(group).GetStatus().Leader }
-		testutil.WaitUntil(t, testTimeout, "the group has a leader", func() bool { return getLeader() != 0 })
-		leader := getLeader()
-		follower := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return wire.NewNodeID(node.name) != leader })]
-		testutil.WaitUntil(t, testTimeout, "another node leads", func() bool {
-			_, _ = callWithTimeout[struct{}](c.ctx, time.Second, gateway.To(wire.NewNodeID(follower.name)), method, struct{}{}) // It is redirected.
-			return getLeader() != leader
-		})
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startCluster(t, 3, enableControllers)
+		c.waitUntilHealthy(c.nodes...)
+		gateway := c.network.AddEndpoint("gateway-2", wire.RoleGateway)
+		for group, method := range map[wire.GroupID]wire.Method{wire.KeyServiceGroup: keyapi.MethodRenewLease, wire.ControllerGroup: placement.MethodGetStatus} {
+			getLeader := func() wire.NodeID { return c.nodes[0].host.Load().GetGroup(group).GetStatus().Leader }
+			testutil.WaitUntil(t, testTimeout, "the group has a leader", func() bool { return getLeader() != 0 })
+			leader := getLeader()
+			follower := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return wire.NewNodeID(node.name) != leader })]
+			testutil.WaitUntil(t, testTimeout, "another node leads", func() bool {
+				_, _ = callWithTimeout[struct{}](c.ctx, time.Second, gateway.To(wire.NewNodeID(follower.name)), method, struct{}{}) // It is redirected.
+				return getLeader() != leader
+			})
+		}
+	})
 }
 
 func TestUnreachableLeaderHandsOverToAVoterThatResignedForTheArchive(t *testing.T) {
-	t.Parallel()
-	c, faults := startWithDependencyFaults(t)
-	getReplica := func(running *testNode) *replica {
-		started, _ := faults.startedNodes.Load(running.name)
-		return started.(*node).current.Load()
-	}
-	requestLeadership := func(successor *testNode) {
-		for _, node := range c.nodes {
-			getReplica(node).group.TransferLeadership(wire.NewNodeID(successor.name))
+	virtualtime.Run(t, func(t *testing.T) {
+		c, faults := startWithDependencyFaults(t)
+		getReplica := func(running *testNode) *replica {
+			started, _ := faults.startedNodes.Load(running.name)
+			return started.(*node).current.Load()
 		}
-	}
-	for _, node := range c.nodes[:2] {
-		faults.missingRepositories.Store(node.name, true)
-		testutil.WaitUntil(t, testTimeout, node.name+" has resigned for the archive", func() bool {
-			requestLeadership(node)
-			if leader := getReplica(node).logic.GetTerm(); leader != nil {
-				_, _ = leader.Propose(c.ctx, &state.RecordEvent{}) // The archive needs a command to write.
+		requestLeadership := func(successor *testNode) {
+			for _, node := range c.nodes {
+				getReplica(node).group.TransferLeadership(wire.NewNodeID(successor.name))
 			}
-			return getReplica(node).canServeCallers.Load()
+		}
+		for _, node := range c.nodes[:2] {
+			faults.missingRepositories.Store(node.name, true)
+			testutil.WaitUntil(t, testTimeout, node.name+" has resigned for the archive", func() bool {
+				requestLeadership(node)
+				if leader := getReplica(node).logic.GetTerm(); leader != nil {
+					_, _ = leader.Propose(c.ctx, &state.RecordEvent{}) // The archive needs a command to write.
+				}
+				return getReplica(node).canServeCallers.Load()
+			})
+		}
+		resigned, unreachable := c.nodes[0], c.nodes[2]
+		testutil.WaitUntil(t, testTimeout, "the node with the archive leads", func() bool { return c.findLeader() == unreachable })
+		caller := c.network.AddEndpoint("gateway-2", wire.RoleGateway).To(wire.NewNodeID(resigned.name))
+		testutil.WaitUntil(t, testTimeout, "the gateway has a lease", func() bool {
+			_, err := callWithTimeout[keyapi.LeaseReply](c.ctx, testTimeout, caller, keyapi.MethodRenewLease, keyapi.LeaseRequest{Session: "session"})
+			return err == nil
 		})
-	}
-	resigned, unreachable := c.nodes[0], c.nodes[2]
-	testutil.WaitUntil(t, testTimeout, "the node with the archive leads", func() bool { return c.findLeader() == unreachable })
-	caller := c.network.AddEndpoint("gateway-2", wire.RoleGateway).To(wire.NewNodeID(resigned.name))
-	testutil.WaitUntil(t, testTimeout, "the gateway has a lease", func() bool {
-		_, err := callWithTimeout[keyapi.LeaseReply](c.ctx, testTimeout, caller, keyapi.MethodRenewLease, keyapi.LeaseRequest{Session: "session"})
-		return err == nil
 	})
 }

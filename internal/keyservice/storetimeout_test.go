@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -36,30 +37,31 @@ func TestStoreOperationTimesOutOnlyAfterItsSamples(t *testing.T) {
 }
 
 func TestNoUserIsCreatedWhileMostSealStoresHang(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, func(c *testCluster) { c.instrumentNode = func(n *node) { n.storeTimeout = time.Second } })
-	c.waitUntilHealthy(c.nodes...)
-	c.createUser("marek")
-	var unblockers []func()
-	for _, node := range c.nodes[:2] {
-		unblock := node.device.BlockOperations()
-		defer unblock()
-		unblockers = append(unblockers, unblock)
-	}
-	testutil.WaitUntil(t, testTimeout, "the status names both timeouts", func() bool {
-		return len(slices.DeleteFunc(c.getStatus().Members, func(member keyapi.MemberStatus) bool {
-			return !strings.Contains(member.Problem, "has not returned")
-		})) == len(unblockers)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startCluster(t, 3, func(c *testCluster) { c.instrumentNode = func(n *node) { n.storeTimeout = time.Second } })
+		c.waitUntilHealthy(c.nodes...)
+		c.createUser("marek")
+		var unblockers []func()
+		for _, node := range c.nodes[:2] {
+			unblock := node.device.BlockOperations()
+			defer unblock()
+			unblockers = append(unblockers, unblock)
+		}
+		testutil.WaitUntil(t, testTimeout, "the status names both timeouts", func() bool {
+			return len(slices.DeleteFunc(c.getStatus().Members, func(member keyapi.MemberStatus) bool {
+				return !strings.Contains(member.Problem, "has not returned")
+			})) == len(unblockers)
+		})
+		testutil.WaitUntil(t, testTimeout, "a creation is refused", func() bool {
+			ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+			defer cancel()
+			_, err := c.client.CreateUsers(ctx, []string{"halina"})
+			return err != nil && strings.Contains(err.Error(), "cannot be read")
+		})
+		for _, unblock := range unblockers {
+			unblock()
+		}
+		c.waitUntilHealthy(c.nodes...)
+		c.createUser("halina")
 	})
-	testutil.WaitUntil(t, testTimeout, "a creation is refused", func() bool {
-		ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
-		defer cancel()
-		_, err := c.client.CreateUsers(ctx, []string{"halina"})
-		return err != nil && strings.Contains(err.Error(), "cannot be read")
-	})
-	for _, unblock := range unblockers {
-		unblock()
-	}
-	c.waitUntilHealthy(c.nodes...)
-	c.createUser("halina")
 }

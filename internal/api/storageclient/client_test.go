@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // The tests of package storage run this client against real replicas.
@@ -46,39 +47,43 @@ func TestErrorSaysNothingChangedOnlyWhenThatIsKnown(t *testing.T) {
 		"session expiry and lost reply": {[]attempt{{1, 0, wire.ErrUnavailable}, {1, storageapi.StatusSessionExpired, nil}}, wire.ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
-			remaining := make(chan attempt, len(test.attempts))
-			for _, next := range test.attempts {
-				remaining <- next
-			}
-			close(remaining)
-			client := newScriptedClient(t, func(header storageapi.BatchHeader) (storageapi.Status, error) {
-				next := <-remaining
-				if header.Sequence != next.expectedSequence {
-					t.Errorf("sequence = %d, expected %d", header.Sequence, next.expectedSequence)
+			virtualtime.Run(t, func(t *testing.T) {
+				remaining := make(chan attempt, len(test.attempts))
+				for _, next := range test.attempts {
+					remaining <- next
 				}
-				return next.status, next.err
+				close(remaining)
+				client := newScriptedClient(t, func(header storageapi.BatchHeader) (storageapi.Status, error) {
+					next := <-remaining
+					if header.Sequence != next.expectedSequence {
+						t.Errorf("sequence = %d, expected %d", header.Sequence, next.expectedSequence)
+					}
+					return next.status, next.err
+				})
+				if _, err := client.Commit(t.Context(), &storageapi.Commit{}); !errors.Is(err, test.expected) || len(remaining) > 0 {
+					t.Fatalf("error = %v with %d attempts left, expected %v", err, len(remaining), test.expected)
+				}
 			})
-			if _, err := client.Commit(t.Context(), &storageapi.Commit{}); !errors.Is(err, test.expected) || len(remaining) > 0 {
-				t.Fatalf("error = %v with %d attempts left, expected %v", err, len(remaining), test.expected)
-			}
 		})
 	}
 }
 
 func TestFullQueueRefusesAtOnce(t *testing.T) {
-	client := newScriptedClient(t, func(storageapi.BatchHeader) (storageapi.Status, error) {
-		<-t.Context().Done()
-		return 0, wire.ErrDenied
-	})
-	cancelled, cancel := context.WithCancel(t.Context())
-	cancel()
-	commit := &storageapi.Commit{Mutations: []storageapi.Mutation{{Key: make([]byte, storageapi.ObjectIDBytes), Value: make([]byte, storageapi.MaxValueBytes)}}}
-	for range 2 * maxQueuedBytes / storageapi.MaxValueBytes {
-		if _, err := client.Commit(cancelled, commit); errors.Is(err, wire.ErrOverloaded) {
-			return
+	virtualtime.Run(t, func(t *testing.T) {
+		client := newScriptedClient(t, func(storageapi.BatchHeader) (storageapi.Status, error) {
+			<-t.Context().Done()
+			return 0, wire.ErrDenied
+		})
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		commit := &storageapi.Commit{Mutations: []storageapi.Mutation{{Key: make([]byte, storageapi.ObjectIDBytes), Value: make([]byte, storageapi.MaxValueBytes)}}}
+		for range 2 * maxQueuedBytes / storageapi.MaxValueBytes {
+			if _, err := client.Commit(cancelled, commit); errors.Is(err, wire.ErrOverloaded) {
+				return
+			}
 		}
-	}
-	t.Fatal("the queue accepted twice its limit")
+		t.Fatal("the queue accepted twice its limit")
+	})
 }
 
 func TestOversizedCommitsAreInvalid(t *testing.T) {
@@ -99,21 +104,23 @@ func TestOversizedCommitsAreInvalid(t *testing.T) {
 }
 
 func TestWriteIsNotRetriedOnARecreatedPartition(t *testing.T) {
-	var client atomic.Pointer[Client]
-	var attemptCount atomic.Int32
-	client.Store(newScriptedClient(t, func(storageapi.BatchHeader) (storageapi.Status, error) {
-		if attemptCount.Add(1) != 2 {
-			return storageapi.StatusOK, nil
+	virtualtime.Run(t, func(t *testing.T) {
+		var client atomic.Pointer[Client]
+		var attemptCount atomic.Int32
+		client.Store(newScriptedClient(t, func(storageapi.BatchHeader) (storageapi.Status, error) {
+			if attemptCount.Add(1) != 2 {
+				return storageapi.StatusOK, nil
+			}
+			watcher := client.Load().placement
+			assignment := watcher.GetMap().GetPartition(0).Assignment
+			assignment.Incarnation++
+			watcher.SetAssignments(assignment)
+			return 0, wire.ErrNotLeader
+		}))
+		for _, expected := range []error{nil, wire.ErrUnavailable, nil} {
+			if _, err := client.Load().Commit(t.Context(), &storageapi.Commit{}); !errors.Is(err, expected) {
+				t.Fatalf("error = %v, expected %v", err, expected)
+			}
 		}
-		watcher := client.Load().placement
-		assignment := watcher.GetMap().GetPartition(0).Assignment
-		assignment.Incarnation++
-		watcher.SetAssignments(assignment)
-		return 0, wire.ErrNotLeader
-	}))
-	for _, expected := range []error{nil, wire.ErrUnavailable, nil} {
-		if _, err := client.Load().Commit(t.Context(), &storageapi.Commit{}); !errors.Is(err, expected) {
-			t.Fatalf("error = %v, expected %v", err, expected)
-		}
-	}
+	})
 }

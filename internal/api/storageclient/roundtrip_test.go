@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestRoundTripTimeIsTheLowestOfTheRecentPings(t *testing.T) {
@@ -37,12 +38,14 @@ func TestRoundTripTimeIsTheLowestOfTheRecentPings(t *testing.T) {
 }
 
 func TestGatewayMeasuresTheRoundTripTimeToTheLeader(t *testing.T) {
-	const delay = 20 * time.Millisecond
-	network := transporttest.NewNetwork(t)
-	leader := network.AddEndpoint("storage", wire.RoleStorage)
-	leader.HandleInline(storageapi.MethodPing, wire.RoleGateway, func(request transport.Request) { request.Reply(nil, nil) })
-	network.SetDelay(leader.ID(), delay)
-	r := newRoute(New(network.AddEndpoint("gateway", wire.RoleGateway), placement.NewStaticWatcher(1, placement.Assignment{})), 0)
-	r.leader = leader.ID()
-	testutil.WaitUntil(t, time.Minute, "the round-trip time includes the delay", func() bool { return r.getRoundTripTime() >= delay })
+	virtualtime.Run(t, func(t *testing.T) {
+		const delay = 20 * time.Millisecond
+		network := transporttest.NewNetwork(t)
+		leader := network.AddEndpoint("storage", wire.RoleStorage)
+		leader.HandleInline(storageapi.MethodPing, wire.RoleGateway, func(request transport.Request) { request.Reply(nil, nil) })
+		network.SetDelay(leader.ID(), delay)
+		r := newRoute(New(network.AddEndpoint("gateway", wire.RoleGateway), placement.NewStaticWatcher(1, placement.Assignment{})), 0)
+		r.leader = leader.ID()
+		testutil.WaitUntil(t, time.Minute, "the round-trip time includes the delay", func() bool { return r.getRoundTripTime() >= delay })
+	})
 }

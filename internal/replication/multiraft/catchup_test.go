@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // modelCatchUp sends 30 s of a log that grows by 17 MB/s over an uplink of which foreground
@@ -53,34 +54,35 @@ func TestCatchUpWaitsForThePacerUnlessCommitsNeedIt(t *testing.T) {
 	t.Parallel()
 	for name, retainedSegmentCount := range map[string]int64{"log": 1024, "snapshot": 2} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := newTestCluster(t, 3, Config{MaxRetainedBytes: retainedSegmentCount * testSegmentBytes})
-			cluster.commitCommands(1, cluster.nodes...)
-			leader, followers := cluster.waitForLeader(cluster.nodes...)
-			returning, current := followers[0], followers[1]
-			leader.host.pacer.slot <- struct{}{}
-			cluster.crashNode(returning)
-			cluster.network.Isolate(returning.replica.Node())
-			testutil.WaitUntil(t, testTimeout, "the leader has evicted or truncated the missed entries", func() bool {
+			virtualtime.Run(t, func(t *testing.T) {
+				cluster := newTestCluster(t, 3, Config{MaxRetainedBytes: retainedSegmentCount * testSegmentBytes})
+				cluster.commitCommands(1, cluster.nodes...)
+				leader, followers := cluster.waitForLeader(cluster.nodes...)
+				returning, current := followers[0], followers[1]
+				leader.host.pacer.slot <- struct{}{}
+				cluster.crashNode(returning)
+				cluster.network.Isolate(returning.replica.Node())
+				testutil.WaitUntil(t, testTimeout, "the leader has evicted or truncated the missed entries", func() bool {
+					cluster.commitCommands(20, leader, current)
+					firstSegment, _ := leader.host.log.GetReplayRange()
+					return !leader.host.detector.IsReachable(returning.replica.Node()) && (name == "log" || firstSegment > 2)
+				})
+				cluster.commitCommands(1, leader, current)
+				missedIndex := leader.getGroup().GetStatus().LastIndex
+				cluster.network.Heal()
+				cluster.openHost(returning)
+				time.Sleep(2 * catchUpIdleTimeout) // A queued read still counts after this timeout.
+				testutil.WaitUntil(t, testTimeout, "catch-up has been requested", func() bool {
+					isListed := slices.Equal(leader.host.ListCatchingUpNodes(), []wire.NodeID{returning.replica.Node()})
+					return isListed || returning.getGroup().restore.Load() != nil
+				})
 				cluster.commitCommands(20, leader, current)
-				firstSegment, _ := leader.host.log.GetReplayRange()
-				return !leader.host.detector.IsReachable(returning.replica.Node()) && (name == "log" || firstSegment > 2)
+				if index := returning.getGroup().GetStatus().LastIndex; index >= missedIndex || returning.machines[testGroup].getRestoreCount() > 0 {
+					t.Fatalf("the follower reached index %d without the pacer's slot", index)
+				}
+				cluster.network.Isolate(current.replica.Node())
+				cluster.commitCommands(1, leader, returning)
 			})
-			cluster.commitCommands(1, leader, current)
-			missedIndex := leader.getGroup().GetStatus().LastIndex
-			cluster.network.Heal()
-			cluster.openHost(returning)
-			time.Sleep(2 * catchUpIdleTimeout) // A queued read still counts after this timeout.
-			testutil.WaitUntil(t, testTimeout, "catch-up has been requested", func() bool {
-				isListed := slices.Equal(leader.host.ListCatchingUpNodes(), []wire.NodeID{returning.replica.Node()})
-				return isListed || returning.getGroup().restore.Load() != nil
-			})
-			cluster.commitCommands(20, leader, current)
-			if index := returning.getGroup().GetStatus().LastIndex; index >= missedIndex || returning.machines[testGroup].getRestoreCount() > 0 {
-				t.Fatalf("the follower reached index %d without the pacer's slot", index)
-			}
-			cluster.network.Isolate(current.replica.Node())
-			cluster.commitCommands(1, leader, returning)
 		})
 	}
 }

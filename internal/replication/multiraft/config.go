@@ -32,9 +32,6 @@ type Config struct {
 	// sixteenth of it is kept. Without StoresValues, a leader exceeds the bound by up
 	// to the size of a snapshot, until its recipient has caught up.
 	MaxRetainedBytes int64
-	// HasStableLeadership is for tests that address a leader directly, on an overloaded machine.
-	// A slow sync then moves no leadership, and an active peer gets the ping timeout of an idle one.
-	HasStableLeadership bool
 }
 
 func (c Config) withDefaults() Config {

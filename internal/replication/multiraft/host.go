@@ -121,7 +121,6 @@ func newHost(config Config) *Host {
 		ObserveLateAnswer: h.clock.congestion.RecordLateAnswer,
 		IsDisconnected:    func(node wire.NodeID) bool { return config.Endpoint.IsDisconnected(node, transport.LaneControl) },
 	}
-	h.detector.UsesIdlePingTimeout = config.HasStableLeadership
 	h.confirmer, h.rounds.host, h.burst.host = newConfirmer(h), h, h
 	h.metrics = newHostMetrics(h)
 	return h
@@ -230,7 +229,6 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 		return nil, err
 	}
 	group.ctx, group.cancel = context.WithCancel(context.Background())
-	group.replica.ignoresSyncTimeout = h.config.HasStableLeadership
 	group.replica.publishStatus()
 	h.groups[config.ID] = group
 	h.workers.schedule(group)

@@ -8,6 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // sendParallelRead does what Group.StartParallelRead and the confirmer do with the
@@ -84,61 +85,63 @@ func startRead(group *Group) (isValid func() bool) {
 }
 
 func TestParallelReadNeedsClusterVersionAndMajority(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 3, Config{})
-	cluster.commitCommands(1, cluster.nodes...)
-	leader, followers := cluster.waitForLeader(cluster.nodes...)
-	isLeaderReadValid := func() bool { return startRead(leader.getGroup())() }
-	if isLeaderReadValid() {
-		t.Fatal("a read used confirmations below cluster version 3")
-	}
-	for _, node := range cluster.nodes {
-		node.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
-	}
-	cluster.network.Isolate(followers[0].replica.Node())
-	testutil.WaitUntil(t, testTimeout, "a bare majority confirms a read", isLeaderReadValid)
-	if startRead(followers[1].getGroup())() {
-		t.Fatal("a follower served a read")
-	}
-	cluster.network.Isolate(leader.replica.Node())
-	if isLeaderReadValid() {
-		t.Fatal("an isolated leader served a read")
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3, Config{})
+		cluster.commitCommands(1, cluster.nodes...)
+		leader, followers := cluster.waitForLeader(cluster.nodes...)
+		isLeaderReadValid := func() bool { return startRead(leader.getGroup())() }
+		if isLeaderReadValid() {
+			t.Fatal("a read used confirmations below cluster version 3")
+		}
+		for _, node := range cluster.nodes {
+			node.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
+		}
+		cluster.network.Isolate(followers[0].replica.Node())
+		testutil.WaitUntil(t, testTimeout, "a bare majority confirms a read", isLeaderReadValid)
+		if startRead(followers[1].getGroup())() {
+			t.Fatal("a follower served a read")
+		}
+		cluster.network.Isolate(leader.replica.Node())
+		if isLeaderReadValid() {
+			t.Fatal("an isolated leader served a read")
+		}
+	})
 }
 
 func TestGroupsShareOneConfirmationForEachPeer(t *testing.T) {
-	t.Parallel()
-	const groupCount = 8
-	cluster := newTestCluster(t, 3, Config{})
-	leader, follower := cluster.nodes[0], cluster.nodes[1]
-	leader.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
-	cluster.network.Isolate(cluster.nodes[2].replica.Node())
-	outcomes, reads := make(recordedRead, groupCount), map[*Group][]pendingRead{}
-	for id := testGroup + 1; id <= testGroup+groupCount; id++ {
-		cluster.createGroup(id)
-	}
-	for id := testGroup + 1; id <= testGroup+groupCount; id++ {
-		group := leader.host.GetGroup(id)
-		testutil.WaitUntil(t, testTimeout, "the first node serves reads", func() bool {
-			follower.host.GetGroup(id).TransferLeadership(leader.replica.Node())
-			return startRead(group)()
-		})
-		reads[group] = []pendingRead{{ParallelRead: outcomes, term: group.getTermState().term}}
-	}
-	var messageCount atomic.Int32
-	follower.config.Endpoint.HandleInline(methodConfirmationQuery, wire.RoleStorage, func(request transport.Request) {
-		messageCount.Add(1)
-		follower.host.confirmer.handleQueries(request)
-	})
-	leader.host.confirmer.startRound(reads)
-	for range groupCount {
-		if !<-outcomes {
-			t.Fatal("a read was not confirmed")
+	virtualtime.Run(t, func(t *testing.T) {
+		const groupCount = 8
+		cluster := newTestCluster(t, 3, Config{})
+		leader, follower := cluster.nodes[0], cluster.nodes[1]
+		leader.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
+		cluster.network.Isolate(cluster.nodes[2].replica.Node())
+		outcomes, reads := make(recordedRead, groupCount), map[*Group][]pendingRead{}
+		for id := testGroup + 1; id <= testGroup+groupCount; id++ {
+			cluster.createGroup(id)
 		}
-	}
-	if messageCount.Load() != 1 {
-		t.Errorf("messageCount = %d, expected 1", messageCount.Load())
-	}
+		for id := testGroup + 1; id <= testGroup+groupCount; id++ {
+			group := leader.host.GetGroup(id)
+			testutil.WaitUntil(t, testTimeout, "the first node serves reads", func() bool {
+				follower.host.GetGroup(id).TransferLeadership(leader.replica.Node())
+				return startRead(group)()
+			})
+			reads[group] = []pendingRead{{ParallelRead: outcomes, term: group.getTermState().term}}
+		}
+		var messageCount atomic.Int32
+		follower.config.Endpoint.HandleInline(methodConfirmationQuery, wire.RoleStorage, func(request transport.Request) {
+			messageCount.Add(1)
+			follower.host.confirmer.handleQueries(request)
+		})
+		leader.host.confirmer.startRound(reads)
+		for range groupCount {
+			if !<-outcomes {
+				t.Fatal("a read was not confirmed")
+			}
+		}
+		if messageCount.Load() != 1 {
+			t.Errorf("messageCount = %d, expected 1", messageCount.Load())
+		}
+	})
 }
 
 // appliedRead receives only the argument of ObserveApplied.
@@ -148,22 +151,23 @@ func (appliedRead) ObserveConfirmation(bool) {}
 
 // Both followers may commit and apply a split before the leader's own disk has synced it.
 func TestParallelReadWaitsForCommittedEntries(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 3, Config{})
-	cluster.commitCommands(1, cluster.nodes...)
-	leader, _ := cluster.waitForLeader(cluster.nodes...)
-	leader.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
-	group, read, started := leader.getGroup(), appliedRead{make(recordedRead, 1)}, make(chan bool)
-	group.enqueueTask(func(r *replica) {
-		state := group.getTermState()
-		state.commitIndex++
-		r.environment.publishTermState(state)
-		started <- group.StartParallelRead(read)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3, Config{})
+		cluster.commitCommands(1, cluster.nodes...)
+		leader, _ := cluster.waitForLeader(cluster.nodes...)
+		leader.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
+		group, read, started := leader.getGroup(), appliedRead{make(recordedRead, 1)}, make(chan bool)
+		group.enqueueTask(func(r *replica) {
+			state := group.getTermState()
+			state.commitIndex++
+			r.environment.publishTermState(state)
+			started <- group.StartParallelRead(read)
+		})
+		if !<-started || len(read.recordedRead) > 0 {
+			t.Fatal("the read did not wait for a committed entry")
+		}
+		if cluster.commitCommands(1, cluster.nodes...); !<-read.recordedRead {
+			t.Fatal("the read failed after the entry was applied")
+		}
 	})
-	if !<-started || len(read.recordedRead) > 0 {
-		t.Fatal("the read did not wait for a committed entry")
-	}
-	if cluster.commitCommands(1, cluster.nodes...); !<-read.recordedRead {
-		t.Fatal("the read failed after the entry was applied")
-	}
 }

@@ -85,8 +85,6 @@ type replica struct {
 	stalls        stallHistory
 	// urgentTakeoverIndex is membership.Index as of the last requestUrgentTakeover, or nil.
 	urgentTakeoverIndex *uint64
-	// ignoresSyncTimeout implements Config.HasStableLeadership.
-	ignoresSyncTimeout bool
 
 	// outgoing and applyBatch are scratch space.
 	outgoing   message

@@ -175,7 +175,7 @@ func (r *replica) tickLeader() {
 
 func (r *replica) checkSyncTimeout() {
 	state := r.leading
-	if len(r.pendingSyncs) == 0 || r.ignoresSyncTimeout {
+	if len(r.pendingSyncs) == 0 {
 		return
 	}
 	if sequence := r.pendingSyncs[0].sequence; sequence != state.oldestSyncSequence {

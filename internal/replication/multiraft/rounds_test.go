@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestRoundIntervalFollowsRateAndGatewayCount(t *testing.T) {
@@ -25,29 +26,30 @@ func TestRoundIntervalFollowsRateAndGatewayCount(t *testing.T) {
 // The host's clock ends the batching at each tick, and the clients start it again, so
 // the requests also cross every change of mode. The host closes with requests in flight.
 func TestBatchingHostAnswersEveryRequest(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 3, Config{})
-	cluster.commitCommands(1, cluster.nodes...)
-	var clients sync.WaitGroup
-	var confirmedCount atomic.Int32
-	for index := range 24 {
-		node := cluster.nodes[index%len(cluster.nodes)]
-		node.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
-		clients.Go(func() {
-			for group := node.getGroup(); group.ctx.Err() == nil; {
-				node.host.rounds.intervalNanos.Store(int64(time.Millisecond))
-				_, err := group.ProposeAndWait(t.Context(), []byte("command"))
-				if startRead(group)() && err == nil {
-					confirmedCount.Add(1)
-				} else {
-					time.Sleep(time.Millisecond)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3, Config{})
+		cluster.commitCommands(1, cluster.nodes...)
+		var clients sync.WaitGroup
+		var confirmedCount atomic.Int32
+		for index := range 24 {
+			node := cluster.nodes[index%len(cluster.nodes)]
+			node.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
+			clients.Go(func() {
+				for group := node.getGroup(); group.ctx.Err() == nil; {
+					node.host.rounds.intervalNanos.Store(int64(time.Millisecond))
+					_, err := group.ProposeAndWait(t.Context(), []byte("command"))
+					if startRead(group)() && err == nil {
+						confirmedCount.Add(1)
+					} else {
+						time.Sleep(time.Millisecond)
+					}
 				}
-			}
-		})
-	}
-	testutil.WaitUntil(t, testTimeout, "writes and reads succeed", func() bool { return confirmedCount.Load() > 1000 })
-	for _, node := range cluster.nodes {
-		testutil.RequireNoError(t, node.host.Close())
-	}
-	clients.Wait()
+			})
+		}
+		testutil.WaitUntil(t, testTimeout, "writes and reads succeed", func() bool { return confirmedCount.Load() > 1000 })
+		for _, node := range cluster.nodes {
+			testutil.RequireNoError(t, node.host.Close())
+		}
+		clients.Wait()
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestLeaderRetainsTheLogAfterASnapshotUpToItsSize(t *testing.T) {
@@ -18,49 +19,50 @@ func TestLeaderRetainsTheLogAfterASnapshotUpToItsSize(t *testing.T) {
 		"log larger than the snapshot":  {snapshotCommandCount, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := newTestCluster(t, 3, Config{MaxRetainedBytes: 2 * testSegmentBytes})
-			cluster.commitCommands(1, cluster.nodes...)
-			leader, followers := cluster.waitForLeader(cluster.nodes...)
-			returning := followers[0]
-			commitAndTruncate := func(commandCount int) {
-				cluster.commitCommands(commandCount, leader, followers[1])
-				time.Sleep(5 * retentionInterval)
-			}
-			cluster.crashNode(returning)
-			commitAndTruncate(snapshotCommandCount)
-
-			host, err := Open(returning.config)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer host.Close()
-			paused, resumed := make(chan struct{}), make(chan struct{})
-			pauseOnce := sync.OnceFunc(func() {
-				close(paused)
-				<-resumed
-			})
-			handleChunk := func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
-				if _, trailer, _ := decodeChunk(payload); trailer.kind == chunkLast {
-					pauseOnce()
+			virtualtime.Run(t, func(t *testing.T) {
+				cluster := newTestCluster(t, 3, Config{MaxRetainedBytes: 2 * testSegmentBytes})
+				cluster.commitCommands(1, cluster.nodes...)
+				leader, followers := cluster.waitForLeader(cluster.nodes...)
+				returning := followers[0]
+				commitAndTruncate := func(commandCount int) {
+					cluster.commitCommands(commandCount, leader, followers[1])
+					time.Sleep(5 * retentionInterval)
 				}
-				return host.handleSnapshotChunk(ctx, peer, payload)
-			}
-			returning.config.Endpoint.Handle(methodSnapshotChunk, wire.RoleStorage, handleChunk)
-			returning.host = host
-			cluster.startGroup(returning, testGroup, nil)
-			select {
-			case <-paused:
-			case <-time.After(testTimeout):
-				t.Fatal("the returning replica received no snapshot")
-			}
-			commitAndTruncate(test.commandCount)
-			close(resumed)
+				cluster.crashNode(returning)
+				commitAndTruncate(snapshotCommandCount)
 
-			cluster.commitCommands(1, cluster.nodes...)
-			if count := returning.machines[testGroup].getRestoreCount(); count != test.expectedRestoreCount {
-				t.Fatalf("restore count = %d, expected %d", count, test.expectedRestoreCount)
-			}
+				host, err := Open(returning.config)
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer host.Close()
+				paused, resumed := make(chan struct{}), make(chan struct{})
+				pauseOnce := sync.OnceFunc(func() {
+					close(paused)
+					<-resumed
+				})
+				handleChunk := func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
+					if _, trailer, _ := decodeChunk(payload); trailer.kind == chunkLast {
+						pauseOnce()
+					}
+					return host.handleSnapshotChunk(ctx, peer, payload)
+				}
+				returning.config.Endpoint.Handle(methodSnapshotChunk, wire.RoleStorage, handleChunk)
+				returning.host = host
+				cluster.startGroup(returning, testGroup, nil)
+				select {
+				case <-paused:
+				case <-time.After(testTimeout):
+					t.Fatal("the returning replica received no snapshot")
+				}
+				commitAndTruncate(test.commandCount)
+				close(resumed)
+
+				cluster.commitCommands(1, cluster.nodes...)
+				if count := returning.machines[testGroup].getRestoreCount(); count != test.expectedRestoreCount {
+					t.Fatalf("restore count = %d, expected %d", count, test.expectedRestoreCount)
+				}
+			})
 		})
 	}
 }

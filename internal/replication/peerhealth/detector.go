@@ -41,8 +41,6 @@ type Detector struct {
 	ObserveActivity func()
 	// ObserveLateAnswer is called by Tick.
 	ObserveLateAnswer func(wire.NodeID)
-	// UsesIdlePingTimeout applies idlePingTimeout to active peers too, in tests.
-	UsesIdlePingTimeout bool
 
 	// updateMutex serializes the replacement of peers, which is immutable.
 	updateMutex sync.Mutex
@@ -184,7 +182,7 @@ func (d *Detector) Tick(elapsed time.Duration) (hasActivePeer bool) {
 				peer.isDisconnected.Store(true)
 			}
 			peer.tickActivity(elapsed)
-			needsPing, hasChanged = peer.tickSilence(elapsed, d.UsesIdlePingTimeout)
+			needsPing, hasChanged = peer.tickSilence(elapsed)
 		}
 		if needsPing {
 			d.SendPing(node)
@@ -221,16 +219,13 @@ func (p *peerState) tickActivity(elapsed time.Duration) {
 	}
 }
 
-func (p *peerState) tickSilence(elapsed time.Duration, usesIdlePingTimeout bool) (needsPing, hasChanged bool) {
+func (p *peerState) tickSilence(elapsed time.Duration) (needsPing, hasChanged bool) {
 	p.silence += elapsed
 	p.sinceFirstPing += elapsed
 	p.sinceLastPing += elapsed
 	silenceLimit, timeout, pingInterval := idleSilence, idlePingTimeout, suspectPingInterval
 	if p.isActive() {
 		silenceLimit, timeout, pingInterval = activeSilence, p.health.ScalePingTimeout(activePingTimeout, time.Now()), activeSilence
-	}
-	if usesIdlePingTimeout {
-		timeout = idlePingTimeout
 	}
 	switch {
 	case !p.isPinged && p.silence >= silenceLimit:

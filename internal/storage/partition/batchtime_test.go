@@ -8,6 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func newDatedPut(keyNumber int) storageapi.Commit {
@@ -37,68 +38,72 @@ func (c *testCluster) expectModifiedMillis(keyNumber int, expected int64) {
 }
 
 func TestLeaderDatesWriteWhenItArrives(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 1, newSmallConfig())
-	leader, _ := c.findLeader()
-	sender := c.network.AddEndpoint("gateway-with-wrong-time", wire.RoleGateway)
-	for keyNumber, clientOffset := range []time.Duration{-10 * time.Minute, 10 * time.Minute} {
-		header := storageapi.BatchHeader{TimeMillis: time.Now().Add(clientOffset).UnixMilli()}
-		command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: newDatedPut(keyNumber)}
-		startMillis := time.Now().UnixMilli()
-		reply, err := sender.Call(t.Context(), leader.replica.Node(), 0, storageapi.MethodWrite, command.Append(header.Append(nil)))
-		testutil.RequireNoError(t, err)
-		decoder := wire.NewDecoder(reply)
-		storageapi.DecodeReplyPrefix(decoder)
-		timeMillis, endMillis := int64(decoder.Uvarint()), time.Now().UnixMilli()
-		if timeMillis < startMillis || timeMillis > endMillis {
-			t.Fatalf("client offset %s: time = %d, expected %d to %d", clientOffset, timeMillis, startMillis, endMillis)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, newSmallConfig())
+		leader, _ := c.findLeader()
+		sender := c.network.AddEndpoint("gateway-with-wrong-time", wire.RoleGateway)
+		for keyNumber, clientOffset := range []time.Duration{-10 * time.Minute, 10 * time.Minute} {
+			header := storageapi.BatchHeader{TimeMillis: time.Now().Add(clientOffset).UnixMilli()}
+			command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: newDatedPut(keyNumber)}
+			startMillis := time.Now().UnixMilli()
+			reply, err := sender.Call(t.Context(), leader.replica.Node(), 0, storageapi.MethodWrite, command.Append(header.Append(nil)))
+			testutil.RequireNoError(t, err)
+			decoder := wire.NewDecoder(reply)
+			storageapi.DecodeReplyPrefix(decoder)
+			timeMillis, endMillis := int64(decoder.Uvarint()), time.Now().UnixMilli()
+			if timeMillis < startMillis || timeMillis > endMillis {
+				t.Fatalf("client offset %s: time = %d, expected %d to %d", clientOffset, timeMillis, startMillis, endMillis)
+			}
+			c.expectModifiedMillis(keyNumber, timeMillis)
 		}
-		c.expectModifiedMillis(keyNumber, timeMillis)
-	}
+	})
 }
 
 func TestPartitionTimeSurvivesSnapshotsAndRetries(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 1, newSmallConfig())
-	_, followers := c.findLeader()
-	c.stopNode(followers[0])
-	firstMillis := time.Now().Add(9 * time.Minute).UnixMilli()
-	secondMillis := firstMillis + time.Minute.Milliseconds()
-	first := storageapi.BatchHeader{Session: 1, Sequence: 1, TimeMillis: firstMillis}
-	c.proposeDatedBatch(first, 1)
-	c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: secondMillis}, 2)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, newSmallConfig())
+		_, followers := c.findLeader()
+		c.stopNode(followers[0])
+		firstMillis := time.Now().Add(9 * time.Minute).UnixMilli()
+		secondMillis := firstMillis + time.Minute.Milliseconds()
+		first := storageapi.BatchHeader{Session: 1, Sequence: 1, TimeMillis: firstMillis}
+		c.proposeDatedBatch(first, 1)
+		c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: secondMillis}, 2)
 
-	// The next leader, whose clock is behind those times, learns of them from a snapshot.
-	c.retireLog()
-	c.startNode(followers[0])
-	c.transferLeadership(followers[0])
-	c.expectModifiedMillis(1, firstMillis)
-	first.TimeMillis = time.Now().UnixMilli()
-	if actual := c.proposeDatedBatch(first, 1); actual != firstMillis {
-		t.Fatalf("time of a retry = %d, expected %d", actual, firstMillis)
-	}
-	commit := newDatedPut(2)
-	if _, err := c.client.Commit(t.Context(), &commit); err != nil || commit.CommittedAtMillis < secondMillis {
-		t.Fatalf("CommittedAtMillis = %d, error = %v, expected at least %d", commit.CommittedAtMillis, err, secondMillis)
-	}
-	c.expectModifiedMillis(2, commit.CommittedAtMillis)
+		// The next leader, whose clock is behind those times, learns of them from a snapshot.
+		c.retireLog()
+		c.startNode(followers[0])
+		c.transferLeadership(followers[0])
+		c.expectModifiedMillis(1, firstMillis)
+		first.TimeMillis = time.Now().UnixMilli()
+		if actual := c.proposeDatedBatch(first, 1); actual != firstMillis {
+			t.Fatalf("time of a retry = %d, expected %d", actual, firstMillis)
+		}
+		commit := newDatedPut(2)
+		if _, err := c.client.Commit(t.Context(), &commit); err != nil || commit.CommittedAtMillis < secondMillis {
+			t.Fatalf("CommittedAtMillis = %d, error = %v, expected at least %d", commit.CommittedAtMillis, err, secondMillis)
+		}
+		c.expectModifiedMillis(2, commit.CommittedAtMillis)
+	})
 }
 
 func TestPartitionTimeFollowsCorrectionOfAllClocks(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 1, newSmallConfig())
-	nowMillis := time.Now().UnixMilli()
-	c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis + time.Hour.Milliseconds()}, 1)
-	c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis}, 1)
-	c.expectModifiedMillis(1, nowMillis)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, newSmallConfig())
+		nowMillis := time.Now().UnixMilli()
+		c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis + time.Hour.Milliseconds()}, 1)
+		c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis}, 1)
+		c.expectModifiedMillis(1, nowMillis)
+	})
 }
 
 func TestImportPreservesModifiedMillis(t *testing.T) {
-	t.Parallel()
-	source, target := newTestCluster(t, 1, newSmallConfig()), newTestCluster(t, 1, newSmallConfig())
-	writtenMillis := time.Now().Add(-time.Hour).UnixMilli()
-	source.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: writtenMillis}, 1)
-	stream, _ := source.exportPartition(0)
-	target.expectImport(export.ImportOptions{}, export.ImportSummary{RestoredObjects: 1}, stream)
-	target.expectModifiedMillis(1, writtenMillis)
+	virtualtime.Run(t, func(t *testing.T) {
+		source, target := newTestCluster(t, 1, newSmallConfig()), newTestCluster(t, 1, newSmallConfig())
+		writtenMillis := time.Now().Add(-time.Hour).UnixMilli()
+		source.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: writtenMillis}, 1)
+		stream, _ := source.exportPartition(0)
+		target.expectImport(export.ImportOptions{}, export.ImportSummary{RestoredObjects: 1}, stream)
+		target.expectModifiedMillis(1, writtenMillis)
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 	"github.com/harbornote/shredstore/test/blobtest"
 )
@@ -114,62 +115,63 @@ func (c *testCluster) sweepVolumes(ctx context.Context) {
 }
 
 func TestRandomChangesDuringFaultsLoseAndLeakNoChunk(t *testing.T) {
-	t.Parallel()
-	const workerCount, faultCount, commitsPerFault = 12, 5, 40
-	config, seed := newSmallConfig(), rand.Uint64()
-	config.UploadTimeout = 300 * time.Millisecond
-	t.Logf("seed = %d", seed)
-	c := newStoppedCluster(t, 1, config).useProductionFailover()
-	for _, node := range c.nodes {
-		node.config.FS, node.config.Directory = testutil.NewCrashableFS(), "/data"
-	}
-	c.startNodes().waitUntilMigrated()
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	var committedCount atomic.Int64
-	var workers []*blobWorker
-	for number := range workerCount {
-		w := &blobWorker{cluster: c, user: newUser(number), random: rand.New(rand.NewPCG(seed, uint64(number))), committedCount: &committedCount}
-		workers = append(workers, w)
+	virtualtime.Run(t, func(t *testing.T) {
+		const workerCount, faultCount, commitsPerFault = 12, 5, 40
+		config, seed := newSmallConfig(), rand.Uint64()
+		config.UploadTimeout = 300 * time.Millisecond
+		t.Logf("seed = %d", seed)
+		c := newStoppedCluster(t, 1, config)
+		for _, node := range c.nodes {
+			node.config.FS, node.config.Directory = testutil.NewCrashableFS(), "/data"
+		}
+		c.startNodes().waitUntilMigrated()
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer stop()
+		var committedCount atomic.Int64
+		var workers []*blobWorker
+		for number := range workerCount {
+			w := &blobWorker{cluster: c, user: newUser(number), random: rand.New(rand.NewPCG(seed, uint64(number))), committedCount: &committedCount}
+			workers = append(workers, w)
+			running.Go(func() {
+				for ctx.Err() == nil {
+					w.runStep(t.Context())
+				}
+			})
+		}
 		running.Go(func() {
-			for ctx.Err() == nil {
-				w.runStep(t.Context())
+			for wait.Sleep(ctx, 20*time.Millisecond) == nil {
+				c.sweepVolumes(ctx)
 			}
 		})
-	}
-	running.Go(func() {
-		for wait.Sleep(ctx, 20*time.Millisecond) == nil {
-			c.sweepVolumes(ctx)
+		random := rand.New(rand.NewPCG(seed, workerCount))
+		for child := range wire.PartitionID(faultCount) {
+			expectedCount := committedCount.Load() + commitsPerFault
+			testutil.WaitUntil(t, waitTimeout, "blobs are committed", func() bool { return committedCount.Load() >= expectedCount })
+			c.volumes.SealVolumes()
+			c.splitDuringFault(random, 1+child)
+		}
+		stop()
+		running.Wait()
+		c.fenceUser(workers[0].user)
+
+		// The holds keep what remains retained from changing during the check.
+		isStored := map[blobapi.ChunkID]bool{}
+		for _, w := range workers[1:] {
+			c.setHold(w.user, true, math.MaxUint64)
+		}
+		for _, w := range workers[1:] {
+			w.checkChunks(isStored)
+		}
+		testutil.WaitUntil(t, waitTimeout, "the volumes hold only referenced chunks", func() bool {
+			c.sweepVolumes(t.Context())
+			stored := blobtest.CountCopies(t, c.volumes.Directories())
+			maps.DeleteFunc(stored, func(id blobapi.ChunkID, _ int) bool { return isStored[id] })
+			return len(stored) == 0
+		})
+		for _, w := range workers[1:] {
+			w.checkChunks(isStored)
 		}
 	})
-	random := rand.New(rand.NewPCG(seed, workerCount))
-	for child := range wire.PartitionID(faultCount) {
-		expectedCount := committedCount.Load() + commitsPerFault
-		testutil.WaitUntil(t, waitTimeout, "blobs are committed", func() bool { return committedCount.Load() >= expectedCount })
-		c.volumes.SealVolumes()
-		c.splitDuringFault(random, 1+child)
-	}
-	stop()
-	running.Wait()
-	c.fenceUser(workers[0].user)
-
-	// The holds keep what remains retained from changing during the check.
-	isStored := map[blobapi.ChunkID]bool{}
-	for _, w := range workers[1:] {
-		c.setHold(w.user, true, math.MaxUint64)
-	}
-	for _, w := range workers[1:] {
-		w.checkChunks(isStored)
-	}
-	testutil.WaitUntil(t, waitTimeout, "the volumes hold only referenced chunks", func() bool {
-		c.sweepVolumes(t.Context())
-		stored := blobtest.CountCopies(t, c.volumes.Directories())
-		maps.DeleteFunc(stored, func(id blobapi.ChunkID, _ int) bool { return isStored[id] })
-		return len(stored) == 0
-	})
-	for _, w := range workers[1:] {
-		w.checkChunks(isStored)
-	}
 }

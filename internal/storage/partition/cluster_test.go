@@ -17,7 +17,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
-	"github.com/harbornote/shredstore/internal/storage/blob"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/blobtest"
 )
@@ -78,11 +77,7 @@ func newStoppedCluster(t testing.TB, partitionCount int, template Config) *testC
 
 // addVolumes takes effect on each node at its next start.
 func (c *testCluster) addVolumes() {
-	c.volumes = blobtest.StartWithOptions(c.t, c.network, blobtest.Options{Configure: func(_ *blobtest.Node, config *blob.Config) {
-		if c.template.UploadTimeout != 0 {
-			config.Filesystem = testutil.NewUnsyncedFS()
-		}
-	}})
+	c.volumes = blobtest.Start(c.t, c.network)
 	c.client = c.newClient(c.network.AddEndpoint("gateway-with-volumes", wire.RoleGateway))
 	// The tests import with this client, so it must be able to write chunks as well as fences.
 	c.keyClient.SetVolumes(c.volumes.NewClient(c.network.AddEndpoint("importer", wire.RoleStorage)))
@@ -102,11 +97,7 @@ func (c *testCluster) newClient(endpoint *transport.Endpoint) *storageclient.Cli
 }
 
 func newStoppedChunkFileCluster(t testing.TB, partitionCount int, template Config) *testCluster {
-	template.InitialPartitionCount, template.hasStableLeadership = partitionCount, true
-	// Slow syncs, here or on the blob nodes, would exceed a shortened UploadTimeout.
-	if template.UploadTimeout != 0 && template.FS == nil {
-		template.FS = testutil.NewUnsyncedFS()
-	}
+	template.InitialPartitionCount = partitionCount
 	c := &testCluster{t: t, network: transporttest.NewNetwork(t), template: template, watcher: placement.NewStaticWatcher(partitionCount)}
 	for range 3 {
 		c.voters = append(c.voters, c.addNode().replica)
@@ -114,15 +105,6 @@ func newStoppedChunkFileCluster(t testing.TB, partitionCount int, template Confi
 	c.publishReplicas(c.voters)
 	c.client = storageclient.New(c.network.AddEndpoint("gateway", wire.RoleGateway), c.watcher)
 	c.keyClient = storageclient.New(c.network.AddEndpoint("key", wire.RoleKey), c.watcher)
-	return c
-}
-
-// useProductionFailover lets slow syncs and scheduling delays cause elections, from each node's next start.
-func (c *testCluster) useProductionFailover() *testCluster {
-	c.template.hasStableLeadership = false
-	for _, node := range c.nodes {
-		node.config.hasStableLeadership = false
-	}
 	return c
 }
 

@@ -8,25 +8,27 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // A later leader may be serving a download that this one cannot know of.
 func TestLeaderWithoutAMajorityDeletesNoChunk(t *testing.T) {
-	t.Parallel()
-	config := newSmallConfig()
-	config.DownloadLease = time.Hour
-	c, user := newTestCluster(t, 1, config), newUser(1)
-	c.commit(newBlobPut(user, newKey(1), c.uploadChunks(user, []byte("photo"))))
-	c.commit(newDelete(user, newKey(1)))
-	var leader *testNode
-	testutil.WaitUntil(t, waitTimeout, "the leader knows of the deletion", func() bool {
-		leader, _ = c.findLeader()
-		return leader.getReplica().deletions.getLength() == 1
+	virtualtime.Run(t, func(t *testing.T) {
+		config := newSmallConfig()
+		config.DownloadLease = time.Hour
+		c, user := newTestCluster(t, 1, config), newUser(1)
+		c.commit(newBlobPut(user, newKey(1), c.uploadChunks(user, []byte("photo"))))
+		c.commit(newDelete(user, newKey(1)))
+		var leader *testNode
+		testutil.WaitUntil(t, waitTimeout, "the leader knows of the deletion", func() bool {
+			leader, _ = c.findLeader()
+			return leader.getReplica().deletions.getLength() == 1
+		})
+		c.network.Isolate(leader.replica.Node())
+		if due := leader.getReplica().takeDueDeletions(time.Now().Add(2 * time.Hour)); len(due) > 0 {
+			t.Errorf("due deletions = %v, expected none", due)
+		}
 	})
-	c.network.Isolate(leader.replica.Node())
-	if due := leader.getReplica().takeDueDeletions(time.Now().Add(2 * time.Hour)); len(due) > 0 {
-		t.Errorf("due deletions = %v, expected none", due)
-	}
 }
 
 // writeOrphanChunk writes a chunk of an upload that no partition knows, and waits until a sweep can find it.
@@ -45,11 +47,12 @@ func (c *testCluster) writeOrphanChunk(volume blobapi.VolumeID, user wire.Storag
 
 // The restore may yet bring the record that refers to the chunk.
 func TestSweepJudgesNoChunkOfARestoringPartition(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 1, newSmallConfig())
-	volume := testutil.RequireValue(c.client.GetVolumes().ChooseVolume(t.Context()))
-	c.writeOrphanChunk(volume, newUser(1))
-	c.setRestoring(true)
-	_, err := c.keyClient.SweepVolume(t.Context(), volume, 0)
-	testutil.RequireError(t, err, wire.ErrConflict)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, newSmallConfig())
+		volume := testutil.RequireValue(c.client.GetVolumes().ChooseVolume(t.Context()))
+		c.writeOrphanChunk(volume, newUser(1))
+		c.setRestoring(true)
+		_, err := c.keyClient.SweepVolume(t.Context(), volume, 0)
+		testutil.RequireError(t, err, wire.ErrConflict)
+	})
 }

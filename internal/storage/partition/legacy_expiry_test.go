@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func amendCommit(t *testing.T, state lifecycleState, commit storageapi.Commit) *storageapi.Commit {
@@ -23,33 +24,34 @@ func amendCommit(t *testing.T, state lifecycleState, commit storageapi.Commit) *
 }
 
 func TestDueTimeOfReplacedDefaultsIsNotStored(t *testing.T) {
-	t.Parallel()
-	c, user, now := newTestCluster(t, 1, newSmallConfig()), newUser(1), time.Now().Unix()
-	replaced, current := (now-100)*1000, now*1000
-	c.commit(storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Key: newKey(0), Value: []byte("value")}}})
-	for _, test := range []struct {
-		markerAt, generation int64
-		isConfirmed          bool
-		expected             error
-	}{
-		{now, replaced, true, storageapi.ErrConditionFailed},
-		{now + 1, replaced, true, nil},
-		{now + 86400, replaced, true, nil},
-		{now, current, true, nil},
-		{now, current, false, storageapi.ErrConditionFailed},
-		{now + 86400, current, false, nil},
-	} {
-		state := lifecycleState{defaults: storageapi.RuleHistory{0, replaced, current}, isConfirmed: test.isConfirmed}
-		expiry := storageapi.Expiry{MarkerAt: test.markerAt, DefaultsGeneration: test.generation, Source: storageapi.SourceDefaultRules}
-		for _, operation := range []storageapi.Operation{storageapi.OperationSetExpiry, storageapi.OperationPut} {
-			commit := storageapi.Commit{
-				User: user, IsInternal: operation == storageapi.OperationSetExpiry, Mutations: []storageapi.Mutation{{Operation: operation, Key: newKey(0), Expiry: expiry}},
-			}
-			if _, err := c.client.Commit(t.Context(), amendCommit(t, state, commit)); !errors.Is(err, test.expected) {
-				t.Errorf("commit of operation %d with %+v = %v, expected %v", operation, test, err, test.expected)
+	virtualtime.Run(t, func(t *testing.T) {
+		c, user, now := newTestCluster(t, 1, newSmallConfig()), newUser(1), time.Now().Unix()
+		replaced, current := (now-100)*1000, now*1000
+		c.commit(storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Key: newKey(0), Value: []byte("value")}}})
+		for _, test := range []struct {
+			markerAt, generation int64
+			isConfirmed          bool
+			expected             error
+		}{
+			{now, replaced, true, storageapi.ErrConditionFailed},
+			{now + 1, replaced, true, nil},
+			{now + 86400, replaced, true, nil},
+			{now, current, true, nil},
+			{now, current, false, storageapi.ErrConditionFailed},
+			{now + 86400, current, false, nil},
+		} {
+			state := lifecycleState{defaults: storageapi.RuleHistory{0, replaced, current}, isConfirmed: test.isConfirmed}
+			expiry := storageapi.Expiry{MarkerAt: test.markerAt, DefaultsGeneration: test.generation, Source: storageapi.SourceDefaultRules}
+			for _, operation := range []storageapi.Operation{storageapi.OperationSetExpiry, storageapi.OperationPut} {
+				commit := storageapi.Commit{
+					User: user, IsInternal: operation == storageapi.OperationSetExpiry, Mutations: []storageapi.Mutation{{Operation: operation, Key: newKey(0), Expiry: expiry}},
+				}
+				if _, err := c.client.Commit(t.Context(), amendCommit(t, state, commit)); !errors.Is(err, test.expected) {
+					t.Errorf("commit of operation %d with %+v = %v, expected %v", operation, test, err, test.expected)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestOnlyOneBatchWaitsForAnUnreachableController(t *testing.T) {
@@ -76,14 +78,15 @@ func TestOnlyOneBatchWaitsForAnUnreachableController(t *testing.T) {
 }
 
 func TestCommitIsRefusedFromItsDeadline(t *testing.T) {
-	t.Parallel()
-	c, now := newTestCluster(t, 1, newSmallConfig()), time.Now().Unix()
-	for deadline, expected := range map[int64]error{0: nil, now + 86400: nil, now: storageapi.ErrConditionFailed} {
-		commit := storageapi.Commit{User: newUser(1), Deadline: deadline, Mutations: []storageapi.Mutation{{Key: newKey(0), Value: []byte("value")}}}
-		if _, err := c.client.Commit(t.Context(), &commit); !errors.Is(err, expected) {
-			t.Errorf("commit at %d with deadline %d = %v, expected %v", now, deadline, err, expected)
+	virtualtime.Run(t, func(t *testing.T) {
+		c, now := newTestCluster(t, 1, newSmallConfig()), time.Now().Unix()
+		for deadline, expected := range map[int64]error{0: nil, now + 86400: nil, now: storageapi.ErrConditionFailed} {
+			commit := storageapi.Commit{User: newUser(1), Deadline: deadline, Mutations: []storageapi.Mutation{{Key: newKey(0), Value: []byte("value")}}}
+			if _, err := c.client.Commit(t.Context(), &commit); !errors.Is(err, expected) {
+				t.Errorf("commit at %d with deadline %d = %v, expected %v", now, deadline, err, expected)
+			}
 		}
-	}
+	})
 }
 
 func TestLateRuleChangeStartsItsGenerationAtTheProposal(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // readFiles returns the contents of the node's files by path.
@@ -84,73 +85,77 @@ func TestDamagedFilesAreRepairedFromPeers(t *testing.T) {
 		"truncation and read": {truncate, read}, "truncation and scrub": {truncate, scrub},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newChunkFileCluster(t, newSmallConfig())
-			commit := newBlobPut(user, key, c.uploadChunks(user, value))
-			commit.Mutations[0].Value = value
-			c.commit(commit)
-			c.retireLog()
-			c.damageFiles(c.nodes[0], test.damage)
-			test.repair(c, c.nodes[0])
-			testutil.WaitUntil(t, waitTimeout, "the local copy is intact", func() bool { return c.nodes[0].hasIntactCopy(user, key) })
+			virtualtime.Run(t, func(t *testing.T) {
+				c := newChunkFileCluster(t, newSmallConfig())
+				commit := newBlobPut(user, key, c.uploadChunks(user, value))
+				commit.Mutations[0].Value = value
+				c.commit(commit)
+				c.retireLog()
+				c.damageFiles(c.nodes[0], test.damage)
+				test.repair(c, c.nodes[0])
+				testutil.WaitUntil(t, waitTimeout, "the local copy is intact", func() bool { return c.nodes[0].hasIntactCopy(user, key) })
+			})
 		})
 	}
 }
 
 func TestDamageOnEveryReplicaIsReportedAsCorruption(t *testing.T) {
-	t.Parallel()
-	c, value := newTestCluster(t, 1, newSmallConfig()), newValue(1, 100)
-	c.commit(newPut(newUser(1), newKey(1), value))
-	c.retireLog()
-	for _, node := range c.nodes {
-		c.damageFiles(node, func(contents []byte) []byte { return bytes.ReplaceAll(contents, value, newValue(2, 100)) })
-	}
-	_, err := c.client.Get(t.Context(), newUser(1), newKey(1))
-	testutil.RequireError(t, err, wire.ErrCorrupt)
-	if damagedCount := c.nodes[0].server.scrubOnce(true); damagedCount != 1 {
-		t.Fatalf("scrub found %d damaged records, expected 1", damagedCount)
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c, value := newTestCluster(t, 1, newSmallConfig()), newValue(1, 100)
+		c.commit(newPut(newUser(1), newKey(1), value))
+		c.retireLog()
+		for _, node := range c.nodes {
+			c.damageFiles(node, func(contents []byte) []byte { return bytes.ReplaceAll(contents, value, newValue(2, 100)) })
+		}
+		_, err := c.client.Get(t.Context(), newUser(1), newKey(1))
+		testutil.RequireError(t, err, wire.ErrCorrupt)
+		if damagedCount := c.nodes[0].server.scrubOnce(true); damagedCount != 1 {
+			t.Fatalf("scrub found %d damaged records, expected 1", damagedCount)
+		}
+	})
 }
 
 func TestDiskUseLevelsOffAndFencedDataDisappears(t *testing.T) {
-	t.Parallel()
-	const keyCount, valueBytes, boundedBytes = 64, 16 << 10, 1 << 20
-	c, user, secret := newTestCluster(t, 1, newSmallConfig()), newUser(1), newValue(-1, 1000)
-	c.commit(newPut(newUser(2), newKey(1), secret))
-	c.fenceUser(newUser(2))
-	versions := make(map[int]int)
-	for version := range 16 * keyCount {
-		key := int(newValue(version, 1)[0]) % keyCount
-		versions[key] = version
-		c.commit(newPut(user, newKey(key), newValue(version, valueBytes)))
-	}
-	for _, node := range c.nodes {
-		testutil.WaitUntil(t, waitTimeout, "disk use is within twice the live bytes", func() bool {
-			usedBytes := 0
-			for _, contents := range node.readFiles() {
-				usedBytes += len(contents)
-			}
-			return usedBytes < 2*keyCount*valueBytes+boundedBytes && !node.containsBytes(secret)
-		})
-	}
-	for key, version := range versions {
-		c.expectValue(user, newKey(key), newValue(version, valueBytes))
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		const keyCount, valueBytes, boundedBytes = 64, 16 << 10, 1 << 20
+		c, user, secret := newTestCluster(t, 1, newSmallConfig()), newUser(1), newValue(-1, 1000)
+		c.commit(newPut(newUser(2), newKey(1), secret))
+		c.fenceUser(newUser(2))
+		versions := make(map[int]int)
+		for version := range 16 * keyCount {
+			key := int(newValue(version, 1)[0]) % keyCount
+			versions[key] = version
+			c.commit(newPut(user, newKey(key), newValue(version, valueBytes)))
+		}
+		for _, node := range c.nodes {
+			testutil.WaitUntil(t, waitTimeout, "disk use is within twice the live bytes", func() bool {
+				usedBytes := 0
+				for _, contents := range node.readFiles() {
+					usedBytes += len(contents)
+				}
+				return usedBytes < 2*keyCount*valueBytes+boundedBytes && !node.containsBytes(secret)
+			})
+		}
+		for key, version := range versions {
+			c.expectValue(user, newKey(key), newValue(version, valueBytes))
+		}
+	})
 }
 
 func TestRemovedReplicaLeavesNoData(t *testing.T) {
-	t.Parallel()
-	c, chunk := newChunkFileCluster(t, newSmallConfig()), newValue(1, 1000)
-	upload := c.uploadChunks(newUser(1), chunk)
-	c.commit(newBlobPut(newUser(1), newKey(1), upload))
-	c.waitForChunkCount(upload.Finish(), 1)
-	node := c.nodes[1]
-	testutil.WaitUntil(t, waitTimeout, "the record is counted", func() bool { return node.server.GetUsage().RecordCount == 1 })
-	testutil.RequireNoError(t, node.server.RemoveReplica(0))
-	testutil.WaitUntil(t, waitTimeout, "the data is gone", func() bool { return node.server.GetUsage().RecordCount == 0 && !node.containsBytes(chunk) })
-	if replicas := node.server.ListReplicas(); len(replicas) > 0 {
-		t.Fatalf("replicas = %v, expected none", replicas)
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		c, chunk := newChunkFileCluster(t, newSmallConfig()), newValue(1, 1000)
+		upload := c.uploadChunks(newUser(1), chunk)
+		c.commit(newBlobPut(newUser(1), newKey(1), upload))
+		c.waitForChunkCount(upload.Finish(), 1)
+		node := c.nodes[1]
+		testutil.WaitUntil(t, waitTimeout, "the record is counted", func() bool { return node.server.GetUsage().RecordCount == 1 })
+		testutil.RequireNoError(t, node.server.RemoveReplica(0))
+		testutil.WaitUntil(t, waitTimeout, "the data is gone", func() bool { return node.server.GetUsage().RecordCount == 0 && !node.containsBytes(chunk) })
+		if replicas := node.server.ListReplicas(); len(replicas) > 0 {
+			t.Fatalf("replicas = %v, expected none", replicas)
+		}
+	})
 }
 
 // valueCollector counts the values and chunks that it visits.
@@ -167,27 +172,28 @@ func (c valueCollector) VisitChunk(_ storageapi.ChunkID, chunk []byte) error {
 }
 
 func TestOfflineReaderFindsEverythingAndWritesNothing(t *testing.T) {
-	t.Parallel()
-	c, user := newChunkFileCluster(t, newSmallConfig()), newUser(1)
-	c.commit(newPut(newUser(2), newKey(1), []byte("packed")))
-	c.retireLog()
-	c.commit(newPut(user, newKey(1), []byte("overwritten")))
-	c.commit(newPut(user, newKey(1), []byte("fenced")))
-	c.waitForChunkCount(c.uploadChunks(user, []byte("uncommitted")).Finish(), 1)
-	c.fenceUser(user)
-	leader, _ := c.findLeader()
-	c.stopNode(leader)
+	virtualtime.Run(t, func(t *testing.T) {
+		c, user := newChunkFileCluster(t, newSmallConfig()), newUser(1)
+		c.commit(newPut(newUser(2), newKey(1), []byte("packed")))
+		c.retireLog()
+		c.commit(newPut(user, newKey(1), []byte("overwritten")))
+		c.commit(newPut(user, newKey(1), []byte("fenced")))
+		c.waitForChunkCount(c.uploadChunks(user, []byte("uncommitted")).Finish(), 1)
+		c.fenceUser(user)
+		leader, _ := c.findLeader()
+		c.stopNode(leader)
 
-	filesBefore, found := leader.readFiles(), make(valueCollector)
-	testutil.RequireNoError(t, VisitStoredData(leader.config.Directory, found))
-	for _, value := range []string{"packed", "overwritten", "fenced", "uncommitted"} {
-		if found[value] == 0 {
-			t.Errorf("value %q was not found", value)
+		filesBefore, found := leader.readFiles(), make(valueCollector)
+		testutil.RequireNoError(t, VisitStoredData(leader.config.Directory, found))
+		for _, value := range []string{"packed", "overwritten", "fenced", "uncommitted"} {
+			if found[value] == 0 {
+				t.Errorf("value %q was not found", value)
+			}
 		}
-	}
-	for path, contents := range leader.readFiles() {
-		if before, existed := filesBefore[path]; !existed || !bytes.Equal(contents, before) {
-			t.Errorf("file %s changed", path)
+		for path, contents := range leader.readFiles() {
+			if before, existed := filesBefore[path]; !existed || !bytes.Equal(contents, before) {
+				t.Errorf("file %s changed", path)
+			}
 		}
-	}
+	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // tokenWriter appends unique tokens to a shared record by compare-and-swap.
@@ -60,32 +61,33 @@ func (w *tokenWriter) checkOutcomes(value []byte) {
 }
 
 func TestOnlyTimedOutCommitsHaveAnUnknownOutcome(t *testing.T) {
-	t.Parallel()
-	config := newSmallConfig()
-	config.FS = vfs.NewMem() // On a slow disk, hardly any commit is acknowledged within the timeout of appendToken.
-	c := newStoppedCluster(t, 1, config).useProductionFailover().startNodes()
-	ctx, cancel := context.WithCancel(t.Context())
-	var acknowledgedCount atomic.Int64
-	var running sync.WaitGroup
-	writers := make([]tokenWriter, 8)
-	for index := range writers {
-		writers[index] = tokenWriter{cluster: c, outcomes: make(map[string]error)}
-		running.Go(func() {
-			for sequence := 0; ctx.Err() == nil; sequence++ {
-				if writers[index].appendToken(ctx, fmt.Sprintf("[%d.%d]", index, sequence)) {
-					acknowledgedCount.Add(1)
+	virtualtime.Run(t, func(t *testing.T) {
+		config := newSmallConfig()
+		config.FS = vfs.NewMem() // On a slow disk, hardly any commit is acknowledged within the timeout of appendToken.
+		c := newStoppedCluster(t, 1, config).startNodes()
+		ctx, cancel := context.WithCancel(t.Context())
+		var acknowledgedCount atomic.Int64
+		var running sync.WaitGroup
+		writers := make([]tokenWriter, 8)
+		for index := range writers {
+			writers[index] = tokenWriter{cluster: c, outcomes: make(map[string]error)}
+			running.Go(func() {
+				for sequence := 0; ctx.Err() == nil; sequence++ {
+					if writers[index].appendToken(ctx, fmt.Sprintf("[%d.%d]", index, sequence)) {
+						acknowledgedCount.Add(1)
+					}
 				}
-			}
-		})
-	}
-	c.failLeaders(&acknowledgedCount)
-	cancel()
-	running.Wait()
-	final, err := c.client.Get(t.Context(), newUser(1), newKey(1))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for index := range writers {
-		writers[index].checkOutcomes(final.Record.Value)
-	}
+			})
+		}
+		c.failLeaders(&acknowledgedCount)
+		cancel()
+		running.Wait()
+		final, err := c.client.Get(t.Context(), newUser(1), newKey(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index := range writers {
+			writers[index].checkOutcomes(final.Record.Value)
+		}
+	})
 }

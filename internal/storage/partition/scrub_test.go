@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func (s *Server) scrubOnce(hasSuspicion bool) (damagedCount int) {
@@ -17,49 +18,51 @@ func (s *Server) scrubOnce(hasSuspicion bool) (damagedCount int) {
 }
 
 func TestScrubResumesAfterARestart(t *testing.T) {
-	t.Parallel()
-	config, value := newSmallConfig(), newValue(1, 100)
-	config.ReclaimInterval = time.Second
-	c := newTestCluster(t, 1, config)
-	c.commit(newPut(lowerUser, newKey(1), value))
-	c.commit(newPut(upperUser, newKey(1), value))
-	c.retireLog()
-	const earlierDamagedCount = 10
-	for index, node := range c.nodes {
-		if index == len(c.nodes)-1 {
-			node.server.saveScrubProgress(&scrubProgress{DueAt: time.Now(), Cursor: upperUser, DamagedCount: earlierDamagedCount})
+	virtualtime.Run(t, func(t *testing.T) {
+		config, value := newSmallConfig(), newValue(1, 100)
+		config.ReclaimInterval = time.Second
+		c := newTestCluster(t, 1, config)
+		c.commit(newPut(lowerUser, newKey(1), value))
+		c.commit(newPut(upperUser, newKey(1), value))
+		c.retireLog()
+		const earlierDamagedCount = 10
+		for index, node := range c.nodes {
+			if index == len(c.nodes)-1 {
+				node.server.saveScrubProgress(&scrubProgress{DueAt: time.Now(), Cursor: upperUser, DamagedCount: earlierDamagedCount})
+			}
+			c.damageFiles(node, func(contents []byte) []byte { return bytes.ReplaceAll(contents, value, newValue(2, 100)) })
 		}
-		c.damageFiles(node, func(contents []byte) []byte { return bytes.ReplaceAll(contents, value, newValue(2, 100)) })
-	}
-	restarted := c.nodes[len(c.nodes)-1].server
-	testutil.WaitUntil(t, waitTimeout, "the scrub has ended", func() bool { return restarted.loadScrubProgress().LastDamagedCount > 0 })
-	if actual := restarted.loadScrubProgress().LastDamagedCount; actual != earlierDamagedCount+1 {
-		t.Fatalf("damaged count = %d, expected the earlier %d and the record after the cursor", actual, earlierDamagedCount)
-	}
+		restarted := c.nodes[len(c.nodes)-1].server
+		testutil.WaitUntil(t, waitTimeout, "the scrub has ended", func() bool { return restarted.loadScrubProgress().LastDamagedCount > 0 })
+		if actual := restarted.loadScrubProgress().LastDamagedCount; actual != earlierDamagedCount+1 {
+			t.Fatalf("damaged count = %d, expected the earlier %d and the record after the cursor", actual, earlierDamagedCount)
+		}
+	})
 }
 
 func TestDamagedPackIsKeptUntilPeersReturnAndRepairIt(t *testing.T) {
-	t.Parallel()
-	c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
-	c.commit(newPut(user, newKey(1), newValue(1, 3000)))
-	c.retireLog()
-	damaged, peers := c.nodes[0], c.nodes[1:]
-	for _, peer := range peers {
-		c.stopNode(peer)
-	}
-	const marker = "not a trailer"
-	c.damageFiles(damaged, func(contents []byte) []byte { return append(contents, marker...) })
-	hasDamagedPack := func() bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(damaged.readFiles())), func(contents []byte) bool { return bytes.HasSuffix(contents, []byte(marker)) })
-	}
-	testutil.WaitUntil(t, waitTimeout, "a scrub and a reclamation have run", func() bool {
-		return len(damaged.server.scrubRequests) == 0 && !damaged.server.loadScrubProgress().HasSuspicion && damaged.server.reclaimPassCount.Load() > 0
+	virtualtime.Run(t, func(t *testing.T) {
+		c, user := newTestCluster(t, 1, newSmallConfig()), newUser(1)
+		c.commit(newPut(user, newKey(1), newValue(1, 3000)))
+		c.retireLog()
+		damaged, peers := c.nodes[0], c.nodes[1:]
+		for _, peer := range peers {
+			c.stopNode(peer)
+		}
+		const marker = "not a trailer"
+		c.damageFiles(damaged, func(contents []byte) []byte { return append(contents, marker...) })
+		hasDamagedPack := func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(damaged.readFiles())), func(contents []byte) bool { return bytes.HasSuffix(contents, []byte(marker)) })
+		}
+		testutil.WaitUntil(t, waitTimeout, "a scrub and a reclamation have run", func() bool {
+			return len(damaged.server.scrubRequests) == 0 && !damaged.server.loadScrubProgress().HasSuspicion && damaged.server.reclaimPassCount.Load() > 0
+		})
+		if !hasDamagedPack() {
+			t.Error("the damaged pack was deleted before its values were repaired")
+		}
+		for _, peer := range peers {
+			c.startNode(peer)
+		}
+		testutil.WaitUntil(t, waitTimeout, "the value is repaired and the pack deleted", func() bool { return damaged.hasIntactCopy(user, newKey(1)) && !hasDamagedPack() })
 	})
-	if !hasDamagedPack() {
-		t.Error("the damaged pack was deleted before its values were repaired")
-	}
-	for _, peer := range peers {
-		c.startNode(peer)
-	}
-	testutil.WaitUntil(t, waitTimeout, "the value is repaired and the pack deleted", func() bool { return damaged.hasIntactCopy(user, newKey(1)) && !hasDamagedPack() })
 }

@@ -71,8 +71,6 @@ type Config struct {
 
 	// flushInterval, unless zero, replaces the default of engine.Config.FlushInterval in tests.
 	flushInterval time.Duration
-	// hasStableLeadership sets multiraft.Config.HasStableLeadership in tests.
-	hasStableLeadership bool
 }
 
 func (c *Config) setDefaults() {
@@ -156,7 +154,6 @@ func Open(config Config) (*Server, error) {
 		Directory: filepath.Join(config.Directory, logDirectory), FS: config.FS,
 		Endpoint: config.Endpoint, Logger: config.Logger, Metrics: config.Metrics,
 		StoresValues: true, SegmentBytes: config.SegmentBytes, MaxRetainedBytes: config.RetainedLogBytes,
-		HasStableLeadership: config.hasStableLeadership,
 	})
 	if err != nil {
 		return nil, err

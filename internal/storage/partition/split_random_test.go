@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // counter is a record that one writer increments conditionally. A lost or repeated
@@ -103,50 +104,51 @@ func (c *testCluster) splitDuringFault(random *rand.Rand, child wire.PartitionID
 }
 
 func TestSplitsDuringPowerLossesLoseAndRepeatNothing(t *testing.T) {
-	t.Parallel()
-	const writerCount, countersPerWriter, splitCount = 8, 8, 10
-	seed := uint64(rand.Uint32())
-	t.Logf("seed = %d", seed)
-	random, c := rand.New(rand.NewPCG(seed, 0)), newStoppedCluster(t, 1, newSmallConfig()).useProductionFailover()
-	for _, node := range c.nodes {
-		node.config.FS, node.config.Directory = testutil.NewCrashableFS(), "/data"
-		c.startNode(node)
-	}
-	var counters [writerCount * countersPerWriter]counter
-	for index := range counters {
-		counters[index].user = newUser(index)
-	}
-	var isStopped atomic.Bool
-	var writers sync.WaitGroup
-	stopWriters := func() {
-		isStopped.Store(true)
-		writers.Wait()
-	}
-	defer stopWriters()
-	for writer := range writerCount {
-		writers.Go(func() {
-			for step := 0; !isStopped.Load() && !t.Failed(); step++ {
-				count := &counters[writer*countersPerWriter+step%countersPerWriter]
-				c.incrementCounter(count)
-				c.checkCounter(count)
-				time.Sleep(time.Millisecond)
-			}
-		})
-	}
-	for child := range wire.PartitionID(splitCount) {
-		c.splitDuringFault(random, child+1)
-	}
-	stopWriters()
-	// Every pair of nodes must have everything.
-	for _, absent := range c.nodes {
+	virtualtime.Run(t, func(t *testing.T) {
+		const writerCount, countersPerWriter, splitCount = 8, 8, 10
+		seed := uint64(rand.Uint32())
+		t.Logf("seed = %d", seed)
+		random, c := rand.New(rand.NewPCG(seed, 0)), newStoppedCluster(t, 1, newSmallConfig())
 		for _, node := range c.nodes {
-			c.waitUntilReplicasMatchMap(node)
+			node.config.FS, node.config.Directory = testutil.NewCrashableFS(), "/data"
+			c.startNode(node)
 		}
-		c.cutPower(absent)
+		var counters [writerCount * countersPerWriter]counter
 		for index := range counters {
-			c.checkCounter(&counters[index])
-			c.commit(newPut(counters[index].user, newKey(1), []byte("available")))
+			counters[index].user = newUser(index)
 		}
-		c.startNode(absent)
-	}
+		var isStopped atomic.Bool
+		var writers sync.WaitGroup
+		stopWriters := func() {
+			isStopped.Store(true)
+			writers.Wait()
+		}
+		defer stopWriters()
+		for writer := range writerCount {
+			writers.Go(func() {
+				for step := 0; !isStopped.Load() && !t.Failed(); step++ {
+					count := &counters[writer*countersPerWriter+step%countersPerWriter]
+					c.incrementCounter(count)
+					c.checkCounter(count)
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+		for child := range wire.PartitionID(splitCount) {
+			c.splitDuringFault(random, child+1)
+		}
+		stopWriters()
+		// Every pair of nodes must have everything.
+		for _, absent := range c.nodes {
+			for _, node := range c.nodes {
+				c.waitUntilReplicasMatchMap(node)
+			}
+			c.cutPower(absent)
+			for index := range counters {
+				c.checkCounter(&counters[index])
+				c.commit(newPut(counters[index].user, newKey(1), []byte("available")))
+			}
+			c.startNode(absent)
+		}
+	})
 }

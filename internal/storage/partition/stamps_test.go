@@ -6,6 +6,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // stampFixture changes one object as a gateway does.
@@ -62,55 +63,57 @@ func newCommit(mutations ...storageapi.Mutation) storageapi.Commit {
 }
 
 func TestVersionKeepsItsStampsWhenItMovesOrIsTagged(t *testing.T) {
-	t.Parallel()
-	f := newStampFixture(t)
-	current, nullKey, firstKey, secondKey := f.objectID, f.getNoncurrentKey(0), f.getNoncurrentKey(1), f.getNoncurrentKey(2)
-	nullDeletion := f.commitAfterReads(newCommit(newKeyDeletion(current)))
-	first := storageapi.Stamps{Write: f.commitAfterReads(newCommit(newVersionPut(current, 1, 0)), current)}
-	f.expectStamps("replaced tombstone", nullKey, storageapi.Stamps{Write: nullDeletion})
-	first.Tags = f.commitAfterReads(newCommit(newVersionPut(current, 1, 1)), current)
-	f.expectStamps("tagged version", current, first)
+	virtualtime.Run(t, func(t *testing.T) {
+		f := newStampFixture(t)
+		current, nullKey, firstKey, secondKey := f.objectID, f.getNoncurrentKey(0), f.getNoncurrentKey(1), f.getNoncurrentKey(2)
+		nullDeletion := f.commitAfterReads(newCommit(newKeyDeletion(current)))
+		first := storageapi.Stamps{Write: f.commitAfterReads(newCommit(newVersionPut(current, 1, 0)), current)}
+		f.expectStamps("replaced tombstone", nullKey, storageapi.Stamps{Write: nullDeletion})
+		first.Tags = f.commitAfterReads(newCommit(newVersionPut(current, 1, 1)), current)
+		f.expectStamps("tagged version", current, first)
 
-	// A snapshot carries the stamps and the terms.
-	added := f.startNewNode()
-	f.changeVoters(f.nodes[0], f.nodes[1], added)
-	f.transferLeadership(added)
-	second := storageapi.Stamps{Write: f.commitAfterReads(newCommit(newVersionPut(firstKey, 1, 1), newVersionPut(current, 2, 0)), current)}
-	f.expectStamps("demoted version", firstKey, first)
-	f.commitAfterReads(newCommit(storageapi.Mutation{Operation: storageapi.OperationSetExpiry, Key: current}), current)
-	f.expectStamps("version with a new expiry", current, second)
+		// A snapshot carries the stamps and the terms.
+		added := f.startNewNode()
+		f.changeVoters(f.nodes[0], f.nodes[1], added)
+		f.transferLeadership(added)
+		second := storageapi.Stamps{Write: f.commitAfterReads(newCommit(newVersionPut(firstKey, 1, 1), newVersionPut(current, 2, 0)), current)}
+		f.expectStamps("demoted version", firstKey, first)
+		f.commitAfterReads(newCommit(storageapi.Mutation{Operation: storageapi.OperationSetExpiry, Key: current}), current)
+		f.expectStamps("version with a new expiry", current, second)
 
-	deletion := f.commitAfterReads(newCommit(newKeyDeletion(secondKey), newKeyDeletion(firstKey), newVersionPut(current, 1, 1)), current, firstKey)
-	f.expectStamps("promoted version", current, first)
-	f.expectStamps("its former key", firstKey, storageapi.Stamps{IsVacated: true})
-	f.expectStamps("deleted version", secondKey, storageapi.Stamps{Write: deletion})
+		deletion := f.commitAfterReads(newCommit(newKeyDeletion(secondKey), newKeyDeletion(firstKey), newVersionPut(current, 1, 1)), current, firstKey)
+		f.expectStamps("promoted version", current, first)
+		f.expectStamps("its former key", firstKey, storageapi.Stamps{IsVacated: true})
+		f.expectStamps("deleted version", secondKey, storageapi.Stamps{Write: deletion})
 
-	expiry := storageapi.Commit{IsInternal: true, IsExpiry: true, Mutations: []storageapi.Mutation{newVersionPut(firstKey, 1, 1), newVersionPut(current, 3, 0)}}
-	marker := storageapi.Stamps{Write: first.Tags, Restore: f.commitAfterReads(expiry, current), IsDerived: true}
-	f.expectStamps("marker of an expiry", current, marker)
-	expiry.Mutations = []storageapi.Mutation{newKeyDeletion(firstKey)}
-	f.commitAfterReads(expiry, firstKey)
-	first.IsDerived = true
-	f.expectStamps("expired version", firstKey, first)
+		expiry := storageapi.Commit{IsInternal: true, IsExpiry: true, Mutations: []storageapi.Mutation{newVersionPut(firstKey, 1, 1), newVersionPut(current, 3, 0)}}
+		marker := storageapi.Stamps{Write: first.Tags, Restore: f.commitAfterReads(expiry, current), IsDerived: true}
+		f.expectStamps("marker of an expiry", current, marker)
+		expiry.Mutations = []storageapi.Mutation{newKeyDeletion(firstKey)}
+		f.commitAfterReads(expiry, firstKey)
+		first.IsDerived = true
+		f.expectStamps("expired version", firstKey, first)
 
-	coverage := f.findTarget().GetCoverage()
-	earlierTerm := second.Write
-	earlierTerm.Term = nullDeletion.Term
-	if !coverage.Covers(nullDeletion) || !coverage.Covers(deletion) || coverage.Covers(earlierTerm) {
-		t.Errorf("coverage = %+v, expected %+v and %+v, but not %+v", coverage, nullDeletion, deletion, earlierTerm)
-	}
+		coverage := f.findTarget().GetCoverage()
+		earlierTerm := second.Write
+		earlierTerm.Term = nullDeletion.Term
+		if !coverage.Covers(nullDeletion) || !coverage.Covers(deletion) || coverage.Covers(earlierTerm) {
+			t.Errorf("coverage = %+v, expected %+v and %+v, but not %+v", coverage, nullDeletion, deletion, earlierTerm)
+		}
+	})
 }
 
 func TestOnlyAnInternalCommitKeepsTheStampsThatItNames(t *testing.T) {
-	t.Parallel()
-	f := newStampFixture(t)
-	put := newVersionPut(f.objectID, 0, 0)
-	put.Attributes.Stamps.Write = storageapi.NewEntryStamp(0, 1, 5)
-	f.expectStamps("client's write", f.objectID, storageapi.Stamps{Write: f.commitAfterReads(newCommit(put))})
-	restore := newCommit(put)
-	restore.MarkInternal(storageapi.RestoredRevision)
-	f.expectStamps("restored version", f.objectID, storageapi.Stamps{Write: put.Attributes.Stamps.Write, Restore: f.commitAfterReads(restore)})
-	if record := testutil.RequireValue(f.client.Get(t.Context(), f.user, f.objectID)).Record; !record.Attributes.Stamps.IsZero() {
-		t.Errorf("a read returned the stamps %+v", record.Attributes.Stamps)
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		f := newStampFixture(t)
+		put := newVersionPut(f.objectID, 0, 0)
+		put.Attributes.Stamps.Write = storageapi.NewEntryStamp(0, 1, 5)
+		f.expectStamps("client's write", f.objectID, storageapi.Stamps{Write: f.commitAfterReads(newCommit(put))})
+		restore := newCommit(put)
+		restore.MarkInternal(storageapi.RestoredRevision)
+		f.expectStamps("restored version", f.objectID, storageapi.Stamps{Write: put.Attributes.Stamps.Write, Restore: f.commitAfterReads(restore)})
+		if record := testutil.RequireValue(f.client.Get(t.Context(), f.user, f.objectID)).Record; !record.Attributes.Stamps.IsZero() {
+			t.Errorf("a read returned the stamps %+v", record.Attributes.Stamps)
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // electionWindow exceeds the time after which a bare majority elects a leader.
@@ -93,52 +94,55 @@ func (f *witnessFixture) expectUnavailable(client *storageclient.Client) {
 }
 
 func TestRolledBackReplicaWaitsForTheHolderOfAWitnessedEntry(t *testing.T) {
-	t.Parallel()
-	f := newWitnessFixture(t)
-	uninformed := f.addGateway("uninformed")
-	f.restarted.config.Directory = f.oldDirectory
-	f.startBareMajority()
-	f.expectUnavailable(uninformed)
-	f.startNode(f.holder)
-	f.findLeader()
-	f.expectValue(newUser(1), newKey(1), []byte("new"))
+	virtualtime.Run(t, func(t *testing.T) {
+		f := newWitnessFixture(t)
+		uninformed := f.addGateway("uninformed")
+		f.restarted.config.Directory = f.oldDirectory
+		f.startBareMajority()
+		f.expectUnavailable(uninformed)
+		f.startNode(f.holder)
+		f.findLeader()
+		f.expectValue(newUser(1), newKey(1), []byte("new"))
+	})
 }
 
 func TestIntactBareMajorityResumesWithoutEveryGateway(t *testing.T) {
-	t.Parallel()
-	f := newWitnessFixture(t)
-	f.addGateway("stopped")
-	f.network.AddEndpoint("stopped", wire.RoleGateway).Close()
-	f.addGateway("silent")
-	f.network.Isolate(wire.NewNodeID("silent"))
-	f.gateways[len(f.gateways)-1].IsDown = true
-	f.startBareMajority()
-	f.findLeader()
-	f.expectValue(newUser(1), newKey(1), []byte("new"))
+	virtualtime.Run(t, func(t *testing.T) {
+		f := newWitnessFixture(t)
+		f.addGateway("stopped")
+		f.network.AddEndpoint("stopped", wire.RoleGateway).Close()
+		f.addGateway("silent")
+		f.network.Isolate(wire.NewNodeID("silent"))
+		f.gateways[len(f.gateways)-1].IsDown = true
+		f.startBareMajority()
+		f.findLeader()
+		f.expectValue(newUser(1), newKey(1), []byte("new"))
+	})
 }
 
 func TestGatewayRefusesPartitionThatLostAWitnessedEntry(t *testing.T) {
-	t.Parallel()
-	f := newWitnessFixture(t)
-	witness := f.client
-	f.client = f.addGateway("uninformed")
-	f.restarted.config.Directory = f.oldDirectory
-	f.startBareMajority()
-	for _, node := range []*testNode{f.restarted, f.stale} {
-		node.config.Endpoint.DenyPeer(f.holder.replica.Node()) // The operator gives up the entry.
-	}
-	f.findLeader()
-	f.expectValue(newUser(1), newKey(1), []byte("old"))
-	// The new history passes the index that the witness has seen.
-	for number := range 20 {
-		f.commit(newPut(newUser(2), newKey(number), nil))
-	}
-	f.expectUnavailable(witness)
+	virtualtime.Run(t, func(t *testing.T) {
+		f := newWitnessFixture(t)
+		witness := f.client
+		f.client = f.addGateway("uninformed")
+		f.restarted.config.Directory = f.oldDirectory
+		f.startBareMajority()
+		for _, node := range []*testNode{f.restarted, f.stale} {
+			node.config.Endpoint.DenyPeer(f.holder.replica.Node()) // The operator gives up the entry.
+		}
+		f.findLeader()
+		f.expectValue(newUser(1), newKey(1), []byte("old"))
+		// The new history passes the index that the witness has seen.
+		for number := range 20 {
+			f.commit(newPut(newUser(2), newKey(number), nil))
+		}
+		f.expectUnavailable(witness)
 
-	// The witness has seen no entry of the child of a split, which lacks the write too.
-	const child = 1
-	parent := f.beginSplit(0, child, newUser(1))
-	f.finishSplit(parent)
-	f.expectValue(newUser(1), newKey(1), []byte("old"))
-	f.expectUnavailable(witness)
+		// The witness has seen no entry of the child of a split, which lacks the write too.
+		const child = 1
+		parent := f.beginSplit(0, child, newUser(1))
+		f.finishSplit(parent)
+		f.expectValue(newUser(1), newKey(1), []byte("old"))
+		f.expectUnavailable(witness)
+	})
 }

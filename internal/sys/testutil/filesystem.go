@@ -44,32 +44,3 @@ func (f *CrashableFS) Lock(path string) (io.Closer, error) {
 	defer f.mutex.Unlock()
 	return f.MemFS.Lock(path)
 }
-
-// NewUnsyncedFS returns the operating system's filesystem with syncs that do nothing. It is
-// for a disk that loses no power, in a test whose result would depend on the duration of a sync.
-func NewUnsyncedFS() vfs.FS { return unsyncedFS{vfs.Default} }
-
-type unsyncedFS struct{ vfs.FS }
-
-func (f unsyncedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return disableSyncs(f.FS.Create(path, category))
-}
-
-func (f unsyncedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return disableSyncs(f.FS.OpenReadWrite(path, category, options...))
-}
-
-func (f unsyncedFS) OpenDir(path string) (vfs.File, error) { return disableSyncs(f.FS.OpenDir(path)) }
-
-func disableSyncs(file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
-	}
-	return unsyncedFile{file}, nil
-}
-
-type unsyncedFile struct{ vfs.File }
-
-func (unsyncedFile) Sync() error                           { return nil }
-func (unsyncedFile) SyncData() error                       { return nil }
-func (unsyncedFile) SyncTo(int64) (isFull bool, err error) { return true, nil }

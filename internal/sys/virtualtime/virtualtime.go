@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,6 +68,7 @@ func RunChild(t *testing.T, environment ...string) (output []byte, _ error) {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), binary.Fd())
 	child := exec.CommandContext(t.Context(), path, "-test.v", "-test.run", pattern, "-test.timeout", hangTimeout.String())
+	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	child.Env = slices.Concat(os.Environ(), environment, []string{childVariable + "=1", fmt.Sprint("GOMAXPROCS=", cpuCount)})
 	if output, err = child.CombinedOutput(); err == nil && !bytes.Contains(output, []byte(": "+t.Name()+" (")) {
 		err = errors.New("the child process has no test of this name")

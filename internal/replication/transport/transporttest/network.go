@@ -68,7 +68,8 @@ func NewNetwork(t testing.TB) *Network {
 	return n
 }
 
-func (n *Network) listen() (net.Listener, error) {
+// Listen returns a listener at a new address that the endpoints can dial.
+func (n *Network) Listen() (net.Listener, error) {
 	if n.sockets != nil {
 		return n.sockets.Listen(loopbackIP + ":0")
 	}
@@ -90,7 +91,7 @@ func (n *Network) AddEndpoint(name string, role wire.Role) *transport.Endpoint {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	listener, err := n.listen()
+	listener, err := n.Listen()
 	if err := errors.Join(err, n.authority.Certify(credentials)); err != nil {
 		n.t.Fatal(err)
 	}
