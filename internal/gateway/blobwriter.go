@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/sys/bufferpool"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 // blobWriter reads a body chunk by chunk, while earlier chunks are encrypted and
@@ -87,6 +88,7 @@ func (w *blobWriter) readChunk(body s3api.Body, index int64) error {
 		if err := w.storeChunk(index, chunk); err != nil {
 			w.fail(err)
 		}
+		progress.Report(w.ctx) // After the last read, only the stored chunks show that the request has not stalled.
 	})
 	return nil
 }

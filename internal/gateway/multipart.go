@@ -53,7 +53,9 @@ func (b *backend) PutPart(ctx context.Context, ref s3api.UploadRef, partNumber i
 		}
 		part.Summary = newSummary("", body.Size(), body.Digest())
 		part.ModifiedMillis = r.getWriteTime().UnixMilli()
-		return r.modifyUpload(ref, &upload, func() error { return r.putRecord(&part) })
+		return r.modifyUpload(ref, &upload, func() error {
+			return cmp.Or(r.putRecord(&part), confirmLongWrite(s3api.GetLongWrite(ctx), envelope.ID{}))
+		})
 	})
 }
 
@@ -73,7 +75,9 @@ func (b *backend) CompleteUpload(ctx context.Context, input s3api.CompleteInput)
 		version, err := r.completeUpload(input)
 		// The condition of a retry may have failed against the version of its own first attempt.
 		if errors.Is(err, s3api.ErrNoSuchUpload) || errors.Is(err, s3api.ErrPreconditionFailed) || errors.Is(err, s3api.ErrNoSuchKey) {
-			version, err = r.confirmCompletion(input, err)
+			if version, err = r.confirmCompletion(input, err); err == nil {
+				err = confirmLongWrite(s3api.GetLongWrite(ctx), version.VersionID)
+			}
 		}
 		return r.describeWrite(&version), err
 	})
@@ -84,12 +88,18 @@ func (r *userRequest) completeUpload(input s3api.CompleteInput) (version record,
 	if err != nil {
 		return record{}, err
 	}
+	longWrite := s3api.GetLongWrite(r.ctx)
+	reservedID, err := r.reserveVersionID(longWrite)
+	if err != nil {
+		return record{}, err
+	}
 	err = r.modifyUpload(input.UploadRef, &upload, func() (err error) {
 		if version, err = r.assembleParts(input, &upload); err != nil {
 			return err
 		}
 		r.transaction.deleteUpload(&upload)
-		return r.planNewVersion(&version, input.Condition)
+		version.reservedID = reservedID
+		return r.planSupervisedVersion(&version, input.Condition, longWrite)
 	})
 	return version, err
 }

@@ -21,6 +21,10 @@ func (r *userRequest) putObject(input *s3api.PutInput) (result s3api.WriteResult
 	if version.key.Object, err = r.deriveObjectID(input.Key); err != nil {
 		return result, err
 	}
+	longWrite := s3api.GetLongWrite(r.ctx)
+	if version.reservedID, err = r.reserveVersionID(longWrite); err != nil {
+		return result, err
+	}
 	if input.Body.Size() <= envelope.MaxInlineBytes {
 		version.Inline, err = r.readInlineBody(input.Body)
 	} else {
@@ -35,7 +39,7 @@ func (r *userRequest) putObject(input *s3api.PutInput) (result s3api.WriteResult
 		if err := r.requireNullVersion(version.key.Object, input.NullSource); err != nil {
 			return err
 		}
-		return r.planNewVersion(&version, input.Condition)
+		return r.planSupervisedVersion(&version, input.Condition, longWrite)
 	})
 	return r.describeWrite(&version), err
 }

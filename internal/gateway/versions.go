@@ -106,7 +106,7 @@ func (r *userRequest) planNewVersion(version *record, condition s3api.Condition)
 	}
 	version.Sequence = max(previous.Sequence+1, uint64(now.UnixMicro()))
 	if bucketFlags.hasFlag(flagVersioningEnabled) {
-		version.VersionID = generateID(^version.Sequence)
+		version.chooseVersionID(previous.Sequence)
 	} else {
 		r.transaction.deleteRecord(getNoncurrentKey(version.key.Object, envelope.ID{}))
 	}

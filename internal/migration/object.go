@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"mime"
 	"net/http"
 	"net/url"
 	"slices"
@@ -139,6 +140,17 @@ func (l location) hashContent(ctx context.Context) ([]byte, error) {
 	return hash.Sum(nil), err
 }
 
+// haveSameText compares header values. Of two servers, only one may return non-ASCII metadata as RFC 2047 words.
+func haveSameText(left, right []string) bool {
+	decodeWords := func(value string) string {
+		if decoded, err := new(mime.WordDecoder).DecodeHeader(value); err == nil {
+			return decoded
+		}
+		return value
+	}
+	return slices.EqualFunc(left, right, func(leftValue, rightValue string) bool { return decodeWords(leftValue) == decodeWords(rightValue) })
+}
+
 // compareObjects returns errDiffers unless metadata, tags and content are equal. It reads the
 // content only if the ETags differ, as they do for a source that is encrypted with KMS.
 func compareObjects(ctx context.Context, source, target location) error {
@@ -149,7 +161,7 @@ func compareObjects(ctx context.Context, source, target location) error {
 		// What the source withholds now is no reason to replace a copy that has it.
 		maps.DeleteFunc(copied.header, func(name string, _ []string) bool { return original.header[name] == nil })
 	}
-	if err := cmp.Or(sourceErr, targetErr); err != nil || hasOtherSize || !maps.EqualFunc(original.header, copied.header, slices.Equal) {
+	if err := cmp.Or(sourceErr, targetErr); err != nil || hasOtherSize || !maps.EqualFunc(original.header, copied.header, haveSameText) {
 		return cmp.Or(err, errDiffers)
 	}
 	if original.etag != copied.etag {

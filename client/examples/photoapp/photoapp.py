@@ -17,9 +17,11 @@ import boto3
 from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.config import Config
+from botocore.exceptions import ClientError
 
 MAX_PHOTO_BYTES = 25 << 20
 LINK_SECONDS = 300
+MAX_MOVE_ATTEMPTS = 5
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS accounts (email TEXT PRIMARY KEY, user_id TEXT NOT NULL UNIQUE);
 CREATE TABLE IF NOT EXISTS shares (token TEXT PRIMARY KEY, user_id TEXT NOT NULL, photo_id TEXT NOT NULL);
@@ -61,8 +63,22 @@ class PhotoApp:
     def move_to_trash(self, user_id: str, photo_id: str) -> None:
         """Move a photo below trash/, where a lifecycle rule expires it."""
         source = {"Bucket": user_id, "Key": f"photos/{photo_id}"}
-        self.s3.copy_object(Bucket=user_id, Key=f"trash/{photo_id}", CopySource=source)
-        self.s3.delete_object(**source)
+        for _ in range(MAX_MOVE_ATTEMPTS):
+            try:
+                etag = self.s3.head_object(**source)["ETag"]
+                self.s3.copy_object(Bucket=user_id, Key=f"trash/{photo_id}", CopySource=source, CopySourceIfMatch=etag)
+                # The condition keeps an upload that follows the copy from being deleted without one.
+                self.s3.delete_object(**source, IfMatch=etag)
+                return
+            except ClientError as error:
+                code = error.response["Error"]["Code"]
+                if code in ("404", "NoSuchKey"):
+                    # An earlier attempt, whose response was lost, has moved it. This raises for an unknown photo.
+                    self.s3.head_object(Bucket=user_id, Key=f"trash/{photo_id}")
+                    return
+                if code != "PreconditionFailed":
+                    raise
+        raise RuntimeError(f"photo {photo_id} changed during each of {MAX_MOVE_ATTEMPTS} attempts to move it")
 
     def share_photo(self, user_id: str, photo_id: str) -> str:
         """Return a token that refers to the owner's photo. A copy would outlive the owner."""
@@ -106,22 +122,30 @@ class PhotoApp:
             self.database.execute("DELETE FROM accounts WHERE user_id = ?", (user_id,))
 
     def process_closures(self) -> None:
-        """Erase the closed accounts and store their receipts. Run it regularly; it is idempotent."""
+        """Erase the closed accounts and store their receipts. Run it regularly; it is idempotent.
+
+        It raises LookupError while a closed ID is one that the cluster never had. The receipt of such an ID proves
+        nothing about the account's data, which may be in another cluster, so the closure stays open.
+        """
         user_ids = [user_id for (user_id,) in self.database.execute("SELECT user_id FROM closures WHERE receipt IS NULL")]
+        unknown_ids: list[str] = []
         try:
             # A receipt may take hours, so no request waits for an earlier one's.
             for user_id in user_ids:
-                self.call_shredstore("POST", "erasures", {"users": [user_id]})
+                response = self.call_shredstore("POST", "erasures", {"users": [user_id]})
+                unknown_ids += [user_id for erasure in response.get("erasures", []) if not erasure["existed"]]
         finally:
             # After an error, such as 429 for an exhausted daily quota, the accepted erasures still get receipts.
             self.store_receipts(user_ids)
+        if unknown_ids:
+            raise LookupError(f"the closed accounts {unknown_ids} never existed at {self.endpoint}")
 
     def store_receipts(self, user_ids: list[str]) -> None:
-        """Store the receipt of each of user_ids whose erasure is complete, after a wait of up to 30 s."""
+        """Store the receipt of each of user_ids whose erasure is complete and removed a key, after a wait of up to 30 s."""
         for start in range(0, len(user_ids), 1000):
             path = "receipts?wait=30s" if start == 0 else "receipts"
             for status in self.call_shredstore("POST", path, {"users": user_ids[start : start + 1000]})["erasures"]:
-                if status["state"] == "complete":
+                if status["state"] == "complete" and status["receipt"].get("entry", {}).get("existed", True):
                     with self.database:
                         self.database.execute("UPDATE closures SET receipt = ? WHERE user_id = ?", (json.dumps(status["receipt"]), status["user"]))
 

@@ -5,15 +5,18 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/textproto"
 	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 )
 
@@ -26,6 +29,9 @@ func (x *exchange) authenticateOperation() error {
 	}
 	if err := authenticate(); err != nil {
 		return err
+	}
+	if isPresigned := x.legacyAuthorization != nil || x.authorization.Presigned || x.form != nil; isPresigned && x.isMigration {
+		return ErrAccessDenied.WithMessage("A presigned request must not have the header %s.", adminapi.MigrationHeader)
 	}
 	return x.checkScope(temporary.LocateBucket, ObjectRef{Bucket: x.bucket})
 }
@@ -82,8 +88,11 @@ func (x *exchange) authenticateLegacyURL() error {
 	for _, header := range x.request.Headers {
 		isSent[header] = true
 	}
-	for _, parameter := range x.query {
-		header := Field{Name: strings.ToLower(parameter.Name), Value: parameter.Value}
+	for index, parameter := range x.query {
+		if isHeaderParameter(parameter.Name) {
+			x.query[index].Value = textproto.TrimString(parameter.Value) // The signature omits the padding.
+		}
+		header := Field{Name: strings.ToLower(parameter.Name), Value: x.query[index].Value}
 		switch {
 		case !isHeaderParameter(parameter.Name):
 			message.Query = append(message.Query, parameter)
@@ -96,6 +105,18 @@ func (x *exchange) authenticateLegacyURL() error {
 	}
 	x.accessKey, x.payloadHash = accessKey, sigv4.UnsignedPayload
 	return x.addQueryHeaders()
+}
+
+// removeUnsignedMetadata keeps the holder of a SigV2 URL from choosing stored headers that its signature cannot cover.
+func (x *exchange) removeUnsignedMetadata() error {
+	// Without its encoding, the content would be misread.
+	if x.getHeader("content-encoding") != "" {
+		return ErrAccessDenied.WithMessage("Signature Version 2 does not cover Content-Encoding. Presign the URL with Signature Version 4.")
+	}
+	x.request.Headers = slices.DeleteFunc(x.request.Headers, func(header Field) bool {
+		return isStoredHeader(header.Name) && !sigv2.CoversHeader(header.Name)
+	})
+	return nil
 }
 
 // getGrantTime returns Config.GetGrantTime as of the request's arrival.

@@ -2,14 +2,15 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
-	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -101,6 +102,10 @@ func (x *exchange) copyObject() error {
 	} else if source.ref == (ObjectRef{Bucket: x.bucket, Key: x.key, VersionID: NullVersionID}) {
 		input.NullSource = &source.info
 	}
+	return x.runLongWrite(source.info.Size > largeCopyBytes, func() error { return x.writeCopy(&source, input, algorithm) })
+}
+
+func (x *exchange) writeCopy(source *copySource, input PutInput, algorithm *checksum.Algorithm) error {
 	sourceAlgorithm, _ := source.info.splitChecksum()
 	body, err := x.openCopyBody(source.content, byteRange{length: source.info.Size}, cmp.Or(algorithm, sourceAlgorithm))
 	if err != nil {
@@ -159,7 +164,11 @@ func (x *exchange) copyPart() error {
 		}
 		selected, _ = specifier.resolve(source.info.Size)
 	}
-	body, err := x.openCopyBody(source.content, selected, scheme.algorithm)
+	return x.runLongWrite(selected.length > largeCopyBytes, func() error { return x.writePartCopy(source.content, selected, partNumber, scheme) })
+}
+
+func (x *exchange) writePartCopy(content Content, selected byteRange, partNumber int, scheme checksumScheme) error {
+	body, err := x.openCopyBody(content, selected, scheme.algorithm)
 	if err != nil {
 		return err
 	}
@@ -178,7 +187,7 @@ func (x *exchange) copyPart() error {
 // copyBody is the Body of a copy.
 type copyBody struct {
 	source               io.ReadCloser
-	control              httpserver.Control
+	ctx                  context.Context
 	digester             digester
 	size, remainingBytes int64
 	err                  error
@@ -189,7 +198,7 @@ func (x *exchange) openCopyBody(content Content, selected byteRange, algorithm *
 		return nil, ErrInvalidRequest.WithMessage("The copy source has %d bytes, more than the limit of %d.", selected.length, maxPayloadBytes)
 	}
 	body = &copyBody{
-		source: http.NoBody, control: x.request.Control, digester: x.hashes.newDigester(false, algorithm),
+		source: http.NoBody, ctx: x.ctx, digester: x.hashes.newDigester(false, algorithm),
 		size: selected.length, remainingBytes: selected.length,
 	}
 	if selected.length > 0 {
@@ -209,11 +218,14 @@ func (b *copyBody) Read(buffer []byte) (int, error) {
 	if b.err != nil || b.remainingBytes == 0 {
 		return 0, cmp.Or(b.err, io.EOF)
 	}
+	if b.err = b.ctx.Err(); b.err != nil {
+		return 0, b.err
+	}
 	buffer = buffer[:min(int64(len(buffer)), b.remainingBytes)]
 	if b.err = b.digester.readAndHash(b.source, buffer); b.err != nil {
 		return 0, b.err
 	}
 	b.remainingBytes -= int64(len(buffer))
-	b.control.ReportProgress()
+	progress.Report(b.ctx)
 	return len(buffer), nil
 }

@@ -116,11 +116,14 @@ func (x *exchange) findPreflightRules(isAllowedBy func(CORSRule) bool) ([]CORSRu
 // applyCORSRule adds the headers of the first rule that allows the request. It does
 // not reveal whether the user exists.
 func (x *exchange) applyCORSRule(getRules func() ([]CORSRule, error), origin, method, headerNames string) error {
-	if !IsValidBucketName(x.bucket) {
-		return errOriginForbidden
+	if indexField(x.response.Headers, "Vary") < 0 {
+		x.response.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
 	}
-	x.response.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
-	rules, err := getRules()
+	var rules []CORSRule
+	var err error = ErrNoSuchBucket
+	if IsValidBucketName(x.bucket) {
+		rules, err = getRules()
+	}
 	if errors.Is(err, ErrNoSuchBucket) || errors.Is(err, wire.ErrErased) {
 		rules = x.backend.GetBucketDefaults().CORS
 	} else if err != nil && !errors.Is(err, errKeyNotCached) {
@@ -146,10 +149,35 @@ func (x *exchange) applyCORSRule(getRules func() ([]CORSRule, error), origin, me
 	return nil
 }
 
-func (x *exchange) addCORSHeaders(getRules func() ([]CORSRule, error)) {
+// addCORSHeaders serves an authenticated request, which proceeds either way: it is the browser that enforces CORS.
+func (x *exchange) addCORSHeaders() {
 	if origin := x.getHeader("origin"); origin != "" {
-		// The request proceeds either way: it is the browser that enforces CORS.
-		_ = x.applyCORSRule(getRules, origin, x.request.Method, "")
+		err := x.applyCORSRule(x.getCORSRules, origin, x.request.Method, "")
+		x.isCORSDecided = err == nil || errors.Is(err, errOriginForbidden)
+	}
+}
+
+// addRefusalCORSHeaders lets a page read a refusal that preceded addCORSHeaders, or whose cause also kept that from reading
+// the rules. Without the headers, a browser reports an expired URL or a 503 as a network error.
+func (x *exchange) addRefusalCORSHeaders(failure *Error) {
+	origin, method := x.getHeader("origin"), x.request.Method
+	if origin == "" || x.isCORSDecided || method == http.MethodOptions {
+		return
+	}
+	areRulesKnown := false
+	err := x.applyCORSRule(func() ([]CORSRule, error) {
+		// A 503 causes no further read, since the gateway or the partition is overloaded or unavailable.
+		if failure.Status != http.StatusServiceUnavailable && x.accessKey == nil {
+			if rules, err := x.peekCORSRules(); err == nil {
+				areRulesKnown = true
+				return rules, nil
+			}
+		}
+		return x.backend.GetBucketDefaults().CORS, nil
+	}, origin, method, "")
+	// The bucket may have rules that allow the origin. A refusal holds none of the user's data, and "*" admits no cookies.
+	if err != nil && !areRulesKnown {
+		x.response.AddHeader("Access-Control-Allow-Origin", "*")
 	}
 }
 

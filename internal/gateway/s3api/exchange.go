@@ -44,6 +44,12 @@ type requestState struct {
 	requestID     string
 	// hasConditions reports that the request has a conditional header.
 	hasConditions bool
+	// isMigration reports that it has adminapi.MigrationHeader.
+	isMigration bool
+	// hasSentXMLHeader reports that a LongWrite has started the response.
+	hasSentXMLHeader bool
+	// isCORSDecided reports that the bucket's CORS rules have been applied, or that none apply to the request.
+	isCORSDecided bool
 
 	accessKey     *wire.AccessKey
 	authorization sigv4.Authorization
@@ -131,10 +137,9 @@ func (x *exchange) serveOperation() error {
 		return errSlowDown
 	}
 	if err := x.authenticateOperation(); err != nil {
-		x.addCORSHeaders(x.peekCORSRules)
 		return err
 	}
-	x.addCORSHeaders(x.getCORSRules)
+	x.addCORSHeaders()
 	if err == nil {
 		err = x.runOperation(selected)
 	}
@@ -215,6 +220,7 @@ func (x *exchange) writeError(err error) {
 		}
 		_ = x.writeJSON(failure.Status, failure) // Encoding two strings cannot fail.
 	default:
+		x.addRefusalCORSHeaders(failure)
 		writeErrorXML(x.response, failure, x.requestID)
 	}
 }

@@ -112,6 +112,7 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	if err != nil {
 		x.writeError(err)
 	}
+	x.removeSentXMLHeader()
 	x.retainResponseMemory()
 	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.startedAt))
 	x.releaseResources()

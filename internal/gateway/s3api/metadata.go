@@ -2,11 +2,15 @@ package s3api
 
 import (
 	"cmp"
+	"mime"
 	"net/http"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
 const (
@@ -26,6 +30,11 @@ func isStoredHeader(name string) bool {
 
 // collectStoredHeaders returns the request headers that are kept with an object.
 func (x *exchange) collectStoredHeaders() ([]Field, error) {
+	if x.legacyAuthorization != nil {
+		if err := x.removeUnsignedMetadata(); err != nil {
+			return nil, err
+		}
+	}
 	var stored []Field
 	var userBytes, totalBytes int
 	for _, header := range x.request.Headers {
@@ -36,7 +45,7 @@ func (x *exchange) collectStoredHeaders() ([]Field, error) {
 			header.Value = removeChunkedEncoding(header.Value)
 		}
 		if name, isUserMetadata := strings.CutPrefix(header.Name, userMetadataPrefix); isUserMetadata {
-			userBytes += len(name) + len(header.Value)
+			userBytes += len(name) + measureMetadataValue(header.Value)
 		} else if header.Value == "" {
 			continue
 		}
@@ -102,7 +111,34 @@ func (x *exchange) addStoredHeaders(stored []Field) {
 		}
 		if !strings.HasPrefix(header.Name, amzPrefix) {
 			header.Name = http.CanonicalHeaderKey(header.Name)
+		} else {
+			header.Value = encodeMetadataValue(header.Value)
 		}
 		x.response.AddHeader(header.Name, header.Value)
 	}
+}
+
+// encodeMetadataValue returns non-ASCII text as RFC 2047 words, as S3 does, because clients read headers as Latin-1.
+// A value that is not UTF-8 was sent in Latin-1, and is returned unchanged.
+func encodeMetadataValue(value string) string {
+	if utf8.RuneCountInString(value) == len(value) || !utf8.ValidString(value) {
+		return value
+	}
+	var encoded string
+	keymem.Protect(func() { encoded = mime.BEncoding.Encode("UTF-8", value) })
+	return encoded
+}
+
+// measureMetadataValue counts RFC 2047 words by their decoded size, so that a client can store again what it has read.
+func measureMetadataValue(value string) int {
+	if !strings.HasPrefix(value, "=?") {
+		return len(value)
+	}
+	sizeBytes := len(value)
+	keymem.Protect(func() {
+		if decoded, err := new(mime.WordDecoder).DecodeHeader(value); err == nil {
+			sizeBytes = min(sizeBytes, len(decoded))
+		}
+	})
+	return sizeBytes
 }

@@ -19,6 +19,7 @@ type MigrationWrite struct {
 // markMigration passes adminapi.MigrationHeader to the backend in the request's context.
 func (x *exchange) markMigration() {
 	if value := x.getHeader(adminapi.MigrationHeader); value != "" {
+		x.isMigration = true
 		x.ctx = context.WithValue(x.ctx, migrationKey{}, MigrationWrite{value != adminapi.MigrationAdd, strings.Clone(x.getHeader(adminapi.MigrationRunHeader))})
 	}
 }

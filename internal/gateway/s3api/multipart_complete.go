@@ -57,7 +57,11 @@ func (x *exchange) completeUpload() (err error) {
 		assembly.Digest = completed
 		return nil
 	}
-	result, err := x.backend.CompleteUpload(x.ctx, input)
+	var result WriteResult
+	err = x.runLongWrite(len(request.Parts) > largePartCount, func() (err error) {
+		result, err = x.backend.CompleteUpload(x.ctx, input)
+		return err
+	})
 	if err != nil {
 		return err
 	}

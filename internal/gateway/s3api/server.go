@@ -63,6 +63,8 @@ type Limits struct {
 	ClientTimeout time.Duration
 	// StallTimeout ends a request whose backend makes no progress. Default 10 s.
 	StallTimeout time.Duration
+	// KeepAliveDelay is the age at which a large copy or completion starts its response. Default 3 s.
+	KeepAliveDelay time.Duration
 	// ShutdownTimeout bounds the wait for requests in flight. Default 60 s.
 	ShutdownTimeout time.Duration
 }
@@ -73,6 +75,7 @@ func (l Limits) withDefaults() Limits {
 		MinConcurrency:  cmp.Or(l.MinConcurrency, 1024),
 		ClientTimeout:   cmp.Or(l.ClientTimeout, 20*time.Second),
 		StallTimeout:    cmp.Or(l.StallTimeout, 10*time.Second),
+		KeepAliveDelay:  cmp.Or(l.KeepAliveDelay, 3*time.Second),
 		ShutdownTimeout: cmp.Or(l.ShutdownTimeout, time.Minute),
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 )
 
@@ -37,6 +38,19 @@ func TestLegacyURLGrantsOnlyWhatWasSigned(t *testing.T) {
 		{"metadata in the query and a header", "PUT\n\n\nEXPIRES\nx-amz-meta-a:b\n/user/new", "/user/new?x-amz-meta-a=b", headers{"x-amz-meta-a": "b"}, 0, 200},
 		{"overrides", "GET\n\n\nEXPIRES\n/user/key?" + overrides, "/user/key?" + overrides, nil, 0, 200},
 		{"ampersand in a file name", "GET\n\n\nEXPIRES\n/user/key?response-content-disposition=a&b=c", "/user/key?response-content-disposition=a%26b=c", nil, 0, 200},
+		{"unsigned metadata", "PUT\n\n\nEXPIRES\n/user/key", "/user/key?", headers{"x-amz-meta-a": "b"}, 0, 403},
+		{"unsigned disposition", "PUT\n\n\nEXPIRES\n/user/new", "/user/new?", headers{"Content-Disposition": "inline"}, 0, 200},
+		{"unsigned expiry", "PUT\n\n\nEXPIRES\n/user/new", "/user/new?", headers{"Expires": "0"}, 0, 200},
+		{"unsigned caching in the query", "PUT\n\n\nEXPIRES\n/user/new", "/user/new?Cache-Control=public", nil, 0, 200},
+		{"unsigned encoding of an upload", "POST\n\n\nEXPIRES\n/user/key?uploads", "/user/key?uploads&content-encoding=gzip", nil, 0, 403},
+		{"unsigned migration", "PUT\n\n\nEXPIRES\n/user/key", "/user/key?", headers{adminapi.MigrationHeader: adminapi.MigrationAdd}, 0, 403},
+		{"unsigned padding", "PUT\n\n\nEXPIRES\nx-amz-meta-a:b\n/user/key", "/user/key?x-amz-meta-a=b%C2%A0", nil, 0, 403},
+		{"unsigned version", "GET\n\n\nEXPIRES\n/user/key", "/user/key?versionId=null", nil, 0, 403},
+		{"signed version", "GET\n\n\nEXPIRES\n/user/key?versionId=null", "/user/key?versionId=null", nil, 0, 200},
+		{
+			"version in a file name", "GET\n\n\nEXPIRES\n/user/key?response-content-disposition=" + "a&versionId=null",
+			"/user/key?response-content-disposition=a&versionId=null", nil, 0, 403,
+		},
 		{"seven days", "GET\n\n\nEXPIRES\n/user/key", "/user/key?", nil, 7 * 24 * time.Hour, 200},
 		{"eight days", "GET\n\n\nEXPIRES\n/user/key", "/user/key?", nil, 8 * 24 * time.Hour, 400},
 		{"other type", "PUT\n\na/b\nEXPIRES\n/user/key", "/user/key?Content-Type=a/b", headers{"Content-Type": "text/html"}, 0, 403},
@@ -65,6 +79,7 @@ func TestLegacyURLGrantsOnlyWhatWasSigned(t *testing.T) {
 			target := strings.ReplaceAll(test.target, "EXPIRES", expires) + "&" + signLegacyQuery(strings.ReplaceAll(test.stringToSign, "EXPIRES", expires), expires)
 			server.sendCall(t, call{method: method, target: target, headers: test.headers, afterSigning: removeSignature}).expectStatus(t, test.status, "")
 			server.sendCall(t, call{method: "GET", target: "/user/key"}).expectBody(t, "original")
+			server.sendCall(t, call{method: "HEAD", target: "/user/new"}).expectHeaders(t, headers{"Cache-Control": "", "Content-Disposition": "", "Expires": ""})
 		})
 	}
 }

@@ -35,7 +35,8 @@ async function expectStatus(request, status) {
 }
 
 // listHeaderSets returns the sets of headers with which a client may use a URL.
-async function checkPresignedURLs(presign, listHeaderSets) {
+// isStored reports whether the signature covers a header, which is otherwise dropped.
+async function checkPresignedURLs(presign, listHeaderSets, isStored = () => true) {
   for (const [options, headers] of uploadOptions) {
     const url = await presign("putObject", options);
     for (const sent of listHeaderSets(url, headers)) {
@@ -45,7 +46,7 @@ async function checkPresignedURLs(presign, listHeaderSets) {
       assert.deepEqual(stored.content, body);
       assert.equal(stored.headers.get("x-amz-tagging-count"), options.Tagging ? "1" : null);
       for (const [name, value] of Object.entries(headers).filter(([name]) => name !== "content-md5")) {
-        assert.equal(stored.headers.get(name), value, url);
+        assert.equal(stored.headers.get(name), isStored(name) ? value : null, url);
       }
     }
   }
@@ -97,6 +98,7 @@ for (const signatureVersion of [undefined, "v4"]) {
     checkPresignedURLs(
       (operation, options) => legacy.getSignedUrl(operation, { Bucket, Key, ...options }),
       (url, headers) => (signatureVersion ? [selectSignedHeaders(url, headers), headers] : [{}, headers]),
+      (name) => Boolean(signatureVersion) || name === "content-type" || name.startsWith("x-amz-"),
     ));
 }
 

@@ -57,6 +57,29 @@ class PhotoAppTest(unittest.TestCase):
         self.assertNotEqual(returned, halina)
         self.assertEqual(app.get_used_bytes(returned), 0)
 
+    def test_move_to_trash_keeps_a_write_that_follows_the_copy(self):
+        app = PhotoApp(sqlite3.connect(":memory:"))
+        user_id = app.sign_up("editor@example.test")
+        bodies = [b"edited", b"original"]
+
+        def write_next_body(**_):
+            if bodies:
+                app.s3.put_object(Bucket=user_id, Key="photos/a", Body=bodies.pop())
+
+        write_next_body()
+        app.s3.meta.events.register("after-call.s3.CopyObject", write_next_body)
+        for _ in range(2):  # The second call is a retry after a lost response.
+            app.move_to_trash(user_id, "a")
+        self.assertEqual([entry["Key"] for entry in app.s3.list_objects_v2(Bucket=user_id)["Contents"]], ["trash/a"])
+        self.assertEqual(app.s3.get_object(Bucket=user_id, Key="trash/a")["Body"].read(), b"edited")
+
+    def test_closure_of_an_unknown_id_stays_open(self):
+        app = PhotoApp(sqlite3.connect(":memory:"))
+        app.close_account("u-of-another-cluster")
+        for _ in range(2):
+            self.assertRaisesRegex(LookupError, "never existed", app.process_closures)
+        self.assertEqual(dict(app.database.execute("SELECT user_id, receipt FROM closures")), {"u-of-another-cluster": None})
+
     def test_all_erasures_are_requested_before_the_first_wait(self):
         app = PhotoApp(sqlite3.connect(":memory:"))
         for index in range(3):

@@ -34,7 +34,7 @@ var lowerCaseTokenBytes = func() (table [256]byte) {
 
 // connectionOptions is what a request's head asks of its connection.
 type connectionOptions struct {
-	closesConnection, expectsContinue bool
+	closesConnection, expectsContinue, isVersion10 bool
 }
 
 // appendLines appends the lines of a head or of trailers to buffer, each with its
@@ -113,6 +113,7 @@ func parseHeader(line []byte) (header sigv4.Field, isValid bool) {
 func interpretHeaders(request *Request, isVersion10 bool) (options connectionOptions, err error) {
 	var hostCount, lengthCount, codingCount int
 	var length uint64
+	options.isVersion10 = isVersion10
 	for _, header := range request.Headers {
 		switch header.Name {
 		case "host":

@@ -35,6 +35,7 @@ type httpConnection struct {
 	body       bodyReader
 	request    Request
 	response   Response
+	early      earlyResponse
 
 	initialResponseHeaders [8]sigv4.Field
 	initialRequestHeaders  [16]sigv4.Field
@@ -53,7 +54,7 @@ func (s *Server) newHTTPConnection(socket net.Conn) *httpConnection {
 	empty, _ := created.reader.Peek(0) // Peeking at no bytes cannot fail.
 	created.readBuffer = empty[:cap(empty)]
 	created.head = created.initialHead[:0]
-	created.request = Request{Headers: created.initialRequestHeaders[:0], Body: &created.body, Control: &created.socket}
+	created.request = Request{Headers: created.initialRequestHeaders[:0], Body: &created.body, Control: &created.socket, Early: created}
 	created.response.Headers = created.initialResponseHeaders[:0]
 	return created
 }
@@ -99,6 +100,7 @@ func (s *httpConnection) serveRequest() bool {
 	bodyBuffer := bodyBuffers.takeBuffer()
 	s.response.Body = *bodyBuffer
 	options, err := s.readRequest()
+	s.early = earlyResponse{isChunked: !options.isVersion10}
 	if err == nil {
 		s.server.config.Handler.ServeRequest(s.socket.requestContext, &s.request, &s.response)
 	} else {
@@ -111,9 +113,13 @@ func (s *httpConnection) serveRequest() bool {
 	}
 	closesConnection := err != nil || options.closesConnection || s.server.isDraining.Load() ||
 		s.socket.isInterrupted.Load() || !s.body.canDiscardRest(isAccepted)
-	err = writeResponse(s.stream, &s.response, responseOptions{
-		date: *s.server.date.Load(), isHead: s.request.Method == http.MethodHead, closesConnection: closesConnection,
-	})
+	if s.early.isStarted {
+		closesConnection, err = true, s.finishEarlyResponse()
+	} else {
+		err = writeResponse(s.stream, &s.response, responseOptions{
+			date: *s.server.date.Load(), isHead: s.request.Method == http.MethodHead, closesConnection: closesConnection,
+		})
+	}
 	bodyBuffers.returnBuffer(bodyBuffer, s.response.Body)
 	clear(s.response.Headers)
 	s.response = Response{Headers: s.response.Headers[:0]}

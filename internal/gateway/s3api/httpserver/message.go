@@ -52,6 +52,8 @@ type Request struct {
 	// the head.
 	BufferedBody []byte
 	Control      Control
+	// Early is nil if the server cannot start a response early.
+	Early EarlyWriter
 	// Arena is reset once the response has been sent.
 	Arena wipe.Arena
 }

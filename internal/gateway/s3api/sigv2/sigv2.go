@@ -93,20 +93,32 @@ func VerifyText(secret string, text []byte, signature string) error {
 	return nil
 }
 
+// CoversHeader reports whether a signature covers the header called name, which is in lower case.
+func CoversHeader(name string) bool {
+	return strings.HasPrefix(name, "x-amz-") || name == "content-md5" || name == "content-type"
+}
+
 // checkUnambiguous refuses a request in which one field could contain another: a
 // line break in any field, a repeated field, or a parameter within a parameter.
 func checkUnambiguous(message sigv4.Message) error {
 	headers := sigv4.SortFields(nil, message.Headers)
 	for _, header := range headers {
-		if !strings.HasPrefix(header.Name, "x-amz-") && header.Name != "content-md5" && header.Name != "content-type" {
+		if !CoversHeader(header.Name) {
 			continue
 		}
 		isRepeated := len(headers.FindAll(header.Name)) > 1
-		if isRepeated || !httpguts.ValidHeaderFieldName(header.Name) || !httpguts.ValidHeaderFieldValue(header.Value) {
+		isPadded := strings.TrimSpace(header.Value) != strings.Trim(header.Value, " \t") // The signature omits the padding.
+		if isRepeated || isPadded || !httpguts.ValidHeaderFieldName(header.Name) || !httpguts.ValidHeaderFieldValue(header.Value) {
 			return fmt.Errorf("%w: the header %.64q is repeated or invalid", sigv4.ErrSignatureMismatch, header.Name)
 		}
 	}
+	// An override often holds a file name from the client. The signature of "NAME&versionId=ID" is that of both parameters.
+	_, hasVersion := sigv4.FindField(message.Query, "versionId")
 	for _, parameter := range message.Query {
+		if hasVersion && strings.HasPrefix(parameter.Name, "response-") {
+			return fmt.Errorf("%w: Signature Version 2 cannot separate versionId from the value of %.64s; use Signature Version 4",
+				sigv4.ErrSignatureMismatch, parameter.Name)
+		}
 		if !slices.Contains(subresources, parameter.Name) {
 			return fmt.Errorf("%w: Signature Version 2 does not cover the parameter %.64q", sigv4.ErrSignatureMismatch, parameter.Name)
 		}

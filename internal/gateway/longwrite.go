@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"encoding/binary"
+
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+)
+
+// reserveVersionID chooses the version ID of a large copy or completion, whose response headers may precede its commit.
+// It returns zero for any other write, and unless versioning is enabled.
+func (r *userRequest) reserveVersionID(write *s3api.LongWrite) (id envelope.ID, err error) {
+	if !write.IsLarge() {
+		return id, nil
+	}
+	config, err := r.loadConfig()
+	if err != nil {
+		return id, err
+	}
+	if config.Versioning == s3api.VersioningEnabled {
+		id = generateID(^uint64(r.getWriteTime().UnixMicro()))
+	}
+	return id, confirmLongWrite(write, id)
+}
+
+// chooseVersionID prefers the reserved ID, unless that would sort after the version with previousSequence.
+func (version *record) chooseVersionID(previousSequence uint64) {
+	if sequence := ^binary.BigEndian.Uint64(version.reservedID[:]); version.reservedID != (envelope.ID{}) && sequence > previousSequence {
+		version.VersionID, version.Sequence = version.reservedID, sequence
+		return
+	}
+	version.VersionID = generateID(^version.Sequence)
+}
+
+// planSupervisedVersion is planNewVersion for a write that may be a copy or completion.
+func (r *userRequest) planSupervisedVersion(version *record, condition s3api.Condition, write *s3api.LongWrite) error {
+	if err := r.planNewVersion(version, condition); err != nil {
+		return err
+	}
+	return confirmLongWrite(write, version.VersionID)
+}
+
+// confirmLongWrite fails if the client has left, or has been told another versionID. write may be nil.
+func confirmLongWrite(write *s3api.LongWrite, versionID envelope.ID) error {
+	switch {
+	case write == nil:
+		return nil
+	case versionID == envelope.ID{}:
+		return write.Confirm("")
+	}
+	return write.Confirm(formatID(versionID))
+}
