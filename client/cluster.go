@@ -39,9 +39,15 @@ func (c *Client) RemoveNode(ctx context.Context, request RemoveRequest) (NodeSta
 }
 
 // CheckSafeToStop reports whether every quorum and the root key would survive
-// if all the named nodes stopped now. It reserves nothing.
+// if all the named nodes stopped now, together with those of earlier approvals.
+// An approval to a key with the admin permission lasts for a minute, or until its node restarts.
 func (c *Client) CheckSafeToStop(ctx context.Context, nodeNames ...string) (SafeToStopResponse, error) {
 	return postJSON[SafeToStopResponse](ctx, c, "nodes/safe-to-stop", SafeToStopRequest{Nodes: nodeNames})
+}
+
+// PreviewSafeToStop is CheckSafeToStop for monitoring. It neither leases an approval nor counts earlier ones.
+func (c *Client) PreviewSafeToStop(ctx context.Context, nodeNames ...string) (SafeToStopResponse, error) {
+	return postJSON[SafeToStopResponse](ctx, c, "nodes/safe-to-stop", SafeToStopRequest{Nodes: nodeNames, IsCheckOnly: true})
 }
 
 // UpdatePolicy sets the fields of the Policy that changes names by their JSON

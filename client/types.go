@@ -92,6 +92,9 @@ type DrainRequest = adminapi.DrainRequest
 // RemoveRequest is the body of POST nodes/remove.
 type RemoveRequest = adminapi.RemoveRequest
 
+// CriticalDomain is a zone or host without which the key service or a partition has no majority.
+type CriticalDomain = adminapi.CriticalDomain
+
 // SafeToStopRequest is the body of POST nodes/safe-to-stop.
 type SafeToStopRequest = adminapi.SafeToStopRequest
 

@@ -238,6 +238,22 @@ groups:
           summary: "Gateway {{ $labels.instance }} answers {{ $value | humanizePercentage }} of its requests with a 5xx status."
           runbook: "503 means overload, a partition without a majority or an expired key lease: run shredstore status. For 500, the gateway's log has the error."
 
+      - alert: ShredstoreKeyMajorityInOneDomain
+        expr: shredstore_key_majority_in_one_domain > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "The loss of one {{ $labels.domain }} would leave no majority of the seal stores, and lose all data and backups."
+          runbook: "shredstore status names it. Replace key nodes there with ones elsewhere, using serve --replaces."
+
+      - alert: ShredstorePartitionMajorityInOneDomain
+        expr: shredstore_partitions_with_majority_in_one_domain > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} partitions have a majority of their replicas in one {{ $labels.domain }}."
+          runbook: "shredstore status names it. Add or restart storage nodes so that three zones and hosts have space; the replicas then move by themselves."
+
       - alert: ShredstoreNodeDown
         expr: shredstore_cluster_node_up == 0
         for: 10m

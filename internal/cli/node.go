@@ -68,8 +68,14 @@ func newNodeRemoveCommand() *cobra.Command {
 	}
 	isForced := command.Flags().Bool("force", false, "remove a storage node even if it is in use or partitions lose their majority, which loses data")
 	isUnlisted := command.Flags().Bool("unlisted", false, "with --force, accept a storage node that the cluster has not known since key-service recover")
+	isConfirmed := command.Flags().Bool("yes", false, "with --force, remove a running node without a question")
 	return clusterReport[client.NodeStatus]{
 		fetch: func(cluster *client.Client, arguments []string) (client.NodeStatus, error) {
+			if *isForced && !*isConfirmed {
+				if err := confirmForcedRemoval(command, cluster, arguments[0]); err != nil {
+					return client.NodeStatus{}, err
+				}
+			}
 			return cluster.RemoveNode(command.Context(), client.RemoveRequest{Node: arguments[0], Force: *isForced, IsUnlisted: *isUnlisted})
 		},
 		printText: printNodeState,
@@ -78,14 +84,19 @@ func newNodeRemoveCommand() *cobra.Command {
 
 func newNodeSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "safe-to-stop NAME...",
-		Short:   "Check that quorums and root shares survive if the nodes stop",
-		Long:    "Check that every quorum and enough root shares survive if all the named nodes stop now.\nThe exit status is 1 if they would not.",
+		Use:   "safe-to-stop NAME...",
+		Short: "Check that quorums and root shares survive if the nodes stop",
+		Long: "Check that every quorum and enough root shares survive if all the named nodes stop now.\nThe exit status is 1 if they would not.\n" +
+			"Later calls count the approved nodes as stopped for a minute, or until they restart.",
 		Example: "  shredstore node safe-to-stop key-2 storage-1",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	isCheckOnly := command.Flags().Bool("check-only", false, "for monitoring: neither lease an approval nor count earlier ones")
 	return clusterReport[client.SafeToStopResponse]{
 		fetch: func(cluster *client.Client, arguments []string) (client.SafeToStopResponse, error) {
+			if *isCheckOnly {
+				return cluster.PreviewSafeToStop(command.Context(), arguments...)
+			}
 			return cluster.CheckSafeToStop(command.Context(), arguments...)
 		},
 		printText: func(output io.Writer, response client.SafeToStopResponse) {

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"log/slog"
+	"net/netip"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -106,12 +108,29 @@ func newGatewayFlags(options *node.GatewayOptions) *pflag.FlagSet {
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "gateway: PEM private key for HTTPS")
 	flags.BoolVar(&options.IsBehindTLSProxy, "behind-tls-proxy", false, "gateway: serve plain HTTP beyond loopback, because a proxy terminates TLS")
 	flags.StringSliceVar(&options.Domains, "domain", nil, "gateway: domains for virtual-hosted addressing, as in BUCKET.DOMAIN")
+	flags.Func("trusted-proxy", "gateway: `ADDRESSES` or CIDR ranges whose X-Forwarded-For header is recorded in events", func(list string) error {
+		for text := range strings.SplitSeq(list, ",") {
+			prefix, err := parseAddressRange(strings.TrimSpace(text))
+			if err != nil {
+				return err
+			}
+			options.TrustedProxies = append(options.TrustedProxies, prefix)
+		}
+		return nil
+	})
 	flags.IntVar(&options.KeyCacheUsers, "key-cache-users", 0, "gateway: most user keys to cache (0 selects the default)")
 	flags.IntVar(&options.ChunkCacheBytes, "chunk-cache-bytes", 0, "gateway: memory for the ciphertext of repeated downloads (0 selects the default)")
 	flags.IntVar(&options.ListingCacheBytes, "listing-cache-bytes", 0, "gateway: memory for cached listings (0 selects the default)")
 	flags.DurationVar(&options.DrainDelay, "drain-delay", 0, "gateway: how long to keep serving after /readyz fails at shutdown")
 	flags.DurationVar(&options.UploadExpiry, "upload-expiry", 0, "gateway: lifetime of an unfinished multipart upload (0 selects the default)")
 	return flags
+}
+
+func parseAddressRange(text string) (netip.Prefix, error) {
+	if address, err := netip.ParseAddr(text); err == nil {
+		return netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen()), nil
+	}
+	return netip.ParsePrefix(text)
 }
 
 func (o *serveOptions) run(command *cobra.Command) error {

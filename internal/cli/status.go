@@ -58,6 +58,7 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 	} else {
 		printKeyStatus(output, keyStatus)
 	}
+	printRisks(output, status, keyStatus)
 	printKeyWiping(output, status.Nodes)
 	printClockOffsets(output, status.Nodes)
 	printBackupStatus(output, status.Backup)

@@ -135,17 +135,8 @@ func (l *leader) checkStorageNodeRemoval(ctx context.Context, node topology.Node
 	return nil
 }
 
-func (l *leader) checkSafeToStop(ctx context.Context, request adminapi.SafeToStopRequest) (adminapi.SafeToStopResponse, error) {
-	var stopping []wire.NodeID
-	var roles wire.Role
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.Nodes))) {
-		node, _, err := l.findKnownNode(ctx, name)
-		if err != nil {
-			return adminapi.SafeToStopResponse{}, err
-		}
-		stopping, roles = append(stopping, node.ID()), roles|node.Role
-	}
-	o, err := l.observeWithProbes(ctx)
+// listStopObstacles returns why the nodes in stopping, which have roles, must not all stop.
+func (l *leader) listStopObstacles(ctx context.Context, o *observation, stopping []wire.NodeID, roles wire.Role) []string {
 	reasons := []string{o.checkPartitionQuorums(stopping), o.assessVolumes().CheckSafeToStop(stopping)}
 	if roles&wire.RoleStorage != 0 {
 		reasons = append(reasons, o.checkRecordSpace(stopping), o.assessVolumes().CheckUploadSpace(stopping), o.assessVolumes().CheckLostVolumes())
@@ -156,8 +147,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request adminapi.SafeToSto
 	if roles&wire.RoleGateway != 0 {
 		reasons = append(reasons, o.checkGateways(stopping))
 	}
-	reasons = slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" })
-	return adminapi.SafeToStopResponse{IsSafe: len(reasons) == 0, Reasons: reasons}, err
+	return slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" })
 }
 
 func (o *observation) isStayingUp(node wire.NodeID, stopping []wire.NodeID) bool {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -39,6 +40,13 @@ func (c contact) isUp(now time.Time) bool {
 // isVerifiedSince reports whether the node's disk completed a write that began after since.
 func (c contact) isVerifiedSince(since time.Time) bool {
 	return c.receivedAt.Add(-c.Disk.Age).After(since)
+}
+
+// getProcessID returns a value that changes when the node restarts, or zero if that is unknown.
+func (c contact) getProcessID() uint64 { return cmp.Or(c.Session, c.ProcessID) }
+
+func (c contact) isOtherProcess(processID uint64) bool {
+	return processID != 0 && c.getProcessID() != 0 && c.getProcessID() != processID
 }
 
 func (c contact) getWatermark(node wire.NodeID) topology.Watermark {

@@ -127,6 +127,7 @@ func (l *leader) checkNameIsFree(ctx context.Context, node placement.Node) error
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {
 	if peer.Role != wire.RoleStorage {
 		heartbeat := placement.Heartbeat{Build: request.Build, Disk: request.Disk, IsUnready: request.IsUnready, ClockOffsetSeconds: request.ClockOffsetSeconds}
+		heartbeat.ProcessID = request.ProcessID
 		l.contacts.recordContact(peer.ID, heartbeat, time.Now())
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })

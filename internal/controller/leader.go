@@ -40,6 +40,7 @@ type leader struct {
 	probe       repositoryProbe
 	// formerProbes measures the repositories to which backups no longer go.
 	formerProbes formerRepositoryProbes
+	stopLeases   stopLeases
 	// lastInheritedJobID is the last job that an earlier leader may have started.
 	lastInheritedJobID string
 	// adminMutex keeps two removals from both relying on the other's node.
@@ -78,6 +79,7 @@ type planningInput struct {
 
 func newLeader(c *Controller) *leader {
 	l := &leader{Controller: c, contacts: newContactTable(time.Now()), splits: splitState{retryAt: map[wire.PartitionID]time.Time{}}}
+	l.stopLeases.grantedAt = map[string]time.Time{}
 	l.recoveryStateLock = make(chan struct{}, 1)
 	l.splits.demand.Store(&topology.Demand{})
 	l.volumes = volumes.NewLeader(l)
@@ -113,6 +115,7 @@ func (l *leader) run(ctx context.Context) {
 		l.probeFormerRepositories,
 		l.followRecoveryState,
 		l.followRemovals,
+		l.expireStopApprovals,
 	}
 	for _, step := range steps {
 		l.activities.Go(func() {

@@ -47,6 +47,8 @@ type command struct {
 	SwapBucketDefaults *placement.BucketDefaultsSwap `json:"swap_bucket_defaults,omitempty"`
 	// SetPreferredZone needs wire.ClusterVersion2.
 	SetPreferredZone *string `json:"set_preferred_zone,omitempty"`
+	// SetStopApprovals needs wire.ClusterVersion5.
+	SetStopApprovals *stopApprovals `json:"set_stop_approvals,omitempty"`
 }
 
 // machine is the controller group's state machine. Nothing slow runs under its
@@ -63,6 +65,7 @@ type machine struct {
 	requests     requestOutcomes
 
 	formerRepositories formerRepositories
+	stopApprovals      stopApprovals
 
 	// fileMutex serializes the writers of the state file.
 	fileMutex     sync.Mutex
@@ -140,6 +143,9 @@ func (m *machine) applyChange(logIndex uint64, c *command) any {
 		return nil
 	case c.SetPreferredZone != nil:
 		m.policy.PreferredZone = *c.SetPreferredZone
+		return nil
+	case c.SetStopApprovals != nil:
+		m.stopApprovals = *c.SetStopApprovals
 		return nil
 	case c.SubmitJob != nil:
 		job, err := m.jobs.Submit(*c.SubmitJob, c.Time)

@@ -38,7 +38,7 @@ func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, missingReplicasGauge, returnedGauge,
 		nodeUpGauge, diskGauge, diskFreeGauge, backupAgeGauge,
-		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge, backupUnprunedGauge,
+		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge, backupUnprunedGauge, keyMajorityGauge, partitionMajorityGauge,
 	} {
 		descriptions <- description
 	}
@@ -59,6 +59,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	o := l.observe(time.Now().Add(-downTimeout))
 	o.emitVolumeGauges(emit)
+	emitDomainGauges(l.listCriticalDomains(o), emit)
 	counts := o.countPartitions()
 	emit(partitionsGauge, float64(counts.Total))
 	emit(underReplicatedGauge, float64(counts.UnderReplicated))

@@ -34,6 +34,7 @@ type snapshot struct {
 	Requests     requestOutcomes   `json:"requests,omitempty"`
 
 	FormerRepositories formerRepositories `json:"former_repositories,omitempty"`
+	StopApprovals      stopApprovals      `json:"stop_approvals,omitempty"`
 }
 
 func openMachine(directory string, partitionCount int) (*machine, error) {
@@ -69,7 +70,7 @@ func (m *machine) loadState(encoded []byte) error {
 	}
 	m.appliedIndex, m.topology, m.policy, m.jobs = loaded.AppliedIndex, state, loaded.Policy, loaded.Jobs
 	m.volumes, m.requests = cmp.Or(loaded.Volumes, new(volumes.State)), loaded.Requests
-	m.formerRepositories = loaded.FormerRepositories
+	m.formerRepositories, m.stopApprovals = loaded.FormerRepositories, loaded.StopApprovals
 	m.durableIndex.Store(loaded.AppliedIndex)
 	return nil
 }
@@ -79,7 +80,7 @@ func (m *machine) takeSnapshot() *snapshot {
 	defer m.mutex.RUnlock()
 	return &snapshot{
 		AppliedIndex: m.appliedIndex, Records: m.topology.Clone(), Volumes: m.volumes, Policy: m.policy, Jobs: m.jobs, Requests: m.requests,
-		FormerRepositories: m.formerRepositories,
+		FormerRepositories: m.formerRepositories, StopApprovals: m.stopApprovals,
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -221,6 +223,8 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterSta
 		},
 	}
 	status.Volumes.IsLostCountPartial = mayLackLostVolumes
+	status.CriticalDomains = l.listCriticalDomains(o)
+	status.Backup.SharesLocationWithKeyArchive = isSameLocation(l.getRepositoryLocation(o.Policy), l.config.Settings.GetKeyArchive())
 	status.NeedsAdoption = l.needsAdoption()
 	status.ReturnedReplicas = o.Records.CountReturnedReplicas()
 	status.PartitionsWithMissingReplicas = len(o.Records.ListWithMissingReplicas())
@@ -234,6 +238,17 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterSta
 	}
 	status.KeyService, err = json.Marshal(keyStatus)
 	return status, err
+}
+
+// isSameLocation reports whether archive is the location repository, or lies below it.
+func isSameLocation(repository, archive string) bool {
+	normalize := func(location string) string {
+		name, _, _ := strings.Cut(location, "?")
+		return path.Clean(name) + "/"
+	}
+	_, repositoryOptions, _ := strings.Cut(repository, "?")
+	_, archiveOptions, _ := strings.Cut(archive, "?")
+	return repository != "" && repositoryOptions == archiveOptions && strings.HasPrefix(normalize(archive), normalize(repository))
 }
 
 func (l *leader) getKeyStatus(ctx context.Context) (keyapi.Status, error) {

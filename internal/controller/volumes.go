@@ -100,7 +100,7 @@ func (l *leader) receiveBlobHeartbeat(ctx context.Context, peer transport.Peer, 
 			return blobapi.HeartbeatReply{}, fmt.Errorf("node %q has held partitions; start it without --blobs-only, or drain it and join under another name: %w",
 				node.Name, wire.ErrConflict)
 		}
-		l.contacts.recordContact(peer.ID, placement.Heartbeat{Build: heartbeat.Build}, time.Now())
+		l.contacts.recordContact(peer.ID, placement.Heartbeat{Build: heartbeat.Build, ProcessID: heartbeat.ProcessID}, time.Now())
 	}
 	return l.volumes.ReceiveHeartbeat(peer.ID, &heartbeat)
 }

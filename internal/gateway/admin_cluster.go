@@ -40,7 +40,7 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 		forward(http.MethodGet, "nodes/{id}", adminOrAudit, placement.MethodGetNode, getPathID),
 		forward(http.MethodPost, "nodes/drain", admin, placement.MethodDrainNode, decodeBody[adminapi.DrainRequest]),
 		forward(http.MethodPost, "nodes/remove", admin, placement.MethodRemoveNode, b.buildRemoval),
-		forward(http.MethodPost, "nodes/safe-to-stop", adminOrAudit, placement.MethodCheckSafeToStop, decodeBody[adminapi.SafeToStopRequest]),
+		forward(http.MethodPost, "nodes/safe-to-stop", adminOrAudit, placement.MethodCheckSafeToStop, buildStopQuery),
 		forward(http.MethodGet, "partitions", adminOrAudit, placement.MethodListPartitions, ignoreBody),
 		forward(http.MethodGet, "partitions/returned", adminOrAudit, placement.MethodListReturned, ignoreBody),
 		forward(http.MethodPost, "partitions/returned/discard", admin, placement.MethodDiscardReturned, decodeBody[adminapi.DiscardReturnedRequest]),
@@ -63,12 +63,20 @@ func (b *backend) buildRemoval(ctx context.Context, request *s3api.AdminRequest)
 	if err := request.DecodeJSON(&body); err != nil || wire.NewNodeID(body.Node) != b.config.Endpoint.ID() {
 		return body, err
 	}
-	query := adminapi.SafeToStopRequest{Nodes: []string{body.Node}}
+	query := adminapi.SafeToStopRequest{Nodes: []string{body.Node}, IsCheckOnly: true}
 	answer, err := transport.CallJSON[adminapi.SafeToStopResponse](ctx, b.controller, transport.LaneBulk, placement.MethodCheckSafeToStop, query)
 	if err == nil && !answer.IsSafe {
 		return nil, fmt.Errorf("without node %q, %s; start another first: %w", body.Node, strings.Join(answer.Reasons, "; "), wire.ErrConflict)
 	}
 	return nil, fmt.Errorf("gateway %q cannot remove itself, and changed nothing; send the request to another gateway: %w", body.Node, wire.ErrUnavailable)
+}
+
+// buildStopQuery keeps an auditor from leasing approvals, with which it could block every restart.
+func buildStopQuery(_ context.Context, request *s3api.AdminRequest) (any, error) {
+	body := new(adminapi.SafeToStopRequest)
+	err := request.DecodeJSON(body)
+	body.IsCheckOnly = body.IsCheckOnly || request.AccessKey.Permissions&wire.PermissionAdmin == 0
+	return body, err
 }
 
 // isChange reports whether a POST route that forwards payload can change the cluster.

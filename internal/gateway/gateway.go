@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,9 +51,10 @@ type Config struct {
 
 	// Listener accepts S3 clients. Run closes it.
 	Listener net.Listener
-	// TLSCertificateFile, TLSKeyFile, Domains and DrainDelay are as in s3api.Config.
+	// TLSCertificateFile, TLSKeyFile, Domains, TrustedProxies and DrainDelay are as in s3api.Config.
 	TLSCertificateFile, TLSKeyFile string
 	Domains                        []string
+	TrustedProxies                 []netip.Prefix
 	DrainDelay                     time.Duration
 
 	// KeyCacheUsers bounds the number of cached user keys.
@@ -119,6 +121,7 @@ func Run(ctx context.Context, config Config) error {
 		TLSCertificateFile: config.TLSCertificateFile,
 		TLSKeyFile:         config.TLSKeyFile,
 		DrainDelay:         config.DrainDelay,
+		TrustedProxies:     config.TrustedProxies,
 		IsReady:            func() bool { return b.keys.CheckLease() == nil && !config.Placement.IsClockOutlier() },
 		Clock:              b.clock,
 		GetGrantTime:       b.getWriteTime,

@@ -49,6 +49,11 @@ func (t *term) buildStatus() keyapi.Status {
 		WaitingNodes:          t.logic.Members.ListWaitingNodes(),
 		WipingActive:          keymem.IsWipingActive(),
 	}
+	for _, token := range view.Credentials.Tokens {
+		if token.ExpiresAt.IsZero() {
+			status.NonExpiringTokenCount++
+		}
+	}
 	clusterInterval := t.logic.GetClusterInterval()
 	status.ClusterTime = clusterInterval.Estimate
 	if view.Version >= wire.ClusterVersion5 {

@@ -53,6 +53,28 @@ func (e firstStartEvidence) writeMarker() error {
 	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(vfs.Default, filepath.Dir(e.markerPath)))
 }
 
+// probeMarker fails if writeMarker would, while a later start would take the marker's absence for a new cluster.
+// It accepts a path that checkMarkerPath refuses, such as one beside a read-only token: nothing relies on that.
+func (e firstStartEvidence) probeMarker() error {
+	if e.hasMarker() || e.checkMarkerPath() != nil {
+		return nil
+	}
+	file, err := os.OpenFile(e.markerPath, os.O_WRONLY, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		if file, err = os.CreateTemp(filepath.Dir(e.markerPath), ".start-marker-*"); err == nil {
+			_, err = file.WriteString(e.clusterID)
+			err = errors.Join(err, file.Sync(), os.Remove(file.Name()))
+		}
+	}
+	if file != nil {
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("this host cannot record that the cluster has run; pass a writable --start-marker in place of %s: %w", e.markerPath, err)
+	}
+	return nil
+}
+
 // checkMarkerPath fails unless an earlier start would have left a marker.
 func (e firstStartEvidence) checkMarkerPath() error {
 	err := unix.Access(e.markerPath, unix.R_OK|unix.W_OK)

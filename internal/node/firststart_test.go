@@ -26,3 +26,20 @@ func TestFirstStartIsRefusedAfterAMarkerOrLongAfterInit(t *testing.T) {
 	}
 	testutil.RequireNoError(t, otherCluster.checkFirstStart())
 }
+
+func TestNodeDoesNotStartUnlessItCanWriteTheMarkerThatItReliesOn(t *testing.T) {
+	directory := t.TempDir()
+	for _, test := range []struct {
+		path      string
+		isRefused bool
+	}{
+		{filepath.Join(directory, "started"), false},
+		{filepath.Join(directory, "absent", "key.token.used"), false},
+		{directory, true}, // It passes checkMarkerPath, and cannot be written.
+	} {
+		evidence := firstStartEvidence{markerPath: test.path, clusterID: "first", allowsVolatileMarker: true}
+		if err := evidence.probeMarker(); (err != nil) != test.isRefused || evidence.hasMarker() {
+			t.Errorf("probeMarker() for %s = %v, expected a refusal: %t, and no marker", test.path, err, test.isRefused)
+		}
+	}
+}

@@ -96,6 +96,9 @@ func (n *instance) runKeyNode(ctx context.Context, disk *diskprobe.Monitor) erro
 	if err != nil {
 		return err
 	}
+	if err := evidence.probeMarker(); err != nil {
+		return err
+	}
 	writeMarker := sync.OnceFunc(func() {
 		if err := evidence.writeMarker(); err != nil {
 			n.Logger.Warn("this host cannot record that the cluster has run; pass a writable --start-marker", "error", err)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
@@ -13,9 +14,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/sys/connlimit"
 )
 
-const metricsHeaderTimeout = 10 * time.Second
+const (
+	maxMetricsConnections = 64
+	maxMetricsHeaderBytes = 16 << 10
+	metricsReadTimeout    = 10 * time.Second
+	// A profile extends metricsWriteTimeout by its own duration.
+	metricsWriteTimeout = time.Minute
+	// metricsIdleTimeout exceeds common scrape intervals.
+	metricsIdleTimeout = 2 * time.Minute
+)
 
 // readiness answers /readyz with the value that the role last stored, until the
 // node begins to stop.
@@ -62,9 +72,26 @@ func (n *instance) serveMetrics() (stop func(), err error) {
 	mux.Handle("GET /debug/pprof/", restrictToLoopback(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", restrictToLoopback(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", restrictToLoopback(pprof.Trace))
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: metricsHeaderTimeout}
+	server := newMetricsServer(mux)
 	go func() { _ = server.Serve(listener) }() // returns ErrServerClosed after stop
 	return func() { _ = server.Close() }, nil
+}
+
+func newMetricsServer(handler http.Handler) *http.Server {
+	connections := &connlimit.Set{MaxCount: maxMetricsConnections}
+	return &http.Server{
+		Handler: handler, MaxHeaderBytes: maxMetricsHeaderBytes,
+		ReadTimeout: metricsReadTimeout, WriteTimeout: metricsWriteTimeout, IdleTimeout: metricsIdleTimeout,
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew, http.StateActive:
+				connections.Touch(connection)
+			case http.StateClosed, http.StateHijacked:
+				connections.Remove(connection)
+			case http.StateIdle:
+			}
+		},
+	}
 }
 
 // restrictToLoopback keeps other hosts from starting costly profiles.

@@ -115,7 +115,9 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, listener.Close())
 	}
 	defer stopSaving()
-	n.adoptAuthorityFile(ctx)
+	if err := n.adoptAuthorityFile(ctx); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	endpointConfig := transport.Config{Credentials: n.credentials, Logger: n.Logger, Dial: n.Environment.newDialer(listener), Clock: n.Environment.Clock}
 	if err := n.adoptSurveyedAuthority(ctx, endpointConfig); err != nil {
 		return errors.Join(err, listener.Close())

@@ -42,7 +42,7 @@ func configureProcess(config Config) error {
 		}
 	}
 	if err := disableCoreDumps(); err != nil {
-		config.Logger.Warn("a core dump of this process could contain keys and plaintext", "error", err)
+		return err
 	}
 	if config.CPUCount > 0 {
 		runtime.GOMAXPROCS(config.CPUCount)

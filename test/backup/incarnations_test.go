@@ -68,7 +68,7 @@ func TestRecoveredPartitionServesOnlyOnceTheKeyArchiveHasIt(t *testing.T) {
 	d := newDataset(t, harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 1, DiskCount: 1}), 1)
 	nodes := d.ListNodes(wire.RoleStorage)
 	harness.WaitUntil(t, "the replicas have caught up", func() error {
-		if result := d.TryCLI("node", "safe-to-stop", nodes[0].Name); result.ExitCode != 0 {
+		if result := d.TryCLI("node", "safe-to-stop", "--check-only", nodes[0].Name); result.ExitCode != 0 {
 			return fmt.Errorf("node safe-to-stop = %+v", result)
 		}
 		return nil

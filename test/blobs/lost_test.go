@@ -78,7 +78,7 @@ func TestLostVolumeIsReportedAcrossARecoveryUntilNoObjectRefersToIt(t *testing.T
 	}
 	a.StartNodes(storageNodes...)
 	waitForStatus(t, a.Cluster, "volumes are lost", func(status client.ClusterStatus) bool { return status.Volumes.Lost > 0 })
-	if response, err := a.Client.CheckSafeToStop(t.Context(), "storage-1"); err != nil || !strings.Contains(fmt.Sprint(response.Reasons), "already lost") {
+	if response, err := a.Client.PreviewSafeToStop(t.Context(), "storage-1"); err != nil || !strings.Contains(fmt.Sprint(response.Reasons), "already lost") {
 		t.Errorf("with lost volumes, stopping a node gives %+v, %v", response, err)
 	}
 
@@ -103,7 +103,7 @@ func TestLostVolumeIsReportedAcrossARecoveryUntilNoObjectRefersToIt(t *testing.T
 	a.deleteOldestPhotos(photoCount)
 	waitForStatus(t, a.Cluster, "no volume is lost", func(status client.ClusterStatus) bool { return status.Volumes.Lost == 0 })
 	harness.WaitUntil(t, "the cluster is repaired", a.CheckRepaired)
-	a.RunCLI("node", "safe-to-stop", "storage-1")
+	a.RunCLI("node", "safe-to-stop", "--check-only", "storage-1")
 }
 
 // A new chunk would start a file with the same name, which the returning one then overwrites.

@@ -72,7 +72,7 @@ func TestRecordsOnlyNodesHoldPartitionsAndNoVolume(t *testing.T) {
 			t.Errorf("node = %+v, expected one that is up with partitions and no blob disk", found)
 		}
 	}
-	a.RunCLI("node", "safe-to-stop", nodes[0].Name)
+	a.RunCLI("node", "safe-to-stop", "--check-only", nodes[0].Name)
 
 	converted := nodes[3]
 	converted.Stop()

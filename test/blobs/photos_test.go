@@ -167,9 +167,9 @@ func TestDrainRemoveAndSafeToStopCountVolumes(t *testing.T) {
 	if _, err := a.Client.RemoveNode(t.Context(), client.RemoveRequest{Node: blobsOnly.Name}); err == nil {
 		t.Error("a node that holds volumes was removed without a drain")
 	}
-	a.RunCLI("node", "safe-to-stop", blobsOnly.Name)
+	a.RunCLI("node", "safe-to-stop", "--check-only", blobsOnly.Name)
 	blobsOnly.Kill()
-	response, err := a.Client.CheckSafeToStop(t.Context(), "storage-3")
+	response, err := a.Client.PreviewSafeToStop(t.Context(), "storage-3")
 	if err != nil || response.IsSafe {
 		t.Errorf("with a blobs-only node down, stopping another of its volumes' nodes gives %+v, %v", response, err)
 	}
@@ -197,7 +197,7 @@ func TestDeviceWithLargeSectorsHangsAndFailsAlone(t *testing.T) {
 	var thaw func()
 	a.storeDuring(func() { thaw = disk.Freeze() })
 	waitForStatus(t, a.Cluster, "the disk is hung", hasProblem)
-	if response, err := a.Client.CheckSafeToStop(t.Context(), "storage-2"); err != nil || response.IsSafe {
+	if response, err := a.Client.PreviewSafeToStop(t.Context(), "storage-2"); err != nil || response.IsSafe {
 		t.Errorf("beside a hung disk, stopping another node gives %+v, %v", response, err)
 	}
 	a.requireReadable()

@@ -114,7 +114,7 @@ func (i *injector) drawDiskTargets() []*harness.Node {
 
 func (i *injector) waitUntilSafeToStop(nodes []*harness.Node) {
 	i.waitDuringSplits("a minority is safe to stop", func() error {
-		response, err := i.Client.CheckSafeToStop(i.t.Context(), listNames(nodes)...)
+		response, err := i.Client.PreviewSafeToStop(i.t.Context(), listNames(nodes)...)
 		if err == nil && !response.IsSafe {
 			return fmt.Errorf("%v is not: %v", listNames(nodes), response.Reasons)
 		}

@@ -17,7 +17,7 @@ var lagReasonPattern = regexp.MustCompile(`^\d+ (partitions, such as partition \
 // err is set only if the command got no answer.
 func checkSafeToStop(t *testing.T, cluster *harness.Cluster, name string) (reasons []string, hasLag bool, err error) {
 	t.Helper()
-	result := cluster.TryCLI("node", "safe-to-stop", name)
+	result := cluster.TryCLI("node", "safe-to-stop", "--check-only", name)
 	if result.Stdout == "" && result.ExitCode != 0 {
 		return nil, false, fmt.Errorf("result = %+v", result)
 	}

@@ -28,8 +28,8 @@ func waitUntilDown(t *testing.T, cluster *harness.Cluster, node *harness.Node, e
 func findPeer(t *testing.T, cluster *harness.Cluster, node *harness.Node) *harness.Node {
 	t.Helper()
 	for _, peer := range cluster.ListNodes(wire.RoleStorage) {
-		if peer != node && cluster.TryCLI("node", "safe-to-stop", node.Name, peer.Name).ExitCode == 1 {
-			cluster.RunCLI("node", "safe-to-stop", peer.Name)
+		if peer != node && cluster.TryCLI("node", "safe-to-stop", "--check-only", node.Name, peer.Name).ExitCode == 1 {
+			cluster.RunCLI("node", "safe-to-stop", "--check-only", peer.Name)
 			return peer
 		}
 	}
@@ -58,7 +58,7 @@ func TestStorageNodeWithFailedDiskIsRebuiltElsewhere(t *testing.T) {
 			peer := findPeer(t, cluster, node)
 			load := startWorkload(t, cluster)
 			fault.inject(disk)
-			expectRefusal(t, cluster, "healthy majority", "node", "safe-to-stop", peer.Name)
+			expectRefusal(t, cluster, "healthy majority", "node", "safe-to-stop", "--check-only", peer.Name)
 			waitUntilDown(t, cluster, node, fault.expectedProblem)
 			cluster.RunCLI("policy", "--repair-delay", "1s")
 			waitUntilReplicated(t, cluster, map[string]int{node.Name: 0})
@@ -140,7 +140,7 @@ func TestDeletedDataIsNoticedWhileIdle(t *testing.T) {
 		return nil
 	})
 	waitUntilReplicated(t, cluster, map[string]int{storageNode.Name: partitionCount})
-	expectRefusal(t, cluster, "the key service would have", "node", "safe-to-stop", "key-2")
+	expectRefusal(t, cluster, "the key service would have", "node", "safe-to-stop", "--check-only", "key-2")
 }
 
 func TestDisksWithLargeSectors(t *testing.T) {
@@ -175,13 +175,13 @@ func TestKeyLeaderWithHungDiskIsDown(t *testing.T) {
 	hung := cluster.GetNode(status.ControllerLeader)
 	other := keyNodes[(slices.Index(keyNodes, hung)+1)%len(keyNodes)]
 	thaw := disks[hung].Freeze()
-	expectRefusal(t, cluster, "the controller would have", "node", "safe-to-stop", other.Name)
+	expectRefusal(t, cluster, "the controller would have", "node", "safe-to-stop", "--check-only", other.Name)
 	waitUntilDown(t, cluster, hung, "no write to")
 	cluster.CreateUsers("halina")
 	cluster.EraseUsers("halina")
 	thaw()
 	harness.WaitUntil(t, "the node is healthy again", func() error {
-		if result := cluster.TryCLI("node", "safe-to-stop", other.Name); result.ExitCode != 0 {
+		if result := cluster.TryCLI("node", "safe-to-stop", "--check-only", other.Name); result.ExitCode != 0 {
 			return fmt.Errorf("safe-to-stop = %+v", result)
 		}
 		return nil

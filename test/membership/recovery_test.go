@@ -44,7 +44,7 @@ func TestSurvivorKeepsWritesThatNoBackupHas(t *testing.T) {
 	cluster.StartNodes(cluster.GetNode("storage-2"), returning)
 
 	expectRefusal(t, cluster, "partition recover", "backup", "restore", backup.ID, "--all", "--yes")
-	expectRefusal(t, cluster, "last replica", "node", "remove", "storage-1", "--force")
+	expectRefusal(t, cluster, "last replica", "node", "remove", "storage-1", "--force", "--yes")
 	expectRefusal(t, cluster, "not confirmed", "partition", "recover")
 	if output := cluster.RunCLI("partition", "recover", "--dry-run"); strings.Count(output, "Would recover") != partitionCount {
 		t.Fatalf("the dry run printed %q", output)

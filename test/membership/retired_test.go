@@ -29,7 +29,7 @@ func TestRetiredStoresResumeOnceTheirFilesAreComplete(t *testing.T) {
 			cluster := startCluster(t, 3)
 			load := startWorkload(t, cluster)
 			nodes := cluster.ListNodes(wire.RoleStorage)
-			cluster.TryCLI("node", "safe-to-stop", nodes[0].Name) // It waits for heartbeats, which carry the watermarks.
+			cluster.TryCLI("node", "safe-to-stop", "--check-only", nodes[0].Name) // It waits for heartbeats, which carry the watermarks.
 			harness.KillNodes(nodes)
 			var segments []string
 			for index, node := range nodes {

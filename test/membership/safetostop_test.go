@@ -15,7 +15,7 @@ import (
 func waitUntilSafeToStop(t *testing.T, cluster *harness.Cluster, name string) {
 	t.Helper()
 	harness.WaitUntil(t, name+" is safe to stop", func() error {
-		response, err := cluster.Client.CheckSafeToStop(t.Context(), name)
+		response, err := cluster.Client.PreviewSafeToStop(t.Context(), name)
 		if err == nil && !response.IsSafe {
 			return fmt.Errorf("reasons = %q", response.Reasons)
 		}

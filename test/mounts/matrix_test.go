@@ -177,7 +177,7 @@ func (f *fixture) checkStatus(m *mount) {
 // the affected node, which must then also survive a restart on the mounts that it has.
 func (f *fixture) checkSafeToStop(m *mount, affected *harness.Node) {
 	healthy := f.ListNodes(m.roles)[nodeCount-1]
-	if f.TryCLI("node", "safe-to-stop", healthy.Name).ExitCode != 0 {
+	if f.TryCLI("node", "safe-to-stop", "--check-only", healthy.Name).ExitCode != 0 {
 		return
 	}
 	harness.KillNodes([]*harness.Node{healthy, affected})

@@ -235,7 +235,7 @@ func (c *loadedCluster) waitForDetection(event string) {
 
 func (c *loadedCluster) waitUntilSafeToStop(nodes ...*harness.Node) {
 	c.t.Helper()
-	arguments := []string{"node", "safe-to-stop"}
+	arguments := []string{"node", "safe-to-stop", "--check-only"}
 	for _, node := range nodes {
 		arguments = append(arguments, node.Name)
 	}

@@ -26,6 +26,9 @@ type outage struct {
 	IsDiskOnly bool `json:"disk_only,omitempty"`
 }
 
+// stopLeaseClusterVersion is the first in which `safe-to-stop` leases its approvals.
+const stopLeaseClusterVersion = 5
+
 // healthReport holds one gateway's replies to `status`, between Start and End, and to `safe-to-stop`.
 type healthReport struct {
 	Endpoint string        `json:"endpoint"`
@@ -117,7 +120,11 @@ func (w *workload) requestHealthReport(ctx context.Context, c *client) {
 		h.StoppedNodes = append(h.StoppedNodes, h.Status.Nodes[rand.N(len(h.Status.Nodes))].Name)
 	}
 	var before, after partitionList
-	body, _ := json.Marshal(map[string][]string{"nodes": h.StoppedNodes}) // A map of strings is encodable.
+	query := map[string]any{"nodes": h.StoppedNodes}
+	if h.Status.ClusterVersion >= stopLeaseClusterVersion {
+		query["check_only"] = true // The checker stops no node.
+	}
+	body, _ := json.Marshal(query) // It holds only strings and a boolean.
 	c.callAdminRoute(ctx, "partitions", nil, &before)
 	h.VerdictStart = readClock()
 	isSafe := c.callAdminRoute(ctx, "nodes/safe-to-stop", body, &h.Verdict) && h.Verdict.IsSafe

@@ -294,7 +294,7 @@ func (c *cluster) waitUntilSafeToStop(machines []*machine) {
 		names = append(names, m.name)
 	}
 	c.waitUntil("the machines are safe to stop", func() error {
-		response, err := c.admin.CheckSafeToStop(c.t.Context(), names...)
+		response, err := c.admin.PreviewSafeToStop(c.t.Context(), names...)
 		if err == nil && !response.IsSafe {
 			return fmt.Errorf("%v is not: %v", names, response.Reasons)
 		}

@@ -23,7 +23,7 @@ func (c *cluster) prepareSlowCopy() *s3.CopyObjectInput {
 	testutil.RequireValue(other.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
 		Bucket: &bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
 	}))
-	testutil.RequireNoError(c.t, other.Put(ctx, bucket, "video", make([]byte, 24<<20)))
+	testutil.RequireNoError(c.t, other.Put(ctx, bucket, "video", make([]byte, 48<<20)))
 	c.setLinks(c.listMachines(wire.RoleGateway)[:1], c.listMachines(wire.RoleStorage), simnet.Link{Delay: 300 * time.Millisecond})
 	return &s3.CopyObjectInput{Bucket: &bucket, Key: new("trash"), CopySource: new(bucket + "/video")}
 }

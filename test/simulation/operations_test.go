@@ -19,7 +19,7 @@ import (
 
 func (c *cluster) requireUnsafeToStop(m *machine) {
 	c.t.Helper()
-	if response := testutil.RequireValue(c.admin.CheckSafeToStop(c.t.Context(), m.name)); response.IsSafe {
+	if response := testutil.RequireValue(c.admin.PreviewSafeToStop(c.t.Context(), m.name)); response.IsSafe {
 		c.t.Errorf("%s is safe to stop, expected a refusal", m)
 	}
 }

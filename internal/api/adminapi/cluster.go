@@ -79,6 +79,8 @@ type BackupStatus struct {
 	LastStartedAt time.Time `json:"last_started_at,omitzero"`
 	// LastError says why the latest attempt failed, or what damage was found since.
 	LastError string `json:"last_error,omitempty"`
+	// SharesLocationWithKeyArchive means that whoever writes the backups can delete the key archive.
+	SharesLocationWithKeyArchive bool `json:"shares_location_with_key_archive,omitempty"`
 	// Jobs lists the unfinished jobs.
 	Jobs []BackupJob `json:"jobs,omitempty"`
 	// FormerRepositories lists the earlier repositories that still hold backups, or cannot be listed.
@@ -109,6 +111,8 @@ type ClusterStatus struct {
 	// state of the key archive. If it is absent, KeyServiceError says why.
 	KeyService      json.RawMessage `json:"key_service,omitempty"`
 	KeyServiceError string          `json:"key_service_error,omitempty"`
+	// CriticalDomains is sorted with the key service's first.
+	CriticalDomains []CriticalDomain `json:"critical_domains,omitempty"`
 	// ReturnedReplicas wait for an administrator to recover or discard them.
 	ReturnedReplicas int `json:"returned_replicas,omitempty"`
 	// NeedsAdoption means that the key service was recovered from an archive that may lack restores, recoveries and
@@ -116,6 +120,23 @@ type ClusterStatus struct {
 	NeedsAdoption bool `json:"needs_adoption,omitempty"`
 	// PartitionsWithMissingReplicas were restored or recovered, and keep the chunks that their lost replicas may refer to.
 	PartitionsWithMissingReplicas int `json:"partitions_with_missing_replicas,omitempty"`
+}
+
+// The kinds of failure domain.
+const (
+	DomainZone = "zone"
+	DomainHost = "host"
+)
+
+// CriticalDomain is a zone or host without which the key service or a partition has no majority.
+type CriticalDomain struct {
+	// Kind is DomainZone or DomainHost.
+	Kind string `json:"kind"`
+	Name string `json:"name"`
+	// KeyNodeCount is the number of its key nodes, or zero if the others are a majority.
+	KeyNodeCount int `json:"key_node_count,omitempty"`
+	// PartitionCount counts the partitions whose other replicas are no majority.
+	PartitionCount int `json:"partition_count,omitempty"`
 }
 
 // DrainRequest is the body of POST nodes/drain.
@@ -137,12 +158,16 @@ type RemoveRequest struct {
 // SafeToStopRequest is the body of POST nodes/safe-to-stop.
 type SafeToStopRequest struct {
 	Nodes []string `json:"nodes"`
+	// IsCheckOnly neither leases an approval nor counts those of other callers.
+	IsCheckOnly bool `json:"check_only,omitempty"`
 }
 
 // SafeToStopResponse answers a SafeToStopRequest.
 type SafeToStopResponse struct {
 	IsSafe  bool     `json:"safe"`
 	Reasons []string `json:"reasons,omitempty"`
+	// DownNodes lists the named nodes that are down already.
+	DownNodes []string `json:"down_nodes,omitempty"`
 }
 
 // Policy holds the settings of repair and backups that can change at run time.

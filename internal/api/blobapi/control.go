@@ -105,6 +105,8 @@ type Heartbeat struct {
 	IsBlobsOnly bool `json:"blobs_only,omitempty"`
 	// Address tells the process from one that has replaced it under the same name.
 	Address string `json:"address,omitempty"`
+	// ProcessID is random, and changes when the node restarts.
+	ProcessID uint64 `json:"process_id,omitempty"`
 	// Stream comes from the last reply. The leader ignores the reports of any other stream,
 	// so that none from before its term or from an earlier process counts.
 	Stream uint64 `json:"stream"`

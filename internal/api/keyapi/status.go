@@ -29,6 +29,8 @@ type Status struct {
 	AbandonedStores []AbandonedStore `json:"abandoned_stores,omitempty"`
 	// HasLegacyTokens means that the key token of release 0.2.0 is still valid.
 	HasLegacyTokens bool `json:"has_legacy_tokens,omitempty"`
+	// NonExpiringTokenCount counts the join tokens that last until they are revoked.
+	NonExpiringTokenCount int `json:"non_expiring_token_count,omitempty"`
 
 	UserCount           uint64 `json:"user_count"`
 	ReceiptCount        uint64 `json:"receipt_count"`

@@ -52,6 +52,8 @@ type UpdateRequest struct {
 	Build wire.Build `json:"build"`
 	// BucketDefaultsRevision is that of the caller's copy.
 	BucketDefaultsRevision string `json:"bucket_defaults_revision,omitempty"`
+	// ProcessID is random, and changes when the caller restarts.
+	ProcessID uint64 `json:"process_id,omitempty"`
 	// IsUnready means that the caller fails /readyz.
 	IsUnready bool `json:"unready,omitempty"`
 	// Disk describes a key node's data directory.
@@ -112,6 +114,8 @@ type Heartbeat struct {
 	FreeBytes uint64       `json:"free_bytes"`
 	// IsUnready is set by the controller from an UpdateRequest.
 	IsUnready bool `json:"-"`
+	// ProcessID is set by the controller for a node without a Session.
+	ProcessID uint64 `json:"-"`
 	// Disk describes the store's directory. A node whose disk has a problem is down.
 	Disk diskprobe.Health `json:"disk,omitzero"`
 	// ReplicaBytes estimates the disk space that one more replica would take.

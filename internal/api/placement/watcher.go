@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,7 @@ type Watcher struct {
 	clusterClock    clustertime.Follower
 	clockOutlier    outlierState
 	refreshRequests chan struct{}
+	processID       uint64
 	// needsJoin starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
 	needsJoin bool
@@ -69,6 +71,7 @@ func NewWatcher(config WatcherConfig) *Watcher {
 	watcher := NewStaticWatcher(config.PartitionCount)
 	watcher.config, watcher.client = config, NewClient(config.Endpoint)
 	watcher.clusterVersion.Store(uint32(max(config.InitialVersion, wire.ClusterVersion1)))
+	watcher.processID = rand.Uint64() | 1
 	watcher.needsJoin = config.Self.Role == wire.RoleKey
 	return watcher
 }
@@ -161,7 +164,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		lane = transport.LaneControl
 	}
 	current := w.GetMap()
-	request := UpdateRequest{Since: current.Version, Build: wire.GetBuild()}
+	request := UpdateRequest{Since: current.Version, Build: wire.GetBuild(), ProcessID: w.processID}
 	if w.config.DescribeKeyWiping != nil {
 		request.Build.KeyWiping = w.config.DescribeKeyWiping()
 	}

@@ -52,7 +52,7 @@ func TestPageCanReadEveryRefusal(t *testing.T) {
 		"outage":            {call{target: "/user?cors"}, wire.ErrUnavailable, 503},
 		"suspension":        {call{target: "/user?cors"}, s3api.ErrAccessDenied, 403},
 		"expired signature": {call{target: "/user/key", clockOffset: -time.Hour}, nil, 403},
-		"invalid bucket":    {call{target: "/_/key", afterSigning: removeSignature}, nil, 400},
+		"invalid bucket":    {call{target: "/_/key", afterSigning: removeSignature}, nil, 403},
 		"invalid query":     {call{target: "/user/key?%zz"}, nil, 400},
 	} {
 		t.Run(name, func(t *testing.T) {

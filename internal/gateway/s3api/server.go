@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -31,6 +32,8 @@ type Config struct {
 	// TLSCertificateFile and TLSKeyFile, if set, are the PEM files for HTTPS.
 	// They are reloaded when they change.
 	TLSCertificateFile, TLSKeyFile string
+	// TrustedProxies are the addresses whose X-Forwarded-For header is believed.
+	TrustedProxies []netip.Prefix
 	// IsReady decides the answer of /readyz. Nil means always ready.
 	IsReady func() bool
 	// Clock gives the time at which a request is received.

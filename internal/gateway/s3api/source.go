@@ -1,24 +1,33 @@
 package s3api
 
 import (
-	"net"
 	"net/netip"
+	"slices"
 	"strings"
 )
 
-// describeSource returns the client's address for the event log. It adds the last
-// address in X-Forwarded-For, which is the client's own claim unless a proxy set it.
+// describeSource returns the client's address for the event log. If that is one of Config.TrustedProxies, it adds the
+// last address in X-Forwarded-For that is not. Anything before that is the client's own claim.
 func (x *exchange) describeSource() string {
-	source, _, _ := net.SplitHostPort(x.request.Control.RemoteAddr().String())
+	remote, _ := netip.ParseAddrPort(x.request.Control.RemoteAddr().String()) // The listener is TCP.
 	// HAProxy appends a header line of its own, and other proxies extend the last one.
-	var forwarded string
+	var forwarded []string
 	for _, header := range x.request.Headers {
 		if header.Name == "x-forwarded-for" {
-			forwarded = header.Value
+			forwarded = append(forwarded, strings.Split(header.Value, ",")...)
 		}
 	}
-	if address, err := netip.ParseAddr(strings.TrimSpace(forwarded[strings.LastIndex(forwarded, ",")+1:])); err == nil {
-		source += " for " + address.WithZone("").String()
+	source, suffix := remote.Addr(), ""
+	for _, text := range slices.Backward(forwarded) {
+		address, err := netip.ParseAddr(strings.TrimSpace(text))
+		if err != nil || !x.isTrustedProxy(source) {
+			break
+		}
+		source, suffix = address, " for "+address.WithZone("").String()
 	}
-	return source
+	return remote.Addr().String() + suffix
+}
+
+func (x *exchange) isTrustedProxy(address netip.Addr) bool {
+	return slices.ContainsFunc(x.handler.config.TrustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(address.Unmap().WithZone("")) })
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/sys/clock"
+	"github.com/harbornote/shredstore/internal/sys/connlimit"
 )
 
 // Lane selects one of the connections to a peer, so that bulk transfers do not
@@ -75,6 +76,8 @@ type Endpoint struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// unverifiedConnections holds the accepted connections that have shown no member's certificate.
+	unverifiedConnections connlimit.Set
 
 	handlers sync.Map // wire.Method to handler
 	peers    sync.Map // wire.NodeID to *peerLanes
@@ -101,7 +104,9 @@ func NewEndpoint(config Config) *Endpoint {
 	if config.Dial == nil {
 		config.Dial = NewTCPDialer(nil)
 	}
-	e := &Endpoint{config: config, denied: map[wire.NodeID]bool{}, serverConnections: map[*serverConnection]struct{}{}}
+	e := &Endpoint{
+		unverifiedConnections: connlimit.Set{MaxCount: maxUnverifiedConnections},
+		config:                config, denied: map[wire.NodeID]bool{}, serverConnections: map[*serverConnection]struct{}{}}
 	e.resultChannels.New = func() any { return make(chan callResult, 1) }
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.startGoroutine(e.denyRemovedNodes)

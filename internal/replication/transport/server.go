@@ -120,8 +120,11 @@ func (e *Endpoint) Serve(listener net.Listener) {
 			case err != nil:
 				e.config.Logger.Warn("accepting a node connection failed", "error", err)
 				time.Sleep(acceptRetryDelay)
-			case !e.startGoroutine(func() { e.serveConnection(raw) }):
-				_ = raw.Close()
+			default:
+				e.unverifiedConnections.Touch(raw)
+				if !e.startGoroutine(func() { e.serveConnection(raw) }) {
+					_ = raw.Close()
+				}
 			}
 		}
 	})
@@ -146,6 +149,7 @@ func (e *Endpoint) serveConnection(raw net.Conn) {
 	s.ctx, s.cancel = context.WithCancel(e.ctx)
 	setAcceptedSocketOptions(raw)
 	err := s.serve(raw)
+	e.unverifiedConnections.Remove(raw)
 	s.cancel()
 	s.queue.close()
 	e.mu.Lock()
@@ -169,6 +173,8 @@ func (s *serverConnection) serve(raw net.Conn) error {
 	if s.peer.Role == wire.RoleUnenrolled {
 		maxPayloadBytes = maxUnenrolledPayloadBytes
 		defer time.AfterFunc(unenrolledConnectionTimeout, s.cancel).Stop()
+	} else {
+		s.endpoint.unverifiedConnections.Remove(raw)
 	}
 	s.endpoint.startGoroutine(func() {
 		defer s.cancel()

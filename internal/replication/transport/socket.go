@@ -20,6 +20,8 @@ import (
 const (
 	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 10 * time.Second
+	// maxUnverifiedConnections lets every node of a large cluster connect at once.
+	maxUnverifiedConnections = 8192
 	// tcpUserTimeout ends a connection whose data stays unacknowledged, which
 	// otherwise retransmits too rarely to notice that a partition has healed.
 	tcpUserTimeout = 5 * time.Second

@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ type replicaKey struct {
 type reporter struct {
 	*Store
 	startedAt        time.Time
+	processID        uint64
 	stream, sequence uint64
 	// acknowledged holds the reports that the controller has.
 	acknowledged map[replicaKey]blobapi.ReplicaReport
@@ -39,7 +41,7 @@ type reporter struct {
 
 // sendHeartbeats returns nil when ctx ends, or else the controller's refusal of the node.
 func (s *Store) sendHeartbeats(ctx context.Context) error {
-	r := &reporter{Store: s, startedAt: time.Now()}
+	r := &reporter{Store: s, startedAt: time.Now(), processID: rand.Uint64() | 1}
 	for interval := minHeartbeatInterval; ctx.Err() == nil; interval = min(interval*3/2, maxHeartbeatInterval) {
 		if err := r.sendHeartbeat(ctx); errors.Is(err, wire.ErrDenied) || errors.Is(err, wire.ErrConflict) {
 			return err
@@ -62,7 +64,7 @@ func (r *reporter) sendHeartbeat(ctx context.Context) error {
 	defer cancel()
 	r.sequence++
 	heartbeat := blobapi.Heartbeat{Build: wire.GetBuild(), IsBlobsOnly: r.config.RecordsDirectory == "", Stream: r.stream, Sequence: r.sequence}
-	heartbeat.Address = r.config.Address
+	heartbeat.Address, heartbeat.ProcessID = r.config.Address, r.processID
 	isSettled := r.addReports(&heartbeat)
 	if r.stream == 0 {
 		heartbeat.Replicas = nil
