@@ -42,9 +42,8 @@ func (o *outcome) checkPromises(t *testing.T) {
 	for _, violation := range history.Check(o.operations, o.verifyReceipt) {
 		t.Error(violation)
 	}
-	paths := []string{filepath.Join(o.directory, machinesDirectory), filepath.Join(o.directory, repositoryDirectory)}
-	o.auditUsers(t, paths)
-	for _, path := range append(paths, filepath.Join(o.directory, logFileName)) {
+	auditUsers(t, o.directory, o.operations)
+	for _, path := range append(listStoredPaths(o.directory), filepath.Join(o.directory, logFileName)) {
 		searchForUserData(t, path)
 	}
 	if t.Failed() {
@@ -72,24 +71,35 @@ func (c *cluster) checkReceiptTimes(tolerance time.Duration) {
 	}
 }
 
-// auditUsers plays the adversary of the threat model, who has every file and seal store.
-func (o *outcome) auditUsers(t *testing.T, paths []string) {
-	hasReceipt := map[string]bool{}
-	for _, operation := range o.operations {
-		if operation.Reply.Receipt != "" || operation.Kind == history.CreateUser && operation.Reply.Status == history.OK {
-			hasReceipt[operation.User] = hasReceipt[operation.User] || operation.Reply.Receipt != ""
+// auditUsers plays the adversary of the threat model, who has every file and seal store. No node may be running.
+func auditUsers(t *testing.T, directory string, operations []*history.Operation) {
+	isCreated, mayBeErased, hasReceipt := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, operation := range operations {
+		switch {
+		case operation.Reply.Receipt != "":
+			isCreated[operation.User], hasReceipt[operation.User] = true, true
+		case operation.Kind == history.CreateUser && operation.Reply.Status == history.OK:
+			isCreated[operation.User] = true
+		case operation.Kind == history.RequestErasure || operation.Kind == history.ScheduleErasure:
+			mayBeErased[operation.User] = true
 		}
 	}
-	report, err := audit.Run(t.Context(), audit.Sources{Paths: paths}, slices.Collect(maps.Keys(hasReceipt)))
+	report, err := audit.Run(t.Context(), audit.Sources{Paths: listStoredPaths(directory)}, slices.Collect(maps.Keys(isCreated)))
 	testutil.RequireNoError(t, err)
 	verdictCounts := map[audit.Verdict]int{}
 	for _, user := range report.Users {
 		verdictCounts[user.Verdict]++
-		if user.KeyRecovered == hasReceipt[user.User] || hasReceipt[user.User] && user.ObjectsDecrypted+user.ChunksDecrypted > 0 {
-			t.Errorf("audit = %+v, but has receipt = %t", user, hasReceipt[user.User])
+		if hasReceipt[user.User] && (user.KeyRecovered || user.ObjectsDecrypted+user.ChunksDecrypted > 0) {
+			t.Errorf("audit after the receipt = %+v", user)
+		} else if !mayBeErased[user.User] && !user.KeyRecovered {
+			t.Errorf("audit of a live user = %+v", user)
 		}
 	}
 	t.Logf("audit verdicts: %v", verdictCounts)
+}
+
+func listStoredPaths(directory string) []string {
+	return []string{filepath.Join(directory, machinesDirectory), filepath.Join(directory, repositoryDirectory)}
 }
 
 func searchForUserData(t *testing.T, root string) {

@@ -27,3 +27,14 @@ func BenchmarkBootClock(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkWallClock(b *testing.B) {
+	var system *Clock
+	for name, readClock := range map[string]func() time.Time{"time": time.Now, "clock": system.Now} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				readClock()
+			}
+		})
+	}
+}
