@@ -17,7 +17,7 @@
 The connection counts written bytes as progress, so whitespace would have kept a stalled copy alive for ever. A long write therefore has a stall timeout of its own. A stored chunk now counts as progress too.
 
 **Remains:** a commit that was sent before the client left can still take effect, as for any write without an answer. An early response has no `x-amz-expiration`.
-In the simulation, a copy got 503 in every attempt when its gateway's links to all storage nodes had a delay of 700 ms. It succeeds at 300 ms. The cause was not examined.
+With a delay of 700 ms between a gateway and all storage nodes, the simulated copy got 503 after 10 s: each attempt of the storage client to reach the partition timed out. That is independent of this change, and the scenario uses 300 ms.
 
 ## OBJECT-60 and OBJECT-61
 
