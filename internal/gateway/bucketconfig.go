@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/expiry"
@@ -274,7 +275,7 @@ func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, change 
 // arrive. The local clock, which gives now and change.ReceivedAt, is clockOffset ahead of the cluster time.
 func (c *bucketConfig) applySettingChange(change s3api.SettingChange, now time.Time, clockOffset time.Duration) error {
 	// A small lead may be the lag of the gateway's reading, and a large one a step of all clocks.
-	if clockOffset < 0 || clockOffset > clockTolerance && clockOffset <= wire.MaxClockOffset {
+	if clockOffset < 0 || clockOffset > clustertime.Tolerance && clockOffset <= wire.MaxClockOffset {
 		change.ReceivedAt = change.ReceivedAt.Add(-clockOffset)
 	}
 	requestTime := wire.RequestTime{ReceivedAtMillis: change.ReceivedAt.UnixMilli(), SignedAtMillis: change.SignedAt.UnixMilli()}

@@ -168,7 +168,7 @@ func newBackend(config Config) *backend {
 		controller:        placement.NewClient(config.Endpoint),
 	}
 	b.storage.SetVolumes(config.Volumes)
-	b.storage.StartWitness(config.Logger)
+	b.storage.StartObserver(config.Logger)
 	b.keys = keycache.New(keycache.Config{
 		KeyService:   b.keyService,
 		LeaseSession: keyapi.NewSession(config.PeerAddress),

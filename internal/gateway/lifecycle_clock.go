@@ -7,15 +7,11 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
 )
 
-const (
-	// clockTolerance is the offset up to which a gateway prefers its own clock, because the cluster
-	// time lags by the latency of three messages.
-	clockTolerance = time.Second
-	// clockSettlingTime is how long the cluster time takes to follow a step of all clocks.
-	clockSettlingTime = 3 * time.Second
-)
+// clockSettlingTime is how long the cluster time takes to follow a step of all clocks.
+const clockSettlingTime = 3 * time.Second
 
 // clockStep is a change of the gateway's offset from the cluster time.
 type clockStep struct {
@@ -44,7 +40,7 @@ func (r *userRequest) getExpiryTime(dueAt int64) (int64, error) {
 
 // refreshClusterTime waits briefly for a new reading. After a failure the last one applies.
 func (r *userRequest) refreshClusterTime() {
-	ctx, cancel := context.WithTimeout(r.ctx, clockTolerance)
+	ctx, cancel := context.WithTimeout(r.ctx, clustertime.Tolerance)
 	defer cancel()
 	_, _ = r.storage.FetchDefaultRuleHistory(ctx, time.Now()) // The update that carries the history also reports the time.
 }
@@ -70,11 +66,11 @@ func (r *userRequest) settleClock() {
 	now := time.Now()
 	offset, _ := r.storage.GetClockOffset(r.clock.ToWallTime(now)) // It is zero after an error.
 	step := r.lastClockStep.Load()
-	if step == nil || (step.offset-offset).Abs() > clockTolerance {
+	if step == nil || (step.offset-offset).Abs() > clustertime.Tolerance {
 		step = &clockStep{offset, now}
 		r.lastClockStep.Store(step)
 	}
-	if offset.Abs() > clockTolerance && now.Sub(step.noticedAt) < clockSettlingTime {
+	if offset.Abs() > clustertime.Tolerance && now.Sub(step.noticedAt) < clockSettlingTime {
 		r.refreshClusterTime()
 	}
 }

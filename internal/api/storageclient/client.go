@@ -33,8 +33,8 @@ type Client struct {
 	userCosts [classCount]admission.OwnerTable
 	// roundTripMeters maps a wire.NodeID to its *roundTripMeter.
 	roundTripMeters sync.Map
-	// witness is nil except on a gateway. hasLostHistory means that its lostHistories is not empty.
-	witness        *witness
+	// observer is nil except on a gateway. hasLostHistory means that its lostHistories is not empty.
+	observer       *observer
 	hasLostHistory atomic.Bool
 	// volumes is nil on a node that reads and writes no blobs.
 	volumes        *blobclient.Client

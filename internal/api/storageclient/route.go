@@ -33,8 +33,8 @@ type route struct {
 	previousSuccessor wire.NodeID
 	// seen is the latest position in any reply.
 	seen storageapi.PartitionPosition
-	// witnessed is the latest entry in any reply to a gateway.
-	witnessed storageapi.CommittedEntry
+	// observed is the latest entry in any reply to a gateway.
+	observed storageapi.CommittedEntry
 }
 
 // leaderReply is a leader's answer.
@@ -129,7 +129,7 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 	position := storageapi.PartitionPosition{Incarnation: seen.Incarnation, Index: index}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err := r.witnessEntryLocked(ctx, node, entry); err != nil {
+	if err := r.observeEntryLocked(ctx, node, entry); err != nil {
 		return leaderReply{}, err
 	}
 	if position.Index < seen.Index {

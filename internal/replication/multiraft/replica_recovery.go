@@ -48,8 +48,8 @@ type recoveryState struct {
 	isFirstStart    bool
 	followsCrash    bool
 	// hasSkippedTerms means that skipUnknownTerms has raised the term.
-	hasSkippedTerms    bool
-	hasWarnedOfWitness bool
+	hasSkippedTerms     bool
+	hasWarnedOfObserver bool
 }
 
 type peerReport struct {
@@ -117,7 +117,7 @@ func (r *replica) canVoteFor(position entryID) bool {
 			return false
 		}
 	}
-	return !r.mayLackWitnessedEntry(position)
+	return !r.mayLackObservedEntry(position)
 }
 
 // skipUnknownTerms ends the first election in which a restarted replica would vote without every
@@ -188,8 +188,8 @@ func (r *replica) mayHideCommittedEntries(position entryID) bool {
 func (r *replica) tickRecovery() {
 	r.recovery.elapsedTicks++
 	if r.recovery.elapsedTicks == comparisonTimeoutTicks {
-		// This starts the query of the witnesses, so that its timeout overlaps the wait for silent voters.
-		r.mayLackWitnessedEntry(r.log.getLastPosition())
+		// This starts the query of the observers, so that its timeout overlaps the wait for silent voters.
+		r.mayLackObservedEntry(r.log.getLastPosition())
 	}
 	if !r.log.mayLackEntries {
 		return

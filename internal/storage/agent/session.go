@@ -55,7 +55,7 @@ type session struct {
 func (a *agent) openStore(opened *store, metrics prometheus.Registerer) (*partition.Server, error) {
 	return partition.Open(partition.Config{
 		Directory: a.stores.getPinnedPath(opened), Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
-		Witnesses:             &storageclient.WitnessQuery{Endpoint: a.Endpoint, Controller: a.controller},
+		Observers:             &storageclient.ObserverQuery{Endpoint: a.Endpoint, Controller: a.controller},
 		InitialPartitionCount: a.Settings.PartitionCount, FS: a.FS, Exit: a.Exit,
 	})
 }

@@ -68,7 +68,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 		storageapi.MethodFetchRecord:        {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
 
 		storageapi.MethodListReferencedVolumes: {wire.RoleKey, s.limits.scans, true, (*replica).serveListReferencedVolumes},
-		storageapi.MethodCheckWitnessedEntry:   {wire.RoleGateway, s.limits.gets, false, (*replica).serveCheckWitnessedEntry},
+		storageapi.MethodCheckObservedEntry:    {wire.RoleGateway, s.limits.gets, false, (*replica).serveCheckObservedEntry},
 	}
 }
 

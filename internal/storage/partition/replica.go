@@ -16,7 +16,7 @@ import (
 )
 
 // replica connects a partition of the engine to its Raft group. It implements
-// multiraft.StateMachine, multiraft.PromotionGate and multiraft.Witness.
+// multiraft.StateMachine, multiraft.PromotionGate and multiraft.ObservedMachine.
 type replica struct {
 	server    *Server
 	id        wire.ReplicaID
@@ -50,7 +50,7 @@ type replica struct {
 	deletions deletionQueue
 	usage     usageMeter
 	repairs   repairQueue
-	witness   witnessState
+	observer  observerState
 }
 
 func newReplica(server *Server, config ReplicaConfig) *replica {
@@ -93,7 +93,7 @@ func (r *replica) applyBatches(entries []multiraft.Entry) error {
 	if err != nil {
 		return fmt.Errorf("apply to partition %d up to index %d: %w", r.partition.ID(), last.Index, err)
 	}
-	r.witness.applied.Store(applied)
+	r.observer.applied.Store(applied)
 	if r.isRecovering.Load() {
 		r.refreshRecovering()
 	}

@@ -43,8 +43,8 @@ type Config struct {
 	// Client reaches the volumes, and the partitions of this node. Without one that has
 	// volumes, the server keeps blobs in chunk files.
 	Client *storageclient.Client
-	// Witnesses, unless nil, asks the gateways which entries they have seen committed.
-	Witnesses WitnessQuery
+	// Observers, unless nil, asks the gateways which entries they have seen committed.
+	Observers ObserverQuery
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// Exit is as in engine.Config.

@@ -7,41 +7,41 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// Witness is an optional extension of a StateMachine whose clients remember the entries that they have seen
+// ObservedMachine is an optional extension of a StateMachine whose clients remember the entries that they have seen
 // committed. They are the only evidence of a rollback while the other holders of those entries are unreachable.
 // Its methods run on the group's worker, and must not block.
-type Witness interface {
-	// GetWitnessedEntry returns the latest entry that the clients knew at some time after the replica's start, or
+type ObservedMachine interface {
+	// GetObservedEntry returns the latest entry that the clients knew at some time after the replica's start, or
 	// zeros. The first call starts the query, and isKnown is false until that has ended.
-	GetWitnessedEntry() (term, index uint64, isKnown bool)
+	GetObservedEntry() (term, index uint64, isKnown bool)
 	// IsNodeRemoved reports whether node has left the cluster for good.
 	IsNodeRemoved(node wire.NodeID) bool
 }
 
-// mayLackWitnessedEntry reports whether a candidate whose log ends at position may lack an entry that a client has
+// mayLackObservedEntry reports whether a candidate whose log ends at position may lack an entry that a client has
 // seen committed, and that another voter can still supply. It requires r.recovery.
-func (r *replica) mayLackWitnessedEntry(position entryID) bool {
+func (r *replica) mayLackObservedEntry(position entryID) bool {
 	state := r.recovery
-	witness, hasWitness := r.machine.(Witness)
-	if !hasWitness || state.isFirstStart || state.catchUpIndex > 0 {
+	machine, isObserved := r.machine.(ObservedMachine)
+	if !isObserved || state.isFirstStart || state.catchUpIndex > 0 {
 		return false
 	}
 	mayHaveLongerLog := func(voter wire.ReplicaID) bool {
 		report, hasReported := state.reports[voter]
-		return voter.Node() != r.id.Node() && (!hasReported || position.isBehind(report.last)) && !witness.IsNodeRemoved(voter.Node())
+		return voter.Node() != r.id.Node() && (!hasReported || position.isBehind(report.last)) && !machine.IsNodeRemoved(voter.Node())
 	}
 	if !slices.ContainsFunc(r.membership.Voters, mayHaveLongerLog) {
 		return false
 	}
-	term, index, isKnown := witness.GetWitnessedEntry()
+	term, index, isKnown := machine.GetObservedEntry()
 	if !isKnown {
 		return true
 	}
 	if !position.isBehind(entryID{Term: term, Index: index}) {
 		return false
 	}
-	if !state.hasWarnedOfWitness && state.elapsedTicks >= longerLogTimeoutTicks {
-		state.hasWarnedOfWitness = true
+	if !state.hasWarnedOfObserver && state.elapsedTicks >= longerLogTimeoutTicks {
+		state.hasWarnedOfObserver = true
 		r.logger.Logger.Warn("a gateway has seen an entry committed that the reachable replicas lack, so the replica waits for "+
 			"the other voters; start their nodes, or give up the entry with `node remove --force`", "term", term, "index", index)
 	}

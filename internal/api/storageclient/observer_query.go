@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// witnessTimeout bounds CollectWitnessedEntries.
-	witnessTimeout = 30 * time.Second
-	// downWitnessTimeout replaces it for a gateway that is down.
-	downWitnessTimeout = time.Second
-	// silentWitnessLifetime is how long a gateway that did not answer within witnessTimeout counts as down, so that
+	// observerTimeout bounds CollectObservedEntries.
+	observerTimeout = 30 * time.Second
+	// downObserverTimeout replaces it for a gateway that is down.
+	downObserverTimeout = time.Second
+	// silentObserverLifetime is how long a gateway that did not answer within observerTimeout counts as down, so that
 	// the replicas of one node do not wait for it one after the other.
-	silentWitnessLifetime = time.Minute
+	silentObserverLifetime = time.Minute
 )
 
 // GatewayLister is placement.Client.
@@ -26,18 +26,18 @@ type GatewayLister interface {
 	ListGateways(ctx context.Context) ([]placement.Gateway, error)
 }
 
-// WitnessQuery asks the gateways on behalf of a storage node. It is safe for concurrent use.
-type WitnessQuery struct {
+// ObserverQuery asks the gateways on behalf of a storage node. It is safe for concurrent use.
+type ObserverQuery struct {
 	Endpoint   *transport.Endpoint
 	Controller GatewayLister
 	// silentSince maps the wire.NodeID of a gateway to the time.Time at which the wait for it timed out.
 	silentSince sync.Map
 }
 
-// CollectWitnessedEntries returns, for each of partitions, the entry of each gateway that answers within 30 s.
+// CollectObservedEntries returns, for each of partitions, the entry of each gateway that answers within 30 s.
 // It does not wait for a gateway whose host refuses connections, since a process that has ended knows no entry.
-func (q *WitnessQuery) CollectWitnessedEntries(ctx context.Context, partitions []wire.PartitionID) map[wire.PartitionID][]storageapi.CommittedEntry {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+func (q *ObserverQuery) CollectObservedEntries(ctx context.Context, partitions []wire.PartitionID) map[wire.PartitionID][]storageapi.CommittedEntry {
+	ctx, cancel := context.WithTimeout(ctx, observerTimeout)
 	defer cancel()
 	gateways, err := q.Controller.ListGateways(ctx)
 	for attempt := 0; err != nil && retryBackoff.Sleep(ctx, attempt) == nil; attempt++ {
@@ -67,18 +67,18 @@ func (q *WitnessQuery) CollectWitnessedEntries(ctx context.Context, partitions [
 }
 
 // callGateway returns nil if gateway does not answer.
-func (q *WitnessQuery) callGateway(ctx context.Context, gateway placement.Gateway, request []byte) []byte {
+func (q *ObserverQuery) callGateway(ctx context.Context, gateway placement.Gateway, request []byte) []byte {
 	id := gateway.ID()
 	silentSince, wasSilent := q.silentSince.Load(id)
-	isDown := gateway.IsDown || wasSilent && time.Since(silentSince.(time.Time)) < silentWitnessLifetime
+	isDown := gateway.IsDown || wasSilent && time.Since(silentSince.(time.Time)) < silentObserverLifetime
 	if isDown {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, downWitnessTimeout)
+		ctx, cancel = context.WithTimeout(ctx, downObserverTimeout)
 		defer cancel()
 	}
 	q.Endpoint.SetPeer(transport.PeerInfo{ID: id, Role: wire.RoleGateway, Address: gateway.Address})
 	for attempt := 0; ; attempt++ {
-		reply, err := q.Endpoint.Call(ctx, id, transport.LaneControl, storageapi.MethodListWitnessedEntries, request)
+		reply, err := q.Endpoint.Call(ctx, id, transport.LaneControl, storageapi.MethodListObservedEntries, request)
 		if err == nil || !wire.IsTransient(err) || q.Endpoint.GetHealth(id).IsStopped(time.Now()) {
 			return reply
 		}

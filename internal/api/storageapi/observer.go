@@ -4,12 +4,12 @@ import "github.com/harbornote/shredstore/internal/api/wire"
 
 // These methods need wire.ClusterVersion5.
 const (
-	// MethodListWitnessedEntries is served by gateways. It takes a sequence of partitions (AppendPartition), and
+	// MethodListObservedEntries is served by gateways. It takes a sequence of partitions (AppendPartition), and
 	// returns for each the latest CommittedEntry that the gateway has received, or the zero value.
-	MethodListWitnessedEntries = wire.AgentMethodBase + 48 + iota
-	// MethodCheckWitnessedEntry is served by any replica. It takes the partition and a CommittedEntry, and
+	MethodListObservedEntries = wire.AgentMethodBase + 48 + iota
+	// MethodCheckObservedEntry is served by any replica. It takes the partition and a CommittedEntry, and
 	// returns a boolean that is true if the replica's history excludes that entry.
-	MethodCheckWitnessedEntry
+	MethodCheckObservedEntry
 )
 
 // committedEntryTag starts a reply that has a CommittedEntry. Any other starts with an index, which is not zero.

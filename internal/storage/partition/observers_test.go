@@ -18,9 +18,9 @@ import (
 // electionWindow exceeds the time after which a bare majority elects a leader.
 const electionWindow = 3 * time.Second
 
-// witnessFixture is a cluster whose client is a witness. Its nodes are stopped. holder and restarted have
+// observerFixture is a cluster whose client is an observer. Its nodes are stopped. holder and restarted have
 // acknowledged the value "new", and stale has only "old".
-type witnessFixture struct {
+type observerFixture struct {
 	*testCluster
 	holder, restarted, stale *testNode
 	// oldDirectory is a copy of the directory of restarted from before "new".
@@ -28,10 +28,10 @@ type witnessFixture struct {
 	gateways     []placement.Gateway
 }
 
-func newWitnessFixture(t *testing.T) *witnessFixture {
+func newObserverFixture(t *testing.T) *observerFixture {
 	c := newChunkFileCluster(t, Config{})
-	f := &witnessFixture{testCluster: c, holder: c.nodes[0], restarted: c.nodes[1], stale: c.nodes[2], oldDirectory: t.TempDir()}
-	c.client = f.addGateway("witness")
+	f := &observerFixture{testCluster: c, holder: c.nodes[0], restarted: c.nodes[1], stale: c.nodes[2], oldDirectory: t.TempDir()}
+	c.client = f.addGateway("observer")
 	c.commit(newPut(newUser(1), newKey(1), []byte("old")))
 	c.transferLeadership(f.stale)
 	c.transferLeadership(f.holder)
@@ -45,47 +45,47 @@ func newWitnessFixture(t *testing.T) *witnessFixture {
 	return f
 }
 
-func (f *witnessFixture) addGateway(name string) *storageclient.Client {
+func (f *observerFixture) addGateway(name string) *storageclient.Client {
 	endpoint := f.network.AddEndpoint(name, wire.RoleGateway)
 	client := storageclient.New(endpoint, f.watcher)
-	client.StartWitness(slog.New(slog.DiscardHandler))
+	client.StartObserver(slog.New(slog.DiscardHandler))
 	info, _ := endpoint.GetPeer(endpoint.ID())
 	f.gateways = append(f.gateways, placement.Gateway{Node: placement.Node{Name: name, Role: wire.RoleGateway, Address: info.Address}})
 	return client
 }
 
-func (f *witnessFixture) ListGateways(context.Context) ([]placement.Gateway, error) {
+func (f *observerFixture) ListGateways(context.Context) ([]placement.Gateway, error) {
 	return f.gateways, nil
 }
 
 // stopProcess also makes the node's address refuse connections.
-func (f *witnessFixture) stopProcess(node *testNode) {
+func (f *observerFixture) stopProcess(node *testNode) {
 	f.stopNode(node)
 	node.config.Endpoint.Close()
 }
 
 // startBareMajority starts every node but the holder. They ask the gateways.
-func (f *witnessFixture) startBareMajority() {
+func (f *observerFixture) startBareMajority() {
 	for _, node := range []*testNode{f.restarted, f.stale} {
-		query := &storageclient.WitnessQuery{Controller: f}
-		node.config.Witnesses = queryFunction(func(ctx context.Context, partitions []wire.PartitionID) witnessedEntries {
+		query := &storageclient.ObserverQuery{Controller: f}
+		node.config.Observers = queryFunction(func(ctx context.Context, partitions []wire.PartitionID) observedEntries {
 			query.Endpoint = node.config.Endpoint
-			return query.CollectWitnessedEntries(ctx, partitions)
+			return query.CollectObservedEntries(ctx, partitions)
 		})
 		f.startNode(node)
 	}
 }
 
-type witnessedEntries = map[wire.PartitionID][]storageapi.CommittedEntry
+type observedEntries = map[wire.PartitionID][]storageapi.CommittedEntry
 
 // queryFunction defers the use of the endpoint, which each start replaces.
-type queryFunction func(context.Context, []wire.PartitionID) witnessedEntries
+type queryFunction func(context.Context, []wire.PartitionID) observedEntries
 
-func (f queryFunction) CollectWitnessedEntries(ctx context.Context, partitions []wire.PartitionID) witnessedEntries {
+func (f queryFunction) CollectObservedEntries(ctx context.Context, partitions []wire.PartitionID) observedEntries {
 	return f(ctx, partitions)
 }
 
-func (f *witnessFixture) expectUnavailable(client *storageclient.Client) {
+func (f *observerFixture) expectUnavailable(client *storageclient.Client) {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.t.Context(), electionWindow)
 	defer cancel()
@@ -93,9 +93,9 @@ func (f *witnessFixture) expectUnavailable(client *storageclient.Client) {
 	testutil.RequireError(f.t, err, wire.ErrUnavailable)
 }
 
-func TestRolledBackReplicaWaitsForTheHolderOfAWitnessedEntry(t *testing.T) {
+func TestRolledBackReplicaWaitsForTheHolderOfAnObservedEntry(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		f := newWitnessFixture(t)
+		f := newObserverFixture(t)
 		uninformed := f.addGateway("uninformed")
 		f.restarted.config.Directory = f.oldDirectory
 		f.startBareMajority()
@@ -108,7 +108,7 @@ func TestRolledBackReplicaWaitsForTheHolderOfAWitnessedEntry(t *testing.T) {
 
 func TestIntactBareMajorityResumesWithoutEveryGateway(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		f := newWitnessFixture(t)
+		f := newObserverFixture(t)
 		f.addGateway("stopped")
 		f.network.AddEndpoint("stopped", wire.RoleGateway).Close()
 		f.addGateway("silent")
@@ -120,10 +120,10 @@ func TestIntactBareMajorityResumesWithoutEveryGateway(t *testing.T) {
 	})
 }
 
-func TestGatewayRefusesPartitionThatLostAWitnessedEntry(t *testing.T) {
+func TestGatewayRefusesPartitionThatLostAnObservedEntry(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		f := newWitnessFixture(t)
-		witness := f.client
+		f := newObserverFixture(t)
+		observer := f.client
 		f.client = f.addGateway("uninformed")
 		f.restarted.config.Directory = f.oldDirectory
 		f.startBareMajority()
@@ -132,17 +132,17 @@ func TestGatewayRefusesPartitionThatLostAWitnessedEntry(t *testing.T) {
 		}
 		f.findLeader()
 		f.expectValue(newUser(1), newKey(1), []byte("old"))
-		// The new history passes the index that the witness has seen.
+		// The new history passes the index that the observer has seen.
 		for number := range 20 {
 			f.commit(newPut(newUser(2), newKey(number), nil))
 		}
-		f.expectUnavailable(witness)
+		f.expectUnavailable(observer)
 
-		// The witness has seen no entry of the child of a split, which lacks the write too.
+		// The observer has seen no entry of the child of a split, which lacks the write too.
 		const child = 1
 		parent := f.beginSplit(0, child, newUser(1))
 		f.finishSplit(parent)
 		f.expectValue(newUser(1), newKey(1), []byte("old"))
-		f.expectUnavailable(witness)
+		f.expectUnavailable(observer)
 	})
 }
