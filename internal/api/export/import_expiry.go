@@ -96,6 +96,8 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 		im.ruleHistory = &userRuleHistory{user, histories.Bucket}
 		supersededAt = max(min(supersededAt, histories.GetSupersededAt(expiry, now.Earliest.Unix())), 1)
 	}
+	// The cluster time follows a step of all clocks only after seconds, so the local clock may be the later one.
+	graceEnd := max(now.Latest.Unix(), im.client.GetClock().Now().Unix()) + int64(RestoreGracePeriod/time.Second)
 	switch {
 	case storageapi.HasPassed(expiry.At, supersededAt) && !expiry.IsMarker:
 		return true, nil
@@ -106,11 +108,11 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 		}
 		expiry.ClearTimesAfter(supersededAt)
 		expiry.BucketGeneration, expiry.DefaultsGeneration = 0, 0
-		expiry.SupersededAt, expiry.NotBefore = supersededAt, now.Latest.Add(RestoreGracePeriod).Unix()
+		expiry.SupersededAt, expiry.NotBefore = supersededAt, graceEnd
 	case len(record.Key) == storageapi.ObjectIDBytes:
 		expiry.At = 0
 	case expiry.At != 0:
-		expiry.At = max(expiry.At, now.Latest.Add(RestoreGracePeriod).Unix())
+		expiry.At = max(expiry.At, graceEnd)
 	}
 	return false, nil
 }
