@@ -35,12 +35,15 @@ Outdated rules and slow clocks then only delay an expiry. [docs/gateway.md](../d
 - They then appeared in `hold export` of a user who was not held. Scans return them only during a hold.
 - Reading an expired object with versioning now needs room for a put, so a full disk would have failed reads and listings. The version stays instead.
 - The repeated read after a newer config looked unnecessary. Without it, a record that was read before a pass and judged after it counts as never expiring, once. One repeat remains.
+- A version that was due when it was written first waited for the next read. It then survived the removal of a default, although its PUT had announced a past time, and `TestBucketDefaults` failed once. Such a write now expires it.
+- Moving a version whose value had been dropped lost that flag, because the code took only a passed time of 0.5.0 for final.
+- A restore just after a step of all clocks counted its 7 days from the old cluster time (seed 207 of the model test, also on 0.5.0). It now takes the later of that and the node's clock.
 
 ## Evidence
 
 | Check | Before | After |
 |---|---|---|
-| `TestRescueAndExpiryOfAnObjectHaveOneOrder` (simulation) | 7 of 36 objects came back with the first seed | Passes with 4 seeds |
+| `TestRescueAndExpiryOfAnObjectHaveOneOrder` (simulation) | 7 of 36 objects came back with the first seed | Passes with 20 seeds |
 | `TestNewDefaultAppliesToReadsAndStandsForAnIsolatedGateway` | Fails on 0.5.0 | Passes |
 | `TestCorrectedDefaultExpiresNothingThroughAnIsolatedGateway` | Loses the object without the partition's check | Passes |
 | `TestUpgradeKeepsHiddenObjectsExpired` | An object comes back without `expiry/legacy` | Passes |

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -28,6 +29,21 @@ func (r *userRequest) loadRecord(key envelope.RecordKey) (record, error) {
 		if !isExpired && !errors.Is(err, wire.ErrConflict) {
 			return loaded, err
 		}
+	}
+}
+
+// expireWrittenVersion expires a version that was due when it was written, before the response announces that. If
+// the rule has been removed, it updates the version's expiration instead. A failure only delays the expiry.
+func (r *userRequest) expireWrittenVersion(version *record) {
+	const timeout = 3 * time.Second
+	outer := r.ctx
+	ctx, cancel := context.WithTimeout(outer, timeout)
+	defer cancel()
+	r.ctx = ctx
+	current, err := r.loadRecord(version.key)
+	r.ctx = outer
+	if isSameVersion := current.VersionID == version.VersionID && current.ModifiedMillis == version.ModifiedMillis; err == nil && isSameVersion && !current.DeleteMarker {
+		version.expiration = current.expiration
 	}
 }
 

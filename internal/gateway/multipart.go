@@ -79,7 +79,7 @@ func (b *backend) CompleteUpload(ctx context.Context, input s3api.CompleteInput)
 				err = confirmLongWrite(s3api.GetLongWrite(ctx), version.VersionID)
 			}
 		}
-		return r.describeWrite(&version), err
+		return r.finishWrite(&version, err)
 	})
 }
 

@@ -41,7 +41,7 @@ func (r *userRequest) putObject(input *s3api.PutInput) (result s3api.WriteResult
 		}
 		return r.planSupervisedVersion(&version, input.Condition, longWrite)
 	})
-	return r.describeWrite(&version), err
+	return r.finishWrite(&version, err)
 }
 
 // readInlineBody returns the verified payload, which is valid until the request ends.
@@ -126,12 +126,20 @@ func (b *backend) modifyObject(
 			version, err = plan(r, object)
 			return err
 		})
-		return r.describeWrite(&version), err
+		return r.finishWrite(&version, err)
 	})
 }
 
 func newSummary(name string, size int64, digest s3api.Digest) envelope.Summary {
 	return envelope.Summary{Name: name, Size: size, ETag: digest.ETag, Checksum: digest.Checksum}
+}
+
+// finishWrite returns the result of a write of version that has ended with err.
+func (r *userRequest) finishWrite(version *record, err error) (s3api.WriteResult, error) {
+	if expiresAt := version.expiration.Date; err == nil && !expiresAt.IsZero() && !expiresAt.After(r.getWriteTime()) {
+		r.expireWrittenVersion(version)
+	}
+	return r.describeWrite(version), err
 }
 
 func (r *userRequest) describeWrite(version *record) s3api.WriteResult {

@@ -118,11 +118,9 @@ func (t *bucketTest) writeUnderRemovedDefault(key string) {
 	if t.putBody("trash/new", nil).Expiration == nil {
 		t.Fatal("the gateway that is cut off did not write under the removed rule")
 	}
-	t.putBody(key, nil)
 	runRace(func() {
-		_, err := t.gateways[1].Get(t.Context(), *t.bucket, key)
-		if err != nil && harness.GetErrorCode(err) != "ServiceUnavailable" {
-			t.Errorf("a read by the removed rule failed with %v, expected success or 503", err)
+		if expiration := t.putBody(key, nil).Expiration; expiration != nil {
+			t.Errorf("a write after the removal of the rule has the expiration %s", *expiration)
 		}
 	}, t.cluster.Network.Heal, time.Second)
 }
