@@ -135,6 +135,8 @@ func addRecoveryAdvice(err error) error {
 			err, mirrorapi.DirectoryName)
 	case errors.Is(err, keyservice.ErrUnsigned):
 		return fmt.Errorf("%w; if you trust the repository, pass --allow-unsigned", err)
+	case errors.Is(err, wire.ErrUnavailable) || errors.Is(err, wire.ErrCorrupt):
+		return fmt.Errorf("%w; --mirror reads a storage node's copy of the archive", err)
 	}
 	return err
 }

@@ -217,10 +217,17 @@ func (a *archiver) waitUntilStored(ctx context.Context, sequence uint64) error {
 		defer a.mutex.Unlock()
 		return a.lastError != nil || a.term.logic.GetArchivedSequence() >= sequence
 	})
-	if ctx.Err() != nil || !a.term.mirrors.isEnabled() {
+	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return a.term.mirrors.waitUntilStored(ctx, sequence)
+	if a.term.mirrors.isEnabled() {
+		return a.term.mirrors.waitUntilStored(ctx, sequence)
+	}
+	// These keys are being served regardless, so the end of an upgrade must not withhold them until the mirrors have a base.
+	if a.isFailing() {
+		a.inheritedUsers.Store(nil)
+	}
+	return nil
 }
 
 // retainCreations keeps userIDs pending until a recovery would find the command at sequence.

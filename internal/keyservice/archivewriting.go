@@ -16,7 +16,7 @@ const (
 	listingPauseRatio  = 100
 	maxListingInterval = 5 * time.Minute
 	baseBytesPerSecond = 200 << 20
-	// rebaseBytesPerSecond applies to a base that only replaces segments, for which nothing waits.
+	// rebaseBytesPerSecond applies to a base for which nothing waits.
 	rebaseBytesPerSecond = 32 << 20
 	// archiveScrubBytesPerSecond reads 22 GB a day. A file counts as at least minScrubFileBytes.
 	archiveScrubBytesPerSecond = 256 << 10
@@ -71,7 +71,8 @@ func writeSegments(ctx context.Context, writer *archive.Writer, getAwaitedSequen
 func (t *term) maintainBase(ctx context.Context, writer *archive.Writer, advanced *signal, publish func() error) (err error) {
 	pace := func(partBytes int) {
 		bytesPerSecond := baseBytesPerSecond
-		if writer.IsContiguous() && writer.CheckHealth() == nil {
+		isSpareCopy := writer.IsMirror() && !t.archiver.isFailing()
+		if isSpareCopy || (writer.IsContiguous() && writer.CheckHealth() == nil) {
 			bytesPerSecond = rebaseBytesPerSecond
 		}
 		waitForEvent(ctx, time.Duration(partBytes)*time.Second/time.Duration(bytesPerSecond), nil)

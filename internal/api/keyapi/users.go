@@ -33,7 +33,8 @@ const (
 	UserSuspended
 	// UserHoldPending does so until the user's partition has a new hold. It needs wire.ClusterVersion4.
 	UserHoldPending
-	// UserUnverified replaces UserUnknown in that reply while the key service may be rolled back. It needs wire.ClusterVersion4.
+	// UserUnverified replaces UserUnknown in that reply while the key service may be rolled back, and withholds
+	// a key that a recovery could lose. It needs wire.ClusterVersion4.
 	UserUnverified
 )
 

@@ -92,7 +92,7 @@ func decodeKey(decoder *wire.Decoder, cipher *keymem.Cipher, state keyapi.UserSt
 	case state == keyapi.UserUnknown:
 		return keymem.Key{}, wire.ErrNotFound
 	case state == keyapi.UserUnverified:
-		return keymem.Key{}, fmt.Errorf("the user is %w until the key service has read its archive", wire.ErrUnavailable)
+		return keymem.Key{}, fmt.Errorf("the user is %w until the key service reaches its archive", wire.ErrUnavailable)
 	case state == keyapi.UserErased:
 		return keymem.Key{}, wire.ErrErased
 	}

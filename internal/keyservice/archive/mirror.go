@@ -17,6 +17,9 @@ const mirrorBufferBytes = 32 << 20
 // continues a mirror that is a little behind the repository without writing a base.
 func NewMirrorBuffer() *Buffer { return &Buffer{limitBytes: mirrorBufferBytes} }
 
+// IsMirror returns Source.IsMirror.
+func (w *Writer) IsMirror() bool { return w.source.IsMirror }
+
 // hasOutdatedSigner reports whether a recovery may refuse a mirror's base. Seal stores pin
 // new signers as soon as the repository has a base of theirs, which a mirror may get later.
 func (w *Writer) hasOutdatedSigner() bool {
