@@ -31,6 +31,7 @@ A seal round relies on the mirrors only after 12 hours, because it makes the rep
 
 - Refusing an archive whose signers the seal store has not recorded also refused a cluster in its first second, since members recorded them only after the first base. They now record the initial members at once.
 - A recovery from a mirror made the leader call the returning repository rolled back, because it lacks the recovery's origin. With mirrors it now expects only the last recorded end, which is up to 2 s older.
+- Following the mirrors that each copy names is not enough. Two new mirrors can acknowledge a change of the set before any old one has it, and a repository can fail before it names any. Virtual time showed both as a refusal. A recovery now asks every storage node of the controller's archived state.
 - The first bound on a stalled mirror counted 20 hours from the stall for a request that may be backdated. A mirror that failed in hour 11 would have missed the 24.
 
 ## Cost

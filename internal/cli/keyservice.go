@@ -14,6 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/mirrorapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/cli/console"
+	"github.com/harbornote/shredstore/internal/controller"
 	"github.com/harbornote/shredstore/internal/keyservice"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/node"
@@ -110,6 +111,7 @@ func (o *recoverOptions) run(command *cobra.Command) error {
 	o.config.Endpoint = transport.NewEndpoint(transport.Config{Credentials: credentials, Dial: dial})
 	defer o.config.Endpoint.Close()
 	o.config.Settings, o.config.IsDrill = token.Settings, o.isCheck
+	o.config.ListStorageAddresses = controller.ListStorageAddresses
 	o.config.ReportProgress = func(doneBytes, totalBytes int64) {
 		progress.Update("Read %d of %d MiB of the key archive", doneBytes>>20, totalBytes>>20)
 	}

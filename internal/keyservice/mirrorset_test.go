@@ -229,8 +229,15 @@ func TestFailedMirrorsAreReplacedDuringAnOutageAndEmptiedAfterIt(t *testing.T) {
 	secondID := c.createUser("halina")
 	c.loseKeyDirectories()
 	mount()
-	// The repository names the first three nodes, and the third one names the last three.
-	testutil.RequireValue(c.recoverAll(RecoveryConfig{}))
+	// The repository names only the first three nodes.
+	stopMirrors(c.mirrors[2])
+	testutil.RequireValue(c.recoverAll(RecoveryConfig{ListStorageAddresses: func([]byte) (addresses []string) {
+		for _, node := range c.mirrors[3:] {
+			peer, _ := node.endpoint.GetPeer(node.endpoint.ID())
+			addresses = append(addresses, peer.Address)
+		}
+		return addresses
+	}}))
 	c.startNodes(c.nodes...)
 	c.requireLive("marek", firstID)
 	c.requireLive("halina", secondID)

@@ -72,6 +72,9 @@ type RecoveryConfig struct {
 	// Mirrors are addresses of storage nodes, and paths of their mirrors, besides those that the archive names.
 	// With one, the repository may be unusable.
 	Mirrors []string
+	// ListStorageAddresses, if set, reads the controller's archived document. Those nodes are
+	// asked for a mirror if the named ones do not suffice, since they may have replaced them.
+	ListStorageAddresses func(document []byte) []string
 	// AllowsMissingMirrors accepts the newest archive that was read instead of ErrMirrorsMissing.
 	AllowsMissingMirrors bool
 	// IsDrill means that the key service may be running, and that the repository must open by itself unless Mirrors is set.
@@ -185,32 +188,34 @@ func prepareDirectory(ctx context.Context, search *archiveSearch) (Recovery, err
 }
 
 // restoreDatabase returns a state of which only the view remains usable.
-func restoreDatabase(ctx context.Context, config RecoveryConfig, source *archive.Archive, directory string) (archive.Restored, error) {
+func restoreDatabase(ctx context.Context, config RecoveryConfig, source *archive.Archive, directory string) (restored restoredCopy, _ error) {
 	// A read of damaged data also returns the error that the callback receives.
 	opened, err := database.Open(database.Config{
 		ParentDirectory: directory, Logger: slog.Default(), OnCorruption: func(error) {},
 		CachedUserCount: 1, // A drill shares its machine with a running key node.
 	})
 	if err != nil {
-		return archive.Restored{}, err
+		return restored, err
 	}
 	defer opened.Close()
-	restored, err := source.Restore(ctx, state.Config{Cluster: source.Cluster, Store: opened}, config.RestoreOptions)
+	restored.Restored, err = source.Restore(ctx, state.Config{Cluster: source.Cluster, Store: opened}, config.RestoreOptions)
 	if err == nil {
-		err = checkControllerState(ctx, config.Settings, restored.State)
+		restored.controller, err = restored.State.GetControllerState()
+	}
+	if err == nil && restored.controller.Document == nil {
+		err = checkControllerState(ctx, config.Settings)
 	}
 	if err != nil {
-		return archive.Restored{}, err
+		return restored, err
 	}
 	return restored, opened.Flush(ctx)
 }
 
-// checkControllerState fails if the recovered controller would wait for the initial
+// checkControllerState fails if a recovered controller without an archived state would wait for the initial
 // backup repository, which holds its state below wire.ClusterVersion3.
-func checkControllerState(ctx context.Context, settings wire.ClusterSettings, restored *state.State) error {
-	saved, err := restored.GetControllerState()
-	if err != nil || saved.Document != nil || settings.BackupRepository == "" {
-		return err
+func checkControllerState(ctx context.Context, settings wire.ClusterSettings) error {
+	if settings.BackupRepository == "" {
+		return nil
 	}
 	files, err := repository.OpenCluster(settings.BackupRepository, settings.ClusterID)
 	if err == nil {

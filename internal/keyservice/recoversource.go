@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
@@ -27,6 +28,7 @@ var ErrMirrorsMissing = fmt.Errorf("users were created while the repository was 
 // restoredCopy is the state of one copy of the archive. It is zero if there is none.
 type restoredCopy struct {
 	archive.Restored
+	controller keyapi.ControllerState
 	// directory holds its database, under the data directory.
 	directory string
 	// mirror is empty for the repository.
@@ -76,7 +78,14 @@ func (s *archiveSearch) findNewest(ctx context.Context) error {
 		}
 	}
 	// The state in a mirror may name further ones.
-	for listed := s.listNewMirrors(ctx); len(listed) > 0; listed = s.listNewMirrors(ctx) {
+	for {
+		listed := s.listNewMirrors(ctx, s.listNamedLocations())
+		if len(listed) == 0 {
+			listed = s.listNewMirrors(ctx, s.listFallbackAddresses())
+		}
+		if len(listed) == 0 {
+			break
+		}
 		s.restoreNewestMirror(ctx, listed)
 	}
 	if s.newest.State == nil {
@@ -89,10 +98,11 @@ func (s *archiveSearch) findNewest(ctx context.Context) error {
 }
 
 // restoreCopy replaces s.newest with the state in source, unless that fails.
-func (s *archiveSearch) restoreCopy(ctx context.Context, source *archive.Archive, mirror string, options archive.RestoreOptions) (err error) {
-	config, restored := s.RecoveryConfig, restoredCopy{directory: generateDirectoryName(), mirror: mirror}
+func (s *archiveSearch) restoreCopy(ctx context.Context, source *archive.Archive, mirror string, options archive.RestoreOptions) error {
+	config, directory := s.RecoveryConfig, generateDirectoryName()
 	config.RestoreOptions = options
-	restored.Restored, err = restoreDatabase(ctx, config, source, filepath.Join(s.DataDirectory, restored.directory))
+	restored, err := restoreDatabase(ctx, config, source, filepath.Join(s.DataDirectory, directory))
+	restored.directory, restored.mirror = directory, mirror
 	if err == nil && restored.IsUnconfirmed && !s.AllowsRollback {
 		err = archive.ErrRolledBack
 	}
@@ -102,14 +112,31 @@ func (s *archiveSearch) restoreCopy(ctx context.Context, source *archive.Archive
 	return errors.Join(err, restored.removeDirectory(config))
 }
 
-// listNewMirrors lists the mirrors that s.Mirrors and s.newest name and that are not in s.listed yet.
-func (s *archiveSearch) listNewMirrors(ctx context.Context) []*listedMirror {
-	locations, knownCount := slices.Clone(s.Mirrors), len(s.listed)
+// listNamedLocations returns the mirrors that s.Mirrors and s.newest name.
+func (s *archiveSearch) listNamedLocations() []string {
+	locations := slices.Clone(s.Mirrors)
 	if s.newest.State != nil && s.Endpoint != nil {
 		for _, mirror := range s.newest.State.View().Archive.Mirrors.Nodes {
 			locations = append(locations, mirror.Address)
 		}
 	}
+	return locations
+}
+
+// listFallbackAddresses returns every storage node, unless s.newest suffices.
+func (s *archiveSearch) listFallbackAddresses() []string {
+	if s.newest.State == nil || s.ListStorageAddresses == nil {
+		return nil
+	}
+	if _, err := s.checkRestored(s.newest.Restored); err == nil && s.checkMirrorMajority() == nil {
+		return nil
+	}
+	return s.ListStorageAddresses(s.newest.controller.Document)
+}
+
+// listNewMirrors lists the mirrors at those of locations that are not in s.listed yet.
+func (s *archiveSearch) listNewMirrors(ctx context.Context, locations []string) []*listedMirror {
+	knownCount := len(s.listed)
 	var listings sync.WaitGroup
 	for _, location := range locations {
 		if !slices.ContainsFunc(s.listed, func(known *listedMirror) bool { return known.location == location }) {
@@ -200,10 +227,14 @@ func (s *archiveSearch) checkMirrorMajority() error {
 	return nil
 }
 
-// appendProblems adds to err why mirrors were not used.
+// appendProblems adds to err why the named mirrors were not used.
 func (s *archiveSearch) appendProblems(err error) error {
 	var problems strings.Builder
+	named := s.listNamedLocations()
 	for _, mirror := range s.listed {
+		if !slices.Contains(named, mirror.location) && mirror.node == 0 {
+			continue
+		}
 		if mirror.problem != nil {
 			fmt.Fprintf(&problems, "; mirror %s: %v", mirror.location, mirror.problem)
 		} else if mirror.hasGap {
