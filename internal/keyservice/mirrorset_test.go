@@ -217,36 +217,37 @@ func TestKeyThatNoLocationHasIsNotServed(t *testing.T) {
 }
 
 func TestFailedMirrorsAreReplacedDuringAnOutageAndEmptiedAfterIt(t *testing.T) {
-	t.Parallel()
-	c := startMirroredCluster(t, 5)
-	mount := c.unmountRepository()
-	firstID := c.createUser("marek")
-	stopMirrors(c.mirrors[:2]...)
-	testutil.WaitUntil(t, testTimeout, "a creation is acknowledged", func() bool {
-		_, err := c.client.CreateUsers(c.ctx, []string{"halina"})
-		return err == nil
-	})
-	secondID := c.createUser("halina")
-	c.loseKeyDirectories()
-	mount()
-	// The repository names only the first three nodes.
-	stopMirrors(c.mirrors[2])
-	testutil.RequireValue(c.recoverAll(RecoveryConfig{ListStorageAddresses: func([]byte) (addresses []string) {
-		for _, node := range c.mirrors[3:] {
-			peer, _ := node.endpoint.GetPeer(node.endpoint.ID())
-			addresses = append(addresses, peer.Address)
-		}
-		return addresses
-	}}))
-	c.startNodes(c.nodes...)
-	c.requireLive("marek", firstID)
-	c.requireLive("halina", secondID)
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 5)
+		mount := c.unmountRepository()
+		firstID := c.createUser("marek")
+		stopMirrors(c.mirrors[:2]...)
+		testutil.WaitUntil(t, testTimeout, "a creation is acknowledged", func() bool {
+			_, err := c.client.CreateUsers(c.ctx, []string{"halina"})
+			return err == nil
+		})
+		secondID := c.createUser("halina")
+		c.loseKeyDirectories()
+		mount()
+		// The repository names only the first three nodes.
+		stopMirrors(c.mirrors[2])
+		testutil.RequireValue(c.recoverAll(RecoveryConfig{ListStorageAddresses: func([]byte) (addresses []string) {
+			for _, node := range c.mirrors[3:] {
+				peer, _ := node.endpoint.GetPeer(node.endpoint.ID())
+				addresses = append(addresses, peer.Address)
+			}
+			return addresses
+		}}))
+		c.startNodes(c.nodes...)
+		c.requireLive("marek", firstID)
+		c.requireLive("halina", secondID)
 
-	c.startMirrors(c.mirrors[:2]...)
-	testutil.WaitUntil(t, testTimeout, "the former mirrors are empty", func() bool {
-		return !slices.ContainsFunc(c.mirrors[:2], func(node *mirrorNode) bool {
-			_, err := os.Stat(filepath.Join(node.getPath(), mirrorapi.DescriptorName))
-			return !errors.Is(err, os.ErrNotExist)
+		c.startMirrors(c.mirrors[:2]...)
+		testutil.WaitUntil(t, testTimeout, "the former mirrors are empty", func() bool {
+			return !slices.ContainsFunc(c.mirrors[:2], func(node *mirrorNode) bool {
+				_, err := os.Stat(filepath.Join(node.getPath(), mirrorapi.DescriptorName))
+				return !errors.Is(err, os.ErrNotExist)
+			})
 		})
 	})
 }
