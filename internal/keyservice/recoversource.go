@@ -123,12 +123,14 @@ func (s *archiveSearch) listNamedLocations() []string {
 	return locations
 }
 
-// listFallbackAddresses returns every storage node, unless s.newest suffices.
+// listFallbackAddresses returns every storage node, unless s.newest suffices. A copy from before the first choice of mirrors does not.
 func (s *archiveSearch) listFallbackAddresses() []string {
 	if s.newest.State == nil || s.ListStorageAddresses == nil {
 		return nil
 	}
-	if _, err := s.checkRestored(s.newest.Restored); err == nil && s.checkMirrorMajority() == nil {
+	view := s.newest.State.View()
+	predatesMirrors := view.Version >= wire.ClusterVersion5 && len(view.Archive.Mirrors.Nodes) == 0
+	if _, err := s.checkRestored(s.newest.Restored); err == nil && s.checkMirrorMajority() == nil && !predatesMirrors {
 		return nil
 	}
 	return s.ListStorageAddresses(s.newest.controller.Document)

@@ -23,6 +23,7 @@ func TestDrillCountsUsersThatARecoveryLost(t *testing.T) {
 
 	stopNodes(cluster, wire.RoleKey)
 	harness.CopyDirectory(t, oldRepository, cluster.BackupRepository)
+	deleteMirrors(t, cluster)
 	for _, node := range keyNodes {
 		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
 		cluster.RunCLI(listRecoverArguments(node)...)

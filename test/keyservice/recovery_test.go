@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/mirrorapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -97,6 +99,14 @@ func TestRecoveryKeepsPolicyAndRemovedNodes(t *testing.T) {
 	})
 }
 
+// deleteMirrors leaves a recovery only the repository. The key nodes must be stopped.
+func deleteMirrors(t *testing.T, cluster *harness.Cluster) {
+	for _, node := range cluster.ListNodes(wire.RoleStorage) {
+		// A write that is still in progress may create files meanwhile.
+		harness.WaitUntil(t, "the mirror is deleted", func() error { return os.RemoveAll(filepath.Join(node.DataDirectory, mirrorapi.DirectoryName)) })
+	}
+}
+
 func TestArchiveFromBeforeAReceiptDoesNotOpen(t *testing.T) {
 	t.Parallel()
 	cluster := startWithUsers(t, "halina")
@@ -109,6 +119,7 @@ func TestArchiveFromBeforeAReceiptDoesNotOpen(t *testing.T) {
 	cluster.EraseUsers("halina")
 	stopNodes(cluster, wire.RoleGateway, wire.RoleKey)
 	harness.CopyDirectory(t, oldRepository, cluster.BackupRepository)
+	deleteMirrors(t, cluster)
 	sealStores := readSealStores(t, cluster)
 	for _, node := range keyNodes[2:] {
 		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
