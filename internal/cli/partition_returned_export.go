@@ -93,6 +93,8 @@ func listLeftRecords(command *cobra.Command, cluster *client.Client, requestedID
 	job, err := runBackupJob(command, cluster, client.BackupRequest{Operation: client.BackupRestore, FromReturned: true, DryRun: true})
 	if err != nil && !job.Result.HasComparedAll {
 		return nil, result, err
+	} else if err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "The comparison says: %s\n", err)
 	}
 	for _, id := range ids {
 		for ref, err := range cluster.ListReturnedRecords(command.Context(), id, job.ID) {

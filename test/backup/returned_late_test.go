@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -106,5 +107,44 @@ func TestLateReturnedReplicaUndoesNoDeletionWithoutATombstone(t *testing.T) {
 	d.wipeStorageNodes(len(nodes))
 	d.restoreLostPartitions(backup)
 	d.remountInTurn(remount, nodes[2])
+	d.recoverAndDiscardReturned()
+}
+
+func TestWriteThatASurvivorMissedDuringARestoreIsRecovered(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 32)
+	d.putPhotos(d.userIDs[:8])
+	d.putObject(d.userIDs[0], "video", 32<<20)
+	backup, writerID, nodes := d.createBackup(), d.userIDs[31], d.ListNodes(wire.RoleStorage)
+	for _, node := range nodes {
+		node.Kill()
+		for _, directory := range append([]string{node.DataDirectory}, node.BlobDirectories...) {
+			harness.RequireNoError(t, os.RemoveAll(directory))
+		}
+	}
+	d.StartNodes(nodes...)
+	job := d.startSlowRestore(backup)
+	d.waitUntilServed(writerID, backup.contents)
+	d.RunCLI("backup", "cancel", job.ID)
+	d.putObject(writerID, "diary", noteBytes)
+	d.putObject(writerID, "deleted", noteBytes)
+	nodes[0].Stop()
+	harness.WaitUntil(t, "a write succeeds", func() error { return d.s3.Put(t.Context(), writerID, "diary", nil) })
+	d.putObject(writerID, "diary", noteBytes)
+	d.deleteObject(objectPath{writerID, "deleted"})
+	d.deleteObject(objectPath{writerID, "note-0"})
+
+	remount := d.unmountDataDirectories(nodes[1:]...)
+	d.StartNodes(nodes[0])
+	harness.WaitUntil(t, "the partition is recovered", func() error {
+		if result := d.TryCLI("partition", "recover", "--yes"); !d.hasLogMessage(wire.RoleStorage, "recovering a partition") {
+			return fmt.Errorf("partition recover = %+v", result)
+		}
+		return nil
+	})
+	d.restoreLostPartitions(backup)
+	d.putObject(writerID, "later", noteBytes)
+	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+	d.remountInTurn(remount, nodes[1])
 	d.recoverAndDiscardReturned()
 }

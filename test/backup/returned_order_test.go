@@ -207,29 +207,59 @@ func (d *dataset) recoverFromSurvivor(survivor *harness.Node) {
 	harness.WaitUntil(d.t, "the cluster is healthy", d.CheckRepaired)
 }
 
+// deposeLeader kills the leader of the only partition after it has logged requests that never commit, and lets the others elect a new one.
+func (d *dataset) deposeLeader(requestCount int, sendRequest func(ctx context.Context, index int)) (deposed *harness.Node, others []*harness.Node) {
+	d.createBackup() // Every node receives the earlier writes meanwhile.
+	partitions, err := d.Client.ListPartitions(d.t.Context())
+	harness.RequireNoError(d.t, err)
+	deposed = d.GetNode(partitions.Partitions[0].PreferredLeader)
+	others = slices.DeleteFunc(d.ListNodes(wire.RoleStorage), func(node *harness.Node) bool { return node == deposed })
+
+	harness.KillNodes(others)
+	ctx, cancel := context.WithTimeout(d.t.Context(), time.Second)
+	defer cancel()
+	var senders sync.WaitGroup
+	for index := range requestCount {
+		senders.Go(func() { sendRequest(ctx, index) })
+		time.Sleep(10 * time.Millisecond)
+	}
+	senders.Wait()
+	deposed.Kill()
+	d.GetNode("gateway-1").Kill() // It would repeat its batches.
+	d.StartNodes(append(slices.Clone(others), d.GetNode("gateway-1"))...)
+	return deposed, others
+}
+
+func TestUncommittedDeletionsOfADeposedLeaderYieldToAMajority(t *testing.T) {
+	t.Parallel()
+	const objectCount = 24
+	d := startReturningDataset(t, 1)
+	userID, backup := d.userIDs[0], d.createBackup()
+	for index := range objectCount {
+		d.putObject(userID, fmt.Sprint("acknowledged-", index), noteBytes)
+	}
+	deposed, others := d.deposeLeader(objectCount, func(ctx context.Context, index int) {
+		_, _ = d.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &userID, Key: new(fmt.Sprint("acknowledged-", index))})
+	})
+	d.waitUntilServed(userID, d.expected)
+	remount := d.unmountDataDirectories(append(others, deposed)...)
+	d.restoreLostPartitions(backup)
+	d.remountInTurn(remount, deposed)
+	d.RunCLI("partition", "returned", "recover", "--yes")
+	for index, node := range others {
+		remount(node)
+		d.waitForReturnedNodes(index + 2)
+		harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
+	}
+	d.recoverAndDiscardReturned()
+}
+
 func TestUncommittedEntriesOfASurvivorHideNoReturnedWrite(t *testing.T) {
 	t.Parallel()
 	d := startReturningDataset(t, 1)
 	userID := d.userIDs[0]
 	d.tagBucket(userID)
-	d.createBackup() // Every node receives the note meanwhile.
-	partitions, err := d.Client.ListPartitions(t.Context())
-	harness.RequireNoError(t, err)
-	survivor := d.GetNode(partitions.Partitions[0].PreferredLeader)
-	others := slices.DeleteFunc(d.ListNodes(wire.RoleStorage), func(node *harness.Node) bool { return node == survivor })
-
-	harness.KillNodes(others)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	var writers sync.WaitGroup
-	for index := range 32 {
-		writers.Go(func() { _ = d.s3.Put(ctx, userID, fmt.Sprint("unacknowledged-", index), nil) })
-		time.Sleep(10 * time.Millisecond)
-	}
-	writers.Wait()
-	survivor.Kill()
-	d.GetNode("gateway-1").Kill() // It would repeat its batches.
-	d.StartNodes(append(slices.Clone(others), d.GetNode("gateway-1"))...)
+	survivor, others := d.deposeLeader(32, func(ctx context.Context, index int) { _ = d.s3.Put(ctx, userID, fmt.Sprint("unacknowledged-", index), nil) })
 	d.waitUntilServed(userID, d.expected)
 	for index := range 8 {
 		d.putObject(userID, fmt.Sprint("acknowledged-", index), noteBytes)

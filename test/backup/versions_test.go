@@ -138,7 +138,6 @@ func (o *versionedObject) tagCurrentVersion() {
 	})
 }
 
-// A split raises the tombstone horizon, so the merge must allow for purged deletions.
 func TestVersionsWrittenAfterARestoreAreNotReportedAfterASplit(t *testing.T) {
 	t.Parallel()
 	d := startReturningDataset(t, 16)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"sync"
 	"time"
@@ -99,7 +100,22 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	if err := m.mergeObjects(ctx, items); err != nil {
 		return m.summary, err
 	}
-	return m.summary, m.commitCoverage(ctx)
+	if err := m.commitCoverage(ctx); err != nil {
+		return m.summary, err
+	}
+	return m.summary, m.checkRange()
+}
+
+// checkRange fails if a split has taken some of Users away, whose entries the merge may then have missed.
+func (m *Merge) checkRange() error {
+	moved := storageapi.NewRangeSpans(m.Users)
+	for _, part := range m.Target.GetCoverage() {
+		moved = moved.Subtract(part.Spans)
+	}
+	if len(moved) > 0 {
+		return fmt.Errorf("the partition no longer holds all of range %s: %w", m.Users, wire.ErrWrongRange)
+	}
+	return nil
 }
 
 // mergeObjects reads both copies in order, because an object that only the partition has may have been deleted without a tombstone.

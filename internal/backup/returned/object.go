@@ -19,9 +19,9 @@ const maxTombstonesPerCommit = 1024
 // mayDiffer is false if the stamps alone show that a merge would leave the object as it is. That spares most objects a read.
 func (m *Merge) mayDiffer(returned *object, storedEntries []storageapi.Record) bool {
 	user := returned.address.User
-	if order := m.getOrder(user); len(returned.records) == 0 && !m.Replica.mayLackTombstones(&m.Fill, user) {
+	if len(returned.records) == 0 && !m.Replica.hasStamps() && !m.Replica.mayLackTombstones(&m.Fill, user) {
 		return false
-	} else if order != orderByStamps {
+	} else if m.getOrder(user) != orderByStamps {
 		return true
 	}
 	storedCoverage, returnedCoverage := m.storedCoverage.SelectAddress(returned.address), m.returnedCoverage.SelectAddress(returned.address)
@@ -37,8 +37,11 @@ func (m *Merge) mayDiffer(returned *object, storedEntries []storageapi.Record) b
 	return slices.ContainsFunc(storedEntries, func(entry storageapi.Record) bool {
 		stamps := &entry.Attributes.Stamps
 		presence := stamps.GetPresence()
+		if entry.Deleted { // It may be that of a deposed leader, which was merged earlier.
+			return m.IsNewestOfMajority && presence.Incarnation == m.Replica.IncarnationOrder && !returnedCoverage.Covers(presence)
+		}
 		mayBeDeleted := returnedCoverage.Covers(presence) || presence.Term == 0 || presence.Incarnation < returnedCoverage.GetPurgedIncarnation()
-		return !entry.Deleted && mayBeDeleted && returnedWrites[string(entry.Key)] != stamps.Write
+		return mayBeDeleted && returnedWrites[string(entry.Key)] != stamps.Write
 	})
 }
 
@@ -127,6 +130,14 @@ func (m *Merge) planObject(ctx context.Context, returned *object) (state export.
 		input.CommittedTerm = storageapi.Stamp{Incarnation: m.Replica.IncarnationOrder, Term: m.Replica.LastTerm}
 	}
 	result, err = m.mergeInOrder(m.getOrder(address.User), &input)
+	// A replica that has purged nothing has a record or a tombstone of each object that its log has written.
+	// If it lacks both, its stamps are those of a log that has diverged, and prove no deletion.
+	isFromReplicaLog := func(record storageapi.Record) bool {
+		return record.Attributes.Stamps.Write.Incarnation == m.Replica.IncarnationOrder
+	}
+	if len(result.Changes) > 0 && len(returned.records) == 0 && !m.Replica.mayLackTombstones(&m.Fill, address.User) && slices.ContainsFunc(result.Changes, isFromReplicaLog) {
+		return state, stampmerge.Result{}, export.ErrUnordered
+	}
 	return state, result, err
 }
 
