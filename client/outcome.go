@@ -18,7 +18,7 @@ var ErrOutcomeUnknown = errors.New("may be in force, or take effect later")
 // that. A route with an empty description changes nothing.
 var changeDescriptions = map[string]string{
 	"POST user-states": "", "POST receipts": "", "POST schedules": "", "POST receipt-log": "",
-	"POST nodes/safe-to-stop": "", "POST backup-drills": "", "POST damage-checks": "",
+	"POST nodes/safe-to-stop": "", "POST backup-drills": "", "POST damage-checks": "", "POST partitions/returned/owners": "",
 
 	"POST users":                       "the creation of the users",
 	"POST erasures":                    "the erasure request",

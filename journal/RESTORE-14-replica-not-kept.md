@@ -22,3 +22,7 @@ a cluster that is recovered from an old key archive may need one, and it would n
 any, and ENOSPC closed the store. It now removes those that it has saved, keeps the others stopped, and retries after 5 s, doubling up to 10 minutes
 (`TestStoreStaysOpenWhenAnExportHasNoSpace`). The tester's script passed with a disk that was 67% full. A replica whose export never fits keeps its partition's new replica off that node
 until an operator frees space, and each attempt fills the disk briefly.
+
+**Export.** No merge of the single disk is possible: a restore below version 3 recorded no source, so an object that was deleted before the backup and one that was written after it look the same.
+`partition returned export` now saves such objects for the operator. With the tester's single disk it saved the acknowledged object; `TestExportSavesOnlyTheReturnedObjectsThatHaveNoOrder` is the test.
+The tester's script still fails, because it expects the object in the cluster.

@@ -34,5 +34,5 @@ It costs a read of the manifest, and of each user with such a version. A reposit
 
 Storing the revision of the replaced record in the label was rejected: restores copy labels into other incarnations, where that revision would prove a false order.
 
-**Open.** The object is still reported after `partition recover`, if the backup is unreadable or has no label for the version, and for that kind of null version after a change of the settings.
-Case: `returned-deletion-of-tagged-version-conflicts.sh`, which passes with `CONTROL=1`.
+**Remainder.** The object was still reported after `partition recover`, or if the backup was unreadable. With [stamps](stamps.md) a version keeps its write when it moves, so the merge no longer reads the backup.
+`TestReturnedDeletionOfANullOrTaggedVersionIsRepeatedBelowALaterWrite` now removes the backup's files first, and the tester's script passes.

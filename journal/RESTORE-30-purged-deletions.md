@@ -21,3 +21,5 @@ can remove that half. They are now always checked, and `TestVersionWhoseDeletion
 
 So with such a file, a write to a versioned bucket after the restore can make `recover` exit with 1 although all is merged. That release's fixture has one, and its test now expects the report.
 The version that became noncurrent cannot be matched with the returned one, whose ID is encrypted: the records would look the same if it were an older version that the replica has deleted.
+
+[Stamps](stamps.md) have since replaced this mechanism and its package tests.

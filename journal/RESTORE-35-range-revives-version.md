@@ -18,10 +18,9 @@ Test: `TestOnlyTransientReadErrorsOfTheFillBackupFailATask`.
 
 **Rejected.** Storing the tombstones in the fill: partitions purge them, and the merge of returned replicas would have to tell them from its own. Adding no versions would lose those that only the earlier backup has.
 
-**Open.** The version is still added where nothing proves its deletion:
+**Second fix.** A [stamped](stamps.md) tombstone tells a deletion from a move, so it needs no current record, and counts below a damaged layer too. The catalog repeats each one, so it survives the loss
+of either file. It also applies to an object that the partition lacks altogether. `TestEarlierBackupAddsNoVersionThatADamagedLayerDeleted` covers those cases, and the tester's script passes.
+The cost is about 60 bytes of catalog for each deletion. If a restore had added the version again, and that was in the damaged file, it stays deleted.
 
-- The tombstone was in the damaged file, or a full backup has dropped it. No intact file then distinguishes the version from a lost one.
-- It is in a layer below the damage, or the damage hides the object's current version. The object is then restored as the earlier backup has it.
-- The backup was pruned, or the partition has since been recovered, restored again, or filled from two backups.
-
-Case: `range-restore-revives-deleted-version.sh`, which is expected to fail.
+**No fix is possible** once both files are gone, a rewritten layer has dropped the tombstone, or the backup was pruned. A history in which the version was deleted and one in which it was only lost then leave
+the same intact bytes. The restore adds the version, and lists it if the object exists. The same holds for deletions before cluster version 5 in a damaged file, and after the partition was replaced again.

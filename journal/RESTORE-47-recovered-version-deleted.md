@@ -5,5 +5,5 @@
 - **Fix:** a later incarnation replaces a recovered copy only if its own backup included that change, or if both copies have only the null version and its client wrote or deleted that. Any other object is counted as left, with exit code 1.
 - **Test:** `TestLaterIncarnationUndoesNoRecoveredChange`.
 - **Cost:** more objects are left, only after two replacements of a partition.
-- **Open:** the later incarnation's versions stay in its returned replica. Case: `later-incarnation-version-is-not-recovered.sh`, which passes in the other order, with `CONTROL=1`.
+- **Remainder:** the later incarnation's versions stayed in its returned replica, until [stamps](stamps.md) replaced this fix. `TestRecoveredWriteOfAnEarlierIncarnationHidesNoLaterOne` has a versioned object too, and the tester's script passes.
 - **Rejected:** counting recovered records as changes. `mergeVersions` takes the partition's side for the later one, which here is the earlier, so it would choose the wrong null version and tags.

@@ -6,5 +6,6 @@
   The comparison of `discard` stores them too, because it succeeds without a `recover` if nothing else differs.
 - **Tests:** `TestLateReturnedReplicaUndoesNoDeletionOfADiscardedOne` in test/backup, `TestReturnedTombstoneReplacesOnlyAnOlderOne`.
 - **Cost:** one commit for each object with such a tombstone. The tombstones count among the 65,536 changes that a backup lists.
-- **Open:** a tombstone that the replica had purged cannot be stored, since nothing names its key. `late-replica-undoes-purged-deletion.sh` in test/knownissues shows it with 102,000 deletions. It is listed as a race, because it cannot observe the purge itself. A fix would have to store the discarded replica's tombstone horizon for all users of the range, which needs new partition state; none was tried.
+- **Remainder:** a tombstone that the replica had purged could not be stored, since nothing names its key. The partition now adds the replica's [coverage](stamps.md) to its own, and the late replica changes nothing and exits with 0.
+  The script with 102,000 deletions passes. `TestLateReturnedReplicaUndoesNoDeletionWithoutATombstone` loses the tombstone through a second restore instead.
 - **Rejected:** storing the tombstones as a client's deletions. That of a lagging replica would then hide the object that a newer replica has written again.

@@ -6,3 +6,5 @@
 - **Tests:** `TestRecoveredWriteOfAnEarlierIncarnationHidesNoLaterOne` in test/backup, `TestMergedCopySupersedesOnlyEarlierIncarnations`, `TestMergedCopyInABackupSupersedesNoReturnedOne`.
 - **Cost:** one tombstone for each object that is merged from another log, and one more local index read for each compared object that the partition has.
 - **Open:** versioned objects are left, as in [RESTORE-47](RESTORE-47-recovered-version-deleted.md).
+
+[Stamps](stamps.md) have since replaced this mechanism and its package tests.

@@ -7,3 +7,5 @@
 - **Tests:** `TestSurvivorsChangeDuringARestoreHidesNoReturnedOne`, `TestReturnedSettingsReplaceThoseOfASurvivorDuringARestore`, `TestInheritedChangeSupersedesNoCopyOfAnEarlierIncarnation`. These are package tests. The tester's script passes on real processes, also when extended by a deletion, a rewritten deleted object, bucket tags and a write after the recovery.
 - **Cost:** a single returned replica that differs from the survivor for such a user now gives exit code 1, also if it only lagged. `recover` ends the open migration of such a user, as before, because it cannot rule out a client's write.
 - **Wrong guess:** identifying the fill by `StartRevision`, which is zero in every re-created partition. `Fill.Revision` identifies it.
+
+[Stamps](stamps.md) have since replaced this mechanism and its package tests. The test is now `TestWriteThatASurvivorMissedDuringARestoreIsRecovered`.

@@ -6,3 +6,5 @@
 - **Test:** `TestStoredTombstoneOfADeposedLeaderYieldsToAMajority`. The tester's script recovers all 24 objects.
 - **Cost:** none measured. A tombstone from a later incarnation than the partition's source still has no order, so after two replacements `recover` keeps both copies and exits with 1, as the manual says.
 - **Rejected:** storing only the tombstones of a majority. A single discarded replica would then protect no deletion.
+
+[Stamps](stamps.md) have since replaced this mechanism and its package tests. The test is now `TestUncommittedDeletionsOfADeposedLeaderYieldToAMajority`.

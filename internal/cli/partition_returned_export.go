@@ -140,6 +140,7 @@ func exportReturnedRecords(command *cobra.Command, cluster *client.Client, ids [
 		isNew, err := saveReturnedRecord(command.Context(), cluster, &line, ref.Position, directory, isExported)
 		switch {
 		case command.Context().Err() != nil, errors.Is(err, syscall.ENOSPC), isAccessDenied(err):
+			_ = os.Remove(directory) // Only an empty one is removed, so that the command can be repeated.
 			return result, errors.Join(err, command.Context().Err())
 		case err != nil:
 			result.Failures = append(result.Failures, fmt.Sprintf("the record of user %q at %s in %s: %v", line.User, ref.Position, ref.replicaID, err))

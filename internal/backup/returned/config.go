@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/returned/stampmerge"
 )
@@ -47,8 +48,11 @@ func (m *Merge) mergeConfig(ctx context.Context, item *object) error {
 }
 
 // fetchConfig returns no config if a damaged backup has lost it.
-func (m *Merge) fetchConfig(ctx context.Context, user wire.StorageID) (storageapi.UserConfig, error) {
-	config, err := m.Storage.GetConfig(ctx, user)
+func (m *Merge) fetchConfig(ctx context.Context, user wire.StorageID) (config storageapi.UserConfig, err error) {
+	err = storageclient.RetryOverload(ctx, func() (err error) {
+		config, err = m.Storage.GetConfig(ctx, user)
+		return err
+	})
 	if errors.Is(err, wire.ErrLostInBackup) {
 		return storageapi.UserConfig{}, nil
 	}

@@ -123,12 +123,9 @@ func (s *State) getCoverage(lastTerm uint64, isCommitted bool) storageapi.Covera
 
 // inheritCoverage keeps the coverage of a survivor whose next incarnation has source, or continues its fill.
 func (s *State) inheritCoverage(source *storageapi.FillSource) {
-	if !s.HasStamps() {
-		return
-	}
-	if s.Fill.IsActive {
+	if s.HasStamps() && s.Fill.IsActive {
 		s.Stamps.Merged = s.Stamps.Merged.Join(s.getLogCoverage(0, false))
-	} else {
+	} else if s.HasStamps() {
 		source.Coverage, s.Stamps.Merged = s.getCoverage(0, false), nil
 	}
 	s.Stamps.Departures = nil
