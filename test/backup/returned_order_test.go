@@ -259,7 +259,9 @@ func TestUncommittedEntriesOfASurvivorHideNoReturnedWrite(t *testing.T) {
 	d := startReturningDataset(t, 1)
 	userID := d.userIDs[0]
 	d.tagBucket(userID)
-	survivor, others := d.deposeLeader(32, func(ctx context.Context, index int) { _ = d.s3.Put(ctx, userID, fmt.Sprint("unacknowledged-", index), nil) })
+	survivor, others := d.deposeLeader(32, func(ctx context.Context, index int) {
+		_ = d.s3.Put(ctx, userID, fmt.Sprint("unacknowledged-", index), nil)
+	})
 	d.waitUntilServed(userID, d.expected)
 	for index := range 8 {
 		d.putObject(userID, fmt.Sprint("acknowledged-", index), noteBytes)
