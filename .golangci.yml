@@ -62,6 +62,22 @@ linters:
             - { pkg: net, desc: the simulation runs this package without I/O }
             - { pkg: github.com/harbornote/shredstore/internal/replication/transport, desc: use driver.Network }
             - { pkg: github.com/harbornote/shredstore/internal/replication/multiraft, desc: use driver.Group }
+        partition-state:
+          files: ["**/internal/storage/partition/state/**", "!$test"]
+          list-mode: strict
+          allow:
+            - bytes
+            - cmp
+            - encoding/binary
+            - errors
+            - fmt
+            - slices
+            - github.com/harbornote/shredstore/internal/api/blobapi$
+            - github.com/harbornote/shredstore/internal/api/export$
+            - github.com/harbornote/shredstore/internal/api/storageapi$
+            - github.com/harbornote/shredstore/internal/api/wire$
+            - github.com/harbornote/shredstore/internal/replication/multiraft$
+            - github.com/harbornote/shredstore/internal/storage/engine$
         controller:
           files: ["**/internal/controller/**", "!$test"]
           deny:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/partition/state"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -40,7 +41,7 @@ type chunkFetcher struct {
 }
 
 type expectedBlob struct {
-	userBlob
+	state.UserBlob
 	dueAt time.Time
 }
 
@@ -50,7 +51,7 @@ func (f *chunkFetcher) isComplete() bool {
 	return f.finishedInventories.Load() == f.requestedInventories.Load()
 }
 
-func (f *chunkFetcher) expectBlobs(blobs []userBlob) {
+func (f *chunkFetcher) expectBlobs(blobs []state.UserBlob) {
 	if len(blobs) == 0 {
 		return
 	}
@@ -58,7 +59,7 @@ func (f *chunkFetcher) expectBlobs(blobs []userBlob) {
 	defer f.mutex.Unlock()
 	dueAt := time.Now().Add(fetchDelay)
 	for _, blob := range blobs {
-		f.expected = append(f.expected, expectedBlob{userBlob: blob, dueAt: dueAt})
+		f.expected = append(f.expected, expectedBlob{UserBlob: blob, dueAt: dueAt})
 	}
 	if len(f.expected) > maxExpectedBlobs {
 		f.expected = nil
@@ -75,7 +76,7 @@ func (f *chunkFetcher) startRound(now time.Time) (due []storageapi.ChunkID, must
 		return nil, false
 	}
 	for ; len(f.expected) > 0 && !now.Before(f.expected[0].dueAt); f.expected = f.expected[1:] {
-		due = slices.AppendSeq(due, storageapi.EnumerateChunks(f.expected[0].user, f.expected[0].blob))
+		due = slices.AppendSeq(due, storageapi.EnumerateChunks(f.expected[0].User, f.expected[0].Blob))
 	}
 	f.isRunning = len(due) > 0 || !f.isComplete()
 	return due, f.isRunning

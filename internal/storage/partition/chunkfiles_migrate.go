@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/partition/state"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -48,7 +49,7 @@ type migrator struct {
 
 // storedBlob is a blob in chunk files, with its record.
 type storedBlob struct {
-	userBlob
+	state.UserBlob
 	kind engine.EntryKind
 	key  []byte
 }
@@ -101,7 +102,7 @@ func (m *migrator) runRound(r *replica) error {
 	moves, ctx := errgroup.WithContext(r.ctx)
 	moves.SetLimit(maxConcurrentMigrations)
 	for index := 0; index < len(blobs) && ctx.Err() == nil && m.hasBudget(); index++ {
-		m.unreclaimedBytes += int64(blobs[index].blob.ChunkCount) * blobapi.MaxChunkBytes
+		m.unreclaimedBytes += int64(blobs[index].Blob.ChunkCount) * blobapi.MaxChunkBytes
 		moves.Go(func() error { return m.moveBlob(ctx, r, &blobs[index]) })
 	}
 	return moves.Wait()
@@ -119,7 +120,7 @@ func (m *migrator) listBlobs(r *replica) (blobs []storedBlob, isFinished bool, e
 		for _, blob := range item.Blobs {
 			isFinished = isFinished && !blob.IsInChunkFiles()
 			if _, isUnreadable := m.unreadable[blob.ID]; blob.IsInChunkFiles() && !isUnreadable {
-				blobs = append(blobs, storedBlob{userBlob{item.User, blob}, item.Kind, bytes.Clone(item.Key)})
+				blobs = append(blobs, storedBlob{state.UserBlob{User: item.User, Blob: blob}, item.Kind, bytes.Clone(item.Key)})
 			}
 		}
 		if len(blobs) >= maxMigratedBlobs {
@@ -135,13 +136,13 @@ func (m *migrator) listBlobs(r *replica) (blobs []storedBlob, isFinished bool, e
 
 func (m *migrator) moveBlob(ctx context.Context, r *replica, stored *storedBlob) error {
 	client := m.server.config.Client
-	upload, err := client.BeginUpload(ctx, stored.user, stored.blob.ID)
+	upload, err := client.BeginUpload(ctx, stored.User, stored.Blob.ID)
 	if err != nil {
 		return err
 	}
 	defer upload.Abort()
 	var chunk []byte
-	for id := range storageapi.EnumerateChunks(stored.user, stored.blob) {
+	for id := range storageapi.EnumerateChunks(stored.User, stored.Blob) {
 		if chunk, err = r.appendChunkFileInBulk(ctx, iosched.Repair, chunk[:0], id); err != nil {
 			if ctx.Err() == nil {
 				m.skipBlob(r, stored, err)
@@ -157,7 +158,7 @@ func (m *migrator) moveBlob(ctx context.Context, r *replica, stored *storedBlob)
 		relocation.Operation = storageapi.OperationRelocateRetained
 	}
 	_, err = client.Commit(ctx, &storageapi.Commit{
-		User: stored.user, IgnoreConfig: true, IsInternal: true, Mutations: []storageapi.Mutation{relocation}, Uploads: []storageapi.Upload{upload},
+		User: stored.User, IgnoreConfig: true, IsInternal: true, Mutations: []storageapi.Mutation{relocation}, Uploads: []storageapi.Upload{upload},
 	})
 	return ignoreErasure(err)
 }
@@ -166,7 +167,7 @@ func (m *migrator) skipBlob(r *replica, stored *storedBlob, cause error) {
 	r.logFailure("read a chunk file for its move to a volume", cause)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.unreadable[stored.blob.ID] = time.Now()
+	m.unreadable[stored.Blob.ID] = time.Now()
 }
 
 func ignoreErasure(err error) error {

@@ -10,6 +10,9 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
+// The files named chunkfiles_* read and repair the blobs that earlier releases kept on the voters of
+// their partition, and move them to volumes.
+
 func (r *replica) serveGetChunk(decoder *wire.Decoder, reply []byte) ([]byte, error) {
 	request := storageapi.DecodeChunkRequest(decoder)
 	_, fenceErr := r.partition.GetConfigRevision(request.User)

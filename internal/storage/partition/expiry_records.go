@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,50 +11,6 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
-
-func (a *applier) setDefaultsGeneration(generation int64) storageapi.Status {
-	state := a.transaction.GetState()
-	if generation < state.DefaultsGeneration {
-		return storageapi.StatusDefaultsDiffer
-	}
-	state.DefaultsGeneration = generation
-	return storageapi.StatusOK
-}
-
-// isExpiryAfterLoss reports whether the command is a gateway's expiry in a re-created or recovered partition.
-// Unlike the leader, a gateway cannot wait until the restore has ended, because a client's read depends on it.
-func (a *applier) isExpiryAfterLoss() bool {
-	return a.decoder.Command.IsExpiry && a.transaction.GetState().Incarnation != 0
-}
-
-// mayBeNeededByRestore reports whether the user's hold may still be reapplied, or an earlier replica may refer to the chunks of entry.
-func (a *applier) mayBeNeededByRestore(entry *engine.Entry) bool {
-	fill := &a.transaction.GetState().Fill
-	return fill.IsActive || fill.IsRecovering || len(entry.Blobs) > 0
-}
-
-// applyExpiryChange applies storageapi.OperationSetExpiry and storageapi.OperationDropValue.
-func (a *applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mutation, payloadRevision int64, revision uint64) error {
-	entry, err := a.transaction.Get(user, mutation.Key)
-	if err != nil || entry.Revision == 0 {
-		return err
-	}
-	// Below wire.ClusterVersion4 no commit is internal. A replacing incarnation is at least at wire.ClusterVersion3.
-	if state := a.transaction.GetState(); payloadRevision == 0 && (state.Incarnation != 0 || state.HasStamps()) {
-		payloadRevision = cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision))
-	}
-	entry.Revision, entry.Expiry.PayloadRevision = revision, payloadRevision
-	if mutation.Operation == storageapi.OperationSetExpiry {
-		hasNoValue := entry.Expiry.HasNoValue
-		entry.Expiry = mutation.Expiry
-		entry.Expiry.HasNoValue, entry.Expiry.PayloadRevision = hasNoValue, payloadRevision
-		a.transaction.Put(user, mutation.Key, &entry)
-		return nil
-	}
-	entry.Pointer.ValueLength, entry.Pointer.ValueChecksum = 0, 0
-	entry.Blobs, entry.Expiry.HasNoValue = nil, true
-	return a.replaceRecord(user, mutation.Key, &entry)
-}
 
 // deleteExpired frees those of items whose time had passed at now and on most key nodes, and was given
 // by the current rules. The others wait until a gateway has evaluated them again.

@@ -8,6 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/partition/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
@@ -100,7 +101,7 @@ func TestAnotherBackupResetsOnlyUsersWhoHaveNotWritten(t *testing.T) {
 		f, reader, writer := newFillFixture(t), newUser(1), newUser(2)
 		first := f.beginFill("first")
 		large := newPut(reader, newKey(0), []byte("first"))
-		for number := 1; number <= maxResetRecordCount+1; number++ {
+		for number := 1; number <= state.MaxResetRecordCount+1; number++ {
 			large.Mutations = append(large.Mutations, newPut(reader, newKey(number), []byte("first")).Mutations...)
 		}
 		testutil.RequireNoError(t, errors.Join(f.importCommit(large, first), f.changeFill(storageapi.CommandMarkFilled, reader, first)))
@@ -117,7 +118,7 @@ func TestAnotherBackupResetsOnlyUsersWhoHaveNotWritten(t *testing.T) {
 			f.changeFill(storageapi.CommandMarkFilled, reader, second),
 		))
 		f.expectValue(reader, newKey(0), []byte("second"))
-		f.expectValue(reader, newKey(maxResetRecordCount+1), nil)
+		f.expectValue(reader, newKey(state.MaxResetRecordCount+1), nil)
 		f.expectValue(writer, newKey(0), []byte("written"))
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/partition/state"
 )
 
 // replica connects a partition of the engine to its Raft group. It implements
@@ -42,7 +43,7 @@ type replica struct {
 	// stagingPrefixes holds, as strings, the prefixes of export.Target.KeepStaged.
 	stagingPrefixes sync.Map
 
-	applier applier
+	applier state.Applier
 	// voters is the voter set of the last applied entry.
 	voters    []wire.ReplicaID
 	fetcher   chunkFetcher
@@ -55,7 +56,6 @@ type replica struct {
 
 func newReplica(server *Server, config ReplicaConfig) *replica {
 	r := &replica{server: server, id: config.Replica, partition: server.engine.OpenPartition(config.Partition)}
-	r.applier.engine = server.engine
 	r.ctx, r.cancel = context.WithCancel(server.ctx)
 	r.isRestoring.Store(config.IsRestoring)
 	r.refreshRecovering()
@@ -88,7 +88,7 @@ func (r *replica) applyBatches(entries []multiraft.Entry) error {
 	applied := &storageapi.CommittedEntry{Term: last.Term, Index: last.Index}
 	err := r.partition.Update(last.Index, func(transaction engine.Transaction) error {
 		applied.Incarnation = transaction.GetState().Incarnation
-		return r.applier.applyEntries(transaction, entries)
+		return r.applier.ApplyEntries(transaction, entries)
 	})
 	if err != nil {
 		return fmt.Errorf("apply to partition %d up to index %d: %w", r.partition.ID(), last.Index, err)
@@ -97,8 +97,8 @@ func (r *replica) applyBatches(entries []multiraft.Entry) error {
 	if r.isRecovering.Load() {
 		r.refreshRecovering()
 	}
-	r.server.metrics.appliedCommands.Add(float64(r.applier.commandCount))
-	r.fetcher.expectBlobs(r.applier.committedBlobs)
+	r.server.metrics.appliedCommands.Add(float64(r.applier.CommandCount))
+	r.fetcher.expectBlobs(r.applier.CommittedBlobs)
 	if !slices.Equal(r.voters, last.Voters) {
 		r.voters = last.Voters
 		r.fetcher.requestInventory()

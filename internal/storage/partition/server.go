@@ -1,6 +1,3 @@
-// Package partition is the storage role's data path: the partition state machine,
-// the RPCs of package storageclient, snapshots and exports, and the background
-// work that reclaims, scrubs and repairs. It sees only ciphertext.
 package partition
 
 import (

@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/partition/state"
 )
 
 // recoveryIndexGap separates the log of a recovered partition from that of its
@@ -99,19 +100,19 @@ func (s *Server) rebaseSurvivor(partition *engine.Partition, config ReplicaConfi
 // A split is left to the controller's ranges; only the commands that it refused
 // are refused here too.
 func (s *Server) applyStoredEntries(partition *engine.Partition) error {
-	applier := applier{engine: s.engine}
+	var applier state.Applier
 	descriptor, _ := partition.GetDescriptor()
 	return s.host.VisitStoredEntries(partition.ID().Group(), partition.GetAppliedIndex(), func(entries []multiraft.Entry) error {
 		return partition.Update(entries[len(entries)-1].Index, func(transaction engine.Transaction) error {
 			for index, entry := range entries {
 				if !isSplitEntry(entry) {
-					if err := applier.applyEntries(transaction, entries[index:index+1]); err != nil {
+					if err := applier.ApplyEntries(transaction, entries[index:index+1]); err != nil {
 						return err
 					}
 				} else if split, err := decodeSplitEntry(entry.Data); err == nil && split.appliesTo(descriptor) {
 					transaction.GetState().RecordDeparture(wire.Range{Start: split.key, End: descriptor.Range.End}, entry.Index)
 					descriptor.Range.End, descriptor.Generation = split.key, descriptor.Generation+1
-					applier.acceptedUsers = descriptor.Range
+					applier.AcceptedUsers = descriptor.Range
 				}
 			}
 			return nil

@@ -1,4 +1,4 @@
-package partition
+package state
 
 import (
 	"bytes"
@@ -9,7 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-func (a *applier) applyHold(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+func (a *Applier) applyHold(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	if a.transaction.GetUser(command.User).IsFenced() {
 		return storageapi.StatusErased, nil
 	}
@@ -20,7 +20,7 @@ func (a *applier) applyHold(command *storageapi.Command, revision uint64) (stora
 // retainRecord keeps the record at key, which the caller is about to replace, if its
 // user is held or an expiry replaces it too early for a restore. The payload and the chunks stay where they are, so this takes only
 // one index entry, and works on a full disk.
-func (a *applier) retainRecord(user wire.StorageID, key []byte, revision uint64) error {
+func (a *Applier) retainRecord(user wire.StorageID, key []byte, revision uint64) error {
 	isHeld := a.transaction.GetUser(user).IsHeld()
 	if !isHeld && !a.isExpiryAfterLoss() {
 		return nil
@@ -35,7 +35,7 @@ func (a *applier) retainRecord(user wire.StorageID, key []byte, revision uint64)
 		entry.Expiry.IsRetainedByExpiry = true
 	}
 	entry.Revision = revision
-	a.transaction.PutEntry(engine.KindRetained, user, newRetainedKey(key, &entry), &entry)
+	a.transaction.PutEntry(engine.KindRetained, user, NewRetainedKey(key, &entry), &entry)
 	// The tombstone at key may be purged before the hold ends, so it cannot be what
 	// queues the deletion. A blob that this commit has moved has another owner.
 	return a.updateBlobUploads(user, entry.Blobs, revision, func(upload *engine.Upload) {
@@ -45,7 +45,7 @@ func (a *applier) retainRecord(user wire.StorageID, key []byte, revision uint64)
 	})
 }
 
-func (a *applier) deleteRetainedRecord(user wire.StorageID, key []byte, revision uint64) error {
+func (a *Applier) deleteRetainedRecord(user wire.StorageID, key []byte, revision uint64) error {
 	if a.transaction.GetUser(user).IsHeld() {
 		if entry, err := a.transaction.GetEntry(engine.KindRetained, user, key); !entry.Expiry.IsStaged() {
 			return err
@@ -55,6 +55,7 @@ func (a *applier) deleteRetainedRecord(user wire.StorageID, key []byte, revision
 	return nil
 }
 
-func newRetainedKey(key []byte, entry *engine.Entry) []byte {
+// NewRetainedKey returns the key under which entry, the record at key, is retained.
+func NewRetainedKey(key []byte, entry *engine.Entry) []byte {
 	return storageapi.NewRetainedKey(key, entry.Pointer.MetaChecksum, entry.Pointer.ValueChecksum)
 }

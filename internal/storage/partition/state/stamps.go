@@ -1,4 +1,4 @@
-package partition
+package state
 
 import (
 	"bytes"
@@ -14,14 +14,14 @@ import (
 // theirs follow from the revision. A version that a commit moves, tags or expires keeps those of its previous record.
 
 // recordEntry begins the stamps with the first dated batch, which only nodes of wire.ClusterVersion5 can have applied.
-func (a *applier) recordEntry(header *storageapi.BatchHeader) {
+func (a *Applier) recordEntry(header *storageapi.BatchHeader) {
 	if state := a.transaction.GetState(); header.TimeMillis != 0 || state.HasStamps() {
 		state.RecordEntry(a.entry.Term, a.entry.Index)
 	}
 }
 
 // stampCommit sets the stamps of the mutations of command, before any takes effect.
-func (a *applier) stampCommit(command *storageapi.Command, revision uint64) (err error) {
+func (a *Applier) stampCommit(command *storageapi.Command, revision uint64) (err error) {
 	state := a.transaction.GetState()
 	if !state.HasStamps() {
 		return nil
@@ -47,7 +47,7 @@ func (a *applier) stampCommit(command *storageapi.Command, revision uint64) (err
 }
 
 // filterGivenStamps keeps the stamps that a fill, a merge or the restore of an absent object has given to a record. Any other commit is a new write.
-func (a *applier) filterGivenStamps(command *storageapi.Command, stamps *storageapi.Stamps, payloadRevision int64, revision uint64) {
+func (a *Applier) filterGivenStamps(command *storageapi.Command, stamps *storageapi.Stamps, payloadRevision int64, revision uint64) {
 	switch {
 	case a.isFillCommit:
 	case !command.IsInternal:
@@ -58,7 +58,7 @@ func (a *applier) filterGivenStamps(command *storageapi.Command, stamps *storage
 }
 
 // keepConfigStamps keeps the stamps of a config whose settings no client changes.
-func (a *applier) keepConfigStamps(command *storageapi.Command, revision uint64) error {
+func (a *Applier) keepConfigStamps(command *storageapi.Command, revision uint64) error {
 	previous, stamps, err := a.transaction.GetConfigWithStamps(command.User)
 	if err == nil && len(previous) > 0 &&
 		(command.IsInternal || bytes.Equal(export.ParseConfigValue(previous).Settings, export.ParseConfigValue(command.NewConfig).Settings)) {
@@ -107,7 +107,7 @@ func findSourceKey(command *storageapi.Command, put *storageapi.Mutation, label 
 	}
 }
 
-func (a *applier) stampPut(command *storageapi.Command, put *storageapi.Mutation, revision uint64) error {
+func (a *Applier) stampPut(command *storageapi.Command, put *storageapi.Mutation, revision uint64) error {
 	label, _, _ := storageapi.SplitVersionLabel(put.Key, put.Meta)
 	isCurrent, sourceKey := len(put.Key) == storageapi.ObjectIDBytes, findSourceKey(command, put, &label)
 	if sourceKey == nil {
@@ -145,7 +145,7 @@ func markVacated(command *storageapi.Command, key []byte) {
 
 // moveNullTombstone keeps the deletion of the null version, whose tombstone another version is about to replace
 // at currentKey. It may concern a write of an earlier incarnation, which the partition does not cover.
-func (a *applier) moveNullTombstone(user wire.StorageID, currentKey []byte, revision uint64) error {
+func (a *Applier) moveNullTombstone(user wire.StorageID, currentKey []byte, revision uint64) error {
 	if a.transaction.GetState().Incarnation == 0 {
 		return nil
 	}
@@ -168,7 +168,7 @@ func (a *applier) moveNullTombstone(user wire.StorageID, currentKey []byte, revi
 }
 
 // findTombstoneStamps returns the stamps of the tombstone that deletion leaves at key.
-func (a *applier) findTombstoneStamps(command *storageapi.Command, deletion *storageapi.Mutation, key []byte) (storageapi.Stamps, error) {
+func (a *Applier) findTombstoneStamps(command *storageapi.Command, deletion *storageapi.Mutation, key []byte) (storageapi.Stamps, error) {
 	given := deletion.Attributes.Stamps
 	if !command.IsInternal || !a.transaction.GetState().HasStamps() || given.IsVacated || !given.Write.IsZero() {
 		return given, nil

@@ -1,4 +1,4 @@
-package partition
+package state
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ import (
 
 // applyCommit checks everything before it changes anything. A commit without
 // conditions, blobs or prefixes never reads the index, unless its user is held.
-func (a *applier) applyCommit(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+func (a *Applier) applyCommit(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	for _, condition := range command.Conditions {
 		if isMet, err := a.checkCondition(command.User, condition); !isMet || err != nil {
 			return storageapi.StatusConditionFailed, err
@@ -34,7 +34,7 @@ func (a *applier) applyCommit(command *storageapi.Command, revision uint64) (sto
 	}
 	for _, blob := range uploaded {
 		if blob.IsInChunkFiles() {
-			a.committedBlobs = append(a.committedBlobs, userBlob{user: command.User, blob: blob})
+			a.CommittedBlobs = append(a.CommittedBlobs, UserBlob{User: command.User, Blob: blob})
 		}
 	}
 	if len(command.NewConfig) > 0 {
@@ -48,7 +48,7 @@ func (a *applier) applyCommit(command *storageapi.Command, revision uint64) (sto
 	return storageapi.StatusOK, nil
 }
 
-func (a *applier) checkCondition(user wire.StorageID, condition storageapi.Condition) (bool, error) {
+func (a *Applier) checkCondition(user wire.StorageID, condition storageapi.Condition) (bool, error) {
 	if condition.IsNoDeletion() {
 		hasChanged, err := a.transaction.MayHaveDeletedAfter(user, condition.Key, storageapi.GetEntryIndex(condition.Revision))
 		if !hasChanged && err == nil && condition.IsUnchanged() {
@@ -107,7 +107,7 @@ func classifyBlobs(command *storageapi.Command) (uploaded []storageapi.BlobRef, 
 
 // checkMovedBlobs reports whether the records that command replaces or deletes
 // own all of moved, which it empties in that case.
-func (a *applier) checkMovedBlobs(command *storageapi.Command, moved map[uploadKey]storageapi.BlobRef) (bool, error) {
+func (a *Applier) checkMovedBlobs(command *storageapi.Command, moved map[uploadKey]storageapi.BlobRef) (bool, error) {
 	if len(moved) == 0 {
 		return true, nil
 	}
@@ -133,7 +133,7 @@ func (a *applier) checkMovedBlobs(command *storageapi.Command, moved map[uploadK
 }
 
 // findPayloadRevision returns the Expiry.PayloadRevision of what mutation writes, which is zero for a client's change.
-func (a *applier) findPayloadRevision(command *storageapi.Command, mutation *storageapi.Mutation) (int64, error) {
+func (a *Applier) findPayloadRevision(command *storageapi.Command, mutation *storageapi.Mutation) (int64, error) {
 	switch {
 	case !command.IsInternal:
 		return 0, nil
@@ -146,7 +146,7 @@ func (a *applier) findPayloadRevision(command *storageapi.Command, mutation *sto
 	return cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision), storageapi.InitialRevision), err
 }
 
-func (a *applier) applyMutation(command *storageapi.Command, index int, revision uint64) error {
+func (a *Applier) applyMutation(command *storageapi.Command, index int, revision uint64) error {
 	user, mutation := command.User, &command.Mutations[index]
 	payloadRevision, err := a.findPayloadRevision(command, mutation)
 	if err != nil {
@@ -189,7 +189,7 @@ func (a *applier) applyMutation(command *storageapi.Command, index int, revision
 	}
 }
 
-func (a *applier) applyPut(command *storageapi.Command, index int, payloadRevision int64, revision uint64) error {
+func (a *Applier) applyPut(command *storageapi.Command, index int, payloadRevision int64, revision uint64) error {
 	mutation := &command.Mutations[index]
 	address := engine.NewAddress(a.entry.Location.Segment, a.entry.Location.Offset+uint32(command.PayloadOffsets[index]))
 	entry := engine.Entry{
@@ -202,7 +202,7 @@ func (a *applier) applyPut(command *storageapi.Command, index int, payloadRevisi
 	entry.Expiry.PayloadRevision = payloadRevision
 	switch mutation.Operation {
 	case storageapi.OperationPutRetained:
-		a.transaction.PutEntry(engine.KindRetained, command.User, newRetainedKey(mutation.Key, &entry), &entry)
+		a.transaction.PutEntry(engine.KindRetained, command.User, NewRetainedKey(mutation.Key, &entry), &entry)
 	case storageapi.OperationStage:
 		a.transaction.PutEntry(engine.KindRetained, command.User, mutation.Key, &entry)
 	default:
@@ -211,7 +211,7 @@ func (a *applier) applyPut(command *storageapi.Command, index int, payloadRevisi
 	return nil
 }
 
-func (a *applier) replaceRecord(user wire.StorageID, key []byte, entry *engine.Entry) error {
+func (a *Applier) replaceRecord(user wire.StorageID, key []byte, entry *engine.Entry) error {
 	if err := a.retainRecord(user, key, entry.Revision); err != nil {
 		return err
 	}
@@ -219,4 +219,32 @@ func (a *applier) replaceRecord(user wire.StorageID, key []byte, entry *engine.E
 		return nil
 	}
 	return a.assignBlobs(user, key, entry.Blobs, entry.Revision)
+}
+
+// applyUserCommit applies the commit of a user who is not fenced.
+func (a *Applier) applyUserCommit(command *storageapi.Command, configRevision, revision uint64) (storageapi.Status, error) {
+	isFill, status := a.admitCommit(command)
+	if status != storageapi.StatusOK {
+		return status, nil
+	}
+	if !isFill && !command.IgnoreConfig && (command.ConfigRevision != configRevision || a.assumesLostConfig(command)) {
+		return storageapi.StatusConfigChanged, nil
+	}
+	state := a.transaction.GetState()
+	if command.ChecksDefaults && command.DefaultsGeneration != state.DefaultsGeneration {
+		return storageapi.StatusDefaultsDiffer, nil
+	}
+	a.isFillCommit = isFill
+	status, err := a.applyCommit(command, revision)
+	if err != nil || status != storageapi.StatusOK || isFill || (state.Incarnation == 0 && !state.RecordsDeletions) {
+		return status, err
+	}
+	if deletesLostSpans(command) {
+		a.removeLostSpans(command.User)
+	}
+	a.recordDeletions(command, revision)
+	if state.Fill.IsActive && changesContents(command) {
+		err = a.transaction.RecordWrite(command.User, revision)
+	}
+	return status, err
 }

@@ -1,4 +1,4 @@
-package partition
+package state
 
 import (
 	"bytes"
@@ -10,13 +10,13 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-// The files named chunkfiles_* read, repair and move to volumes the blobs that earlier releases kept on
-// the voters of their partition. No new one is written, but a log may still hold their commands.
+// This file applies the commands for chunk files, in which earlier releases kept blobs on the voters of
+// their partition. No new chunk file is written, but a log may still hold these commands.
 
 // maxOpenUploads bounds the open uploads to chunk files of a partition.
 const maxOpenUploads = 1 << 16
 
-func (a *applier) applyChunkFileCommand(command *storageapi.Command, revision uint64) storageapi.Status {
+func (a *Applier) applyChunkFileCommand(command *storageapi.Command, revision uint64) storageapi.Status {
 	switch state := a.transaction.GetState(); {
 	case command.Kind == storageapi.CommandCloseChunkFiles:
 		a.closeChunkFiles()
@@ -38,19 +38,19 @@ func (a *applier) applyChunkFileCommand(command *storageapi.Command, revision ui
 	return storageapi.StatusOK
 }
 
-func (a *applier) closeChunkFiles() {
+func (a *Applier) closeChunkFiles() {
 	state := a.transaction.GetState()
 	state.ChunkFilePhase = max(state.ChunkFilePhase, engine.ChunkFilesClosed)
 }
 
-func (a *applier) isChunkFileUploadOpen(user wire.StorageID, handle uint64) bool {
+func (a *Applier) isChunkFileUploadOpen(user wire.StorageID, handle uint64) bool {
 	owner, isOpen := a.transaction.GetState().Uploads[handle]
 	return isOpen && owner == user
 }
 
 // checkChunkFileUpload requires that the upload is open, so no replica has reclaimed its
 // chunks, and that each chunk is on a majority of the voters of this entry.
-func (a *applier) checkChunkFileUpload(user wire.StorageID, upload storageapi.UploadDescription) storageapi.Status {
+func (a *Applier) checkChunkFileUpload(user wire.StorageID, upload storageapi.UploadDescription) storageapi.Status {
 	if !a.isChunkFileUploadOpen(user, upload.Handle) {
 		return storageapi.StatusBlobUnavailable
 	}
@@ -64,7 +64,7 @@ func (a *applier) checkChunkFileUpload(user wire.StorageID, upload storageapi.Up
 
 // relocateBlobs makes a record refer to the copies of its blobs. A copy whose original
 // has left the record meanwhile stays released, and is deleted.
-func (a *applier) relocateBlobs(kind engine.EntryKind, user wire.StorageID, mutation *storageapi.Mutation, payloadRevision int64, revision uint64) error {
+func (a *Applier) relocateBlobs(kind engine.EntryKind, user wire.StorageID, mutation *storageapi.Mutation, payloadRevision int64, revision uint64) error {
 	entry, err := a.transaction.GetEntry(kind, user, mutation.Key)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package partition
+package state
 
 import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -10,7 +10,7 @@ import (
 // applyUploadCommand changes an upload that no commit has taken, or reports that its
 // chunks are gone. Whatever its outcome, it records the volumes that it names, even
 // for a fenced user, because the chunks there would otherwise never be deleted.
-func (a *applier) applyUploadCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+func (a *Applier) applyUploadCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	a.closeChunkFiles()
 	upload, err := a.transaction.GetUpload(command.User, command.Upload.ID)
 	if err != nil || (command.Argument != 0 && command.Argument != upload.Revision) {
@@ -49,7 +49,7 @@ func (a *applier) applyUploadCommand(command *storageapi.Command, revision uint6
 }
 
 // checkUploads requires that each upload is open, so none of its chunks has been deleted.
-func (a *applier) checkUploads(command *storageapi.Command) (storageapi.Status, error) {
+func (a *Applier) checkUploads(command *storageapi.Command) (storageapi.Status, error) {
 	for _, finished := range command.FinishedUploads {
 		if finished.Handle != 0 {
 			if status := a.checkChunkFileUpload(command.User, finished); status != storageapi.StatusOK {
@@ -62,7 +62,7 @@ func (a *applier) checkUploads(command *storageapi.Command) (storageapi.Status, 
 	return storageapi.StatusOK, nil
 }
 
-func (a *applier) updateUpload(user wire.StorageID, id blobapi.UploadID, revision uint64, change func(*engine.Upload)) error {
+func (a *Applier) updateUpload(user wire.StorageID, id blobapi.UploadID, revision uint64, change func(*engine.Upload)) error {
 	upload, err := a.transaction.GetUpload(user, id)
 	if err == nil {
 		change(&upload)
@@ -73,7 +73,7 @@ func (a *applier) updateUpload(user wire.StorageID, id blobapi.UploadID, revisio
 
 // closeUploads releases the uploads of a commit. Its mutations then take the ones
 // that they refer to.
-func (a *applier) closeUploads(command *storageapi.Command, revision uint64) error {
+func (a *Applier) closeUploads(command *storageapi.Command, revision uint64) error {
 	for _, finished := range command.FinishedUploads {
 		if finished.Handle != 0 {
 			delete(a.transaction.GetState().Uploads, finished.Handle)
@@ -91,7 +91,7 @@ func (a *applier) closeUploads(command *storageapi.Command, revision uint64) err
 }
 
 // updateBlobUploads calls change for the upload of each of blobs that is in volumes.
-func (a *applier) updateBlobUploads(user wire.StorageID, blobs []storageapi.BlobRef, revision uint64, change func(*engine.Upload)) (err error) {
+func (a *Applier) updateBlobUploads(user wire.StorageID, blobs []storageapi.BlobRef, revision uint64, change func(*engine.Upload)) (err error) {
 	for index := 0; index < len(blobs) && err == nil; index++ {
 		if !blobs[index].IsInChunkFiles() {
 			err = a.updateUpload(user, blobs[index].Upload, revision, change)
@@ -101,11 +101,11 @@ func (a *applier) updateBlobUploads(user wire.StorageID, blobs []storageapi.Blob
 }
 
 // assignBlobs makes the record at key the owner of blobs.
-func (a *applier) assignBlobs(user wire.StorageID, key []byte, blobs []storageapi.BlobRef, revision uint64) error {
+func (a *Applier) assignBlobs(user wire.StorageID, key []byte, blobs []storageapi.BlobRef, revision uint64) error {
 	return a.updateBlobUploads(user, blobs, revision, func(upload *engine.Upload) { upload.Phase, upload.Owner = engine.UploadOwned, key })
 }
 
-func (a *applier) applyPin(command *storageapi.Command, revision uint64) storageapi.Status {
+func (a *Applier) applyPin(command *storageapi.Command, revision uint64) storageapi.Status {
 	pins := a.transaction.GetState().Pins
 	switch pin, exists := pins[command.Argument]; {
 	case command.Kind == storageapi.CommandUnpinBlobs:

@@ -1,4 +1,7 @@
-package partition
+// Package state applies the committed entries of a partition to its index. Every replica must
+// reach the same result, so the package reads no clock, configuration or network: each outcome
+// depends only on the entries and on replicated state. Lint enforces this.
+package state
 
 import (
 	"bytes"
@@ -11,10 +14,8 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-// applier is the partition state machine. Its outcomes depend only on the entries
-// and on replicated state.
-type applier struct {
-	engine      *engine.Engine
+// Applier is the partition state machine. It is not safe for concurrent use.
+type Applier struct {
 	transaction engine.Transaction
 	entry       *multiraft.Entry
 	decoder     storageapi.BatchDecoder
@@ -23,23 +24,24 @@ type applier struct {
 	timeMillis int64
 	// isFillCommit means that the current commit copies records of a backup into a re-created partition.
 	isFillCommit bool
-	// acceptedUsers narrows the partition's range. It is zero except in a recovery.
-	acceptedUsers wire.Range
+	// AcceptedUsers narrows the partition's range. It is zero except in a recovery.
+	AcceptedUsers wire.Range
 
-	// commandCount and committedBlobs describe the last call of applyEntries. The
+	// CommandCount and CommittedBlobs describe the last call of ApplyEntries. The
 	// blobs are only those in chunk files.
-	commandCount   int
-	committedBlobs []userBlob
+	CommandCount   int
+	CommittedBlobs []UserBlob
 }
 
-type userBlob struct {
-	user wire.StorageID
-	blob storageapi.BlobRef
+// UserBlob is a blob and the user who owns it.
+type UserBlob struct {
+	User wire.StorageID
+	Blob storageapi.BlobRef
 }
 
-// applyEntries sets the Result of each local entry to the reply of MethodWrite.
-func (a *applier) applyEntries(transaction engine.Transaction, entries []multiraft.Entry) error {
-	a.transaction, a.commandCount, a.committedBlobs = transaction, 0, a.committedBlobs[:0]
+// ApplyEntries sets the Result of each local entry to the reply of MethodWrite.
+func (a *Applier) ApplyEntries(transaction engine.Transaction, entries []multiraft.Entry) error {
+	a.transaction, a.CommandCount, a.CommittedBlobs = transaction, 0, a.CommittedBlobs[:0]
 	for index := range entries {
 		if a.entry = &entries[index]; len(a.entry.Data) == 0 {
 			continue
@@ -61,7 +63,7 @@ func (a *applier) applyEntries(transaction engine.Transaction, entries []multira
 	return nil
 }
 
-func (a *applier) encodeReply(replyIndex uint64) []byte {
+func (a *Applier) encodeReply(replyIndex uint64) []byte {
 	reply := wire.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64+len(a.statuses)), replyIndex)
 	if a.decoder.Header.TimeMillis != 0 {
 		reply = wire.AppendUvarint(reply, uint64(a.timeMillis))
@@ -71,7 +73,7 @@ func (a *applier) encodeReply(replyIndex uint64) []byte {
 
 // applyBatch applies a batch unless it is a retry. It sets statuses and timeMillis, and returns
 // the index of the entry at which the batch took effect.
-func (a *applier) applyBatch() (uint64, error) {
+func (a *Applier) applyBatch() (uint64, error) {
 	a.decoder.Reset(a.entry.Data)
 	a.statuses, a.timeMillis = a.statuses[:0], 0
 	header, state := a.decoder.Header, a.transaction.GetState()
@@ -102,7 +104,7 @@ func (a *applier) applyBatch() (uint64, error) {
 		}
 		a.statuses = append(a.statuses, byte(status))
 	}
-	a.commandCount += len(a.statuses)
+	a.CommandCount += len(a.statuses)
 	if header.Session != 0 {
 		failures := append([]byte(nil), bytes.TrimRight(a.statuses, "\x00")...)
 		state.RecordSession(header.Session, engine.BatchOutcome{
@@ -112,8 +114,8 @@ func (a *applier) applyBatch() (uint64, error) {
 	return a.entry.Index, nil
 }
 
-func (a *applier) applyCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
-	if !a.transaction.Holds(command.User) || !a.acceptedUsers.Contains(command.User) {
+func (a *Applier) applyCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+	if !a.transaction.Holds(command.User) || !a.AcceptedUsers.Contains(command.User) {
 		return storageapi.StatusWrongRange, nil
 	}
 	user := a.transaction.GetUser(command.User)

@@ -1,4 +1,4 @@
-package partition
+package state
 
 import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -7,7 +7,7 @@ import (
 )
 
 // hasStagedRecords reports whether every record that command publishes is still staged.
-func (a *applier) hasStagedRecords(command *storageapi.Command) (bool, error) {
+func (a *Applier) hasStagedRecords(command *storageapi.Command) (bool, error) {
 	for index := range command.Mutations {
 		if mutation := &command.Mutations[index]; mutation.Operation == storageapi.OperationPublish {
 			staged, err := a.transaction.ListStaged(command.User, mutation.Key)
@@ -20,7 +20,7 @@ func (a *applier) hasStagedRecords(command *storageapi.Command) (bool, error) {
 }
 
 // publishStaged applies storageapi.OperationPublish. The payloads stay where they are.
-func (a *applier) publishStaged(command *storageapi.Command, prefix []byte, payloadRevision int64, revision uint64) error {
+func (a *Applier) publishStaged(command *storageapi.Command, prefix []byte, payloadRevision int64, revision uint64) error {
 	user := command.User
 	staged, err := a.transaction.ListStaged(user, prefix)
 	for index := 0; index < len(staged) && err == nil; index++ {

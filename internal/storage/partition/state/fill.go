@@ -1,4 +1,4 @@
-package partition
+package state
 
 import (
 	"slices"
@@ -8,12 +8,12 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-// maxResetRecordCount bounds the records, and the retained records, that one
+// MaxResetRecordCount bounds the records, and the retained records, that one
 // storageapi.CommandResetUser deletes.
-const maxResetRecordCount = 4096
+const MaxResetRecordCount = 4096
 
 // admitCommit lets only the fill write for a user who is awaited, and then no longer.
-func (a *applier) admitCommit(command *storageapi.Command) (isFill bool, _ storageapi.Status) {
+func (a *Applier) admitCommit(command *storageapi.Command) (isFill bool, _ storageapi.Status) {
 	if count := len(command.Conditions); count > 0 && command.Conditions[count-1].IsFill() {
 		fill, condition := &a.transaction.GetState().Fill, command.Conditions[count-1]
 		command.Conditions = command.Conditions[:count-1]
@@ -28,36 +28,8 @@ func (a *applier) admitCommit(command *storageapi.Command) (isFill bool, _ stora
 	return false, storageapi.StatusOK
 }
 
-// applyUserCommit applies the commit of a user who is not fenced.
-func (a *applier) applyUserCommit(command *storageapi.Command, configRevision, revision uint64) (storageapi.Status, error) {
-	isFill, status := a.admitCommit(command)
-	if status != storageapi.StatusOK {
-		return status, nil
-	}
-	if !isFill && !command.IgnoreConfig && (command.ConfigRevision != configRevision || a.assumesLostConfig(command)) {
-		return storageapi.StatusConfigChanged, nil
-	}
-	state := a.transaction.GetState()
-	if command.ChecksDefaults && command.DefaultsGeneration != state.DefaultsGeneration {
-		return storageapi.StatusDefaultsDiffer, nil
-	}
-	a.isFillCommit = isFill
-	status, err := a.applyCommit(command, revision)
-	if err != nil || status != storageapi.StatusOK || isFill || (state.Incarnation == 0 && !state.RecordsDeletions) {
-		return status, err
-	}
-	if deletesLostSpans(command) {
-		a.removeLostSpans(command.User)
-	}
-	a.recordDeletions(command, revision)
-	if state.Fill.IsActive && changesContents(command) {
-		err = a.transaction.RecordWrite(command.User, revision)
-	}
-	return status, err
-}
-
 // recordDeletions keeps what storageapi.NewUnchangedCondition tests.
-func (a *applier) recordDeletions(command *storageapi.Command, revision uint64) {
+func (a *Applier) recordDeletions(command *storageapi.Command, revision uint64) {
 	if slices.ContainsFunc(command.Conditions, storageapi.Condition.IsNoDeletion) {
 		return
 	}
@@ -70,7 +42,7 @@ func (a *applier) recordDeletions(command *storageapi.Command, revision uint64) 
 	}
 }
 
-func (a *applier) liftGuard(command *storageapi.Command) storageapi.Status {
+func (a *Applier) liftGuard(command *storageapi.Command) storageapi.Status {
 	switch state := a.transaction.GetState(); {
 	case state.Incarnation == 0 || command.Argument != state.Incarnation:
 		return storageapi.StatusConditionFailed
@@ -89,7 +61,7 @@ func changesContents(command *storageapi.Command) bool {
 	})
 }
 
-func (a *applier) applyFillCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
+func (a *Applier) applyFillCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	state, change := a.transaction.GetState(), command.Fill
 	fill := &state.Fill
 	switch {
@@ -124,7 +96,7 @@ func (a *applier) applyFillCommand(command *storageapi.Command, revision uint64)
 
 // resetUser deletes what other backups have left of an awaited user who has never
 // written. That is all still in those backups, so not even a hold retains it.
-func (a *applier) resetUser(user wire.StorageID, revision uint64) (storageapi.Status, error) {
+func (a *Applier) resetUser(user wire.StorageID, revision uint64) (storageapi.Status, error) {
 	fill, userState := &a.transaction.GetState().Fill, a.transaction.GetUser(user)
 	hasWritten, err := a.transaction.HasWritten(user)
 	if err != nil || hasWritten || userState.IsFenced() || !fill.IsAwaited(user) {
@@ -135,14 +107,14 @@ func (a *applier) resetUser(user wire.StorageID, revision uint64) (storageapi.St
 	}
 	status := storageapi.StatusOK
 	for _, isRetained := range []bool{false, true} {
-		items, err := a.transaction.ListEntries(user, isRetained, maxResetRecordCount, func(item *engine.Item) bool { return item.Revision < fill.Revision })
+		items, err := a.transaction.ListEntries(user, isRetained, MaxResetRecordCount, func(item *engine.Item) bool { return item.Revision < fill.Revision })
 		for index := 0; index < len(items) && err == nil; index++ {
 			err = a.deleteLeftover(&items[index], revision)
 		}
 		if err != nil {
 			return 0, err
 		}
-		if len(items) == maxResetRecordCount {
+		if len(items) == MaxResetRecordCount {
 			status = storageapi.StatusDeferred
 		}
 	}
@@ -151,7 +123,7 @@ func (a *applier) resetUser(user wire.StorageID, revision uint64) (storageapi.St
 
 // deleteLeftover frees the chunks that were copied for item. It only forgets those that were
 // adopted, because the next backup, or a returned replica, may refer to them too.
-func (a *applier) deleteLeftover(item *engine.Item, revision uint64) error {
+func (a *Applier) deleteLeftover(item *engine.Item, revision uint64) error {
 	tombstone := engine.Entry{Revision: revision, Deleted: true}
 	tombstone.Attributes.Stamps.IsVacated = a.transaction.GetState().HasStamps()
 	a.transaction.PutEntry(item.Kind, item.User, item.Key, &tombstone)

@@ -1,0 +1,53 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine"
+)
+
+func (a *Applier) setDefaultsGeneration(generation int64) storageapi.Status {
+	state := a.transaction.GetState()
+	if generation < state.DefaultsGeneration {
+		return storageapi.StatusDefaultsDiffer
+	}
+	state.DefaultsGeneration = generation
+	return storageapi.StatusOK
+}
+
+// isExpiryAfterLoss reports whether the command is a gateway's expiry in a re-created or recovered partition.
+// Unlike the leader, a gateway cannot wait until the restore has ended, because a client's read depends on it.
+func (a *Applier) isExpiryAfterLoss() bool {
+	return a.decoder.Command.IsExpiry && a.transaction.GetState().Incarnation != 0
+}
+
+// mayBeNeededByRestore reports whether the user's hold may still be reapplied, or an earlier replica may refer to the chunks of entry.
+func (a *Applier) mayBeNeededByRestore(entry *engine.Entry) bool {
+	fill := &a.transaction.GetState().Fill
+	return fill.IsActive || fill.IsRecovering || len(entry.Blobs) > 0
+}
+
+// applyExpiryChange applies storageapi.OperationSetExpiry and storageapi.OperationDropValue.
+func (a *Applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mutation, payloadRevision int64, revision uint64) error {
+	entry, err := a.transaction.Get(user, mutation.Key)
+	if err != nil || entry.Revision == 0 {
+		return err
+	}
+	// Below wire.ClusterVersion4 no commit is internal. A replacing incarnation is at least at wire.ClusterVersion3.
+	if state := a.transaction.GetState(); payloadRevision == 0 && (state.Incarnation != 0 || state.HasStamps()) {
+		payloadRevision = cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision))
+	}
+	entry.Revision, entry.Expiry.PayloadRevision = revision, payloadRevision
+	if mutation.Operation == storageapi.OperationSetExpiry {
+		hasNoValue := entry.Expiry.HasNoValue
+		entry.Expiry = mutation.Expiry
+		entry.Expiry.HasNoValue, entry.Expiry.PayloadRevision = hasNoValue, payloadRevision
+		a.transaction.Put(user, mutation.Key, &entry)
+		return nil
+	}
+	entry.Pointer.ValueLength, entry.Pointer.ValueChecksum = 0, 0
+	entry.Blobs, entry.Expiry.HasNoValue = nil, true
+	return a.replaceRecord(user, mutation.Key, &entry)
+}
