@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -42,19 +43,19 @@ func (a adapter) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 	request := httpserver.Request{
 		Method:        source.Method,
 		Target:        source.RequestURI,
-		Headers:       append(make([]s3api.Field, 0, len(source.Header)+2), s3api.Field{Name: "host", Value: source.Host}),
+		Headers:       append(make([]model.Field, 0, len(source.Header)+2), model.Field{Name: "host", Value: source.Host}),
 		ContentLength: source.ContentLength,
 		Body:          source.Body,
 		Control:       control{writer, source.RemoteAddr},
 	}
 	for name, values := range source.Header {
 		for _, value := range values {
-			request.Headers = append(request.Headers, s3api.Field{Name: strings.ToLower(name), Value: value})
+			request.Headers = append(request.Headers, model.Field{Name: strings.ToLower(name), Value: value})
 		}
 	}
 	// net/http removes this header, which a client may have signed.
 	for _, coding := range source.TransferEncoding {
-		request.Headers = append(request.Headers, s3api.Field{Name: "transfer-encoding", Value: coding})
+		request.Headers = append(request.Headers, model.Field{Name: "transfer-encoding", Value: coding})
 	}
 	var response httpserver.Response
 	defer request.Arena.Reset()

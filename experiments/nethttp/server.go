@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -47,9 +48,9 @@ func runServer(frontEnd, certificateFile string) error {
 }
 
 // nullBackend discards writes. The key of a read is the object's size.
-type nullBackend struct{ s3api.Backend }
+type nullBackend struct{ model.Backend }
 
-func (nullBackend) PutObject(_ context.Context, input s3api.PutInput) (result s3api.WriteResult, err error) {
+func (nullBackend) PutObject(_ context.Context, input model.PutInput) (result model.WriteResult, err error) {
 	if _, isBuffered := input.Body.Bytes(); isBuffered {
 		return result, nil
 	}
@@ -59,9 +60,9 @@ func (nullBackend) PutObject(_ context.Context, input s3api.PutInput) (result s3
 	return result, err
 }
 
-func (nullBackend) GetObject(_ context.Context, ref s3api.ObjectRef, _ *wipe.Arena) (s3api.ObjectInfo, s3api.Content, error) {
+func (nullBackend) GetObject(_ context.Context, ref model.ObjectRef, _ *wipe.Arena) (model.ObjectInfo, model.Content, error) {
 	size, err := strconv.ParseInt(ref.Key, 10, 64)
-	return s3api.ObjectInfo{Size: size}, s3apitest.Content(objectBytes), err
+	return model.ObjectInfo{Size: size}, s3apitest.Content(objectBytes), err
 }
 
 // writeCertificate writes a self-signed certificate for loopback and its key.

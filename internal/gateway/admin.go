@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // adminTimeout is how long an admin request waits for a quorum before its 503.
 const adminTimeout = 15 * time.Second
 
-type adminHandler = func(ctx context.Context, request *s3api.AdminRequest) (status int, response any, err error)
+type adminHandler = func(ctx context.Context, request *model.AdminRequest) (status int, response any, err error)
 
-func (b *backend) listAdminRoutes() []s3api.AdminRoute {
+func (b *backend) listAdminRoutes() []model.AdminRoute {
 	routes := b.addEventRecording(slices.Concat(
 		b.listUserRoutes(),
 		b.listScheduleRoutes(),
@@ -28,13 +28,13 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 		b.listHeldVersionRoutes(),
 		b.listReturnedRoutes(),
 		b.listBucketRoutes(),
-		[]s3api.AdminRoute{
+		[]model.AdminRoute{
 			newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, b.handleGetTrust),
 			newAdminRoute(http.MethodPost, "nodes/confirm", wire.PermissionAdmin, b.handleConfirmNode),
 		},
 	))
 	for index, route := range routes {
-		routes[index].Handle = func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+		routes[index].Handle = func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 			if route.Method != http.MethodGet {
 				ctx = b.addRequestIdentity(ctx, request)
 			}
@@ -45,10 +45,10 @@ func (b *backend) listAdminRoutes() []s3api.AdminRoute {
 }
 
 // newAdminRoute returns a route whose handler runs under adminTimeout.
-func newAdminRoute(method, path string, permission wire.Permission, handle adminHandler, parameters ...string) s3api.AdminRoute {
-	return s3api.AdminRoute{
+func newAdminRoute(method, path string, permission wire.Permission, handle adminHandler, parameters ...string) model.AdminRoute {
+	return model.AdminRoute{
 		Method: method, Path: path, Parameters: parameters, Permission: permission,
-		Handle: func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+		Handle: func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 			ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 			defer cancel()
 			return handle(ctx, request)
@@ -56,7 +56,7 @@ func newAdminRoute(method, path string, permission wire.Permission, handle admin
 	}
 }
 
-func (b *backend) handleGetTrust(ctx context.Context, _ *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleGetTrust(ctx context.Context, _ *model.AdminRequest) (int, any, error) {
 	trust, err := b.keyService.GetTrust(ctx)
 	return http.StatusOK, trust, err
 }

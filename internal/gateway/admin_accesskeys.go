@@ -8,20 +8,20 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const maxDescriptionBytes = 256
 
-func (b *backend) listAccessKeyRoutes() []s3api.AdminRoute {
-	return []s3api.AdminRoute{
+func (b *backend) listAccessKeyRoutes() []model.AdminRoute {
+	return []model.AdminRoute{
 		newAdminRoute(http.MethodPost, "access-keys", wire.PermissionAdmin, b.handleCreateAccessKey),
 		newAdminRoute(http.MethodGet, "access-keys", wire.PermissionAdmin, b.handleListAccessKeys),
 		newAdminRoute(http.MethodDelete, "access-keys/{id}", wire.PermissionAdmin, b.handleRevokeAccessKey),
 	}
 }
 
-func (b *backend) handleCreateAccessKey(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleCreateAccessKey(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var body adminapi.CreateAccessKeyRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err
@@ -43,13 +43,13 @@ func (b *backend) handleCreateAccessKey(ctx context.Context, request *s3api.Admi
 	return http.StatusOK, describeAccessKey(key), b.keyService.CreateAccessKey(ctx, key)
 }
 
-func (b *backend) handleListAccessKeys(ctx context.Context, _ *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleListAccessKeys(ctx context.Context, _ *model.AdminRequest) (int, any, error) {
 	infos, err := b.keyService.ListAccessKeys(ctx)
 	keys := mapSlice(infos, func(info keyapi.AccessKeyInfo) adminapi.AccessKey { return describeAccessKey(info.Key) })
 	return http.StatusOK, adminapi.AccessKeysResponse{AccessKeys: keys}, err
 }
 
-func (b *backend) handleRevokeAccessKey(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleRevokeAccessKey(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	return http.StatusOK, struct{}{}, b.keyService.RevokeAccessKey(ctx, wire.GetStoredAccessKeyID(request.PathValues["id"]))
 }
 

@@ -10,17 +10,17 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // payloadBuilder turns an admin request into the payload of a controller RPC.
-type payloadBuilder = func(ctx context.Context, request *s3api.AdminRequest) (any, error)
+type payloadBuilder = func(ctx context.Context, request *model.AdminRequest) (any, error)
 
 // listClusterRoutes returns the routes that are forwarded to the controller.
-func (b *backend) listClusterRoutes() []s3api.AdminRoute {
-	forward := func(httpMethod, path string, permission wire.Permission, method wire.Method, buildPayload payloadBuilder) s3api.AdminRoute {
-		return newAdminRoute(httpMethod, path, permission, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) listClusterRoutes() []model.AdminRoute {
+	forward := func(httpMethod, path string, permission wire.Permission, method wire.Method, buildPayload payloadBuilder) model.AdminRoute {
+		return newAdminRoute(httpMethod, path, permission, func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 			payload, err := buildPayload(ctx, request)
 			if err != nil {
 				return 0, nil, err
@@ -31,11 +31,11 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 		})
 	}
 	const admin, adminOrAudit = wire.PermissionAdmin, wire.PermissionAdmin | wire.PermissionAudit
-	ignoreBody := func(context.Context, *s3api.AdminRequest) (any, error) { return struct{}{}, nil }
-	getPathID := func(_ context.Context, request *s3api.AdminRequest) (any, error) {
+	ignoreBody := func(context.Context, *model.AdminRequest) (any, error) { return struct{}{}, nil }
+	getPathID := func(_ context.Context, request *model.AdminRequest) (any, error) {
 		return request.PathValues["id"], nil
 	}
-	return []s3api.AdminRoute{
+	return []model.AdminRoute{
 		forward(http.MethodGet, "status", adminOrAudit, placement.MethodGetStatus, ignoreBody),
 		forward(http.MethodGet, "nodes/{id}", adminOrAudit, placement.MethodGetNode, getPathID),
 		forward(http.MethodPost, "nodes/drain", admin, placement.MethodDrainNode, decodeBody[adminapi.DrainRequest]),
@@ -58,7 +58,7 @@ func (b *backend) listClusterRoutes() []s3api.AdminRoute {
 }
 
 // buildRemoval makes the client fail over, because a gateway that removed itself could neither log nor confirm that.
-func (b *backend) buildRemoval(ctx context.Context, request *s3api.AdminRequest) (any, error) {
+func (b *backend) buildRemoval(ctx context.Context, request *model.AdminRequest) (any, error) {
 	var body adminapi.RemoveRequest
 	if err := request.DecodeJSON(&body); err != nil || wire.NewNodeID(body.Node) != b.config.Endpoint.ID() {
 		return body, err
@@ -72,7 +72,7 @@ func (b *backend) buildRemoval(ctx context.Context, request *s3api.AdminRequest)
 }
 
 // buildStopQuery keeps an auditor from leasing approvals, with which it could block every restart.
-func buildStopQuery(_ context.Context, request *s3api.AdminRequest) (any, error) {
+func buildStopQuery(_ context.Context, request *model.AdminRequest) (any, error) {
 	body := new(adminapi.SafeToStopRequest)
 	err := request.DecodeJSON(body)
 	body.IsCheckOnly = body.IsCheckOnly || request.AccessKey.Permissions&wire.PermissionAdmin == 0
@@ -102,7 +102,7 @@ func (b *backend) selectControllerCaller(isChange bool) transport.Caller {
 	return b.controller
 }
 
-func decodeBody[Body any](_ context.Context, request *s3api.AdminRequest) (any, error) {
+func decodeBody[Body any](_ context.Context, request *model.AdminRequest) (any, error) {
 	body := new(Body)
 	return body, request.DecodeJSON(body)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // maxConcurrentDamageChecks bounds the users that one request checks at a time.
@@ -23,8 +23,8 @@ const maxConcurrentDamageChecks = 32
 
 var errNoDamagedRecord = fmt.Errorf("the object has no damaged record, apart from any held copy: %w", wire.ErrNotFound)
 
-func (b *backend) listDamageRoutes() []s3api.AdminRoute {
-	return []s3api.AdminRoute{
+func (b *backend) listDamageRoutes() []model.AdminRoute {
+	return []model.AdminRoute{
 		{Method: http.MethodPost, Path: "damage-checks", Permission: wire.PermissionAdmin, Handle: b.handleDamageCheck},
 		{Method: http.MethodPost, Path: "damage-deletions", Permission: wire.PermissionAdmin, Handle: b.handleDamageDeletion},
 	}
@@ -32,7 +32,7 @@ func (b *backend) listDamageRoutes() []s3api.AdminRoute {
 
 // handleDamageDeletion needs no name, and decrypts nothing, so it also deletes the
 // records that no S3 request can.
-func (b *backend) handleDamageDeletion(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleDamageDeletion(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var deletion adminapi.DamageDeletion
 	if err := request.DecodeJSON(&deletion); err != nil {
 		return 0, nil, err
@@ -65,7 +65,7 @@ func (b *backend) handleDamageDeletion(ctx context.Context, request *s3api.Admin
 	return http.StatusOK, deletion, err
 }
 
-func (b *backend) handleDamageCheck(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleDamageCheck(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var step adminapi.DamageCheckRequest
 	if err := request.DecodeJSON(&step); err != nil {
 		return 0, nil, err

@@ -19,7 +19,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -31,11 +31,11 @@ const (
 
 // listDrillRoutes returns the route of the read-only restore drill, which runs on
 // a gateway because only gateways get user keys.
-func (b *backend) listDrillRoutes() []s3api.AdminRoute {
-	return []s3api.AdminRoute{{Method: http.MethodPost, Path: "backup-drills", Permission: wire.PermissionAdmin, Handle: b.handleDrillStep}}
+func (b *backend) listDrillRoutes() []model.AdminRoute {
+	return []model.AdminRoute{{Method: http.MethodPost, Path: "backup-drills", Permission: wire.PermissionAdmin, Handle: b.handleDrillStep}}
 }
 
-func (b *backend) handleDrillStep(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleDrillStep(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var step adminapi.DrillRequest
 	if err := request.DecodeJSON(&step); err != nil {
 		return 0, nil, err

@@ -16,7 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // recordedRoute says how a successful request becomes an event. The wildcards of its
@@ -28,9 +28,9 @@ type recordedRoute struct {
 	// responseFields name the fields of the response that become details.
 	responseFields []string
 	// describe, if set, replaces the other fields. It returns no type if nothing changed.
-	describe func(request *s3api.AdminRequest, response any) (keyapi.Event, error)
+	describe func(request *model.AdminRequest, response any) (keyapi.Event, error)
 	// findSubjects, if set, returns the users whom the event concerns.
-	findSubjects func(*backend, context.Context, *s3api.AdminRequest) (keyapi.SubjectList, error)
+	findSubjects func(*backend, context.Context, *model.AdminRequest) (keyapi.SubjectList, error)
 }
 
 // recordedRoutes lists the changes that the key service does not log by itself. No
@@ -59,13 +59,13 @@ var recordedRoutes = map[string]recordedRoute{
 
 // addEventRecording makes those of routes that are in recordedRoutes log their changes. A
 // request is acknowledged only once its event has committed.
-func (b *backend) addEventRecording(routes []s3api.AdminRoute) []s3api.AdminRoute {
+func (b *backend) addEventRecording(routes []model.AdminRoute) []model.AdminRoute {
 	for index, route := range routes {
 		recorded, isRecorded := recordedRoutes[route.Method+" "+route.Path]
 		if !isRecorded {
 			continue
 		}
-		routes[index].Handle = func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+		routes[index].Handle = func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 			status, response, err := route.Handle(ctx, request)
 			if err != nil {
 				return status, response, exposeReason(err)
@@ -98,7 +98,7 @@ func exposeReason(err error) error {
 	return err
 }
 
-func (r recordedRoute) buildEvent(request *s3api.AdminRequest, response any) (keyapi.Event, error) {
+func (r recordedRoute) buildEvent(request *model.AdminRequest, response any) (keyapi.Event, error) {
 	if r.describe != nil {
 		return r.describe(request, response)
 	}
@@ -110,7 +110,7 @@ func (r recordedRoute) buildEvent(request *s3api.AdminRequest, response any) (ke
 }
 
 // describeDefaultsChange logs a digest, because the document can exceed the size of an event.
-func describeDefaultsChange(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
+func describeDefaultsChange(request *model.AdminRequest, _ any) (keyapi.Event, error) {
 	details := map[string]string{"sha256": fmt.Sprintf("%x", sha256.Sum256(request.Body))}
 	return keyapi.Event{Type: adminapi.EventBucketDefaultsChanged, Details: details}, nil
 }
@@ -122,13 +122,13 @@ func decodeResponse[Response any](response any) (decoded Response, _ error) {
 	return decoded, nil
 }
 
-func describeJobSubmission(_ *s3api.AdminRequest, response any) (keyapi.Event, error) {
+func describeJobSubmission(_ *model.AdminRequest, response any) (keyapi.Event, error) {
 	job, err := decodeResponse[adminapi.BackupJob](response)
 	return backup.NewSubmissionEvent(job), err
 }
 
 // describeJobCancellation skips the requests that a client repeats while the job runs.
-func describeJobCancellation(_ *s3api.AdminRequest, response any) (keyapi.Event, error) {
+func describeJobCancellation(_ *model.AdminRequest, response any) (keyapi.Event, error) {
 	job, err := decodeResponse[adminapi.BackupJob](response)
 	if !job.IsCanceled() {
 		return keyapi.Event{}, err
@@ -137,7 +137,7 @@ func describeJobCancellation(_ *s3api.AdminRequest, response any) (keyapi.Event,
 }
 
 // describePartitionRecovery skips a request without survivors, which only asks for the plan.
-func describePartitionRecovery(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
+func describePartitionRecovery(request *model.AdminRequest, _ any) (keyapi.Event, error) {
 	const maxListedCount = 1000
 	var body adminapi.RecoveryRequest
 	if err := request.DecodeJSON(&body); err != nil || len(body.Survivors) == 0 {
@@ -150,7 +150,7 @@ func describePartitionRecovery(request *s3api.AdminRequest, _ any) (keyapi.Event
 }
 
 // describeAdoption skips a request without nodes, which only asks for the plan.
-func describeAdoption(request *s3api.AdminRequest, response any) (keyapi.Event, error) {
+func describeAdoption(request *model.AdminRequest, response any) (keyapi.Event, error) {
 	var body adminapi.AdoptionRequest
 	if err := request.DecodeJSON(&body); err != nil || len(body.Nodes) == 0 {
 		return keyapi.Event{}, err
@@ -161,7 +161,7 @@ func describeAdoption(request *s3api.AdminRequest, response any) (keyapi.Event, 
 	}}, err
 }
 
-func describeDiscardedReplicas(request *s3api.AdminRequest, _ any) (keyapi.Event, error) {
+func describeDiscardedReplicas(request *model.AdminRequest, _ any) (keyapi.Event, error) {
 	var body adminapi.DiscardReturnedRequest
 	if err := request.DecodeJSON(&body); err != nil || (len(body.IDs) == 0 && !body.Missing) {
 		return keyapi.Event{}, err
@@ -171,7 +171,7 @@ func describeDiscardedReplicas(request *s3api.AdminRequest, _ any) (keyapi.Event
 	}}, nil
 }
 
-func (r recordedRoute) collectDetails(request *s3api.AdminRequest, response any) (map[string]string, error) {
+func (r recordedRoute) collectDetails(request *model.AdminRequest, response any) (map[string]string, error) {
 	var fields map[string]json.RawMessage
 	var err error
 	if r.copiesRequest {
@@ -193,7 +193,7 @@ func (r recordedRoute) collectDetails(request *s3api.AdminRequest, response any)
 	return details, nil
 }
 
-func (b *backend) handleListEvents(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleListEvents(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	page, err := runLongPoll(ctx, request, func(ctx context.Context, wait time.Duration) (adminapi.EventsResponse, error) {
 		return b.keyService.ListEvents(ctx, request.Query.Get("after"), wait)
 	})

@@ -22,7 +22,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -43,8 +43,8 @@ var (
 	errNoLiveVersions  = fmt.Errorf("the after parameter names a live version, and the user is no longer suspended or held: %w", wire.ErrInvalid)
 )
 
-func (b *backend) listHeldVersionRoutes() []s3api.AdminRoute {
-	return []s3api.AdminRoute{
+func (b *backend) listHeldVersionRoutes() []model.AdminRoute {
+	return []model.AdminRoute{
 		newAdminRoute(http.MethodGet, "held-versions/{user}", wire.PermissionHold, b.serveHeldVersions((*userRequest).listHeldVersions), "after", "live"),
 		newAdminRoute(http.MethodGet, "held-versions/{user}/{id}", wire.PermissionHold, b.serveHeldVersions((*userRequest).readHeldVersion), "offset"),
 	}
@@ -52,13 +52,13 @@ func (b *backend) listHeldVersionRoutes() []s3api.AdminRoute {
 
 // serveHeldVersions requires the read permission as well, because the hold permission
 // alone must not reveal a user's objects.
-func (b *backend) serveHeldVersions(serve func(*userRequest, *s3api.AdminRequest) (any, error)) adminHandler {
-	return func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) serveHeldVersions(serve func(*userRequest, *model.AdminRequest) (any, error)) adminHandler {
+	return func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 		if request.AccessKey.Permissions&wire.PermissionRead == 0 {
 			return 0, nil, fmt.Errorf("held versions need both the hold and the read permission: %w", wire.ErrDenied)
 		}
 		// The response is encoded here, because the request's plaintext is zeroed when it ends.
-		response, err := serveUser(ctx, b, request.PathValues["user"], func(r *userRequest) (s3api.EncodedJSON, error) {
+		response, err := serveUser(ctx, b, request.PathValues["user"], func(r *userRequest) (model.EncodedJSON, error) {
 			response, err := serve(r, request)
 			if err != nil {
 				return nil, err
@@ -69,10 +69,10 @@ func (b *backend) serveHeldVersions(serve func(*userRequest, *s3api.AdminRequest
 	}
 }
 
-func (r *userRequest) listHeldVersions(request *s3api.AdminRequest) (any, error) {
+func (r *userRequest) listHeldVersions(request *model.AdminRequest) (any, error) {
 	after, err := hex.DecodeString(request.Query.Get("after"))
 	if err != nil {
-		return nil, s3api.ErrInvalidArgument.WithMessage("The after parameter is not hexadecimal.")
+		return nil, model.ErrInvalidArgument.WithMessage("The after parameter is not hexadecimal.")
 	}
 	if len(after) == 0 {
 		// A due version must not be listed as live, nor be left out of the held ones.
@@ -109,7 +109,7 @@ type heldScope struct {
 	toleratesWrites bool
 }
 
-func (r *userRequest) getHeldScope(request *s3api.AdminRequest) (heldScope, error) {
+func (r *userRequest) getHeldScope(request *model.AdminRequest) (heldScope, error) {
 	state, err := r.getUserState()
 	scope := heldScope{isClosed: state == keyapi.UserClosed, listsLive: state == keyapi.UserSuspended}
 	if err != nil || !request.Query.Has("live") {
@@ -117,7 +117,7 @@ func (r *userRequest) getHeldScope(request *s3api.AdminRequest) (heldScope, erro
 	}
 	// A gateway of release 0.5.0 gives the same status, and could not serve the IDs.
 	if request.Query.Get("live") != "true" || r.getClusterVersion() < wire.ClusterVersion5 {
-		return scope, s3api.ErrInvalidArgument.WithMessage("The live parameter must be true, and needs cluster version %d.", wire.ClusterVersion5)
+		return scope, model.ErrInvalidArgument.WithMessage("The live parameter must be true, and needs cluster version %d.", wire.ClusterVersion5)
 	}
 	page, err := r.keyService.GetSchedules(r.ctx, []string{r.bucket})
 	if err != nil {
@@ -175,12 +175,12 @@ func (r *userRequest) describeHeldRecords(records []storageapi.Record, isLive bo
 // isStillVisible reports whether a retained version exists unchanged and intact. Storage cannot tell
 // a version that moves to another record, as when it becomes noncurrent, from one that is overwritten.
 func (r *userRequest) isStillVisible(retained *record) (bool, error) {
-	versionID := s3api.NullVersionID
+	versionID := model.NullVersionID
 	if retained.VersionID != (envelope.ID{}) {
 		versionID = formatID(retained.VersionID)
 	}
 	visible, err := r.findVersion(retained.key.Object, versionID)
-	if errors.Is(err, s3api.ErrNoSuchVersion) || errors.Is(err, s3api.ErrNoSuchBucket) || errors.Is(err, wire.ErrCorrupt) {
+	if errors.Is(err, model.ErrNoSuchVersion) || errors.Is(err, model.ErrNoSuchBucket) || errors.Is(err, wire.ErrCorrupt) {
 		return false, nil
 	}
 	return err == nil && visible.ModifiedMillis == retained.ModifiedMillis && visible.ETag == retained.ETag &&
@@ -205,10 +205,10 @@ func describeHeldVersion(id string, isLive bool, version *record) adminapi.HeldV
 	return held
 }
 
-func (r *userRequest) readHeldVersion(request *s3api.AdminRequest) (any, error) {
+func (r *userRequest) readHeldVersion(request *model.AdminRequest) (any, error) {
 	offset, err := strconv.ParseInt(cmp.Or(request.Query.Get("offset"), "0"), 10, 64)
 	if err != nil || offset < 0 {
-		return nil, s3api.ErrInvalidArgument.WithMessage("The offset parameter is not a number of bytes.")
+		return nil, model.ErrInvalidArgument.WithMessage("The offset parameter is not a number of bytes.")
 	}
 	encodedKey, fingerprint, hasFingerprint := strings.Cut(request.PathValues["id"], fingerprintSeparator)
 	key, err := hex.DecodeString(encodedKey)

@@ -7,11 +7,11 @@ import (
 	"crypto/sha256"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // addRequestIdentity returns a context in which the key service and the controller apply request at most once.
-func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRequest) context.Context {
+func (b *backend) addRequestIdentity(ctx context.Context, request *model.AdminRequest) context.Context {
 	if b.getClusterVersion() < wire.ClusterVersion4 {
 		return ctx
 	}
@@ -37,13 +37,13 @@ func (b *backend) addRequestIdentity(ctx context.Context, request *s3api.AdminRe
 
 // createsCredential reports whether request generates an access key or a join token. Identical
 // requests of that kind are independent and undo no other change, so none supersedes another.
-func createsCredential(request *s3api.AdminRequest) bool {
-	return request.Path == s3api.AdminPathPrefix+"access-keys" || request.Path == s3api.AdminPathPrefix+"tokens"
+func createsCredential(request *model.AdminRequest) bool {
+	return request.Path == model.AdminPathPrefix+"access-keys" || request.Path == model.AdminPathPrefix+"tokens"
 }
 
 // deriveRequestID covers the path and the body, so that a reused idempotency key suppresses no other
 // request. It is keyed, because both may hold user IDs and the result is logged.
-func deriveRequestID(request *s3api.AdminRequest) wire.RequestID {
+func deriveRequestID(request *model.AdminRequest) wire.RequestID {
 	digest := hmac.New(sha256.New, []byte("shredstore request ID v1 "+request.AccessKey.Secret))
 	digest.Write(wire.AppendString(wire.AppendString(nil, request.IdempotencyKey), request.Path))
 	digest.Write(request.Body)

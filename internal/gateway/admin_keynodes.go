@@ -6,10 +6,10 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
-func (b *backend) handleConfirmNode(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleConfirmNode(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var body adminapi.ConfirmRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err

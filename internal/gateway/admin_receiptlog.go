@@ -7,13 +7,13 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const logPageEntryCount = 1 << 14
 
-func (b *backend) listReceiptLogRoutes() []s3api.AdminRoute {
-	return []s3api.AdminRoute{
+func (b *backend) listReceiptLogRoutes() []model.AdminRoute {
+	return []model.AdminRoute{
 		newAdminRoute(http.MethodGet, "receipt-log/entries", wire.PermissionAudit, b.handleReadLogEntries, "start"),
 		newAdminRoute(http.MethodGet, "receipt-log/checkpoints", wire.PermissionAudit, b.handleListCheckpoints, "after"),
 		newAdminRoute(http.MethodGet, "receipt-log/publication", wire.PermissionAudit, b.handleGetPublication, "old"),
@@ -22,16 +22,16 @@ func (b *backend) listReceiptLogRoutes() []s3api.AdminRoute {
 }
 
 // parseLogIndex returns the value of the query parameter called name.
-func parseLogIndex(request *s3api.AdminRequest, name string) (uint64, error) {
+func parseLogIndex(request *model.AdminRequest, name string) (uint64, error) {
 	text := request.Query.Get(name)
 	index, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
-		return 0, s3api.ErrInvalidArgument.WithMessage("%s is %.40q, expected a non-negative integer", name, text)
+		return 0, model.ErrInvalidArgument.WithMessage("%s is %.40q, expected a non-negative integer", name, text)
 	}
 	return index, nil
 }
 
-func (b *backend) handleReadLogEntries(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleReadLogEntries(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	start, err := parseLogIndex(request, "start")
 	if err != nil {
 		return 0, nil, err
@@ -40,7 +40,7 @@ func (b *backend) handleReadLogEntries(ctx context.Context, request *s3api.Admin
 	return http.StatusOK, adminapi.LogEntriesResponse{Size: page.LogSize, Entries: page.Entries}, err
 }
 
-func (b *backend) handleListCheckpoints(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleListCheckpoints(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	afterSize, err := parseLogIndex(request, "after")
 	if err != nil {
 		return 0, nil, err
@@ -49,7 +49,7 @@ func (b *backend) handleListCheckpoints(ctx context.Context, request *s3api.Admi
 	return http.StatusOK, page, err
 }
 
-func (b *backend) handleGetPublication(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleGetPublication(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	oldSize, err := parseLogIndex(request, "old")
 	if err != nil {
 		return 0, nil, err
@@ -58,7 +58,7 @@ func (b *backend) handleGetPublication(ctx context.Context, request *s3api.Admin
 	return http.StatusOK, publication, err
 }
 
-func (b *backend) handleGetSalts(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleGetSalts(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	userIDs, err := decodeUserIDs(request)
 	if err != nil {
 		return 0, nil, err

@@ -14,13 +14,13 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // buildSubmission replaces the user IDs and the prefix of a restore with storage IDs and
 // object IDs, because the controller logs the submission.
-func (b *backend) buildSubmission(ctx context.Context, adminRequest *s3api.AdminRequest) (_ any, err error) {
+func (b *backend) buildSubmission(ctx context.Context, adminRequest *model.AdminRequest) (_ any, err error) {
 	submission := &backup.Submission{}
 	request := &submission.Request
 	if err := adminRequest.DecodeJSON(request); err != nil {
@@ -100,7 +100,7 @@ func (b *backend) findSubjects(ctx context.Context, userIDs []string) (subjects 
 }
 
 // findRequestedSubjects is findSubjects for the users that the body of a valid POST backup-jobs names.
-func (b *backend) findRequestedSubjects(ctx context.Context, adminRequest *s3api.AdminRequest) (keyapi.SubjectList, error) {
+func (b *backend) findRequestedSubjects(ctx context.Context, adminRequest *model.AdminRequest) (keyapi.SubjectList, error) {
 	var request adminapi.BackupRequest
 	if err := adminRequest.DecodeJSON(&request); err != nil {
 		return nil, err

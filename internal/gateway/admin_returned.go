@@ -18,7 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -27,9 +27,9 @@ import (
 
 var errNoReturnedRecord = fmt.Errorf("the replica has no record of the user at this position: %w", wire.ErrNotFound)
 
-func (b *backend) listReturnedRoutes() []s3api.AdminRoute {
+func (b *backend) listReturnedRoutes() []model.AdminRoute {
 	const path = "partitions/returned/"
-	return []s3api.AdminRoute{
+	return []model.AdminRoute{
 		newAdminRoute(http.MethodGet, path+"records", wire.PermissionAdmin, b.handleListReturnedRecords, "replica", "job", "after"),
 		newAdminRoute(http.MethodPost, path+"owners", wire.PermissionAdmin, b.handleOwnerLookup),
 		// The records include held copies and those of suspended users.
@@ -41,10 +41,10 @@ func (b *backend) fetchReturnedRecords(ctx context.Context, request placement.Re
 	return transport.CallJSON[placement.ReturnedRecords](ctx, b.controller, transport.LaneBulk, placement.MethodReadReturnedRecords, request)
 }
 
-func (b *backend) handleListReturnedRecords(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleListReturnedRecords(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	query := request.Query
 	if query.Get("job") == "" {
-		return 0, nil, s3api.ErrInvalidArgument.WithMessage("The job parameter is missing.")
+		return 0, nil, model.ErrInvalidArgument.WithMessage("The job parameter is missing.")
 	}
 	page, err := b.fetchReturnedRecords(ctx, placement.ReturnedRecordsRequest{ReplicaID: query.Get("replica"), JobID: query.Get("job"), Position: query.Get("after")})
 	response := adminapi.ReturnedRecordsResponse{Records: []adminapi.ReturnedRecordRef{}, After: page.NextPosition}
@@ -54,7 +54,7 @@ func (b *backend) handleListReturnedRecords(ctx context.Context, request *s3api.
 	return http.StatusOK, response, err
 }
 
-func (b *backend) handleOwnerLookup(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleOwnerLookup(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var lookup adminapi.OwnerLookup
 	if err := request.DecodeJSON(&lookup); err != nil {
 		return 0, nil, err
@@ -75,13 +75,13 @@ func (b *backend) handleOwnerLookup(ctx context.Context, request *s3api.AdminReq
 	return http.StatusOK, response, err
 }
 
-func (r *userRequest) readReturnedRecord(request *s3api.AdminRequest) (any, error) {
+func (r *userRequest) readReturnedRecord(request *model.AdminRequest) (any, error) {
 	query := request.Query
 	offset, err := strconv.ParseInt(cmp.Or(query.Get("offset"), "0"), 10, 64)
 	if request.AccessKey.Permissions&wire.PermissionAdmin == 0 {
 		return nil, fmt.Errorf("returned records need the admin, the hold and the read permission: %w", wire.ErrDenied)
 	} else if err != nil || offset < 0 || query.Get("position") == "" {
-		return nil, s3api.ErrInvalidArgument.WithMessage("The position parameter is missing, or the offset parameter is not a number of bytes.")
+		return nil, model.ErrInvalidArgument.WithMessage("The position parameter is missing, or the offset parameter is not a number of bytes.")
 	}
 	page, err := r.fetchReturnedRecords(r.ctx, placement.ReturnedRecordsRequest{ReplicaID: query.Get("replica"), Position: query.Get("position")})
 	if err != nil || len(page.Records) != 1 || page.Records[0].User != r.keyHandle.StorageID() {
@@ -119,12 +119,12 @@ func (r *userRequest) describeReturnedSettings(value []byte) (response adminapi.
 func (r *userRequest) describeReturnedDeletion(key []byte, position string) (response adminapi.ReturnedRecord, _ error) {
 	var versionID string
 	if id, isNoncurrent := storageapi.ParseNoncurrentKey(key); isNoncurrent && id.IsNull() {
-		versionID = s3api.NullVersionID
+		versionID = model.NullVersionID
 	} else if isNoncurrent {
 		versionID = formatID(envelope.ID(id))
 	}
 	version, err := r.findVersion(envelope.ObjectID(key), versionID)
-	if errors.Is(err, s3api.ErrNoSuchKey) || errors.Is(err, s3api.ErrNoSuchVersion) || errors.Is(err, s3api.ErrNoSuchBucket) {
+	if errors.Is(err, model.ErrNoSuchKey) || errors.Is(err, model.ErrNoSuchVersion) || errors.Is(err, model.ErrNoSuchBucket) {
 		return response, nil
 	}
 	return adminapi.ReturnedRecord{Kind: adminapi.ReturnedDeletion, Version: describeHeldVersion(position, false, &version)}, err

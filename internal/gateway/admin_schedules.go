@@ -8,18 +8,18 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // readsSchedules admits every key that can change a schedule or must audit one.
 const readsSchedules = wire.PermissionErase | wire.PermissionAudit | wire.PermissionAdmin | wire.PermissionHold
 
 // scheduleHandler also returns the user IDs of the page, if the request named any.
-type scheduleHandler = func(context.Context, *s3api.AdminRequest) (page keyapi.SchedulePage, userIDs []string, err error)
+type scheduleHandler = func(context.Context, *model.AdminRequest) (page keyapi.SchedulePage, userIDs []string, err error)
 
-func (b *backend) listScheduleRoutes() []s3api.AdminRoute {
-	newRoute := func(method, path string, permission wire.Permission, handle scheduleHandler, parameters ...string) s3api.AdminRoute {
-		return newAdminRoute(method, path, permission, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) listScheduleRoutes() []model.AdminRoute {
+	newRoute := func(method, path string, permission wire.Permission, handle scheduleHandler, parameters ...string) model.AdminRoute {
+		return newAdminRoute(method, path, permission, func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 			page, userIDs, err := handle(ctx, request)
 			response := adminapi.SchedulesResponse{
 				Users: make([]adminapi.Schedule, len(page.Schedules)), Cursor: page.Cursor, IsRepeated: page.IsRepeated, Position: page.Position,
@@ -33,7 +33,7 @@ func (b *backend) listScheduleRoutes() []s3api.AdminRoute {
 			return http.StatusOK, response, err
 		}, parameters...)
 	}
-	return []s3api.AdminRoute{
+	return []model.AdminRoute{
 		newRoute(http.MethodPost, "schedules", readsSchedules, b.handleGetSchedules),
 		newRoute(http.MethodGet, "schedules", readsSchedules, b.newScheduleLister(false), "after"),
 		newRoute(http.MethodGet, "holds", readsSchedules, b.newScheduleLister(true), "after"),
@@ -64,11 +64,11 @@ func redactReferences(schedule *adminapi.Schedule, accessKey *wire.AccessKey) {
 	}
 }
 
-func getActor(request *s3api.AdminRequest) keyapi.Actor {
+func getActor(request *model.AdminRequest) keyapi.Actor {
 	return keyapi.Actor{AccessKeyID: request.AccessKey.ID, Source: request.Source}
 }
 
-func (b *backend) handleGetSchedules(ctx context.Context, request *s3api.AdminRequest) (page keyapi.SchedulePage, userIDs []string, err error) {
+func (b *backend) handleGetSchedules(ctx context.Context, request *model.AdminRequest) (page keyapi.SchedulePage, userIDs []string, err error) {
 	if userIDs, err = decodeUserIDs(request); err == nil {
 		page, err = b.keyService.GetSchedules(ctx, userIDs)
 	}
@@ -76,14 +76,14 @@ func (b *backend) handleGetSchedules(ctx context.Context, request *s3api.AdminRe
 }
 
 func (b *backend) newScheduleLister(listsHolds bool) scheduleHandler {
-	return func(ctx context.Context, request *s3api.AdminRequest) (keyapi.SchedulePage, []string, error) {
+	return func(ctx context.Context, request *model.AdminRequest) (keyapi.SchedulePage, []string, error) {
 		page, err := b.keyService.ListSchedules(ctx, keyapi.ScheduleQuery{Cursor: request.Query.Get("after"), ListsHolds: listsHolds})
 		return page, nil, err
 	}
 }
 
 func (b *backend) newHoldChanger(isHeld bool) scheduleHandler {
-	return func(ctx context.Context, request *s3api.AdminRequest) (page keyapi.SchedulePage, _ []string, err error) {
+	return func(ctx context.Context, request *model.AdminRequest) (page keyapi.SchedulePage, _ []string, err error) {
 		var body adminapi.HoldsRequest
 		if err = request.DecodeJSON(&body); err == nil {
 			err = validateUserIDs(body.Users, adminapi.MaxBatchUsers)
@@ -99,7 +99,7 @@ func (b *backend) newHoldChanger(isHeld bool) scheduleHandler {
 	}
 }
 
-func (b *backend) handleCancelErasures(ctx context.Context, request *s3api.AdminRequest) (page keyapi.SchedulePage, _ []string, err error) {
+func (b *backend) handleCancelErasures(ctx context.Context, request *model.AdminRequest) (page keyapi.SchedulePage, _ []string, err error) {
 	var body adminapi.CancellationsRequest
 	if err = request.DecodeJSON(&body); err != nil {
 		return page, nil, err
@@ -122,7 +122,7 @@ func (b *backend) handleCancelErasures(ctx context.Context, request *s3api.Admin
 	return page, body.Users, err
 }
 
-func (b *backend) handleUpdateErasurePolicy(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleUpdateErasurePolicy(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	change := keyapi.PolicyChange{Actor: getActor(request)}
 	if err := request.DecodeJSON(&change.ErasurePolicyRequest); err != nil {
 		return 0, nil, err

@@ -9,7 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -17,38 +17,38 @@ const (
 	maxTokenLifetimeSeconds        = 100 * 365 * 24 * 60 * 60
 )
 
-func (b *backend) listTokenRoutes() []s3api.AdminRoute {
-	newRoute := func(method, path string, handle func(context.Context, *s3api.AdminRequest) (any, error)) s3api.AdminRoute {
-		return newAdminRoute(method, path, wire.PermissionAdmin, func(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) listTokenRoutes() []model.AdminRoute {
+	newRoute := func(method, path string, handle func(context.Context, *model.AdminRequest) (any, error)) model.AdminRoute {
+		return newAdminRoute(method, path, wire.PermissionAdmin, func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 			response, err := handle(ctx, request)
 			return http.StatusOK, response, err
 		})
 	}
-	return []s3api.AdminRoute{
+	return []model.AdminRoute{
 		newRoute(http.MethodPost, "tokens", b.handleCreateToken),
-		newRoute(http.MethodGet, "tokens", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
+		newRoute(http.MethodGet, "tokens", func(ctx context.Context, _ *model.AdminRequest) (any, error) {
 			records, err := b.keyService.ListTokens(ctx)
 			return adminapi.TokensResponse{Tokens: mapSlice(records, describeToken)}, err
 		}),
-		newRoute(http.MethodDelete, "tokens/{id}", func(ctx context.Context, request *s3api.AdminRequest) (any, error) {
+		newRoute(http.MethodDelete, "tokens/{id}", func(ctx context.Context, request *model.AdminRequest) (any, error) {
 			return struct{}{}, b.keyService.RevokeToken(ctx, request.PathValues["id"])
 		}),
-		newRoute(http.MethodPost, "tokens/retire-legacy", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
+		newRoute(http.MethodPost, "tokens/retire-legacy", func(ctx context.Context, _ *model.AdminRequest) (any, error) {
 			status, err := b.keyService.RetireLegacyTokens(ctx)
 			return adminapi.AuthorityStatus(status), err
 		}),
-		newRoute(http.MethodGet, "authority", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
+		newRoute(http.MethodGet, "authority", func(ctx context.Context, _ *model.AdminRequest) (any, error) {
 			status, err := b.keyService.RotateAuthority(ctx, false)
 			return adminapi.AuthorityStatus(status), err
 		}),
-		newRoute(http.MethodPost, "authority/rotate", func(ctx context.Context, _ *s3api.AdminRequest) (any, error) {
+		newRoute(http.MethodPost, "authority/rotate", func(ctx context.Context, _ *model.AdminRequest) (any, error) {
 			status, err := b.keyService.RotateAuthority(ctx, true)
 			return adminapi.AuthorityStatus(status), err
 		}),
 	}
 }
 
-func (b *backend) handleCreateToken(ctx context.Context, request *s3api.AdminRequest) (any, error) {
+func (b *backend) handleCreateToken(ctx context.Context, request *model.AdminRequest) (any, error) {
 	var body adminapi.CreateTokenRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return nil, err

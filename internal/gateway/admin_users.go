@@ -9,7 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // maxReceiptWait bounds the wait parameter. A longer one is shortened to it.
@@ -26,9 +26,9 @@ var (
 	}
 )
 
-func (b *backend) listUserRoutes() []s3api.AdminRoute {
+func (b *backend) listUserRoutes() []model.AdminRoute {
 	const readsReceipts = wire.PermissionErase | wire.PermissionAudit
-	return []s3api.AdminRoute{
+	return []model.AdminRoute{
 		newAdminRoute(http.MethodPost, "users", wire.PermissionWrite, b.handleCreateUsers),
 		newAdminRoute(http.MethodPost, "user-states", readsReceipts, b.handleGetUserStates),
 		newAdminRoute(http.MethodPost, "erasures", wire.PermissionErase, b.handleRequestErasures),
@@ -37,7 +37,7 @@ func (b *backend) listUserRoutes() []s3api.AdminRoute {
 	}
 }
 
-func (b *backend) handleCreateUsers(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleCreateUsers(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	userIDs, err := decodeUserIDs(request)
 	if err != nil {
 		return 0, nil, err
@@ -53,7 +53,7 @@ func (b *backend) handleCreateUsers(ctx context.Context, request *s3api.AdminReq
 	return http.StatusOK, adminapi.UsersResponse{Users: users}, nil
 }
 
-func (b *backend) handleGetUserStates(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleGetUserStates(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	userIDs, err := decodeUserIDs(request)
 	if err != nil {
 		return 0, nil, err
@@ -69,7 +69,7 @@ func (b *backend) handleGetUserStates(ctx context.Context, request *s3api.AdminR
 	return http.StatusOK, adminapi.UserStatesResponse{Users: users}, nil
 }
 
-func (b *backend) handleRequestErasures(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleRequestErasures(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var body adminapi.ErasuresRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err
@@ -109,7 +109,7 @@ func (b *backend) submitErasures(ctx context.Context, submission keyapi.ErasureS
 	return erasures, err
 }
 
-func (b *backend) handleGetErasure(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleGetErasure(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	statuses, err := b.getErasureStatuses(ctx, request, adminapi.ReceiptsRequest{Users: []string{request.PathValues["user"]}})
 	if err != nil {
 		return 0, nil, err
@@ -120,7 +120,7 @@ func (b *backend) handleGetErasure(ctx context.Context, request *s3api.AdminRequ
 	return http.StatusOK, statuses[0], nil
 }
 
-func (b *backend) handleGetReceipts(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleGetReceipts(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var query adminapi.ReceiptsRequest
 	if err := request.DecodeJSON(&query); err != nil {
 		return 0, nil, err
@@ -132,7 +132,7 @@ func (b *backend) handleGetReceipts(ctx context.Context, request *s3api.AdminReq
 // encodeReceiptsResponse encodes a adminapi.ReceiptsResponse. encoding/json would parse
 // every receipt again, which was half of a gateway's CPU time for an erasure. A valid
 // user ID needs no escaping.
-func encodeReceiptsResponse(statuses []adminapi.ErasureStatus) s3api.EncodedJSON {
+func encodeReceiptsResponse(statuses []adminapi.ErasureStatus) model.EncodedJSON {
 	encoded := []byte(`{"erasures":[`)
 	for index, status := range statuses {
 		if index > 0 {
@@ -150,7 +150,7 @@ func encodeReceiptsResponse(statuses []adminapi.ErasureStatus) s3api.EncodedJSON
 	return append(encoded, "]}\n"...)
 }
 
-func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRequest, query adminapi.ReceiptsRequest) ([]adminapi.ErasureStatus, error) {
+func (b *backend) getErasureStatuses(ctx context.Context, request *model.AdminRequest, query adminapi.ReceiptsRequest) ([]adminapi.ErasureStatus, error) {
 	if err := validateUserIDs(query.Users, adminapi.MaxBatchReceipts); err != nil {
 		return nil, err
 	}
@@ -173,7 +173,7 @@ func (b *backend) getErasureStatuses(ctx context.Context, request *s3api.AdminRe
 
 // runLongPoll calls query with the wait parameter of request. If a shutdown interrupts the
 // wait, it returns the current state.
-func runLongPoll[Result any](ctx context.Context, request *s3api.AdminRequest, query func(context.Context, time.Duration) (Result, error)) (result Result, _ error) {
+func runLongPoll[Result any](ctx context.Context, request *model.AdminRequest, query func(context.Context, time.Duration) (Result, error)) (result Result, _ error) {
 	wait, err := parseWait(request)
 	if err != nil {
 		return result, err
@@ -191,7 +191,7 @@ func runLongPoll[Result any](ctx context.Context, request *s3api.AdminRequest, q
 	return query(ctx, 0)
 }
 
-func parseWait(request *s3api.AdminRequest) (time.Duration, error) {
+func parseWait(request *model.AdminRequest) (time.Duration, error) {
 	if !request.Query.Has("wait") {
 		return 0, nil
 	}
@@ -202,7 +202,7 @@ func parseWait(request *s3api.AdminRequest) (time.Duration, error) {
 	return min(wait, maxReceiptWait), nil
 }
 
-func decodeUserIDs(request *s3api.AdminRequest) ([]string, error) {
+func decodeUserIDs(request *model.AdminRequest) ([]string, error) {
 	var body adminapi.UsersRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return nil, err
@@ -216,7 +216,7 @@ func validateUserIDs(userIDs []string, maxCount int) error {
 	}
 	for index, userID := range userIDs {
 		if err := adminapi.ValidateUserID(userID); err != nil {
-			return s3api.ErrInvalidArgument.WithMessage("users[%d]: %v", index, err)
+			return model.ErrInvalidArgument.WithMessage("users[%d]: %v", index, err)
 		}
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/bufferpool"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -59,7 +59,7 @@ func (b *backend) openBlobReader(ctx context.Context, bucket string, cursor blob
 }
 
 // isSmall reports whether the range needs no reservation of memory.
-func (r *blobReader) isSmall() bool { return r.totalBytes <= s3api.MaxSmallBodyBytes }
+func (r *blobReader) isSmall() bool { return r.totalBytes <= model.MaxSmallBodyBytes }
 
 func (r *blobReader) reserveFirstPiece(isForAdmin bool) error {
 	if r.isSmall() {
@@ -92,7 +92,7 @@ func (r *blobReader) Read(destination []byte) (int, error) {
 }
 
 func (r *blobReader) WriteTo(destination io.Writer) (written int64, err error) {
-	if interrupter, isInterrupter := destination.(s3api.Interrupter); isInterrupter {
+	if interrupter, isInterrupter := destination.(model.Interrupter); isInterrupter {
 		// peekPiece reports a handle that has ended.
 		_ = r.request.keyHandle.SetInterrupter(interrupter)
 		defer func() { _ = r.request.keyHandle.SetInterrupter(nil) }()

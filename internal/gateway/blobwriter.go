@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/bufferpool"
 	"github.com/harbornote/shredstore/internal/sys/progress"
 )
@@ -32,7 +32,7 @@ type blobWriter struct {
 
 // uploadBlob stores body as one blob of the request's transaction, and returns
 // the fields of the record that owns it. An empty blob has no BlobRef.
-func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storageapi.BlobRef, error) {
+func (r *userRequest) uploadBlob(body model.Body) ([]envelope.Blob, []storageapi.BlobRef, error) {
 	blob := envelope.Blob{Size: body.Size()}
 	if blob.Size == 0 {
 		return []envelope.Blob{blob}, nil, nil
@@ -49,7 +49,7 @@ func (r *userRequest) uploadBlob(body s3api.Body) ([]envelope.Blob, []storageapi
 	return []envelope.Blob{writer.blob}, []storageapi.BlobRef{r.transaction.upload.Finish()}, nil
 }
 
-func (w *blobWriter) writeBody(body s3api.Body) error {
+func (w *blobWriter) writeBody(body model.Body) error {
 	w.ctx, w.fail = context.WithCancelCause(w.request.ctx)
 	defer w.fail(nil)
 	var err error
@@ -67,7 +67,7 @@ func (w *blobWriter) writeBody(body s3api.Body) error {
 }
 
 // readChunk reads the chunk at index and starts storing it.
-func (w *blobWriter) readChunk(body s3api.Body, index int64) error {
+func (w *blobWriter) readChunk(body model.Body, index int64) error {
 	w.window <- struct{}{}
 	chunk, err := w.receiveChunk(body, int(min(envelope.ChunkBytes, w.blob.Size-index*envelope.ChunkBytes)))
 	releaseBuffer := func() {
@@ -95,7 +95,7 @@ func (w *blobWriter) readChunk(body s3api.Body, index int64) error {
 
 // receiveChunk reads length bytes into a buffer that has room for their ciphertext. Unless memory
 // is ample it first collects them in segments, so a slow client holds little more than it has sent.
-func (w *blobWriter) receiveChunk(body s3api.Body, length int) (chunk []byte, err error) {
+func (w *blobWriter) receiveChunk(body model.Body, length int) (chunk []byte, err error) {
 	var segments [][]byte
 	for end := 0; end < length && err == nil && w.reserveBuffer(length, admission.PriorityOptional) != nil; {
 		segmentBytes := min(length-end, envelope.SegmentBytes)
@@ -132,7 +132,7 @@ func fillBuffer(buffer []byte, length int, source io.Reader) ([]byte, error) {
 // reserveBuffer reserves memory for the chunks that are being stored and for length bytes of the
 // next. Once an upload has had a whole chunk it keeps that much, so it can always finish.
 func (w *blobWriter) reserveBuffer(length int, priority admission.Priority) error {
-	if w.blob.Size <= s3api.MaxSmallBodyBytes {
+	if w.blob.Size <= model.MaxSmallBodyBytes {
 		return nil
 	}
 	sizeBytes := int64((len(w.window)-1)*envelope.ChunkBytes + length)

@@ -15,12 +15,12 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/expiry"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // bucketConfig is the plaintext of a user's config record.
 type bucketConfig struct {
-	s3api.BucketConfig
+	model.BucketConfig
 	bucketClosures
 	Migration migrationState `json:"migration,omitempty"`
 	// MigrationRun is the only run of `shredstore migrate` that may write. It is stored as
@@ -31,7 +31,7 @@ type bucketConfig struct {
 	ruleChange
 	// FrozenGenerationCount is the legacy.History.FrozenCount of ruleHistory.
 	FrozenGenerationCount int `json:"frozen_generation_count,omitempty"`
-	// SettingTimes has the times of the latest change of each s3api.SettingChange.Setting.
+	// SettingTimes has the times of the latest change of each model.SettingChange.Setting.
 	SettingTimes map[string]wire.RequestTime `json:"setting_times,omitempty"`
 	// ruleHistory is stored beside the ciphertext, and cachedFlags are derived when the config is opened.
 	ruleHistory storageapi.RuleHistory
@@ -65,11 +65,11 @@ const (
 	bucketFlagCount = iota
 )
 
-func getVersioningFlag(status s3api.VersioningStatus) uint64 {
+func getVersioningFlag(status model.VersioningStatus) uint64 {
 	switch status {
-	case s3api.VersioningEnabled:
+	case model.VersioningEnabled:
 		return flagVersioningEnabled
-	case s3api.VersioningSuspended:
+	case model.VersioningSuspended:
 		return flagVersioningSuspended
 	}
 	return 0
@@ -148,7 +148,7 @@ func (r *userRequest) loadConfig() (*bucketConfig, error) {
 func (r *userRequest) decryptConfig(stored storageapi.UserConfig) (*bucketConfig, error) {
 	config := new(bucketConfig)
 	if r.config.Settings.Versioning {
-		config.Versioning = s3api.VersioningEnabled
+		config.Versioning = model.VersioningEnabled
 	}
 	if err := r.keyHandle.UseKey(func(userKey keymem.UserKey) error { return decodeConfig(userKey, stored, config) }); err != nil {
 		return nil, err
@@ -237,15 +237,15 @@ func (r *userRequest) addEncryptedConfig(commit *storageapi.Commit, config bucke
 	})
 }
 
-func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, error) {
+func (b *backend) GetBucketConfig(ctx context.Context, bucket string) (model.BucketConfig, error) {
 	config, err := serveUser(ctx, b, bucket, (*userRequest).loadOpenConfig)
 	if err != nil {
-		return s3api.BucketConfig{}, err
+		return model.BucketConfig{}, err
 	}
 	return b.addDefaults(config.BucketConfig), nil
 }
 
-func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, change s3api.SettingChange) error {
+func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, change model.SettingChange) error {
 	return b.runForUser(ctx, bucket, func(r *userRequest) error {
 		r.settleClock()
 		clockOffset, _ := r.storage.GetClockOffset(b.clock.Now()) // It is zero after an error.
@@ -273,7 +273,7 @@ func (b *backend) UpdateBucketConfig(ctx context.Context, bucket string, change 
 
 // applySettingChange records the time of change even if the setting keeps its value, since an earlier attempt may still
 // arrive. The local clock, which gives now and change.ReceivedAt, is clockOffset ahead of the cluster time.
-func (c *bucketConfig) applySettingChange(change s3api.SettingChange, now time.Time, clockOffset time.Duration) error {
+func (c *bucketConfig) applySettingChange(change model.SettingChange, now time.Time, clockOffset time.Duration) error {
 	// A small lead may be the lag of the gateway's reading, and a large one a step of all clocks.
 	if clockOffset < 0 || clockOffset > clustertime.Tolerance && clockOffset <= wire.MaxClockOffset {
 		change.ReceivedAt = change.ReceivedAt.Add(-clockOffset)
@@ -294,6 +294,6 @@ func (c *bucketConfig) applySettingChange(change s3api.SettingChange, now time.T
 
 // changesExpiry reports whether a change of a config voids the stored hints. Versioning decides
 // whether an expiration deletes a version, also by a default rule that this gateway does not know yet.
-func changesExpiry(previous, next s3api.BucketConfig) bool {
+func changesExpiry(previous, next model.BucketConfig) bool {
 	return !reflect.DeepEqual(previous.Lifecycle, next.Lifecycle) || previous.Versioning != next.Versioning
 }

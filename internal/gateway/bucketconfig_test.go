@@ -6,17 +6,17 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 func TestSettingChangesAreOrderedByArrival(t *testing.T) {
-	const enabled, suspended = s3api.VersioningEnabled, s3api.VersioningSuspended
+	const enabled, suspended = model.VersioningEnabled, model.VersioningSuspended
 	config, start := new(bucketConfig), time.Unix(1_800_000_000, 0)
 	for _, step := range []struct {
 		name string
 		// receivedAfter and appliedAfter are by the cluster time, of which the gateway is clockOffset ahead.
 		receivedAfter, appliedAfter, clockOffset time.Duration
-		status                                   s3api.VersioningStatus
+		status                                   model.VersioningStatus
 		isRefused                                bool
 	}{
 		{"first change", 0, time.Second, 0, enabled, false},
@@ -28,9 +28,9 @@ func TestSettingChangesAreOrderedByArrival(t *testing.T) {
 		{"next change", 2010 * time.Millisecond, 2010 * time.Millisecond, 0, enabled, false},
 		{"gateway that is behind", 3 * time.Second, 3 * time.Second, -time.Minute, suspended, false},
 	} {
-		change := s3api.SettingChange{
+		change := model.SettingChange{
 			Setting: "versioning", ReceivedAt: start.Add(step.receivedAfter + step.clockOffset), SignedAt: start,
-			Update: func(updated *s3api.BucketConfig) { updated.Versioning = step.status },
+			Update: func(updated *model.BucketConfig) { updated.Versioning = step.status },
 		}
 		previous := config.BucketConfig
 		err := config.applySettingChange(change, start.Add(step.appliedAfter+step.clockOffset), step.clockOffset)

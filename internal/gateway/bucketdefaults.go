@@ -17,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/expiry/legacy"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -24,7 +25,7 @@ import (
 // cannot reach the key nodes to hear of the change loses its lease.
 const defaultsPropagationTime = keyapi.LeaseDuration + 10*time.Second
 
-var errDefaultsUnconfirmed = &s3api.Error{
+var errDefaultsUnconfirmed = &model.Error{
 	Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
 	Message: "The change is in force, but a partition has not confirmed it, and may still expire objects by the previous rules. Repeat the request.",
 }
@@ -32,7 +33,7 @@ var errDefaultsUnconfirmed = &s3api.Error{
 // parsedDefaults caches the rules of one state of the watcher.
 type parsedDefaults struct {
 	source *adminapi.BucketDefaultsState
-	s3api.BucketDefaults
+	model.BucketDefaults
 	history legacy.History
 }
 
@@ -43,7 +44,7 @@ func (d *parsedDefaults) areApplied() bool {
 	return d.source.Sweep == adminapi.LifecycleSweep{} || d.source.AppliedRuleHistory == d.source.RuleHistory
 }
 
-func (b *backend) GetBucketDefaults() *s3api.BucketDefaults {
+func (b *backend) GetBucketDefaults() *model.BucketDefaults {
 	return &b.getParsedDefaults().BucketDefaults
 }
 
@@ -62,13 +63,13 @@ func (b *backend) parseStoredDefaults(state *adminapi.BucketDefaultsState) *pars
 	history := legacy.History{Generations: generations, FrozenCount: state.FrozenGenerationCount}
 	if err := cmp.Or(historyErr, err, json.Unmarshal([]byte(cmp.Or(state.ReplacedRules, "null")), &history.Replaced)); err != nil {
 		b.config.Logger.Error("ignoring bucket defaults that this release cannot parse", "error", err)
-		defaults = s3api.BucketDefaults{}
+		defaults = model.BucketDefaults{}
 	}
 	return &parsedDefaults{source: state, BucketDefaults: defaults, history: history}
 }
 
 // addDefaults returns the configuration in effect for a bucket that has stored config.
-func (b *backend) addDefaults(config s3api.BucketConfig) s3api.BucketConfig {
+func (b *backend) addDefaults(config model.BucketConfig) model.BucketConfig {
 	defaults := b.GetBucketDefaults()
 	if len(config.CORS) == 0 {
 		config.CORS = defaults.CORS
@@ -98,8 +99,8 @@ func (b *backend) swapDefaults(ctx context.Context, next adminapi.BucketDefaults
 	return state, err == nil && state.Revision == swap.Next.Revision, err
 }
 
-func (b *backend) listBucketRoutes() []s3api.AdminRoute {
-	return []s3api.AdminRoute{
+func (b *backend) listBucketRoutes() []model.AdminRoute {
+	return []model.AdminRoute{
 		newAdminRoute(http.MethodGet, "bucket-defaults", wire.PermissionAdmin|wire.PermissionAudit, b.handleGetDefaults),
 		newAdminRoute(http.MethodPost, "bucket-defaults", wire.PermissionAdmin, b.handleSetDefaults),
 		{Method: http.MethodGet, Path: "usage/{user}", Permission: wire.PermissionRead, Handle: b.handleGetUsage},
@@ -107,15 +108,15 @@ func (b *backend) listBucketRoutes() []s3api.AdminRoute {
 	}
 }
 
-func (b *backend) handleGetDefaults(ctx context.Context, _ *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleGetDefaults(ctx context.Context, _ *model.AdminRequest) (int, any, error) {
 	state, err := b.callDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	return http.StatusOK, describeDefaults(&state), err
 }
 
-func (b *backend) handleSetDefaults(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleSetDefaults(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var members map[string]json.RawMessage
 	if err := request.DecodeJSON(&members); err != nil || members == nil {
-		return 0, nil, cmp.Or(err, error(s3api.ErrInvalidArgument.WithMessage("The body is not a JSON object.")))
+		return 0, nil, cmp.Or(err, error(model.ErrInvalidArgument.WithMessage("The body is not a JSON object.")))
 	}
 	document := bytes.TrimPrefix(request.Body, []byte("\uFEFF"))
 	defaults, err := s3api.ParseBucketDefaults(document)

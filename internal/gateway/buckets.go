@@ -8,7 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 func (b *backend) CreateBucket(ctx context.Context, bucket string) error {
@@ -23,7 +23,7 @@ func (b *backend) CreateBucket(ctx context.Context, bucket string) error {
 	case keyapi.UserErased:
 		return wire.ErrErased
 	case keyapi.UserSuspended:
-		return s3api.ErrUserSuspended
+		return model.ErrUserSuspended
 	case keyapi.UserClosed:
 		return errBucketDeleted
 	default:
@@ -37,21 +37,21 @@ func (b *backend) HeadBucket(ctx context.Context, bucket string) error {
 	return err
 }
 
-func (b *backend) ListBuckets(ctx context.Context, query s3api.BucketQuery) (s3api.BucketListing, error) {
+func (b *backend) ListBuckets(ctx context.Context, query model.BucketQuery) (model.BucketListing, error) {
 	page, err := b.keyService.ListUsers(ctx, query.Token, query.MaxCount)
 	if err != nil {
-		return s3api.BucketListing{}, err
+		return model.BucketListing{}, err
 	}
-	result := s3api.BucketListing{NextToken: page.NextCursor}
+	result := model.BucketListing{NextToken: page.NextCursor}
 	for _, user := range page.Users {
 		if strings.HasPrefix(user.ID, query.Prefix) {
-			result.Buckets = append(result.Buckets, s3api.BucketInfo{Name: user.ID, Created: user.CreatedAt})
+			result.Buckets = append(result.Buckets, model.BucketInfo{Name: user.ID, Created: user.CreatedAt})
 		}
 	}
-	restrictions, err := b.findRestrictions(ctx, mapSlice(result.Buckets, func(bucket s3api.BucketInfo) string { return bucket.Name }))
+	restrictions, err := b.findRestrictions(ctx, mapSlice(result.Buckets, func(bucket model.BucketInfo) string { return bucket.Name }))
 	// A migration must know which users it cannot compare.
-	_, isMigration := s3api.GetMigrationWrite(ctx)
-	result.Buckets = slices.DeleteFunc(result.Buckets, func(bucket s3api.BucketInfo) bool {
+	_, isMigration := model.GetMigrationWrite(ctx)
+	result.Buckets = slices.DeleteFunc(result.Buckets, func(bucket model.BucketInfo) bool {
 		state := restrictions[bucket.Name]
 		return state == keyapi.UserErased || state.IsRestricted() && (!isMigration || state != keyapi.UserSuspended)
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // A DeleteBucket has three steps, and deletes only expired records while it can still be refused:
@@ -35,15 +35,15 @@ const closureTimeout = 10 * time.Second
 const deletionArchiveTimeout = 10 * time.Second
 
 var (
-	errDeletionUnarchived = &s3api.Error{
+	errDeletionUnarchived = &model.Error{
 		Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
 		Message: "The deletion is in force, but the key archive is unavailable, so a recovery may lose it. Repeat the request.",
 	}
-	errBucketClosing = &s3api.Error{
+	errBucketClosing = &model.Error{
 		Status: http.StatusServiceUnavailable, Code: "ServiceUnavailable",
 		Message: "The bucket is being deleted. Repeat the request.",
 	}
-	errBucketDeleted = &s3api.Error{
+	errBucketDeleted = &model.Error{
 		Status: http.StatusConflict, Code: "BucketAlreadyExists",
 		Message: "The bucket was deleted and its user's erasure is scheduled. 'shredstore erasure cancel' reopens it.",
 	}
@@ -91,7 +91,7 @@ func (r *userRequest) fetchCancelledClosure() (uint64, error) {
 	case current.State.HasStarted():
 		return 0, wire.ErrErased
 	case current.IsClosed:
-		return 0, s3api.ErrNoSuchBucket
+		return 0, model.ErrNoSuchBucket
 	default:
 		return current.CancelledClosure, nil
 	}
@@ -150,9 +150,9 @@ func (r *userRequest) loadOpenConfig() (*bucketConfig, error) {
 	return config, r.checkExists(r.getBucketFlags().configRevision)
 }
 
-func (b *backend) DeleteBucket(ctx context.Context, bucket string, request *s3api.AdminRequest) error {
+func (b *backend) DeleteBucket(ctx context.Context, bucket string, request *model.AdminRequest) error {
 	closure, err := serveUser(ctx, b, bucket, (*userRequest).closeEmptyBucket)
-	if errors.Is(err, s3api.ErrNoSuchBucket) {
+	if errors.Is(err, model.ErrNoSuchBucket) {
 		return cmp.Or(b.waitUntilDeletionArchived(ctx, bucket), err)
 	} else if err != nil {
 		return err

@@ -73,7 +73,7 @@ type Config struct {
 	SetReady func(bool)
 }
 
-// backend implements s3api.Backend and the admin routes.
+// backend implements model.Backend and the admin routes.
 type backend struct {
 	config        Config
 	clock         *clock.Clock

@@ -12,7 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/expiry"
 	"github.com/harbornote/shredstore/internal/expiry/legacy"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // A version exists until a log entry deletes it. Rules and clocks decide only when that entry is proposed:
@@ -150,7 +150,7 @@ func (r *userRequest) evaluateSummary(rules *expiryRules, stored *record) (_ exp
 
 // scheduleRecord sets the hint of a version that the request's transaction will write.
 func (r *userRequest) scheduleRecord(version *record) error {
-	version.expiry, version.expiration = storageapi.Expiry{NotBefore: version.expiry.NotBefore}, s3api.Expiration{}
+	version.expiry, version.expiration = storageapi.Expiry{NotBefore: version.expiry.NotBefore}, model.Expiration{}
 	version.hasSummaryExpiration = false
 	defaults, err := r.loadDefaults()
 	if err != nil {
@@ -186,10 +186,10 @@ func (r *userRequest) getStoredHint(rules *expiryRules, version *record, schedul
 	return legacy.ConvertHint(schedule.Expiry, r.getClusterVersion())
 }
 
-func describeExpiration(version *record, schedule *expiry.Schedule) s3api.Expiration {
+func describeExpiration(version *record, schedule *expiry.Schedule) model.Expiration {
 	expiresAt := cmp.Or(schedule.MarkerAt, schedule.At)
 	if expiresAt == 0 || version.key.Kind != envelope.KindCurrent || version.DeleteMarker {
-		return s3api.Expiration{}
+		return model.Expiration{}
 	}
-	return s3api.Expiration{Date: time.Unix(expiresAt, 0), RuleID: schedule.RuleID}
+	return model.Expiration{Date: time.Unix(expiresAt, 0), RuleID: schedule.RuleID}
 }

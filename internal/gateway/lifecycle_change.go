@@ -7,7 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/expiry/legacy"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -26,10 +26,10 @@ func (c *bucketConfig) getRuleHistory() legacy.History {
 }
 
 // startBucketGeneration records in config that the expiry settings of previous end now.
-func (r *userRequest) startBucketGeneration(config *bucketConfig, previous s3api.BucketConfig) error {
+func (r *userRequest) startBucketGeneration(config *bucketConfig, previous model.BucketConfig) error {
 	history, version := config.getRuleHistory(), r.getClusterVersion()
 	if !history.CanChange(previous.Lifecycle, config.Lifecycle, version) {
-		return s3api.ErrTooManyRuleChanges
+		return model.ErrTooManyRuleChanges
 	}
 	// A generation from a clock that is ahead would let times of earlier releases stand that have not passed.
 	if _, err := r.storage.GetClockOffset(r.clock.Now()); err != nil {

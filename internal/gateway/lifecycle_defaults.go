@@ -14,7 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/expiry"
 	"github.com/harbornote/shredstore/internal/expiry/legacy"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // A gateway's copy of the default rules may be outdated. Each partition therefore keeps their generation, and
@@ -64,7 +64,7 @@ func (b *backend) startDefaultsGeneration(state *adminapi.BucketDefaultsState, p
 	}
 	now, version := b.estimateClusterTime(), b.getClusterVersion()
 	if !previous.history.CanChange(previous.Lifecycle, next, version) {
-		return s3api.ErrTooManyRuleChanges
+		return model.ErrTooManyRuleChanges
 	}
 	history := previous.history.AddGeneration(now, &legacy.Settings{Lifecycle: previous.Lifecycle}, version)
 	if len(previous.history.Generations) > 0 || b.storage.StoresRuleGenerations() {

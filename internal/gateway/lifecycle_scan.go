@@ -9,7 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/expiry"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
@@ -46,7 +46,7 @@ func (r *userRequest) evaluateScannedRecord(ctx context.Context, rules *expiryRu
 	return opened, r.evaluateRecord(rules, &tagged), err
 }
 
-// requireNoVersions expires what is due, and returns s3api.ErrBucketNotEmpty if a version remains.
+// requireNoVersions expires what is due, and returns model.ErrBucketNotEmpty if a version remains.
 func (r *userRequest) requireNoVersions() error {
 	for hasRunPass := false; ; hasRunPass = true {
 		first, err := r.findFirstVersion()
@@ -54,7 +54,7 @@ func (r *userRequest) requireNoVersions() error {
 		case err != nil || first == nil:
 			return err
 		case hasRunPass:
-			return s3api.ErrBucketNotEmpty
+			return model.ErrBucketNotEmpty
 		}
 		// One version that stays spares a large bucket the pass.
 		key, err := envelope.ParseRecordKey(first.Key)
@@ -62,7 +62,7 @@ func (r *userRequest) requireNoVersions() error {
 			return err
 		}
 		if remaining, err := r.loadRecord(key); remaining.exists() || errors.Is(err, wire.ErrCorrupt) {
-			return s3api.ErrBucketNotEmpty
+			return model.ErrBucketNotEmpty
 		} else if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -173,7 +173,7 @@ func (b *backend) sweepUser(ctx context.Context, userID string, runPass userSwee
 	if err == nil {
 		err = runPass(ctx, userID, admitBackgroundScan)
 	}
-	if errors.Is(err, wire.ErrErased) || errors.Is(err, s3api.ErrNoSuchBucket) {
+	if errors.Is(err, wire.ErrErased) || errors.Is(err, model.ErrNoSuchBucket) {
 		return nil
 	}
 	return err

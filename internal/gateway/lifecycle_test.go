@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -80,7 +80,7 @@ func TestSummaryExpirationOfVersion2(t *testing.T) {
 }
 
 func TestChangeOfVersioningStartsAGeneration(t *testing.T) {
-	if !changesExpiry(s3api.BucketConfig{}, s3api.BucketConfig{Versioning: s3api.VersioningEnabled}) {
+	if !changesExpiry(model.BucketConfig{}, model.BucketConfig{Versioning: model.VersioningEnabled}) {
 		t.Fatal("enabling versioning without known rules starts no generation")
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
@@ -28,8 +28,8 @@ const (
 )
 
 var (
-	errInvalidUploadMarker = s3api.ErrInvalidArgument.WithMessage("The upload-id-marker is not valid.")
-	errNullMarkerDeleted   = s3api.ErrInvalidArgument.WithMessage(
+	errInvalidUploadMarker = model.ErrInvalidArgument.WithMessage("The upload-id-marker is not valid.")
+	errNullMarkerDeleted   = model.ErrInvalidArgument.WithMessage(
 		"The version-id-marker is null, and the key has no null version. Pass the NextVersionIdMarker of the previous page.")
 )
 
@@ -37,8 +37,8 @@ var (
 type pagePool[Entry any] struct{ pool sync.Pool }
 
 var (
-	objectPages pagePool[s3api.ObjectInfo]
-	uploadPages pagePool[s3api.UploadInfo]
+	objectPages pagePool[model.ObjectInfo]
+	uploadPages pagePool[model.UploadInfo]
 )
 
 func (p *pagePool[Entry]) takeEntries(count int) (_ []Entry, release func()) {
@@ -53,23 +53,23 @@ func (p *pagePool[Entry]) takeEntries(count int) (_ []Entry, release func()) {
 	}
 }
 
-func (b *backend) ListObjects(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.ObjectInfo], error) {
-	return listView(ctx, b, listing.ViewObjects, query, &objectPages, func(r *userRequest, entry *listing.Entry) s3api.ObjectInfo {
+func (b *backend) ListObjects(ctx context.Context, query model.ListQuery) (model.Listing[model.ObjectInfo], error) {
+	return listView(ctx, b, listing.ViewObjects, query, &objectPages, func(r *userRequest, entry *listing.Entry) model.ObjectInfo {
 		return r.describeSummary(&entry.Summary)
 	})
 }
 
-func (b *backend) ListVersions(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.ObjectInfo], error) {
+func (b *backend) ListVersions(ctx context.Context, query model.ListQuery) (model.Listing[model.ObjectInfo], error) {
 	return listView(ctx, b, listing.ViewVersions, query, &objectPages, (*userRequest).describeVersionEntry)
 }
 
-func (b *backend) ListUploads(ctx context.Context, query s3api.ListQuery) (s3api.Listing[s3api.UploadInfo], error) {
-	return listView(ctx, b, listing.ViewUploads, query, &uploadPages, func(_ *userRequest, entry *listing.Entry) s3api.UploadInfo {
+func (b *backend) ListUploads(ctx context.Context, query model.ListQuery) (model.Listing[model.UploadInfo], error) {
+	return listView(ctx, b, listing.ViewUploads, query, &uploadPages, func(_ *userRequest, entry *listing.Entry) model.UploadInfo {
 		return describeUploadSummary(entry.Order, &entry.Summary)
 	})
 }
 
-func (r *userRequest) describeVersionEntry(entry *listing.Entry) s3api.ObjectInfo {
+func (r *userRequest) describeVersionEntry(entry *listing.Entry) model.ObjectInfo {
 	info := r.describeSummary(&entry.Summary)
 	info.IsLatest = entry.SupersededAt == 0
 	if entry.VersionID == (envelope.ID{}) {
@@ -79,15 +79,15 @@ func (r *userRequest) describeVersionEntry(entry *listing.Entry) s3api.ObjectInf
 }
 
 func listView[Entry any](
-	ctx context.Context, b *backend, view listing.View, query s3api.ListQuery,
+	ctx context.Context, b *backend, view listing.View, query model.ListQuery,
 	pages *pagePool[Entry], describe func(*userRequest, *listing.Entry) Entry,
-) (s3api.Listing[Entry], error) {
+) (model.Listing[Entry], error) {
 	ctx, cancel := context.WithTimeout(ctx, fullScanTimeout)
 	defer cancel()
-	return serveUser(ctx, b, query.Bucket, func(r *userRequest) (s3api.Listing[Entry], error) {
+	return serveUser(ctx, b, query.Bucket, func(r *userRequest) (model.Listing[Entry], error) {
 		afterOrder, err := r.resolveMarker(view, query)
 		if err != nil {
-			return s3api.Listing[Entry]{}, err
+			return model.Listing[Entry]{}, err
 		}
 		page, err := r.listPage(view, listing.Query{
 			Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder, MaxCount: query.MaxCount,
@@ -97,7 +97,7 @@ func listView[Entry any](
 		for index, entry := range page.Entries {
 			entries[index] = describe(r, entry)
 		}
-		return s3api.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated, Release: release}, err
+		return model.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated, Release: release}, err
 	})
 }
 
@@ -178,7 +178,7 @@ func (r *userRequest) expireListedRecord(key envelope.RecordKey) (isExpired bool
 }
 
 // resolveMarker returns the order of the entry that query.AfterID names.
-func (r *userRequest) resolveMarker(view listing.View, query s3api.ListQuery) (*envelope.ID, error) {
+func (r *userRequest) resolveMarker(view listing.View, query model.ListQuery) (*envelope.ID, error) {
 	if query.AfterID == "" {
 		return nil, nil
 	}
@@ -193,11 +193,11 @@ func (r *userRequest) resolveMarker(view listing.View, query s3api.ListQuery) (*
 		return nil, err
 	}
 	nullVersion, err := r.findVersion(object, query.AfterID)
-	if !errors.Is(err, s3api.ErrNoSuchVersion) {
+	if !errors.Is(err, model.ErrNoSuchVersion) {
 		return new(getVersionOrder(&nullVersion.Summary)), err
 	}
 	// Its order went with it, and a guess would repeat or skip the key's other versions.
-	if _, err = r.findVersion(object, ""); errors.Is(err, s3api.ErrNoSuchKey) {
+	if _, err = r.findVersion(object, ""); errors.Is(err, model.ErrNoSuchKey) {
 		return &envelope.ID{}, nil
 	}
 	return nil, cmp.Or(err, error(errNullMarkerDeleted))

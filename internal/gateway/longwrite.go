@@ -4,12 +4,13 @@ import (
 	"encoding/binary"
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/longwrite"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // reserveVersionID chooses the version ID of a large copy or completion, whose response headers may precede its commit.
 // It returns zero for any other write, and unless versioning is enabled.
-func (r *userRequest) reserveVersionID(write *s3api.LongWrite) (id envelope.ID, err error) {
+func (r *userRequest) reserveVersionID(write *longwrite.Supervisor) (id envelope.ID, err error) {
 	if !write.IsLarge() {
 		return id, nil
 	}
@@ -17,7 +18,7 @@ func (r *userRequest) reserveVersionID(write *s3api.LongWrite) (id envelope.ID, 
 	if err != nil {
 		return id, err
 	}
-	if config.Versioning == s3api.VersioningEnabled {
+	if config.Versioning == model.VersioningEnabled {
 		id = generateID(^uint64(r.getWriteTime().UnixMicro()))
 	}
 	return id, confirmLongWrite(write, id)
@@ -33,7 +34,7 @@ func (version *record) chooseVersionID(previousSequence uint64) {
 }
 
 // planSupervisedVersion is planNewVersion for a write that may be a copy or completion.
-func (r *userRequest) planSupervisedVersion(version *record, condition s3api.Condition, write *s3api.LongWrite) error {
+func (r *userRequest) planSupervisedVersion(version *record, condition model.Condition, write *longwrite.Supervisor) error {
 	if err := r.planNewVersion(version, condition); err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func (r *userRequest) planSupervisedVersion(version *record, condition s3api.Con
 }
 
 // confirmLongWrite fails if the client has left, or has been told another versionID. write may be nil.
-func confirmLongWrite(write *s3api.LongWrite, versionID envelope.ID) error {
+func confirmLongWrite(write *longwrite.Supervisor, versionID envelope.ID) error {
 	switch {
 	case write == nil:
 		return nil

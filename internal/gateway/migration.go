@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const maxOriginBytes = 64
@@ -31,7 +31,7 @@ const (
 )
 
 func (c *bucketConfig) findOriginTag() int {
-	return slices.IndexFunc(c.Tags, func(tag s3api.Field) bool { return tag.Name == adminapi.MigrationTagKey })
+	return slices.IndexFunc(c.Tags, func(tag model.Field) bool { return tag.Name == adminapi.MigrationTagKey })
 }
 
 // isMigrating includes a migration of an earlier release, which set only the tag.
@@ -46,7 +46,7 @@ func (c *bucketConfig) getMigrationProgress() export.MigrationProgress {
 	return export.MigrationProgress{Run: c.MigrationRun}
 }
 
-var errMigrationRefused = &s3api.Error{
+var errMigrationRefused = &model.Error{
 	Status: http.StatusConflict, Code: adminapi.CodeMigrationRefused,
 	Message: "Another client has written to this user, so the migration leaves the object as it is.",
 }
@@ -60,7 +60,7 @@ var errReplicasMayReturn = errMigrationRefused.WithMessage("This user's partitio
 // migration at a client's write. For a client it performs no I/O unless the cached flags has a migration.
 // The commit must be conditional on bucketFlags.
 func (r *userRequest) guardMigration(bucketFlags cachedBucketFlags) error {
-	write, isMigration := s3api.GetMigrationWrite(r.ctx)
+	write, isMigration := model.GetMigrationWrite(r.ctx)
 	if !isMigration && !bucketFlags.hasFlag(flagMigrating) {
 		return nil
 	}
@@ -108,16 +108,16 @@ func (r *userRequest) endMigration(config *bucketConfig) error {
 }
 
 // handleStartMigration sets the origin tag and the run, and the state unless the user's migration has started before.
-func (b *backend) handleStartMigration(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleStartMigration(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var body adminapi.MigrationRequest
 	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err
 	}
 	if err := errors.Join(adminapi.ValidateUserID(request.PathValues["user"]), b.getClusterVersion().Require(wire.ClusterVersion4, "a migration")); err != nil {
-		return 0, nil, s3api.ErrInvalidArgument.WithMessage("%v", err)
+		return 0, nil, model.ErrInvalidArgument.WithMessage("%v", err)
 	}
 	if max(len(body.Origin), len(body.Run)) > maxOriginBytes {
-		return 0, nil, s3api.ErrInvalidArgument.WithMessage("origin or run exceeds %d bytes", maxOriginBytes)
+		return 0, nil, model.ErrInvalidArgument.WithMessage("origin or run exceeds %d bytes", maxOriginBytes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
@@ -149,7 +149,7 @@ type otherRunError string
 func (e otherRunError) Error() string { return "the user's current migration run is " + string(e) }
 
 func (r *userRequest) startMigration(state migrationState, request adminapi.MigrationRequest, conditions ...storageapi.Condition) error {
-	tag := s3api.Field{Name: adminapi.MigrationTagKey, Value: request.Origin}
+	tag := model.Field{Name: adminapi.MigrationTagKey, Value: request.Origin}
 	return r.transactConfig(storageapi.Commit{Conditions: conditions}, func(config *bucketConfig) error {
 		if run := config.MigrationRun; run != "" && run != request.Run && run != request.PreviousRun {
 			return otherRunError(run)

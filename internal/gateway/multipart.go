@@ -9,14 +9,15 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/longwrite"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
-func (b *backend) CreateUpload(ctx context.Context, bucket string, info s3api.UploadInfo) (s3api.UploadInfo, error) {
-	return serveUser(ctx, b, bucket, func(r *userRequest) (s3api.UploadInfo, error) {
+func (b *backend) CreateUpload(ctx context.Context, bucket string, info model.UploadInfo) (model.UploadInfo, error) {
+	return serveUser(ctx, b, bucket, func(r *userRequest) (model.UploadInfo, error) {
 		object, err := r.deriveObjectID(info.Key)
 		if err != nil {
-			return s3api.UploadInfo{}, err
+			return model.UploadInfo{}, err
 		}
 		now := r.getWriteTime()
 		upload := record{key: envelope.RecordKey{Object: object, Kind: envelope.KindUpload, ID: generateID(uint64(now.UnixMicro()))}}
@@ -34,14 +35,14 @@ func (b *backend) CreateUpload(ctx context.Context, bucket string, info s3api.Up
 	})
 }
 
-func (b *backend) GetUpload(ctx context.Context, ref s3api.UploadRef) (s3api.UploadInfo, error) {
-	return serveUser(ctx, b, ref.Bucket, func(r *userRequest) (s3api.UploadInfo, error) {
+func (b *backend) GetUpload(ctx context.Context, ref model.UploadRef) (model.UploadInfo, error) {
+	return serveUser(ctx, b, ref.Bucket, func(r *userRequest) (model.UploadInfo, error) {
 		upload, err := r.loadUpload(ref)
 		return describeUpload(&upload), err
 	})
 }
 
-func (b *backend) PutPart(ctx context.Context, ref s3api.UploadRef, partNumber int, body s3api.Body) error {
+func (b *backend) PutPart(ctx context.Context, ref model.UploadRef, partNumber int, body model.Body) error {
 	return b.runForUser(ctx, ref.Bucket, func(r *userRequest) error {
 		upload, err := r.loadUpload(ref)
 		if err != nil {
@@ -54,13 +55,13 @@ func (b *backend) PutPart(ctx context.Context, ref s3api.UploadRef, partNumber i
 		part.Summary = newSummary("", body.Size(), body.Digest())
 		part.ModifiedMillis = r.getWriteTime().UnixMilli()
 		return r.modifyUpload(ref, &upload, func() error {
-			return cmp.Or(r.putRecord(&part), confirmLongWrite(s3api.GetLongWrite(ctx), envelope.ID{}))
+			return cmp.Or(r.putRecord(&part), confirmLongWrite(longwrite.FromContext(ctx), envelope.ID{}))
 		})
 	})
 }
 
-func (b *backend) ListParts(ctx context.Context, ref s3api.UploadRef) ([]s3api.PartInfo, error) {
-	return serveUser(ctx, b, ref.Bucket, func(r *userRequest) ([]s3api.PartInfo, error) {
+func (b *backend) ListParts(ctx context.Context, ref model.UploadRef) ([]model.PartInfo, error) {
+	return serveUser(ctx, b, ref.Bucket, func(r *userRequest) ([]model.PartInfo, error) {
 		upload, err := r.loadUpload(ref)
 		if err != nil {
 			return nil, err
@@ -70,25 +71,25 @@ func (b *backend) ListParts(ctx context.Context, ref s3api.UploadRef) ([]s3api.P
 	})
 }
 
-func (b *backend) CompleteUpload(ctx context.Context, input s3api.CompleteInput) (s3api.WriteResult, error) {
-	return serveUser(ctx, b, input.Bucket, func(r *userRequest) (s3api.WriteResult, error) {
+func (b *backend) CompleteUpload(ctx context.Context, input model.CompleteInput) (model.WriteResult, error) {
+	return serveUser(ctx, b, input.Bucket, func(r *userRequest) (model.WriteResult, error) {
 		version, err := r.completeUpload(input)
 		// The condition of a retry may have failed against the version of its own first attempt.
-		if errors.Is(err, s3api.ErrNoSuchUpload) || errors.Is(err, s3api.ErrPreconditionFailed) || errors.Is(err, s3api.ErrNoSuchKey) {
+		if errors.Is(err, model.ErrNoSuchUpload) || errors.Is(err, model.ErrPreconditionFailed) || errors.Is(err, model.ErrNoSuchKey) {
 			if version, err = r.confirmCompletion(input, err); err == nil {
-				err = confirmLongWrite(s3api.GetLongWrite(ctx), version.VersionID)
+				err = confirmLongWrite(longwrite.FromContext(ctx), version.VersionID)
 			}
 		}
 		return r.finishWrite(&version, err)
 	})
 }
 
-func (r *userRequest) completeUpload(input s3api.CompleteInput) (version record, err error) {
+func (r *userRequest) completeUpload(input model.CompleteInput) (version record, err error) {
 	upload, err := r.loadUpload(input.UploadRef)
 	if err != nil {
 		return record{}, err
 	}
-	longWrite := s3api.GetLongWrite(r.ctx)
+	longWrite := longwrite.FromContext(r.ctx)
 	reservedID, err := r.reserveVersionID(longWrite)
 	if err != nil {
 		return record{}, err
@@ -105,7 +106,7 @@ func (r *userRequest) completeUpload(input s3api.CompleteInput) (version record,
 }
 
 // confirmCompletion answers a repeated request whose first attempt committed. It returns refusal if none did.
-func (r *userRequest) confirmCompletion(input s3api.CompleteInput, refusal error) (record, error) {
+func (r *userRequest) confirmCompletion(input model.CompleteInput, refusal error) (record, error) {
 	uploadID, isValid := parseID(input.UploadID)
 	object, err := r.deriveObjectID(input.Key)
 	if err != nil || !isValid {
@@ -115,7 +116,7 @@ func (r *userRequest) confirmCompletion(input s3api.CompleteInput, refusal error
 	if err != nil || version.UploadID != uploadID {
 		return record{}, cmp.Or(err, refusal)
 	}
-	return version, input.ConfirmRetry(s3api.Digest{ETag: version.ETag, Checksum: version.Checksum})
+	return version, input.ConfirmRetry(model.Digest{ETag: version.ETag, Checksum: version.Checksum})
 }
 
 // findCompletedVersion returns the version of object that has uploadID, even if it is due, or else the zero record.
@@ -156,7 +157,7 @@ func (r *userRequest) addExpiration(version *record) error {
 	return err
 }
 
-func (b *backend) AbortUpload(ctx context.Context, ref s3api.UploadRef) error {
+func (b *backend) AbortUpload(ctx context.Context, ref model.UploadRef) error {
 	return b.runForUser(ctx, ref.Bucket, func(r *userRequest) error {
 		upload, err := r.loadUpload(ref)
 		if err != nil {
@@ -169,10 +170,10 @@ func (b *backend) AbortUpload(ctx context.Context, ref s3api.UploadRef) error {
 	})
 }
 
-func (r *userRequest) loadUpload(ref s3api.UploadRef) (record, error) {
+func (r *userRequest) loadUpload(ref model.UploadRef) (record, error) {
 	id, isValid := parseID(ref.UploadID)
 	if !isValid {
-		return record{}, s3api.ErrNoSuchUpload
+		return record{}, model.ErrNoSuchUpload
 	}
 	object, err := r.deriveObjectID(ref.Key)
 	if err != nil {
@@ -180,13 +181,13 @@ func (r *userRequest) loadUpload(ref s3api.UploadRef) (record, error) {
 	}
 	upload, err := r.loadRecord(envelope.RecordKey{Object: object, Kind: envelope.KindUpload, ID: id})
 	if err == nil && !upload.exists() {
-		return record{}, s3api.ErrNoSuchUpload
+		return record{}, model.ErrNoSuchUpload
 	}
 	return upload, err
 }
 
 // modifyUpload commits the transaction that plan fills if upload is still open.
-func (r *userRequest) modifyUpload(ref s3api.UploadRef, upload *record, plan func() error) error {
+func (r *userRequest) modifyUpload(ref model.UploadRef, upload *record, plan func() error) error {
 	isRetry := false
 	return r.transact(upload.key.Object, func(t *transaction) error {
 		if isRetry {
@@ -206,7 +207,7 @@ func (t *transaction) deleteUpload(upload *record) {
 }
 
 // loadParts returns the parts of an open upload in ascending order.
-func (r *userRequest) loadParts(ref s3api.UploadRef, upload *record) ([]record, error) {
+func (r *userRequest) loadParts(ref model.UploadRef, upload *record) ([]record, error) {
 	var parts []record
 	for stored, err := range r.scanRecords(storageapi.Scan{Prefix: getPartKey(upload, 0).AppendPrefix(nil), IncludeValues: true}) {
 		if err != nil {
@@ -224,7 +225,7 @@ func (r *userRequest) loadParts(ref s3api.UploadRef, upload *record) ([]record, 
 }
 
 // assembleParts returns the version that the parts selected by input make up.
-func (r *userRequest) assembleParts(input s3api.CompleteInput, upload *record) (record, error) {
+func (r *userRequest) assembleParts(input model.CompleteInput, upload *record) (record, error) {
 	parts, err := r.loadParts(input.UploadRef, upload)
 	if err != nil {
 		return record{}, err
@@ -238,7 +239,7 @@ func (r *userRequest) assembleParts(input s3api.CompleteInput, upload *record) (
 	version.Summary = newSummary(upload.Name, assembly.Size, assembly.Digest)
 	version.UploadID, version.Headers, version.Tags = upload.key.ID, upload.Headers, upload.Tags
 	for _, selected := range assembly.Parts {
-		index, _ := slices.BinarySearchFunc(stored, selected, func(left, right s3api.PartInfo) int {
+		index, _ := slices.BinarySearchFunc(stored, selected, func(left, right model.PartInfo) int {
 			return cmp.Compare(left.Number, right.Number)
 		})
 		// Storage refuses the blob of a replaced part, so only a part without one needs a condition.
@@ -256,22 +257,22 @@ func getPartKey(upload *record, partNumber int) envelope.RecordKey {
 }
 
 // describeUpload omits the fields that are zeroed with the request.
-func describeUpload(upload *record) s3api.UploadInfo {
+func describeUpload(upload *record) model.UploadInfo {
 	info := describeUploadSummary(upload.key.ID, &upload.Summary)
 	info.Key, info.ExpiresAt = "", time.Unix(upload.expiry.At, 0)
 	return info
 }
 
-func describeUploadSummary(id envelope.ID, summary *envelope.Summary) s3api.UploadInfo {
-	return s3api.UploadInfo{
+func describeUploadSummary(id envelope.ID, summary *envelope.Summary) model.UploadInfo {
+	return model.UploadInfo{
 		Key: summary.Name, UploadID: formatID(id),
 		Initiated: time.UnixMilli(summary.ModifiedMillis), ChecksumScheme: summary.Checksum,
 	}
 }
 
-func describePart(part record) s3api.PartInfo {
-	return s3api.PartInfo{
-		Digest: s3api.Digest{ETag: part.ETag, Checksum: part.Checksum},
+func describePart(part record) model.PartInfo {
+	return model.PartInfo{
+		Digest: model.Digest{ETag: part.ETag, Checksum: part.Checksum},
 		Number: int(part.key.PartNumber), Size: part.Size, LastModified: time.UnixMilli(part.ModifiedMillis),
 	}
 }

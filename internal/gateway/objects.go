@@ -8,20 +8,21 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/longwrite"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
-func (b *backend) PutObject(ctx context.Context, input s3api.PutInput) (s3api.WriteResult, error) {
-	return serveUser(ctx, b, input.Bucket, func(r *userRequest) (s3api.WriteResult, error) { return r.putObject(&input) })
+func (b *backend) PutObject(ctx context.Context, input model.PutInput) (model.WriteResult, error) {
+	return serveUser(ctx, b, input.Bucket, func(r *userRequest) (model.WriteResult, error) { return r.putObject(&input) })
 }
 
-func (r *userRequest) putObject(input *s3api.PutInput) (result s3api.WriteResult, err error) {
+func (r *userRequest) putObject(input *model.PutInput) (result model.WriteResult, err error) {
 	var version record
 	if version.key.Object, err = r.deriveObjectID(input.Key); err != nil {
 		return result, err
 	}
-	longWrite := s3api.GetLongWrite(r.ctx)
+	longWrite := longwrite.FromContext(r.ctx)
 	if version.reservedID, err = r.reserveVersionID(longWrite); err != nil {
 		return result, err
 	}
@@ -45,7 +46,7 @@ func (r *userRequest) putObject(input *s3api.PutInput) (result s3api.WriteResult
 }
 
 // readInlineBody returns the verified payload, which is valid until the request ends.
-func (r *userRequest) readInlineBody(body s3api.Body) ([]byte, error) {
+func (r *userRequest) readInlineBody(body model.Body) ([]byte, error) {
 	if payload, isBuffered := body.Bytes(); isBuffered {
 		return payload, nil
 	}
@@ -57,9 +58,9 @@ func (r *userRequest) readInlineBody(body s3api.Body) ([]byte, error) {
 	return r.payload, err
 }
 
-func (b *backend) GetObject(ctx context.Context, ref s3api.ObjectRef, arena *wipe.Arena) (s3api.ObjectInfo, s3api.Content, error) {
+func (b *backend) GetObject(ctx context.Context, ref model.ObjectRef, arena *wipe.Arena) (model.ObjectInfo, model.Content, error) {
 	var version record
-	info, err := serveUser(ctx, b, ref.Bucket, func(r *userRequest) (s3api.ObjectInfo, error) {
+	info, err := serveUser(ctx, b, ref.Bucket, func(r *userRequest) (model.ObjectInfo, error) {
 		r.plaintext = arena
 		object, err := r.deriveObjectID(ref.Key)
 		if err == nil {
@@ -76,7 +77,7 @@ func (b *backend) GetObject(ctx context.Context, ref s3api.ObjectRef, arena *wip
 	return info, &blobContent{backend: b, bucket: ref.Bucket, blobs: version.Blobs, blobRefs: version.blobRefs}, nil
 }
 
-func (b *backend) DeleteObject(ctx context.Context, ref s3api.ObjectRef, condition s3api.Condition) (s3api.WriteResult, error) {
+func (b *backend) DeleteObject(ctx context.Context, ref model.ObjectRef, condition model.Condition) (model.WriteResult, error) {
 	return b.modifyObject(ctx, ref, func(r *userRequest, object envelope.ObjectID) (record, error) {
 		if r.transaction.commit.IsDeletion = true; ref.VersionID != "" {
 			return r.planVersionDeletion(object, ref.VersionID, condition)
@@ -93,14 +94,14 @@ func (b *backend) DeleteObject(ctx context.Context, ref s3api.ObjectRef, conditi
 	})
 }
 
-func (b *backend) SetObjectTags(ctx context.Context, ref s3api.ObjectRef, tags []s3api.Field) (s3api.WriteResult, error) {
+func (b *backend) SetObjectTags(ctx context.Context, ref model.ObjectRef, tags []model.Field) (model.WriteResult, error) {
 	return b.modifyObject(ctx, ref, func(r *userRequest, object envelope.ObjectID) (record, error) {
 		version, err := r.findVersion(object, ref.VersionID)
 		if err != nil {
 			return version, err
 		}
 		if version.DeleteMarker {
-			return version, s3api.ErrMethodNotAllowed
+			return version, model.ErrMethodNotAllowed
 		}
 		version.Tags, version.tagChangeCount = toStoredFields(tags), version.tagChangeCount+1
 		r.transaction.requireRevision(version.key, version.revision)
@@ -114,12 +115,12 @@ func (b *backend) SetObjectTags(ctx context.Context, ref s3api.ObjectRef, tags [
 // modifyObject commits the transaction that plan fills, and describes the version
 // that plan returns.
 func (b *backend) modifyObject(
-	ctx context.Context, ref s3api.ObjectRef, plan func(*userRequest, envelope.ObjectID) (record, error),
-) (s3api.WriteResult, error) {
-	return serveUser(ctx, b, ref.Bucket, func(r *userRequest) (s3api.WriteResult, error) {
+	ctx context.Context, ref model.ObjectRef, plan func(*userRequest, envelope.ObjectID) (record, error),
+) (model.WriteResult, error) {
+	return serveUser(ctx, b, ref.Bucket, func(r *userRequest) (model.WriteResult, error) {
 		object, err := r.deriveObjectID(ref.Key)
 		if err != nil {
-			return s3api.WriteResult{}, err
+			return model.WriteResult{}, err
 		}
 		var version record
 		err = r.transact(object, func(*transaction) (err error) {
@@ -130,23 +131,23 @@ func (b *backend) modifyObject(
 	})
 }
 
-func newSummary(name string, size int64, digest s3api.Digest) envelope.Summary {
+func newSummary(name string, size int64, digest model.Digest) envelope.Summary {
 	return envelope.Summary{Name: name, Size: size, ETag: digest.ETag, Checksum: digest.Checksum}
 }
 
 // finishWrite returns the result of a write of version that has ended with err.
-func (r *userRequest) finishWrite(version *record, err error) (s3api.WriteResult, error) {
+func (r *userRequest) finishWrite(version *record, err error) (model.WriteResult, error) {
 	if expiresAt := version.expiration.Date; err == nil && !expiresAt.IsZero() && !expiresAt.After(r.getWriteTime()) {
 		r.expireWrittenVersion(version)
 	}
 	return r.describeWrite(version), err
 }
 
-func (r *userRequest) describeWrite(version *record) s3api.WriteResult {
+func (r *userRequest) describeWrite(version *record) model.WriteResult {
 	if version.attributes.ModifiedMillis == storageapi.CommitTime {
 		version.attributes.ModifiedMillis = r.transaction.commit.CommittedAtMillis
 	}
-	return s3api.WriteResult{
+	return model.WriteResult{
 		VersionID:    r.formatVersionID(version.VersionID),
 		DeleteMarker: version.DeleteMarker,
 		LastModified: version.getLastModified(),
@@ -154,9 +155,9 @@ func (r *userRequest) describeWrite(version *record) s3api.WriteResult {
 	}
 }
 
-func (r *userRequest) describeSummary(summary *envelope.Summary) s3api.ObjectInfo {
-	return s3api.ObjectInfo{
-		Digest:       s3api.Digest{ETag: summary.ETag, Checksum: summary.Checksum},
+func (r *userRequest) describeSummary(summary *envelope.Summary) model.ObjectInfo {
+	return model.ObjectInfo{
+		Digest:       model.Digest{ETag: summary.ETag, Checksum: summary.Checksum},
 		Key:          summary.Name,
 		VersionID:    r.formatVersionID(summary.VersionID),
 		Size:         summary.Size,
@@ -165,7 +166,7 @@ func (r *userRequest) describeSummary(summary *envelope.Summary) s3api.ObjectInf
 	}
 }
 
-func (r *userRequest) describeObject(version *record) s3api.ObjectInfo {
+func (r *userRequest) describeObject(version *record) model.ObjectInfo {
 	info := r.describeSummary(&version.Summary)
 	info.LastModified = version.getLastModified()
 	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
@@ -177,12 +178,12 @@ func (r *userRequest) describeObject(version *record) s3api.ObjectInfo {
 	return info
 }
 
-func toStoredFields(fields []s3api.Field) []envelope.Field {
-	return mapSlice(fields, func(field s3api.Field) envelope.Field { return envelope.Field(field) })
+func toStoredFields(fields []model.Field) []envelope.Field {
+	return mapSlice(fields, func(field model.Field) envelope.Field { return envelope.Field(field) })
 }
 
-func toAPIFields(fields []envelope.Field) []s3api.Field {
-	return mapSlice(fields, func(field envelope.Field) s3api.Field { return s3api.Field(field) })
+func toAPIFields(fields []envelope.Field) []model.Field {
+	return mapSlice(fields, func(field envelope.Field) model.Field { return model.Field(field) })
 }
 
 func mapSlice[From, To any](source []From, convert func(From) To) []To {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -60,9 +60,9 @@ func (r *userRequest) checkRestriction() error {
 	case err != nil || isExemptFromRestrictions(r.ctx):
 		return err
 	case state == keyapi.UserSuspended:
-		return s3api.ErrUserSuspended
+		return model.ErrUserSuspended
 	case state == keyapi.UserClosed:
-		return s3api.ErrNoSuchBucket
+		return model.ErrNoSuchBucket
 	}
 	return nil
 }

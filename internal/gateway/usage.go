@@ -6,7 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
@@ -15,10 +15,10 @@ const usagePageEntryCount = 1 << 17
 
 // handleGetUsage sums the listing index, so writes maintain no counter. After the first
 // request for a user, storage sends only the records that have changed.
-func (b *backend) handleGetUsage(ctx context.Context, request *s3api.AdminRequest) (int, any, error) {
+func (b *backend) handleGetUsage(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	usage := adminapi.Usage{User: request.PathValues["user"]}
 	if err := adminapi.ValidateUserID(usage.User); err != nil {
-		return 0, nil, s3api.ErrInvalidArgument.WithMessage("%v", err)
+		return 0, nil, model.ErrInvalidArgument.WithMessage("%v", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, fullScanTimeout)
 	defer cancel()

@@ -6,10 +6,10 @@ import (
 	"encoding/hex"
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
-var errInvalidVersionID = s3api.ErrInvalidArgument.WithMessage("The version ID is not valid.")
+var errInvalidVersionID = model.ErrInvalidArgument.WithMessage("The version ID is not valid.")
 
 // getSortPrefix returns the least ID that starts with rank.
 func getSortPrefix(rank uint64) (id envelope.ID) {
@@ -46,13 +46,13 @@ func (r *userRequest) formatVersionID(id envelope.ID) string {
 	case id != envelope.ID{}:
 		return formatID(id)
 	case r.getBucketFlags().isVersioned():
-		return s3api.NullVersionID
+		return model.NullVersionID
 	}
 	return ""
 }
 
 func parseVersionID(text string) (envelope.ID, error) {
-	if text == s3api.NullVersionID {
+	if text == model.NullVersionID {
 		return envelope.ID{}, nil
 	}
 	id, isValid := parseID(text)

@@ -8,7 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/expiry"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // An object's newest version is in its current record, and every other version in
@@ -24,7 +24,7 @@ func (r *userRequest) findVersion(object envelope.ObjectID, versionID string) (r
 	}
 	if versionID == "" {
 		if !current.exists() {
-			return record{}, s3api.ErrNoSuchKey
+			return record{}, model.ErrNoSuchKey
 		}
 		return current, nil
 	}
@@ -47,12 +47,12 @@ func (r *userRequest) findVersion(object envelope.ObjectID, versionID string) (r
 			return record{}, err
 		}
 	}
-	return record{}, s3api.ErrNoSuchVersion
+	return record{}, model.ErrNoSuchVersion
 }
 
-func (r *record) checkCondition(condition *s3api.Condition) error {
-	return condition.Check(&s3api.ObjectInfo{
-		Digest: s3api.Digest{ETag: r.ETag}, Size: r.Size, LastModified: r.getLastModified(), Revision: r.revision,
+func (r *record) checkCondition(condition *model.Condition) error {
+	return condition.Check(&model.ObjectInfo{
+		Digest: model.Digest{ETag: r.ETag}, Size: r.Size, LastModified: r.getLastModified(), Revision: r.revision,
 	})
 }
 
@@ -79,7 +79,7 @@ func (r *record) newLabel(bucketFlags cachedBucketFlags) storageapi.VersionLabel
 // checkCurrentVersion checks condition and makes the transaction conditional on
 // the version that it returns. It reads nothing, and returns no version, if
 // neither condition nor the bucket's versioning needs it.
-func (r *userRequest) checkCurrentVersion(object envelope.ObjectID, condition s3api.Condition) (record, error) {
+func (r *userRequest) checkCurrentVersion(object envelope.ObjectID, condition model.Condition) (record, error) {
 	if condition.IsZero() && !r.transaction.bucketFlags.isVersioned() {
 		return record{}, nil
 	}
@@ -93,7 +93,7 @@ func (r *userRequest) checkCurrentVersion(object envelope.ObjectID, condition s3
 
 // planNewVersion adds to the transaction what makes version the current one. It
 // assigns the version's ID, sequence and time.
-func (r *userRequest) planNewVersion(version *record, condition s3api.Condition) error {
+func (r *userRequest) planNewVersion(version *record, condition model.Condition) error {
 	previous, err := r.checkCurrentVersion(version.key.Object, condition)
 	if err != nil {
 		return err
@@ -129,9 +129,9 @@ func (r *userRequest) putScheduledRecord(version *record) error {
 }
 
 // planVersionDeletion adds to the transaction the removal of one version, which it returns.
-func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID string, condition s3api.Condition) (record, error) {
+func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID string, condition model.Condition) (record, error) {
 	version, err := r.findVersion(object, versionID)
-	if errors.Is(err, s3api.ErrNoSuchVersion) {
+	if errors.Is(err, model.ErrNoSuchVersion) {
 		return r.planAbsentVersionDeletion(object, versionID, condition)
 	} else if err != nil {
 		return record{}, err
@@ -164,7 +164,7 @@ func (r *userRequest) planVersionDeletion(object envelope.ObjectID, versionID st
 
 // planAbsentVersionDeletion leaves a tombstone, so that neither a running restore nor a returned
 // replica brings the version back.
-func (r *userRequest) planAbsentVersionDeletion(object envelope.ObjectID, versionID string, condition s3api.Condition) (version record, err error) {
+func (r *userRequest) planAbsentVersionDeletion(object envelope.ObjectID, versionID string, condition model.Condition) (version record, err error) {
 	if version.VersionID, err = parseVersionID(versionID); err != nil {
 		return record{}, err
 	} else if storageapi.VersionID(version.VersionID) == export.OverwriteMarkerID {

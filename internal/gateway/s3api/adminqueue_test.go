@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 )
 
@@ -24,13 +25,13 @@ func (fakeControl) SetMonitor(httpserver.Monitor) {}
 
 // serveAdminRead passes a GET of an admin route to handler, and returns its status.
 func serveAdminRead(handler *s3api.Handler, accessKeyID, route string) int {
-	signed := httptest.NewRequest(http.MethodGet, s3api.AdminPathPrefix+route, nil)
+	signed := httptest.NewRequest(http.MethodGet, model.AdminPathPrefix+route, nil)
 	newSigner(accessKeyID).SignHTTP(signed, sigv4.EmptyPayloadHash, time.Now())
 	request := httpserver.Request{
-		Method: http.MethodGet, Target: signed.RequestURI, Headers: []s3api.Field{{Name: "host", Value: signed.Host}}, Control: fakeControl{},
+		Method: http.MethodGet, Target: signed.RequestURI, Headers: []model.Field{{Name: "host", Value: signed.Host}}, Control: fakeControl{},
 	}
 	for name, values := range signed.Header {
-		request.Headers = append(request.Headers, s3api.Field{Name: strings.ToLower(name), Value: values[0]})
+		request.Headers = append(request.Headers, model.Field{Name: strings.ToLower(name), Value: values[0]})
 	}
 	var response httpserver.Response
 	handler.ServeRequest(context.Background(), &request, &response)
@@ -38,10 +39,10 @@ func serveAdminRead(handler *s3api.Handler, accessKeyID, route string) int {
 }
 
 // newPollRoutes returns a route "status" whose long poll calls onWait and lasts until its PollContext ends.
-func newPollRoutes(t *testing.T, onWait func()) []s3api.AdminRoute {
-	return []s3api.AdminRoute{{
+func newPollRoutes(t *testing.T, onWait func()) []model.AdminRoute {
+	return []model.AdminRoute{{
 		Method: http.MethodGet, Path: "status", Parameters: []string{"wait"}, Permission: wire.AllPermissions,
-		Handle: func(_ context.Context, request *s3api.AdminRequest) (int, any, error) {
+		Handle: func(_ context.Context, request *model.AdminRequest) (int, any, error) {
 			if request.Query.Has("wait") {
 				onWait()
 				select {
@@ -79,7 +80,7 @@ func TestPollsOfOneKeyCannotFillTheAdminQueue(t *testing.T) {
 func TestLongPollEndsWhenItsClientCloses(t *testing.T) {
 	t.Parallel()
 	conn := startServer(t, func(config *s3api.Config) { config.AdminRoutes = newPollRoutes(t, func() {}) }).openConnection(t)
-	conn.sendHead(t, http.MethodGet, s3api.AdminPathPrefix+"status?wait", "")
+	conn.sendHead(t, http.MethodGet, model.AdminPathPrefix+"status?wait", "")
 	if err := conn.CloseWrite(); err != nil {
 		t.Fatal(err)
 	}

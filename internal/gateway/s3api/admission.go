@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -29,7 +30,7 @@ func (x *exchange) enterQueue(queue *admission.Queue) error {
 	}
 	var isAdmitted bool
 	if x.ticket, isAdmitted = queue.TryAdmit(ownerCost, 1); !isAdmitted {
-		return errSlowDown
+		return model.ErrSlowDown
 	}
 	if queue != x.handler.adminRequests {
 		x.request.Control.SetMonitor(x)
@@ -127,7 +128,7 @@ type reservingReader struct {
 func (r *reservingReader) Read(buffer []byte) (int, error) {
 	if r.readBytes > maxBufferedBytes {
 		if err := r.exchange.reserveMemory(documentMemoryFactor * r.readBytes); err != nil {
-			return 0, errSlowDown
+			return 0, model.ErrSlowDown
 		}
 	}
 	count, err := r.source.Read(buffer)

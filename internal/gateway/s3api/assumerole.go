@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -24,12 +25,12 @@ const (
 )
 
 var (
-	errExpiredToken    = &Error{http.StatusBadRequest, "ExpiredToken", "The session token has expired."}
-	errInvalidAction   = &Error{http.StatusBadRequest, "InvalidAction", "The only supported STS action is AssumeRole."}
-	errInvalidToken    = &Error{http.StatusBadRequest, "InvalidToken", "The session token is malformed or belongs to another access key."}
-	errMalformedPolicy = &Error{http.StatusBadRequest, "MalformedPolicyDocument", "The policy is not supported."}
-	errOutsideScope    = ErrAccessDenied.WithMessage("The request is outside the scope of the temporary credentials.")
-	errValidation      = &Error{http.StatusBadRequest, "ValidationError", "A parameter is invalid."}
+	errExpiredToken    = model.NewError(http.StatusBadRequest, "ExpiredToken", "The session token has expired.")
+	errInvalidAction   = model.NewError(http.StatusBadRequest, "InvalidAction", "The only supported STS action is AssumeRole.")
+	errInvalidToken    = model.NewError(http.StatusBadRequest, "InvalidToken", "The session token is malformed or belongs to another access key.")
+	errMalformedPolicy = model.NewError(http.StatusBadRequest, "MalformedPolicyDocument", "The policy is not supported.")
+	errOutsideScope    = model.ErrAccessDenied.WithMessage("The request is outside the scope of the temporary credentials.")
+	errValidation      = model.NewError(http.StatusBadRequest, "ValidationError", "A parameter is invalid.")
 )
 
 // isSTSRequest relies on S3 having no POST operation on the root.
@@ -57,7 +58,7 @@ func (x *exchange) findSessionKey(id, token string) (*wire.AccessKey, error) {
 
 // checkScope refuses temporary credentials that do not allow action on ref. The key
 // of a listing's ref is its prefix.
-func (x *exchange) checkScope(action temporary.Action, ref ObjectRef) error {
+func (x *exchange) checkScope(action temporary.Action, ref model.ObjectRef) error {
 	if x.session != nil && !x.session.Allows(action, ref.Bucket, ref.Key, ref.VersionID != "") {
 		return errOutsideScope
 	}
@@ -65,9 +66,9 @@ func (x *exchange) checkScope(action temporary.Action, ref ObjectRef) error {
 }
 
 // checkNewTags refuses temporary credentials that may not set the tags of a new object.
-func (x *exchange) checkNewTags(tags []Field) error {
-	if len(tags) > 0 && x.checkScope(temporary.PutObjectTagging, ObjectRef{Bucket: x.bucket, Key: x.key}) != nil {
-		return ErrAccessDenied.WithMessage("An object with tags needs s3:PutObjectTagging, which the temporary credentials lack.")
+func (x *exchange) checkNewTags(tags []model.Field) error {
+	if len(tags) > 0 && x.checkScope(temporary.PutObjectTagging, model.ObjectRef{Bucket: x.bucket, Key: x.key}) != nil {
+		return model.ErrAccessDenied.WithMessage("An object with tags needs s3:PutObjectTagging, which the temporary credentials lack.")
 	}
 	return nil
 }
@@ -138,7 +139,7 @@ func (x *exchange) readSTSParameters() (map[string]string, error) {
 		default:
 			// SDKs send an empty list as a name without a value.
 			if field.Value != "" && !strings.HasPrefix(field.Name, "X-Amz-") {
-				return nil, ErrNotImplemented.WithMessage("The parameter %.64q of AssumeRole is not supported.", field.Name)
+				return nil, model.ErrNotImplemented.WithMessage("The parameter %.64q of AssumeRole is not supported.", field.Name)
 			}
 		}
 	}
@@ -169,7 +170,7 @@ func parseRequestedScope(role, policy string) (scope temporary.Scope, err error)
 		}
 	}
 	if err := validateNames(scope.Bucket, scope.Prefix); err != nil {
-		return scope, errValidation.WithMessage("%s", classifyError(err).Message)
+		return scope, errValidation.WithMessage("%s", model.ClassifyError(err).Message)
 	}
 	return scope, nil
 }
@@ -195,7 +196,7 @@ func (x *exchange) writeSession(session *temporary.Claims, token, sessionName st
 	x.response.AddHeader("Cache-Control", "no-store")
 }
 
-func writeSTSError(response *httpserver.Response, failure *Error, requestID string) {
+func writeSTSError(response *httpserver.Response, failure *model.Error, requestID string) {
 	response.Status = failure.Status
 	document := startXML(response, "ErrorResponse", stsNamespace)
 	document.openElement("Error")

@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 )
@@ -35,8 +36,8 @@ func (s *testServer) assumeRole(t *testing.T, parentKeyID, role string) testSess
 func TestTemporaryCredentialsStayInScope(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, func(config *s3api.Config) {
-		config.AdminRoutes = []s3api.AdminRoute{{Method: "POST", Path: "users", Permission: wire.AllPermissions,
-			Handle: func(context.Context, *s3api.AdminRequest) (int, any, error) { return 200, nil, nil }}}
+		config.AdminRoutes = []model.AdminRoute{{Method: "POST", Path: "users", Permission: wire.AllPermissions,
+			Handle: func(context.Context, *model.AdminRequest) (int, any, error) { return 200, nil, nil }}}
 	})
 	server.putObject(t, "/user/private", "private", nil)
 	session := server.assumeRole(t, s3apitest.AccessKeyID, "user/a/")
@@ -49,7 +50,7 @@ func TestTemporaryCredentialsStayInScope(t *testing.T) {
 		"POST /user/private?uploads", "PUT /user/private?uploadId=a&partNumber=1", "GET /user/private?uploadId=a", "DELETE /user/private?uploadId=a",
 		"GET /", "GET /user", "GET /user?list-type=2&prefix=a", "GET /user?versions", "GET /user?uploads&prefix=b/",
 		"PUT /user", "DELETE /user", "PUT /user?cors", "PUT /user?versioning", "PUT /user?lifecycle", "DELETE /user?lifecycle", "PUT /user?tagging", "GET /user?tagging",
-		"POST /?Action=AssumeRole&RoleArn=arn:aws:s3:::user/a/", "POST " + s3api.AdminPathPrefix + "users",
+		"POST /?Action=AssumeRole&RoleArn=arn:aws:s3:::user/a/", "POST " + model.AdminPathPrefix + "users",
 	} {
 		method, target, _ := strings.Cut(refused, " ")
 		t.Run(refused, func(t *testing.T) {

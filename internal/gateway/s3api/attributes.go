@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const objectAttributesHeader = "x-amz-object-attributes"
@@ -20,13 +22,13 @@ func (x *exchange) listRequestedAttributes() (names []string, _ error) {
 		}
 		for name := range strings.SplitSeq(header.Value, ",") {
 			if name = strings.TrimSpace(name); !slices.Contains(objectAttributes, name) {
-				return nil, ErrInvalidArgument.WithMessage("The attribute %q is not one of %q.", name, objectAttributes)
+				return nil, model.ErrInvalidArgument.WithMessage("The attribute %q is not one of %q.", name, objectAttributes)
 			}
 			names = append(names, name)
 		}
 	}
 	if names == nil {
-		return nil, ErrInvalidRequest.WithMessage("The header %s is missing.", objectAttributesHeader)
+		return nil, model.ErrInvalidRequest.WithMessage("The header %s is missing.", objectAttributesHeader)
 	}
 	return names, nil
 }
@@ -38,7 +40,7 @@ func (x *exchange) getIntegerHeader(name string, fallback int64) (int64, error) 
 	}
 	value, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
-		return 0, ErrInvalidArgument.WithMessage("The header %s is %q, not an integer from 0 to %d.", name, text, math.MaxInt64)
+		return 0, model.ErrInvalidArgument.WithMessage("The header %s is %q, not an integer from 0 to %d.", name, text, math.MaxInt64)
 	}
 	return int64(value), nil
 }
@@ -68,11 +70,11 @@ func (x *exchange) getObjectAttributes() error {
 	if slices.Contains(names, "ETag") {
 		document.addText("ETag", info.ETag)
 	}
-	if algorithm, value := info.splitChecksum(); algorithm != nil && slices.Contains(names, "Checksum") {
+	if algorithm, value := info.SplitChecksum(); algorithm != nil && slices.Contains(names, "Checksum") {
 		withoutPartCount, _, _ := strings.Cut(value, "-")
 		document.openElement("Checksum")
 		document.addText("Checksum"+algorithm.Name, withoutPartCount)
-		document.addText("ChecksumType", info.getChecksumType())
+		document.addText("ChecksumType", info.GetChecksumType())
 		document.closeElement("Checksum")
 	}
 	if len(info.PartSizes) > 0 && slices.Contains(names, "ObjectParts") {

@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 )
@@ -31,9 +32,9 @@ func (x *exchange) authenticateOperation() error {
 		return err
 	}
 	if isPresigned := x.legacyAuthorization != nil || x.authorization.Presigned || x.form != nil; isPresigned && x.isMigration {
-		return ErrAccessDenied.WithMessage("A presigned request must not have the header %s.", adminapi.MigrationHeader)
+		return model.ErrAccessDenied.WithMessage("A presigned request must not have the header %s.", adminapi.MigrationHeader)
 	}
-	return x.checkScope(temporary.LocateBucket, ObjectRef{Bucket: x.bucket})
+	return x.checkScope(temporary.LocateBucket, model.ObjectRef{Bucket: x.bucket})
 }
 
 // authenticatePermanentKey is authenticate for a request that temporary credentials
@@ -84,7 +85,7 @@ func (x *exchange) authenticateLegacyURL() error {
 		return err
 	}
 	message := sigv4.Message{Method: x.request.Method, Path: x.request.Arena.Concatenate("/", x.bucket, "/", x.key), Headers: x.request.Headers}
-	isSent := map[Field]bool{}
+	isSent := map[model.Field]bool{}
 	for _, header := range x.request.Headers {
 		isSent[header] = true
 	}
@@ -92,7 +93,7 @@ func (x *exchange) authenticateLegacyURL() error {
 		if isHeaderParameter(parameter.Name) {
 			x.query[index].Value = textproto.TrimString(parameter.Value) // The signature omits the padding.
 		}
-		header := Field{Name: strings.ToLower(parameter.Name), Value: x.query[index].Value}
+		header := model.Field{Name: strings.ToLower(parameter.Name), Value: x.query[index].Value}
 		switch {
 		case !isHeaderParameter(parameter.Name):
 			message.Query = append(message.Query, parameter)
@@ -111,9 +112,9 @@ func (x *exchange) authenticateLegacyURL() error {
 func (x *exchange) removeUnsignedMetadata() error {
 	// Without its encoding, the content would be misread.
 	if x.getHeader("content-encoding") != "" {
-		return ErrAccessDenied.WithMessage("Signature Version 2 does not cover Content-Encoding. Presign the URL with Signature Version 4.")
+		return model.ErrAccessDenied.WithMessage("Signature Version 2 does not cover Content-Encoding. Presign the URL with Signature Version 4.")
 	}
-	x.request.Headers = slices.DeleteFunc(x.request.Headers, func(header Field) bool {
+	x.request.Headers = slices.DeleteFunc(x.request.Headers, func(header model.Field) bool {
 		return isStoredHeader(header.Name) && !sigv2.CoversHeader(header.Name)
 	})
 	return nil
@@ -138,7 +139,7 @@ func (x *exchange) findAccessKey(id, sessionToken string) (*wire.AccessKey, erro
 	x.permanentKeyID = id
 	accessKey, err := x.backend.GetAccessKey(x.ctx, id)
 	if errors.Is(err, wire.ErrNotFound) {
-		return nil, errInvalidAccessKey
+		return nil, model.ErrInvalidAccessKey
 	}
 	return accessKey, err
 }
@@ -185,7 +186,7 @@ func isSignatureField(name string) bool {
 
 // isChecksumPlaceholder reports whether parameter is the checksum of an empty body, with
 // which some SDKs presign a PUT because they do not see the real body.
-func isChecksumPlaceholder(parameter Field) bool {
+func isChecksumPlaceholder(parameter model.Field) bool {
 	algorithm := checksum.FindByHeader(parameter.Name)
 	return algorithm != nil && parameter.Value == base64.StdEncoding.EncodeToString(algorithm.NewHash().Sum(nil))
 }
@@ -206,7 +207,7 @@ func (x *exchange) addQueryHeaders() error {
 			continue
 		}
 		if !httpguts.ValidHeaderFieldName(parameter.Name) || !httpguts.ValidHeaderFieldValue(parameter.Value) {
-			return ErrInvalidArgument.WithMessage("The parameter %q is not valid as a header.", parameter.Name)
+			return model.ErrInvalidArgument.WithMessage("The parameter %q is not valid as a header.", parameter.Name)
 		}
 		switch index, isSent := sentIndexes[parameter.Name]; {
 		case isSent && !strings.HasPrefix(parameter.Name, amzPrefix):
@@ -221,7 +222,7 @@ func (x *exchange) addQueryHeaders() error {
 // requirePermission requires any permission of the mask.
 func (x *exchange) requirePermission(mask wire.Permission) error {
 	if x.accessKey.Permissions&mask == 0 {
-		return ErrAccessDenied.WithMessage("The access key lacks the permission %s.", strings.Join(mask.Names(), " or "))
+		return model.ErrAccessDenied.WithMessage("The access key lacks the permission %s.", strings.Join(mask.Names(), " or "))
 	}
 	return nil
 }

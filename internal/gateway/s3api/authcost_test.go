@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 )
 
@@ -53,10 +54,10 @@ func TestWrongSignatureCostsTimeInProportionToItsSize(t *testing.T) {
 	} {
 		measureTimePerField := func(fieldCount int) time.Duration {
 			var names []string
-			fields := []s3api.Field{{Name: "host", Value: "gateway"}}
+			fields := []model.Field{{Name: "host", Value: "gateway"}}
 			for index := range fieldCount {
 				names = append(names, fmt.Sprintf("x-amz-%05d", index))
-				fields = append(fields, s3api.Field{Name: names[index]})
+				fields = append(fields, model.Field{Name: names[index]})
 			}
 			target := "/user/note?" + formatQuery(names) + "&" + strings.Join(names, "&")
 			return measureCPUTime(t, func() {

@@ -8,14 +8,13 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
 	// maxBufferedBytes is the largest body that is held in memory and not
 	// streamed: a 64 KiB payload and its chunk framing.
-	maxBufferedBytes = 65 << 10
-	// MaxSmallBodyBytes is the largest body or range for which a Backend must not require a reservation of memory.
-	MaxSmallBodyBytes = maxBufferedBytes
+	maxBufferedBytes = model.MaxSmallBodyBytes
 	// maxDocumentBytes bounds an XML or JSON body. A list of 10,000 parts with
 	// SHA-256 checksums takes 2 MiB.
 	maxDocumentBytes = 4 << 20
@@ -71,18 +70,18 @@ func (x *exchange) bufferDocument() error {
 		return err
 	}
 	if x.request.ContentLength > maxDocumentBytes {
-		return errDocumentTooLarge
+		return model.ErrDocumentTooLarge
 	}
 	document, err := x.readFromClient(io.LimitReader(x.request.Body, maxDocumentBytes+1))
 	switch {
-	case errors.Is(err, errSlowDown):
+	case errors.Is(err, model.ErrSlowDown):
 		return err
 	case err != nil:
 		return classifyReadError(err)
 	case len(document) > maxDocumentBytes:
-		return errDocumentTooLarge
+		return model.ErrDocumentTooLarge
 	case int64(len(document)) < x.request.ContentLength:
-		return errIncompleteBody
+		return model.ErrIncompleteBody
 	}
 	x.body = bufferedBody{isPresent: true, bytes: document}
 	return x.recheckAccessKey()
@@ -106,9 +105,9 @@ func classifyReadError(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, sigv4.ErrSignatureMismatch), errors.Is(err, sigv4.ErrMalformedChunk):
-		return classifyError(err)
+		return model.ClassifyError(err)
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return errRequestTimeout
+		return model.ErrRequestTimeout
 	}
-	return errIncompleteBody
+	return model.ErrIncompleteBody
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 func TestNonASCIIMetadataIsReturnedAsEncodedWords(t *testing.T) {
@@ -29,16 +30,16 @@ func TestNonASCIIMetadataIsReturnedAsEncodedWords(t *testing.T) {
 
 // unreadableRulesBackend caches no key, and fails each read of a bucket with err.
 type unreadableRulesBackend struct {
-	s3api.Backend
+	model.Backend
 	err error
 }
 
-func (b unreadableRulesBackend) GetBucketConfig(context.Context, string) (s3api.BucketConfig, error) {
-	return s3api.BucketConfig{}, b.err
+func (b unreadableRulesBackend) GetBucketConfig(context.Context, string) (model.BucketConfig, error) {
+	return model.BucketConfig{}, b.err
 }
 
-func (unreadableRulesBackend) PeekBucketConfig(context.Context, string) (s3api.BucketConfig, bool, error) {
-	return s3api.BucketConfig{}, false, nil
+func (unreadableRulesBackend) PeekBucketConfig(context.Context, string) (model.BucketConfig, bool, error) {
+	return model.BucketConfig{}, false, nil
 }
 
 func TestPageCanReadEveryRefusal(t *testing.T) {
@@ -50,7 +51,7 @@ func TestPageCanReadEveryRefusal(t *testing.T) {
 	}{
 		"overload":          {call{target: "/user?cors"}, wire.ErrOverloaded, 503},
 		"outage":            {call{target: "/user?cors"}, wire.ErrUnavailable, 503},
-		"suspension":        {call{target: "/user?cors"}, s3api.ErrAccessDenied, 403},
+		"suspension":        {call{target: "/user?cors"}, model.ErrAccessDenied, 403},
 		"expired signature": {call{target: "/user/key", clockOffset: -time.Hour}, nil, 403},
 		"invalid bucket":    {call{target: "/_/key", afterSigning: removeSignature}, nil, 403},
 		"invalid query":     {call{target: "/user/key?%zz"}, nil, 400},

@@ -5,6 +5,8 @@ import (
 	"encoding/xml"
 	"net/http"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -55,7 +57,7 @@ func (x *exchange) deleteBucket() error {
 		signedAt = x.authorization.GetSigningTime().Add(time.Second)
 	}
 	x.response.Status = http.StatusNoContent
-	return x.backend.DeleteBucket(x.ctx, x.bucket, &AdminRequest{
+	return x.backend.DeleteBucket(x.ctx, x.bucket, &model.AdminRequest{
 		AccessKey: x.accessKey, Source: x.describeSource(), ReceivedAt: x.getArrivalTime(), SignedAt: signedAt, Path: "/" + x.bucket,
 	})
 }
@@ -73,11 +75,11 @@ func (x *exchange) getBucketLocation() error {
 }
 
 func (x *exchange) listBuckets() (err error) {
-	query := BucketQuery{Prefix: x.getParameter("prefix"), Token: x.getParameter("continuation-token")}
+	query := model.BucketQuery{Prefix: x.getParameter("prefix"), Token: x.getParameter("continuation-token")}
 	if query.MaxCount, err = x.getIntegerParameter("max-buckets", maxBucketPageSize, 1, maxBucketPageSize); err != nil {
 		return err
 	}
-	var listing BucketListing
+	var listing model.BucketListing
 	region := x.handler.config.Region
 	if cmp.Or(x.getParameter("bucket-region"), region) == region {
 		if listing, err = x.backend.ListBuckets(x.ctx, query); err != nil {
@@ -102,7 +104,7 @@ func (x *exchange) listBuckets() (err error) {
 }
 
 // updateBucketConfig applies update, which changes only setting, and answers with status.
-func (x *exchange) updateBucketConfig(setting string, status int, update func(*BucketConfig)) error {
+func (x *exchange) updateBucketConfig(setting string, status int, update func(*model.BucketConfig)) error {
 	if err := x.checkUnreadTime(); err != nil {
 		return err
 	}
@@ -111,7 +113,7 @@ func (x *exchange) updateBucketConfig(setting string, status int, update func(*B
 		return err
 	}
 	x.response.Status = status
-	return x.backend.UpdateBucketConfig(x.ctx, x.bucket, SettingChange{
+	return x.backend.UpdateBucketConfig(x.ctx, x.bucket, model.SettingChange{
 		Setting: setting, ReceivedAt: x.getArrivalTime(), SignedAt: signedAt.Add(settingSigningTolerance), Update: update,
 	})
 }
@@ -130,7 +132,7 @@ func (x *exchange) getBucketVersioning() error {
 func (x *exchange) putBucketVersioning() error {
 	var request struct {
 		XMLName   xml.Name `xml:"VersioningConfiguration"`
-		Status    VersioningStatus
+		Status    model.VersioningStatus
 		MfaDelete string
 		Unknown   []xmlElement `xml:",any"`
 	}
@@ -140,11 +142,11 @@ func (x *exchange) putBucketVersioning() error {
 	case len(request.Unknown) > 0:
 		return rejectElements(request.Unknown)
 	case request.MfaDelete != "" && request.MfaDelete != "Disabled":
-		return ErrNotImplemented.WithMessage("MfaDelete is not supported.")
-	case request.Status != VersioningEnabled && request.Status != VersioningSuspended:
-		return errMalformedXML.WithMessage("The versioning status is %q, not Enabled or Suspended.", request.Status)
+		return model.ErrNotImplemented.WithMessage("MfaDelete is not supported.")
+	case request.Status != model.VersioningEnabled && request.Status != model.VersioningSuspended:
+		return model.ErrMalformedXML.WithMessage("The versioning status is %q, not Enabled or Suspended.", request.Status)
 	}
-	if err := x.updateBucketConfig("versioning", http.StatusOK, func(config *BucketConfig) { config.Versioning = request.Status }); err != nil {
+	if err := x.updateBucketConfig("versioning", http.StatusOK, func(config *model.BucketConfig) { config.Versioning = request.Status }); err != nil {
 		return err
 	}
 	// Versioning decides whether an expiration deletes a version or hides it.

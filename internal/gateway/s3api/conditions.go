@@ -4,50 +4,14 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
-// ErrCopySourceChanged refuses a copy that would revert a write to its own source.
-var ErrCopySourceChanged = errUnavailable.WithMessage("The object changed while it was copied onto itself. Repeat the request.")
-
-// Condition is the precondition of a write. The backend must decide it
-// atomically with the write. A zero field requires nothing.
-type Condition struct {
-	// IfMatch and IfNoneMatch are lists of ETags, in which "*" matches any object.
-	IfMatch, IfNoneMatch string
-	// SourceRevision is the ObjectInfo.Revision that a copy onto its own source has read.
-	SourceRevision uint64
-	// The remaining fields hold for an absent object. Times are in whole seconds.
-	UnmodifiedSince, LastModified time.Time
-	Size                          *int64
-}
-
-// IsZero reports whether the write is unconditional.
-func (c *Condition) IsZero() bool { return *c == Condition{} }
-
-// Check returns the S3 error for a write under c. current has an empty ETag if the
-// object is absent or is a delete marker.
-func (c *Condition) Check(current *ObjectInfo) error {
-	switch lastModified := current.LastModified.Truncate(time.Second); {
-	case c.SourceRevision != 0 && (c.SourceRevision != current.Revision || current.ETag == ""):
-		return ErrCopySourceChanged
-	case current.ETag == "" && c.IfMatch != "":
-		return ErrNoSuchKey
-	case current.ETag == "":
-		return nil
-	case c.IfMatch != "" && !containsETag(c.IfMatch, current.ETag),
-		c.IfNoneMatch != "" && containsETag(strings.ReplaceAll(c.IfNoneMatch, "W/", ""), current.ETag),
-		c.IfMatch == "" && !c.UnmodifiedSince.IsZero() && lastModified.After(c.UnmodifiedSince),
-		!c.LastModified.IsZero() && !lastModified.Equal(c.LastModified),
-		c.Size != nil && *c.Size != current.Size:
-		return ErrPreconditionFailed
-	}
-	return nil
-}
-
 // validateCondition refuses a value that a read would ignore, since a write must not.
-func validateCondition(header Field) (err error) {
+func validateCondition(header model.Field) (err error) {
 	if header.Value == "" {
-		return ErrInvalidArgument.WithMessage("The header %s is empty.", header.Name)
+		return model.ErrInvalidArgument.WithMessage("The header %s is empty.", header.Name)
 	}
 	if strings.HasSuffix(header.Name, "-since") {
 		_, err = parseConditionTime(header.Name, header.Value)
@@ -55,7 +19,7 @@ func validateCondition(header Field) (err error) {
 	return err
 }
 
-func (x *exchange) parseWriteCondition() (condition Condition, err error) {
+func (x *exchange) parseWriteCondition() (condition model.Condition, err error) {
 	if !x.hasConditions {
 		return condition, nil
 	}
@@ -87,24 +51,24 @@ func parseConditionTime(name, text string) (time.Time, error) {
 	}
 	value, err := http.ParseTime(text)
 	if err != nil || value.IsZero() {
-		return value, ErrInvalidArgument.WithMessage("%s is %q, not an HTTP date.", name, text)
+		return value, model.ErrInvalidArgument.WithMessage("%s is %q, not an HTTP date.", name, text)
 	}
 	return value, nil
 }
 
 // evaluateReadConditions applies RFC 9110 section 13.2.2 to the conditional
 // headers whose names start with prefix. It returns 200, 304 or 412.
-func (x *exchange) evaluateReadConditions(prefix string, info *ObjectInfo) (status int) {
+func (x *exchange) evaluateReadConditions(prefix string, info *model.ObjectInfo) (status int) {
 	lastModified := info.LastModified.Truncate(time.Second)
 	if etags := x.getHeader(prefix + "if-match"); etags != "" {
-		if !containsETag(etags, info.ETag) {
+		if !model.ContainsETag(etags, info.ETag) {
 			return http.StatusPreconditionFailed
 		}
 	} else if since, ok := x.getTimeHeader(prefix + "if-unmodified-since"); ok && lastModified.After(since) {
 		return http.StatusPreconditionFailed
 	}
 	if etags := x.getHeader(prefix + "if-none-match"); etags != "" {
-		if containsETag(strings.ReplaceAll(etags, "W/", ""), info.ETag) {
+		if model.ContainsETag(strings.ReplaceAll(etags, "W/", ""), info.ETag) {
 			return http.StatusNotModified
 		}
 	} else if since, ok := x.getTimeHeader(prefix + "if-modified-since"); ok && !lastModified.After(since) {
@@ -114,12 +78,12 @@ func (x *exchange) evaluateReadConditions(prefix string, info *ObjectInfo) (stat
 }
 
 // matchesIfRange reports whether a Range header applies.
-func (x *exchange) matchesIfRange(info *ObjectInfo) bool {
+func (x *exchange) matchesIfRange(info *model.ObjectInfo) bool {
 	if date, ok := x.getTimeHeader("if-range"); ok {
 		return date.Equal(info.LastModified.Truncate(time.Second))
 	}
 	validator := x.getHeader("if-range")
-	return validator == "" || unquoteETag(validator) == info.ETag
+	return validator == "" || model.UnquoteETag(validator) == info.ETag
 }
 
 // getTimeHeader treats an invalid date as absent, as RFC 9110 requires.
@@ -130,13 +94,4 @@ func (x *exchange) getTimeHeader(name string) (value time.Time, ok bool) {
 	}
 	value, err := http.ParseTime(text)
 	return value, err == nil
-}
-
-func containsETag(etags, etag string) bool {
-	for candidate := range strings.SplitSeq(etags, ",") {
-		if candidate = unquoteETag(candidate); candidate == "*" || candidate == etag {
-			return true
-		}
-	}
-	return false
 }

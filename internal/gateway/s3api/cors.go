@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -22,23 +23,23 @@ var errKeyNotCached = errors.New("the user's key is not cached")
 
 var corsMethods = []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}
 
-func (r *CORSRule) validate() error {
+func validate(r *model.CORSRule) error {
 	if len(r.AllowedOrigins) == 0 || len(r.AllowedMethods) == 0 {
-		return errMalformedXML.WithMessage("A CORS rule needs an AllowedOrigin and an AllowedMethod.")
+		return model.ErrMalformedXML.WithMessage("A CORS rule needs an AllowedOrigin and an AllowedMethod.")
 	}
 	for _, method := range r.AllowedMethods {
 		if !slices.Contains(corsMethods, method) {
-			return ErrInvalidRequest.WithMessage("AllowedMethod is %q, not one of %q.", method, corsMethods)
+			return model.ErrInvalidRequest.WithMessage("AllowedMethod is %q, not one of %q.", method, corsMethods)
 		}
 	}
 	for _, pattern := range slices.Concat(r.AllowedOrigins, r.AllowedHeaders) {
 		if strings.Count(pattern, "*") > 1 {
-			return ErrInvalidRequest.WithMessage("The pattern %q has more than one wildcard.", pattern)
+			return model.ErrInvalidRequest.WithMessage("The pattern %q has more than one wildcard.", pattern)
 		}
 	}
 	for _, name := range r.ExposeHeaders {
 		if !httpguts.ValidHeaderFieldName(name) {
-			return ErrInvalidRequest.WithMessage("ExposeHeader %q is not a header name.", name)
+			return model.ErrInvalidRequest.WithMessage("ExposeHeader %q is not a header name.", name)
 		}
 	}
 	return nil
@@ -61,7 +62,7 @@ func newCORSRequest(origin, method, headerNames string) corsRequest {
 	return request
 }
 
-func (r corsRequest) isAllowedBy(rule CORSRule) bool {
+func (r corsRequest) isAllowedBy(rule model.CORSRule) bool {
 	return slices.Contains(rule.AllowedMethods, r.method) && matchesAnyPattern(rule.AllowedOrigins, r.origin) &&
 		!slices.ContainsFunc(r.headerNames, func(name string) bool { return !matchesAnyPattern(rule.AllowedHeaders, name) })
 }
@@ -76,7 +77,7 @@ func matchesAnyPattern(patterns []string, text string) bool {
 }
 
 // getCORSRules returns the rules for an authenticated request.
-func (x *exchange) getCORSRules() ([]CORSRule, error) {
+func (x *exchange) getCORSRules() ([]model.CORSRule, error) {
 	if err := x.enterQueue(x.handler.requests); err != nil {
 		return nil, err
 	}
@@ -87,7 +88,7 @@ func (x *exchange) getCORSRules() ([]CORSRule, error) {
 
 // peekCORSRules returns the rules for an unauthenticated request, or the default
 // rules and errKeyNotCached.
-func (x *exchange) peekCORSRules() ([]CORSRule, error) {
+func (x *exchange) peekCORSRules() ([]model.CORSRule, error) {
 	if err := x.enterQueue(x.handler.anonymousReads); err != nil {
 		return nil, err
 	}
@@ -101,13 +102,13 @@ func (x *exchange) peekCORSRules() ([]CORSRule, error) {
 
 // findPreflightRules may ask the key service, at a fixed low rate, because a
 // preflight is never signed.
-func (x *exchange) findPreflightRules(isAllowedBy func(CORSRule) bool) ([]CORSRule, error) {
+func (x *exchange) findPreflightRules(isAllowedBy func(model.CORSRule) bool) ([]model.CORSRule, error) {
 	rules, err := x.peekCORSRules()
 	switch {
 	case !errors.Is(err, errKeyNotCached), slices.ContainsFunc(rules, isAllowedBy):
 		return rules, err
 	case !x.handler.anonymousLookups.Allow():
-		return nil, errSlowDown
+		return nil, model.ErrSlowDown
 	}
 	config, err := x.backend.FetchBucketConfig(x.ctx, x.bucket)
 	return config.CORS, err
@@ -115,23 +116,23 @@ func (x *exchange) findPreflightRules(isAllowedBy func(CORSRule) bool) ([]CORSRu
 
 // applyCORSRule adds the headers of the first rule that allows the request. It does
 // not reveal whether the user exists.
-func (x *exchange) applyCORSRule(getRules func() ([]CORSRule, error), origin, method, headerNames string) error {
+func (x *exchange) applyCORSRule(getRules func() ([]model.CORSRule, error), origin, method, headerNames string) error {
 	if indexField(x.response.Headers, "Vary") < 0 {
 		x.response.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
 	}
-	var rules []CORSRule
-	var err error = ErrNoSuchBucket
+	var rules []model.CORSRule
+	var err error = model.ErrNoSuchBucket
 	if IsValidBucketName(x.bucket) {
 		rules, err = getRules()
 	}
-	if errors.Is(err, ErrNoSuchBucket) || errors.Is(err, wire.ErrErased) {
+	if errors.Is(err, model.ErrNoSuchBucket) || errors.Is(err, wire.ErrErased) {
 		rules = x.backend.GetBucketDefaults().CORS
 	} else if err != nil && !errors.Is(err, errKeyNotCached) {
 		return err
 	}
 	index := slices.IndexFunc(rules, newCORSRequest(origin, method, headerNames).isAllowedBy)
 	if index < 0 {
-		return errOriginForbidden
+		return model.ErrOriginForbidden
 	}
 	rule := rules[index]
 	if slices.Contains(rule.AllowedOrigins, "*") {
@@ -153,19 +154,19 @@ func (x *exchange) applyCORSRule(getRules func() ([]CORSRule, error), origin, me
 func (x *exchange) addCORSHeaders() {
 	if origin := x.getHeader("origin"); origin != "" {
 		err := x.applyCORSRule(x.getCORSRules, origin, x.request.Method, "")
-		x.isCORSDecided = err == nil || errors.Is(err, errOriginForbidden)
+		x.isCORSDecided = err == nil || errors.Is(err, model.ErrOriginForbidden)
 	}
 }
 
 // addRefusalCORSHeaders lets a page read a refusal that preceded addCORSHeaders, or whose cause also kept that from reading
 // the rules. Without the headers, a browser reports an expired URL or a 503 as a network error.
-func (x *exchange) addRefusalCORSHeaders(failure *Error) {
+func (x *exchange) addRefusalCORSHeaders(failure *model.Error) {
 	origin, method := x.getHeader("origin"), x.request.Method
 	if origin == "" || x.isCORSDecided || method == http.MethodOptions {
 		return
 	}
 	areRulesKnown := false
-	err := x.applyCORSRule(func() ([]CORSRule, error) {
+	err := x.applyCORSRule(func() ([]model.CORSRule, error) {
 		// A 503 causes no further read, since the gateway or the partition is overloaded or unavailable.
 		if failure.Status != http.StatusServiceUnavailable && x.accessKey == nil {
 			if rules, err := x.peekCORSRules(); err == nil {
@@ -184,31 +185,31 @@ func (x *exchange) addRefusalCORSHeaders(failure *Error) {
 func (x *exchange) servePreflight() error {
 	origin, method := x.getHeader("origin"), x.getHeader("access-control-request-method")
 	if origin == "" || method == "" {
-		return errMalformedHTTP.WithMessage("OPTIONS requires the headers Origin and Access-Control-Request-Method.")
+		return model.ErrMalformedHTTP.WithMessage("OPTIONS requires the headers Origin and Access-Control-Request-Method.")
 	}
 	headerNames := x.getHeader("access-control-request-headers")
-	return x.applyCORSRule(func() ([]CORSRule, error) {
+	return x.applyCORSRule(func() ([]model.CORSRule, error) {
 		return x.findPreflightRules(newCORSRequest(origin, method, headerNames).isAllowedBy)
 	}, origin, method, headerNames)
 }
 
 func (x *exchange) putBucketCORS() error {
 	var request struct {
-		XMLName xml.Name   `xml:"CORSConfiguration"`
-		Rules   []CORSRule `xml:"CORSRule"`
+		XMLName xml.Name         `xml:"CORSConfiguration"`
+		Rules   []model.CORSRule `xml:"CORSRule"`
 	}
 	if err := x.readXML(&request); err != nil {
 		return err
 	}
 	if count := len(request.Rules); count == 0 || count > maxCORSRuleCount || x.payload.Size() > maxCORSDocumentBytes {
-		return errMalformedXML.WithMessage("A CORS configuration has 1 to %d rules in at most %d bytes.", maxCORSRuleCount, maxCORSDocumentBytes)
+		return model.ErrMalformedXML.WithMessage("A CORS configuration has 1 to %d rules in at most %d bytes.", maxCORSRuleCount, maxCORSDocumentBytes)
 	}
 	for _, rule := range request.Rules {
-		if err := rule.validate(); err != nil {
+		if err := validate(&rule); err != nil {
 			return err
 		}
 	}
-	return x.updateBucketConfig("cors", http.StatusOK, func(config *BucketConfig) { config.CORS = request.Rules })
+	return x.updateBucketConfig("cors", http.StatusOK, func(config *model.BucketConfig) { config.CORS = request.Rules })
 }
 
 func (x *exchange) getBucketCORS() error {
@@ -217,7 +218,7 @@ func (x *exchange) getBucketCORS() error {
 		return err
 	}
 	if len(config.CORS) == 0 {
-		return errNoSuchCORS
+		return model.ErrNoSuchCORS
 	}
 	document := x.startXML("CORSConfiguration")
 	for _, rule := range config.CORS {
@@ -237,5 +238,5 @@ func (x *exchange) getBucketCORS() error {
 }
 
 func (x *exchange) deleteBucketCORS() error {
-	return x.updateBucketConfig("cors", http.StatusNoContent, func(config *BucketConfig) { config.CORS = nil })
+	return x.updateBucketConfig("cors", http.StatusNoContent, func(config *model.BucketConfig) { config.CORS = nil })
 }

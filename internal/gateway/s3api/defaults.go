@@ -3,17 +3,13 @@ package s3api
 import (
 	"bytes"
 	"encoding/json"
-)
 
-// BucketDefaults are the CORS and lifecycle rules of every bucket that has none of its own.
-type BucketDefaults struct {
-	CORS      []CORSRule
-	Lifecycle []LifecycleRule
-}
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+)
 
 // ParseBucketDefaults validates and decodes a JSON object with the optional members
 // "CORSRules" and "Rules", each as the AWS CLI takes it for one bucket.
-func ParseBucketDefaults(document []byte) (defaults BucketDefaults, err error) {
+func ParseBucketDefaults(document []byte) (defaults model.BucketDefaults, err error) {
 	var input struct {
 		CORSRules []struct {
 			ID                                                            string
@@ -25,14 +21,14 @@ func ParseBucketDefaults(document []byte) (defaults BucketDefaults, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(document))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&input); err != nil {
-		return defaults, ErrInvalidArgument.WithMessage("The defaults are not the expected JSON: %v.", err)
+		return defaults, model.ErrInvalidArgument.WithMessage("The defaults are not the expected JSON: %v.", err)
 	}
 	if len(input.CORSRules) > maxCORSRuleCount || len(document) > maxCORSDocumentBytes {
-		return defaults, ErrInvalidArgument.WithMessage("The defaults exceed %d CORS rules or %d bytes.", maxCORSRuleCount, maxCORSDocumentBytes)
+		return defaults, model.ErrInvalidArgument.WithMessage("The defaults exceed %d CORS rules or %d bytes.", maxCORSRuleCount, maxCORSDocumentBytes)
 	}
 	for _, sent := range input.CORSRules {
-		rule := CORSRule(sent)
-		if err := rule.validate(); err != nil {
+		rule := model.CORSRule(sent)
+		if err := validate(&rule); err != nil {
 			return defaults, err
 		}
 		defaults.CORS = append(defaults.CORS, rule)

@@ -7,16 +7,17 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // closingBackend deletes a current version, and finds the bucket gone for any other.
-type closingBackend struct{ s3api.Backend }
+type closingBackend struct{ model.Backend }
 
-func (closingBackend) DeleteObject(_ context.Context, ref s3api.ObjectRef, _ s3api.Condition) (s3api.WriteResult, error) {
+func (closingBackend) DeleteObject(_ context.Context, ref model.ObjectRef, _ model.Condition) (model.WriteResult, error) {
 	if ref.VersionID != "" {
-		return s3api.WriteResult{}, s3api.ErrNoSuchBucket
+		return model.WriteResult{}, model.ErrNoSuchBucket
 	}
-	return s3api.WriteResult{}, nil
+	return model.WriteResult{}, nil
 }
 
 func TestDeleteObjectsIsRefusedOnlyWithoutEffect(t *testing.T) {
@@ -34,13 +35,13 @@ func TestDeleteObjectsIsRefusedOnlyWithoutEffect(t *testing.T) {
 
 // deletionRecorder sends each deleted key to deletedKeys.
 type deletionRecorder struct {
-	s3api.Backend
+	model.Backend
 	deletedKeys chan string
 }
 
-func (r deletionRecorder) DeleteObject(_ context.Context, ref s3api.ObjectRef, _ s3api.Condition) (s3api.WriteResult, error) {
+func (r deletionRecorder) DeleteObject(_ context.Context, ref model.ObjectRef, _ model.Condition) (model.WriteResult, error) {
 	r.deletedKeys <- strings.Clone(ref.Key)
-	return s3api.WriteResult{}, nil
+	return model.WriteResult{}, nil
 }
 
 func TestDeleteObjectsAcceptsEveryKey(t *testing.T) {

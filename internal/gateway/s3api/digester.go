@@ -13,15 +13,12 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
-const (
-	compositeChecksum  = "COMPOSITE"
-	fullObjectChecksum = "FULL_OBJECT"
-	// hashStepBytes is the unit in which a large read is handed to MD5.
-	hashStepBytes = 64 << 10
-)
+// hashStepBytes is the unit in which a large read is handed to MD5.
+const hashStepBytes = 64 << 10
 
 // hashCache holds the hash states that the requests of one exchange reuse.
 type hashCache struct {
@@ -115,7 +112,7 @@ func fillBuffer(source io.Reader, buffer []byte) error {
 	return err
 }
 
-func (d digester) computeDigest() Digest {
+func (d digester) computeDigest() model.Digest {
 	var text [128]byte
 	encoded := hex.AppendEncode(text[:0], d.md5.Sum(d.sum[:0]))
 	if d.hasChecksum {
@@ -123,7 +120,7 @@ func (d digester) computeDigest() Digest {
 		encoded = base64.StdEncoding.AppendEncode(encoded, d.checksum.Sum(d.sum[:0]))
 	}
 	both := string(encoded)
-	return Digest{ETag: both[:2*md5.Size], Checksum: both[2*md5.Size:]}
+	return model.Digest{ETag: both[:2*md5.Size], Checksum: both[2*md5.Size:]}
 }
 
 // matchesSHA256 compares the payload's hash with hexadecimal digits.
@@ -133,28 +130,13 @@ func (d digester) matchesSHA256(expected string) bool {
 	return string(digits[:]) == expected || string(digits[:]) == strings.ToLower(expected)
 }
 
-// splitChecksum parses d.Checksum. The algorithm is nil if there is none.
-func (d Digest) splitChecksum() (algorithm *checksum.Algorithm, value string) {
-	name, value, _ := strings.Cut(d.Checksum, ":")
-	return checksum.FindByName(name), value
-}
-
-func (d Digest) getChecksumType() string {
-	if strings.Contains(d.Checksum, "-") {
-		return compositeChecksum
-	}
-	return fullObjectChecksum
-}
-
-func (x *exchange) addETagHeader(digest Digest) {
+func (x *exchange) addETagHeader(digest model.Digest) {
 	x.response.AddHeader("ETag", x.request.Arena.Concatenate(`"`, digest.ETag, `"`))
 }
 
-func unquoteETag(etag string) string { return strings.Trim(strings.TrimSpace(etag), `"`) }
-
-func (x *exchange) addChecksumHeaders(digest Digest) {
-	if algorithm, value := digest.splitChecksum(); algorithm != nil {
+func (x *exchange) addChecksumHeaders(digest model.Digest) {
+	if algorithm, value := digest.SplitChecksum(); algorithm != nil {
 		x.response.AddHeader(algorithm.Header, value)
-		x.response.AddHeader("x-amz-checksum-type", digest.getChecksumType())
+		x.response.AddHeader("x-amz-checksum-type", digest.GetChecksumType())
 	}
 }

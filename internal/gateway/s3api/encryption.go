@@ -4,6 +4,8 @@ import (
 	"encoding/xml"
 	"net/http"
 	"slices"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // encryptionAlgorithm is the only default encryption. It always applies, so these
@@ -40,15 +42,15 @@ func (x *exchange) putBucketEncryption() error {
 		return err
 	}
 	if len(request.Rules) != 1 {
-		return errMalformedXML.WithMessage("The configuration has %d rules, not 1.", len(request.Rules))
+		return model.ErrMalformedXML.WithMessage("The configuration has %d rules, not 1.", len(request.Rules))
 	}
 	switch rule := request.Rules[0]; {
 	case len(rule.Unknown) > 0:
 		return rejectElements(rule.Unknown)
 	case rule.Default != nil && (rule.Default.SSEAlgorithm != encryptionAlgorithm || rule.Default.KMSMasterKeyID != ""):
-		return ErrNotImplemented.WithMessage("The only supported SSEAlgorithm is %s, without a KMS key.", encryptionAlgorithm)
+		return model.ErrNotImplemented.WithMessage("The only supported SSEAlgorithm is %s, without a KMS key.", encryptionAlgorithm)
 	case slices.ContainsFunc(rule.BlockedTypes, func(blocked string) bool { return blocked != "SSE-C" }):
-		return ErrNotImplemented.WithMessage("SSE-C is always blocked.")
+		return model.ErrNotImplemented.WithMessage("SSE-C is always blocked.")
 	}
 	return x.backend.HeadBucket(x.ctx, x.bucket)
 }

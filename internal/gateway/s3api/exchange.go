@@ -18,6 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
@@ -34,7 +35,7 @@ type requestState struct {
 	target
 	ctx      context.Context
 	handler  *Handler
-	backend  Backend
+	backend  model.Backend
 	request  *httpserver.Request
 	response *httpserver.Response
 	// startedAt measures durations. receivedAt is the same instant on the node's wall clock.
@@ -46,7 +47,7 @@ type requestState struct {
 	hasConditions bool
 	// isMigration reports that it has adminapi.MigrationHeader.
 	isMigration bool
-	// hasSentXMLHeader reports that a LongWrite has started the response.
+	// hasSentXMLHeader reports that a Supervisor has started the response.
 	hasSentXMLHeader bool
 	// isCORSDecided reports that the bucket's CORS rules have been applied, or that none apply to the request.
 	isCORSDecided bool
@@ -75,7 +76,7 @@ func (x *exchange) serveWithRecovery() (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			x.handler.logFailure(x.operationName, strings.Clone(x.requestID), fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
-			err = errInternal // An admin response has the text of err.
+			err = model.ErrInternal // An admin response has the text of err.
 		}
 	}()
 	x.response.Status, x.requestID = http.StatusOK, x.generateRequestID()
@@ -84,7 +85,7 @@ func (x *exchange) serveWithRecovery() (err error) {
 		return err
 	}
 	switch {
-	case !x.isVirtualHosted && strings.HasPrefix(x.path, AdminPathPrefix):
+	case !x.isVirtualHosted && strings.HasPrefix(x.path, model.AdminPathPrefix):
 		x.operationName = adminOperationName
 		return x.serveAdmin()
 	case x.request.Method == http.MethodOptions:
@@ -134,7 +135,7 @@ func (x *exchange) serveOperation() error {
 		x.operationName = selected.name
 	}
 	if x.handler.requests.RefuseIfFull(x.handler.bucketCosts.GetCounter(x.bucket)) {
-		return errSlowDown
+		return model.ErrSlowDown
 	}
 	if err := x.authenticateOperation(); err != nil {
 		return err
@@ -144,7 +145,7 @@ func (x *exchange) serveOperation() error {
 		err = x.runOperation(selected)
 	}
 	if err != nil && x.isSupersededByErasure(err) {
-		return errUserErased
+		return model.ErrUserErased
 	}
 	return err
 }
@@ -152,7 +153,7 @@ func (x *exchange) serveOperation() error {
 // isSupersededByErasure reports whether a request that was refused as invalid or
 // unsupported is for an erased user, for whom every request gets 410.
 func (x *exchange) isSupersededByErasure(err error) bool {
-	status := classifyError(err).Status
+	status := model.ClassifyError(err).Status
 	return (status == http.StatusBadRequest || status == http.StatusNotImplemented) &&
 		IsValidBucketName(x.bucket) && errors.Is(x.backend.HeadBucket(x.ctx, x.bucket), wire.ErrErased)
 }
@@ -199,10 +200,10 @@ func (x *exchange) releaseResources() {
 }
 
 func (x *exchange) writeError(err error) {
-	failure := classifyError(err)
+	failure := model.ClassifyError(err)
 	clear(x.response.Body)
 	x.response.Body, x.response.ContentLength = x.response.Body[:0], 0
-	if failure == errInternal {
+	if failure == model.ErrInternal {
 		x.handler.logFailure(x.operationName, strings.Clone(x.requestID), err)
 	}
 	if outdated, ok := errors.AsType[*wire.OutdatedPositionError](err); ok {
@@ -215,7 +216,7 @@ func (x *exchange) writeError(err error) {
 	case assumeRoleOperationName:
 		writeSTSError(x.response, failure, x.requestID)
 	case adminOperationName:
-		if failure == errInternal || failure == errUnavailable {
+		if failure == model.ErrInternal || failure == model.ErrUnavailable {
 			failure = failure.WithMessage("%v", err)
 		}
 		_ = x.writeJSON(failure.Status, failure) // Encoding two strings cannot fail.
@@ -225,7 +226,7 @@ func (x *exchange) writeError(err error) {
 	}
 }
 
-func writeErrorXML(response *httpserver.Response, failure *Error, requestID string) {
+func writeErrorXML(response *httpserver.Response, failure *model.Error, requestID string) {
 	response.Status = failure.Status
 	document := startXML(response, "Error", "")
 	document.addText("Code", failure.Code)

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -30,17 +31,17 @@ func (x *exchange) getIntegerParameter(name string, fallback, minimum, maximum i
 	}
 	value, err := strconv.Atoi(text)
 	if err != nil || value < minimum || value > maximum {
-		return 0, ErrInvalidArgument.WithMessage("The parameter %s is %q, not an integer from %d to %d.", name, text, minimum, maximum)
+		return 0, model.ErrInvalidArgument.WithMessage("The parameter %s is %q, not an integer from %d to %d.", name, text, minimum, maximum)
 	}
 	return value, nil
 }
 
-func (x *exchange) getObjectRef() ObjectRef {
-	return ObjectRef{Bucket: x.bucket, Key: x.key, VersionID: x.getParameter("versionId")}
+func (x *exchange) getObjectRef() model.ObjectRef {
+	return model.ObjectRef{Bucket: x.bucket, Key: x.key, VersionID: x.getParameter("versionId")}
 }
 
-func (x *exchange) getUploadRef() UploadRef {
-	return UploadRef{Bucket: x.bucket, Key: x.key, UploadID: x.getParameter("uploadId")}
+func (x *exchange) getUploadRef() model.UploadRef {
+	return model.UploadRef{Bucket: x.bucket, Key: x.key, UploadID: x.getParameter("uploadId")}
 }
 
 func (x *exchange) addOptionalHeader(name, value string) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 )
 
@@ -201,15 +202,15 @@ func (c rawConnection) receiveReply(t testing.TB) reply {
 
 // hookedBackend runs a function in place of PutObject.
 type hookedBackend struct {
-	s3api.Backend
-	onPut func(context.Context, s3api.PutInput) error
+	model.Backend
+	onPut func(context.Context, model.PutInput) error
 }
 
-func (b hookedBackend) PutObject(ctx context.Context, input s3api.PutInput) (s3api.WriteResult, error) {
-	return s3api.WriteResult{}, b.onPut(ctx, input)
+func (b hookedBackend) PutObject(ctx context.Context, input model.PutInput) (model.WriteResult, error) {
+	return model.WriteResult{}, b.onPut(ctx, input)
 }
 
-func withPutHook(onPut func(context.Context, s3api.PutInput) error) func(*s3api.Config) {
+func withPutHook(onPut func(context.Context, model.PutInput) error) func(*s3api.Config) {
 	return func(config *s3api.Config) { config.Backend = hookedBackend{config.Backend, onPut} }
 }
 

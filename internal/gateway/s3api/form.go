@@ -18,6 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/formpolicy"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 )
 
@@ -29,15 +30,15 @@ const (
 )
 
 var (
-	errFormTooLarge  = &Error{http.StatusBadRequest, "MaxPostPreDataLengthExceededError", "The form's fields before or after the file exceed 20 KB."}
-	errInvalidPolicy = &Error{http.StatusBadRequest, "InvalidPolicyDocument", "The policy is invalid."}
-	errMalformedForm = &Error{http.StatusBadRequest, "MalformedPOSTRequest", "The body is not well-formed multipart/form-data."}
+	errFormTooLarge  = model.NewError(http.StatusBadRequest, "MaxPostPreDataLengthExceededError", "The form's fields before or after the file exceed 20 KB.")
+	errInvalidPolicy = model.NewError(http.StatusBadRequest, "InvalidPolicyDocument", "The policy is invalid.")
+	errMalformedForm = model.NewError(http.StatusBadRequest, "MalformedPOSTRequest", "The body is not well-formed multipart/form-data.")
 )
 
 // form is a browser's POST upload, read up to the start of its file.
 type form struct {
 	// fields has names in lower case.
-	fields   []Field
+	fields   []model.Field
 	policy   *formpolicy.Policy
 	source   io.LimitedReader
 	file     *multipart.Part
@@ -54,8 +55,8 @@ func (f *form) classifyFormError(err error) error {
 	switch {
 	case f.source.N == 0:
 		return errFormTooLarge
-	case classifyReadError(err) == errRequestTimeout: //nolint:errorlint // It returns this value unwrapped.
-		return errRequestTimeout
+	case classifyReadError(err) == model.ErrRequestTimeout: //nolint:errorlint // It returns this value unwrapped.
+		return model.ErrRequestTimeout
 	}
 	return errMalformedForm
 }
@@ -64,9 +65,9 @@ func (x *exchange) readForm() (*form, error) {
 	mediaType, parameters := parseFormHeader(x.getHeader("content-type"))
 	switch {
 	case mediaType != "multipart/form-data":
-		return nil, ErrPreconditionFailed.WithMessage("A POST to a bucket must have the Content-Type multipart/form-data.")
+		return nil, model.ErrPreconditionFailed.WithMessage("A POST to a bucket must have the Content-Type multipart/form-data.")
 	case x.request.LacksFraming:
-		return nil, errMissingLength
+		return nil, model.ErrMissingLength
 	}
 	f := &form{source: io.LimitedReader{R: x.request.Body, N: maxFormFieldBytes}}
 	var parts *multipart.Reader
@@ -75,7 +76,7 @@ func (x *exchange) readForm() (*form, error) {
 	for {
 		part, err := parts.NextRawPart()
 		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF means a truncated form.
-			return nil, ErrInvalidArgument.WithMessage("The form has no field named file.")
+			return nil, model.ErrInvalidArgument.WithMessage("The form has no field named file.")
 		} else if err != nil {
 			return nil, f.classifyFormError(err)
 		}
@@ -91,9 +92,9 @@ func (x *exchange) readForm() (*form, error) {
 			return nil, f.classifyFormError(err)
 		}
 		if indexField(f.fields, name) >= 0 || !utf8.Valid(value) {
-			return nil, ErrInvalidArgument.WithMessage("The form field %.64q is repeated or is not UTF-8.", name)
+			return nil, model.ErrInvalidArgument.WithMessage("The form field %.64q is repeated or is not UTF-8.", name)
 		}
-		f.fields = append(f.fields, Field{Name: name, Value: string(value)})
+		f.fields = append(f.fields, model.Field{Name: name, Value: string(value)})
 	}
 }
 
@@ -113,20 +114,20 @@ func (x *exchange) authenticateForm() (err error) {
 	}
 	switch remaining := f.policy.ExpiresAt.Sub(x.getGrantTime()); {
 	case remaining < 0:
-		return ErrAccessDenied.WithMessage("The policy has expired.")
+		return model.ErrAccessDenied.WithMessage("The policy has expired.")
 	case remaining > sigv4.MaxPresignedExpiry+sigv4.MaxClockSkew:
 		return errInvalidPolicy.WithMessage("The policy expires more than 7 days from now.")
 	case cmp.Or(f.getField("bucket"), x.bucket) != x.bucket:
-		return ErrAccessDenied.WithMessage("The form field bucket is not the bucket of the URL.")
+		return model.ErrAccessDenied.WithMessage("The form field bucket is not the bucket of the URL.")
 	}
-	f.fields = slices.DeleteFunc(f.fields, func(field Field) bool { return field.Name == "bucket" })
+	f.fields = slices.DeleteFunc(f.fields, func(field model.Field) bool { return field.Name == "bucket" })
 	for index := range f.fields {
 		if f.fields[index].Value, err = expandFileName(f.fields[index].Value, f.fileName); err != nil {
 			return err
 		}
 	}
-	if err := f.policy.CheckFields(append(f.fields, Field{Name: "bucket", Value: x.bucket})); err != nil {
-		return ErrAccessDenied.WithMessage("Invalid according to the policy: %v.", err)
+	if err := f.policy.CheckFields(append(f.fields, model.Field{Name: "bucket", Value: x.bucket})); err != nil {
+		return model.ErrAccessDenied.WithMessage("Invalid according to the policy: %v.", err)
 	}
 	x.accessKey, x.payloadHash = accessKey, sigv4.UnsignedPayload
 	return x.adoptFormFields()
@@ -135,7 +136,7 @@ func (x *exchange) authenticateForm() (err error) {
 func expandFileName(value, fileName string) (string, error) {
 	const variable = "${filename}"
 	if count := strings.Count(value, variable); count > 0 && (count*len(fileName) > maxKeyBytes || !utf8.ValidString(fileName)) {
-		return "", ErrInvalidArgument.WithMessage("The file name is not UTF-8, or expands to more than %d bytes in one field.", maxKeyBytes)
+		return "", model.ErrInvalidArgument.WithMessage("The file name is not UTF-8, or expands to more than %d bytes in one field.", maxKeyBytes)
 	}
 	return strings.ReplaceAll(value, variable, fileName), nil
 }
@@ -151,7 +152,7 @@ func (x *exchange) verifyFormSignature() (accessKey *wire.AccessKey, err error) 
 	}
 	authorization, err := sigv4.ParseFormAuthorization(f.fields)
 	if errors.Is(err, sigv4.ErrMalformedQuery) {
-		return nil, ErrInvalidArgument.WithMessage("%v", err)
+		return nil, model.ErrInvalidArgument.WithMessage("%v", err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -164,9 +165,9 @@ func (x *exchange) verifyFormSignature() (accessKey *wire.AccessKey, err error) 
 // adoptFormFields drops the request's own headers, which the policy does not cover.
 func (x *exchange) adoptFormFields() error {
 	if x.key = x.form.getField("key"); x.key == "" {
-		return ErrInvalidArgument.WithMessage("The form has no field named key before its file.")
+		return model.ErrInvalidArgument.WithMessage("The form has no field named key before its file.")
 	}
-	x.request.Headers = slices.DeleteFunc(x.request.Headers, func(header Field) bool {
+	x.request.Headers = slices.DeleteFunc(x.request.Headers, func(header model.Field) bool {
 		return header.Name != "host" && header.Name != "origin" && header.Name != "x-forwarded-proto"
 	})
 	for _, field := range x.form.fields {
@@ -177,7 +178,7 @@ func (x *exchange) adoptFormFields() error {
 			continue
 		}
 		if !httpguts.ValidHeaderFieldName(field.Name) || !httpguts.ValidHeaderFieldValue(field.Value) {
-			return ErrInvalidArgument.WithMessage("The form field %.64q is not valid as a header.", field.Name)
+			return model.ErrInvalidArgument.WithMessage("The form field %.64q is not valid as a header.", field.Name)
 		}
 		x.request.Headers = append(x.request.Headers, field)
 	}
@@ -202,7 +203,7 @@ func (x *exchange) postObject() error {
 	return nil
 }
 
-func (x *exchange) writeFormResponse(digest Digest) {
+func (x *exchange) writeFormResponse(digest model.Digest) {
 	// Like S3, ignore a redirection that is not a URL.
 	redirect, err := url.Parse(cmp.Or(x.form.getField("success_action_redirect"), x.form.getField("redirect")))
 	if err == nil && redirect.Host != "" && (redirect.Scheme == "http" || redirect.Scheme == "https") {

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // formFile is the Body of a form. A form does not declare the size of its file, so
@@ -19,7 +20,7 @@ type formFile struct {
 	readAhead []byte
 }
 
-func (x *exchange) openFormFile(required *checksum.Algorithm) (Body, error) {
+func (x *exchange) openFormFile(required *checksum.Algorithm) (model.Body, error) {
 	p := &x.payload
 	*p = payload{exchange: x, source: x.form.file, size: x.request.ContentLength}
 	if err := x.startDigest(p, required); err != nil {
@@ -49,7 +50,7 @@ func (x *exchange) openFormFile(required *checksum.Algorithm) (Body, error) {
 
 func (f *formFile) checkMaxSize(sizeBytes int64) error {
 	if limit := min(f.form.policy.MaxBytes, maxPayloadBytes); sizeBytes > limit {
-		return errEntityTooLarge.WithMessage("The file exceeds the limit of %d bytes.", limit)
+		return model.ErrEntityTooLarge.WithMessage("The file exceeds the limit of %d bytes.", limit)
 	}
 	return nil
 }
@@ -91,7 +92,7 @@ func (f *formFile) finishFile() error {
 		return errFormTooLarge
 	}
 	if f.receivedBytes < f.form.policy.MinBytes {
-		return errEntityTooSmall.WithMessage("The file is smaller than the policy's minimum of %d bytes.", f.form.policy.MinBytes)
+		return model.ErrEntityTooSmall.WithMessage("The file is smaller than the policy's minimum of %d bytes.", f.form.policy.MinBytes)
 	}
 	if err := f.verify(); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // pollShutdownTimeout is how long a long poll may delay a shutdown.
@@ -106,7 +107,7 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	err := x.serveWithRecovery()
 	if err == nil && request.Method == http.MethodGet {
 		if err = x.reserveResponse(len(response.Body)); err != nil {
-			response.Headers = slices.DeleteFunc(response.Headers, func(header Field) bool { return header.Name == "Content-Type" })
+			response.Headers = slices.DeleteFunc(response.Headers, func(header model.Field) bool { return header.Name == "Content-Type" })
 		}
 	}
 	if err != nil {
@@ -117,19 +118,19 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.startedAt))
 	x.releaseResources()
 	h.exchanges.Put(x)
-	time.Sleep(h.refusals.RecordResponse(err != nil && classifyError(err) == errSlowDown))
+	time.Sleep(h.refusals.RecordResponse(err != nil && model.ClassifyError(err) == model.ErrSlowDown))
 }
 
 // ServeProtocolError implements httpserver.Handler.
 func (h *Handler) ServeProtocolError(err error, response *httpserver.Response) {
-	failure := errMalformedHTTP
+	failure := model.ErrMalformedHTTP
 	switch {
 	case errors.Is(err, httpserver.ErrHeadTooLarge):
-		failure = errHeadTooLarge
+		failure = model.ErrHeadTooLarge
 	case errors.Is(err, io.ErrUnexpectedEOF):
-		failure = errIncompleteBody
+		failure = model.ErrIncompleteBody
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		failure = errRequestTimeout
+		failure = model.ErrRequestTimeout
 	}
 	writeErrorXML(response, failure, "")
 	h.metrics.observeRequest("Unknown", failure.Status, 0)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -125,16 +126,16 @@ func (x *exchange) checkHeaders(traits trait) error {
 	for index, header := range x.request.Headers {
 		switch rule, isSingleValued := findHeaderRule(header.Name); {
 		case isSingleValued && indexField(x.request.Headers[:index], header.Name) >= 0:
-			return ErrInvalidArgument.WithMessage("The header %s is repeated.", header.Name)
+			return model.ErrInvalidArgument.WithMessage("The header %s is repeated.", header.Name)
 		case rule.evaluatedBy != 0 && traits&(isWrite|rule.evaluatedBy) == isWrite, rule.refusedBy&traits != 0 && rule.allowedValues == nil:
-			return ErrNotImplemented.WithMessage("The header %q is not supported on %s.", header.Name, x.operationName)
+			return model.ErrNotImplemented.WithMessage("The header %q is not supported on %s.", header.Name, x.operationName)
 		case rule.evaluatedBy&traits != 0:
 			if err := validateCondition(header); err != nil {
 				return err
 			}
 			x.hasConditions = true
 		case rule.refusedBy&traits != 0 && header.Value != "" && !slices.Contains(rule.allowedValues, header.Value):
-			return ErrNotImplemented.WithMessage("The header %s supports only %q, not %q.", header.Name, rule.allowedValues, header.Value)
+			return model.ErrNotImplemented.WithMessage("The header %s supports only %q, not %q.", header.Name, rule.allowedValues, header.Value)
 		}
 	}
 	return nil

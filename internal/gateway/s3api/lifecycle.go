@@ -3,6 +3,8 @@ package s3api
 import (
 	"net/http"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 func (x *exchange) putBucketLifecycle() error {
@@ -23,8 +25,8 @@ func (x *exchange) deleteBucketLifecycle() error {
 
 // replaceLifecycle applies the rules even if they are unchanged, because the request
 // may be the retry of one that stopped after storing them.
-func (x *exchange) replaceLifecycle(status int, rules []LifecycleRule) error {
-	if err := x.updateBucketConfig("lifecycle", status, func(config *BucketConfig) { config.Lifecycle = rules }); err != nil {
+func (x *exchange) replaceLifecycle(status int, rules []model.LifecycleRule) error {
+	if err := x.updateBucketConfig("lifecycle", status, func(config *model.BucketConfig) { config.Lifecycle = rules }); err != nil {
 		return err
 	}
 	return x.applyLifecycle()
@@ -43,7 +45,7 @@ func (x *exchange) getBucketLifecycle() error {
 		return err
 	}
 	if len(config.Lifecycle) == 0 {
-		return errNoSuchLifecycle
+		return model.ErrNoSuchLifecycle
 	}
 	document := x.startXML("LifecycleConfiguration")
 	for index := range config.Lifecycle {
@@ -53,7 +55,7 @@ func (x *exchange) getBucketLifecycle() error {
 	return nil
 }
 
-func (w *xmlWriter) addLifecycleRule(rule *LifecycleRule) {
+func (w *xmlWriter) addLifecycleRule(rule *model.LifecycleRule) {
 	status := "Disabled"
 	if rule.Enabled {
 		status = "Enabled"
@@ -78,7 +80,7 @@ func (w *xmlWriter) addLifecycleRule(rule *LifecycleRule) {
 	w.closeElement("Rule")
 }
 
-func (w *xmlWriter) addLifecycleFilter(rule *LifecycleRule) {
+func (w *xmlWriter) addLifecycleFilter(rule *model.LifecycleRule) {
 	if rule.HasLegacyPrefix {
 		w.addText("Prefix", rule.Prefix)
 		return
@@ -111,7 +113,7 @@ func (w *xmlWriter) addLifecycleAction(action, daysName string, days int) {
 	}
 }
 
-func (x *exchange) addExpirationHeader(expiration Expiration) {
+func (x *exchange) addExpirationHeader(expiration model.Expiration) {
 	if !expiration.Date.IsZero() {
 		ruleID := x.escapePath(expiration.RuleID)
 		x.response.AddHeader("x-amz-expiration", x.request.Arena.Concatenate(`expiry-date="`, x.formatHTTPTime(expiration.Date), `", rule-id="`, ruleID, `"`))

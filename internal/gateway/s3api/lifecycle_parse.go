@@ -5,6 +5,8 @@ import (
 	"encoding/xml"
 	"slices"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -57,7 +59,7 @@ func countTrue(conditions ...bool) (count int) {
 	return count
 }
 
-func parseLifecycle(document []byte) ([]LifecycleRule, error) {
+func parseLifecycle(document []byte) ([]model.LifecycleRule, error) {
 	var request struct {
 		XMLName xml.Name             `xml:"LifecycleConfiguration"`
 		Rules   []lifecycleRuleInput `xml:"Rule"`
@@ -85,35 +87,35 @@ func parseLifecycle(document []byte) ([]LifecycleRule, error) {
 			}
 		}
 		if maxCount > 1 {
-			return nil, errMalformedXML.WithMessage("Rule %d repeats an element. Several tags belong in one And.", index+1)
+			return nil, model.ErrMalformedXML.WithMessage("Rule %d repeats an element. Several tags belong in one And.", index+1)
 		}
 	}
 	return convertLifecycle(request.Rules)
 }
 
-func convertLifecycle(inputs []lifecycleRuleInput) (rules []LifecycleRule, _ error) {
+func convertLifecycle(inputs []lifecycleRuleInput) (rules []model.LifecycleRule, _ error) {
 	if count := len(inputs); count == 0 || count > maxLifecycleRuleCount {
-		return nil, errMalformedXML.WithMessage("The configuration has %d rules, not 1 to %d.", count, maxLifecycleRuleCount)
+		return nil, model.ErrMalformedXML.WithMessage("The configuration has %d rules, not 1 to %d.", count, maxLifecycleRuleCount)
 	}
 	for _, input := range inputs {
-		rule := LifecycleRule{ID: input.ID, Enabled: input.Status == "Enabled"}
+		rule := model.LifecycleRule{ID: input.ID, Enabled: input.Status == "Enabled"}
 		if err := cmp.Or(input.convertFilter(&rule), input.convertActions(&rule)); err != nil {
 			return nil, err
 		}
 		switch {
 		case !rule.Enabled && input.Status != "Disabled":
-			return nil, errMalformedXML.WithMessage("The status of rule %q is %q, not Enabled or Disabled.", rule.ID, input.Status)
+			return nil, model.ErrMalformedXML.WithMessage("The status of rule %q is %q, not Enabled or Disabled.", rule.ID, input.Status)
 		case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > maxKeyBytes:
-			return nil, ErrInvalidArgument.WithMessage("A rule's ID exceeds %d bytes or its prefix exceeds %d.", maxRuleIDBytes, maxKeyBytes)
-		case rule.ID != "" && slices.ContainsFunc(rules, func(other LifecycleRule) bool { return other.ID == rule.ID }):
-			return nil, ErrInvalidArgument.WithMessage("The rule ID %q is repeated.", rule.ID)
+			return nil, model.ErrInvalidArgument.WithMessage("A rule's ID exceeds %d bytes or its prefix exceeds %d.", maxRuleIDBytes, maxKeyBytes)
+		case rule.ID != "" && slices.ContainsFunc(rules, func(other model.LifecycleRule) bool { return other.ID == rule.ID }):
+			return nil, model.ErrInvalidArgument.WithMessage("The rule ID %q is repeated.", rule.ID)
 		}
 		rules = append(rules, rule)
 	}
 	return rules, nil
 }
 
-func (r *lifecycleRuleInput) convertFilter(rule *LifecycleRule) error {
+func (r *lifecycleRuleInput) convertFilter(rule *model.LifecycleRule) error {
 	filter := &r.Filter
 	all := cmp.Or(filter.And, &conjunctionInput{predicatesInput: filter.predicatesInput})
 	if filter.Tag != nil {
@@ -126,26 +128,26 @@ func (r *lifecycleRuleInput) convertFilter(rule *LifecycleRule) error {
 	filterCount := countTrue(filter.Prefix != "", filter.Tag != nil, filter.And != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil)
 	rule.HasLegacyPrefix = r.Prefix != nil && filterCount == 0
 	if filterCount+countTrue(legacyPrefix != "") > 1 {
-		return errMalformedXML.WithMessage("Rule %q has several predicates, which belong in Filter.And.", r.ID)
+		return model.ErrMalformedXML.WithMessage("Rule %q has several predicates, which belong in Filter.And.", r.ID)
 	}
 	rule.Prefix, rule.SizeGreaterThan, rule.SizeLessThan = cmp.Or(all.Prefix, legacyPrefix), all.ObjectSizeGreaterThan, all.ObjectSizeLessThan
 	lower, upper := *cmp.Or(rule.SizeGreaterThan, new(int64(0))), rule.SizeLessThan
 	if lower < 0 || upper != nil && *upper <= lower {
-		return ErrInvalidArgument.WithMessage("Rule %q has a negative size, or an ObjectSizeLessThan that does not exceed its ObjectSizeGreaterThan.", r.ID)
+		return model.ErrInvalidArgument.WithMessage("Rule %q has a negative size, or an ObjectSizeLessThan that does not exceed its ObjectSizeGreaterThan.", r.ID)
 	}
 	var err error
 	rule.Tags, err = convertTags(all.Tags, maxObjectTagCount)
 	return err
 }
 
-func (r *lifecycleRuleInput) convertActions(rule *LifecycleRule) error {
+func (r *lifecycleRuleInput) convertActions(rule *model.LifecycleRule) error {
 	current, noncurrentDays, abortDays := &r.Expiration, r.NoncurrentVersionExpiration.NoncurrentDays, r.AbortIncompleteMultipartUpload.DaysAfterInitiation
 	if err := rejectElements(current.Unknown, r.NoncurrentVersionExpiration.Unknown); err != nil {
 		return err
 	}
 	for _, days := range []*int{current.Days, noncurrentDays, abortDays} {
 		if days != nil && (*days < 1 || *days > maxLifecycleDays) {
-			return ErrInvalidArgument.WithMessage("Rule %q has %d days, not 1 to %d.", r.ID, *days, maxLifecycleDays)
+			return model.ErrInvalidArgument.WithMessage("Rule %q has %d days, not 1 to %d.", r.ID, *days, maxLifecycleDays)
 		}
 	}
 	rule.ExpirationDays, rule.ExpirationDate = *cmp.Or(current.Days, new(0)), cmp.Or(current.Date, new(time.Time)).UTC()
@@ -157,13 +159,13 @@ func (r *lifecycleRuleInput) convertActions(rule *LifecycleRule) error {
 	}
 	switch expirationCount := countTrue(current.Days != nil, current.Date != nil, rule.ExpiresDeleteMarkers != nil); {
 	case expirationCount > 1:
-		return errMalformedXML.WithMessage("The Expiration of rule %q has more than one of Days, Date and ExpiredObjectDeleteMarker.", r.ID)
+		return model.ErrMalformedXML.WithMessage("The Expiration of rule %q has more than one of Days, Date and ExpiredObjectDeleteMarker.", r.ID)
 	case current.Date != nil && (rule.ExpirationDate.Unix() <= 0 || !rule.ExpirationDate.Truncate(24*time.Hour).Equal(rule.ExpirationDate)):
-		return ErrInvalidArgument.WithMessage("The Date of rule %q is not a midnight UTC after 1970-01-01.", r.ID)
+		return model.ErrInvalidArgument.WithMessage("The Date of rule %q is not a midnight UTC after 1970-01-01.", r.ID)
 	case rule.FiltersContent() && (abortDays != nil || rule.ExpiresDeleteMarkers != nil):
-		return ErrInvalidRequest.WithMessage("Rule %q filters by tag or size, which uploads and delete markers do not have.", r.ID)
+		return model.ErrInvalidRequest.WithMessage("Rule %q filters by tag or size, which uploads and delete markers do not have.", r.ID)
 	case expirationCount == 0 && noncurrentDays == nil && abortDays == nil:
-		return ErrInvalidRequest.WithMessage("Rule %q has no action.", r.ID)
+		return model.ErrInvalidRequest.WithMessage("Rule %q has no action.", r.ID)
 	}
 	return nil
 }

@@ -6,9 +6,9 @@ import (
 	"encoding/base64"
 	"math"
 
-	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
-
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -25,21 +25,15 @@ func (x *exchange) getPageSize(parameter string) (int, error) {
 
 // listEntry is an entry of a Listing.
 type listEntry interface {
-	// getMarkers returns the AfterKey and AfterID that resume after the entry.
-	getMarkers() (key, id string)
+	// GetMarkers returns the AfterKey and AfterID that resume after the entry.
+	GetMarkers() (key, id string)
 }
-
-func (o ObjectInfo) getMarkers() (key, id string) {
-	return o.Key, cmp.Or(o.ResumeID, o.VersionID, NullVersionID)
-}
-
-func (u UploadInfo) getMarkers() (key, id string) { return u.Key, u.UploadID }
 
 // page is one page of any listing, and the writer of its XML.
 type page[Entry listEntry] struct {
-	Listing[Entry]
+	model.Listing[Entry]
 	*xmlWriter
-	query        ListQuery
+	query        model.ListQuery
 	isURLEncoded bool
 	// nextKey and nextID are empty unless the listing is truncated.
 	nextKey, nextID string
@@ -47,8 +41,8 @@ type page[Entry listEntry] struct {
 
 // startPage completes query from the parameters that all listings share, fetches
 // the page, and writes the elements that all listings share.
-func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query ListQuery,
-	list func(context.Context, ListQuery) (Listing[Entry], error),
+func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query model.ListQuery,
+	list func(context.Context, model.ListQuery) (model.Listing[Entry], error),
 ) (_ *page[Entry], err error) {
 	query.Bucket, query.Prefix, query.Delimiter = x.bucket, x.getParameter("prefix"), x.getParameter("delimiter")
 	if query.MaxCount, err = x.getPageSize(sizeParameter); err != nil {
@@ -58,7 +52,7 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query L
 	p := &page[Entry]{query: query, isURLEncoded: encoding == "url"}
 	switch {
 	case encoding != "" && !p.isURLEncoded:
-		err = ErrInvalidArgument.WithMessage("The parameter encoding-type is %q, not url.", encoding)
+		err = model.ErrInvalidArgument.WithMessage("The parameter encoding-type is %q, not url.", encoding)
 	case query.MaxCount == 0:
 		err = x.backend.HeadBucket(x.ctx, x.bucket)
 	default:
@@ -68,7 +62,7 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query L
 		return nil, err
 	}
 	if count := len(p.Entries); p.Truncated && count > 0 {
-		p.nextKey, p.nextID = p.Entries[count-1].getMarkers()
+		p.nextKey, p.nextID = p.Entries[count-1].GetMarkers()
 	}
 	if count := len(p.CommonPrefixes); p.Truncated && count > 0 && p.CommonPrefixes[count-1] > p.nextKey {
 		p.nextKey, p.nextID = p.CommonPrefixes[count-1], ""
@@ -89,7 +83,7 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query L
 
 func (p *page[Entry]) estimateBytes() (sizeBytes int) {
 	for index := range p.Entries {
-		key, _ := p.Entries[index].getMarkers()
+		key, _ := p.Entries[index].GetMarkers()
 		sizeBytes += typicalEntryBytes + getEscapedLength(key)
 	}
 	for _, prefix := range p.CommonPrefixes {
@@ -133,7 +127,7 @@ func (p *page[Entry]) releaseEntries() {
 }
 
 func (x *exchange) listObjectsV1() error {
-	query := ListQuery{AfterKey: x.getParameter("marker")}
+	query := model.ListQuery{AfterKey: x.getParameter("marker")}
 	p, err := startPage(x, "ListBucketResult", "max-keys", query, x.backend.ListObjects)
 	if err != nil {
 		return err
@@ -146,14 +140,14 @@ func (x *exchange) listObjectsV1() error {
 
 func (x *exchange) listObjectsV2() error {
 	if listType := x.getParameter("list-type"); listType != "2" {
-		return ErrInvalidArgument.WithMessage("The parameter list-type is %q, not 2.", listType)
+		return model.ErrInvalidArgument.WithMessage("The parameter list-type is %q, not 2.", listType)
 	}
 	token, startAfter := x.getParameter("continuation-token"), x.getParameter("start-after")
 	lastKey, err := base64.RawURLEncoding.AppendDecode(x.request.Arena.Reserve(len(token)), wipe.AliasBytes(token))
 	if err != nil {
-		return ErrInvalidArgument.WithMessage("The continuation token is invalid.")
+		return model.ErrInvalidArgument.WithMessage("The continuation token is invalid.")
 	}
-	p, err := startPage(x, "ListBucketResult", "max-keys", ListQuery{AfterKey: cmp.Or(wipe.AliasString(lastKey), startAfter)}, x.backend.ListObjects)
+	p, err := startPage(x, "ListBucketResult", "max-keys", model.ListQuery{AfterKey: cmp.Or(wipe.AliasString(lastKey), startAfter)}, x.backend.ListObjects)
 	if err != nil {
 		return err
 	}
@@ -166,7 +160,7 @@ func (x *exchange) listObjectsV2() error {
 	return nil
 }
 
-func finishObjectPage(p *page[ObjectInfo], hasOwner bool) {
+func finishObjectPage(p *page[model.ObjectInfo], hasOwner bool) {
 	p.addText("Name", p.query.Bucket)
 	p.addInteger("MaxKeys", int64(p.query.MaxCount))
 	for index := range p.Entries {
@@ -177,7 +171,7 @@ func finishObjectPage(p *page[ObjectInfo], hasOwner bool) {
 	p.finishPage()
 }
 
-func addObjectDetails(p *page[ObjectInfo], object *ObjectInfo, hasOwner bool) {
+func addObjectDetails(p *page[model.ObjectInfo], object *model.ObjectInfo, hasOwner bool) {
 	p.addKey("Key", object.Key)
 	p.addTime("LastModified", object.LastModified)
 	if hasOwner {
@@ -187,18 +181,18 @@ func addObjectDetails(p *page[ObjectInfo], object *ObjectInfo, hasOwner bool) {
 		return
 	}
 	p.addETag(object.ETag)
-	if algorithm, _ := object.splitChecksum(); algorithm != nil {
+	if algorithm, _ := object.SplitChecksum(); algorithm != nil {
 		p.addText("ChecksumAlgorithm", algorithm.Name)
-		p.addText("ChecksumType", object.getChecksumType())
+		p.addText("ChecksumType", object.GetChecksumType())
 	}
 	p.addInteger("Size", object.Size)
 	p.addText("StorageClass", storageClass)
 }
 
 func (x *exchange) listVersions() error {
-	query := ListQuery{AfterKey: x.getParameter("key-marker"), AfterID: x.getParameter("version-id-marker")}
+	query := model.ListQuery{AfterKey: x.getParameter("key-marker"), AfterID: x.getParameter("version-id-marker")}
 	if query.AfterKey == "" && query.AfterID != "" {
-		return ErrInvalidArgument.WithMessage("The parameter version-id-marker requires key-marker.")
+		return model.ErrInvalidArgument.WithMessage("The parameter version-id-marker requires key-marker.")
 	}
 	p, err := startPage(x, "ListVersionsResult", "max-keys", query, x.backend.ListVersions)
 	if err != nil {
@@ -214,7 +208,7 @@ func (x *exchange) listVersions() error {
 		}
 		p.openElement(name)
 		addObjectDetails(p, version, true)
-		p.addText("VersionId", cmp.Or(version.VersionID, NullVersionID))
+		p.addText("VersionId", cmp.Or(version.VersionID, model.NullVersionID))
 		p.addBoolean("IsLatest", version.IsLatest)
 		p.closeElement(name)
 	}
@@ -230,7 +224,7 @@ func (p *page[Entry]) addMarkers(idMarkerName string) {
 }
 
 func (x *exchange) listUploads() error {
-	query := ListQuery{AfterKey: x.getParameter("key-marker")}
+	query := model.ListQuery{AfterKey: x.getParameter("key-marker")}
 	if query.AfterKey != "" {
 		query.AfterID = x.getParameter("upload-id-marker")
 	}

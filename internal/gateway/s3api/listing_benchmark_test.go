@@ -6,19 +6,20 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 func BenchmarkEncodeObjectPage(b *testing.B) {
-	objects := make([]ObjectInfo, maxPageSize)
+	objects := make([]model.ObjectInfo, maxPageSize)
 	for index := range objects {
-		objects[index] = ObjectInfo{
+		objects[index] = model.ObjectInfo{
 			Key: fmt.Sprintf("album-001/photo-%07d.jpg", index), Size: int64(index), LastModified: time.Now(),
-			Digest: Digest{ETag: fmt.Sprintf("%032x", index), Checksum: "CRC32:AAAAAA=="},
+			Digest: model.Digest{ETag: fmt.Sprintf("%032x", index), Checksum: "CRC32:AAAAAA=="},
 		}
 	}
 	var response httpserver.Response
 	for b.Loop() {
 		response = httpserver.Response{Body: response.Body[:0]}
-		finishObjectPage(&page[ObjectInfo]{Listing: Listing[ObjectInfo]{Entries: objects}, xmlWriter: startXML(&response, "ListBucketResult", xmlNamespace)}, false)
+		finishObjectPage(&page[model.ObjectInfo]{Listing: model.Listing[model.ObjectInfo]{Entries: objects}, xmlWriter: startXML(&response, "ListBucketResult", xmlNamespace)}, false)
 	}
 }

@@ -13,44 +13,46 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/longwrite"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // pausingBackend calls pause before each commit of a copy, part or completion.
 type pausingBackend struct {
-	s3api.Backend
-	pause func(context.Context, *s3api.LongWrite) error
+	model.Backend
+	pause func(context.Context, *longwrite.Supervisor) error
 }
 
 func (b pausingBackend) pauseLongWrite(ctx context.Context) error {
-	if write := s3api.GetLongWrite(ctx); write != nil {
+	if write := longwrite.FromContext(ctx); write != nil {
 		return b.pause(ctx, write)
 	}
 	return nil
 }
 
-func (b pausingBackend) PutObject(ctx context.Context, input s3api.PutInput) (s3api.WriteResult, error) {
+func (b pausingBackend) PutObject(ctx context.Context, input model.PutInput) (model.WriteResult, error) {
 	if err := b.pauseLongWrite(ctx); err != nil {
-		return s3api.WriteResult{}, err
+		return model.WriteResult{}, err
 	}
 	return b.Backend.PutObject(ctx, input)
 }
 
-func (b pausingBackend) PutPart(ctx context.Context, ref s3api.UploadRef, partNumber int, body s3api.Body) error {
+func (b pausingBackend) PutPart(ctx context.Context, ref model.UploadRef, partNumber int, body model.Body) error {
 	if err := b.pauseLongWrite(ctx); err != nil {
 		return err
 	}
 	return b.Backend.PutPart(ctx, ref, partNumber, body)
 }
 
-func (b pausingBackend) CompleteUpload(ctx context.Context, _ s3api.CompleteInput) (s3api.WriteResult, error) {
-	return s3api.WriteResult{}, b.pauseLongWrite(ctx)
+func (b pausingBackend) CompleteUpload(ctx context.Context, _ model.CompleteInput) (model.WriteResult, error) {
+	return model.WriteResult{}, b.pauseLongWrite(ctx)
 }
 
 // longWriteRoots maps each operation to the root element of its result.
 var longWriteRoots = map[string]string{"copy": "CopyObjectResult", "part": "CopyPartResult", "completion": "CompleteMultipartUploadResult"}
 
 // startLongWrite sends a large request for operation, and returns its connection.
-func startLongWrite(t *testing.T, operation string, stallTimeout time.Duration, pause func(context.Context, *s3api.LongWrite) error) rawConnection {
+func startLongWrite(t *testing.T, operation string, stallTimeout time.Duration, pause func(context.Context, *longwrite.Supervisor) error) rawConnection {
 	t.Helper()
 	server := startServer(t, withLimits(s3api.Limits{KeepAliveDelay: time.Millisecond, StallTimeout: stallTimeout}),
 		func(config *s3api.Config) { config.Backend = pausingBackend{config.Backend, pause} })
@@ -102,7 +104,7 @@ func TestLongWriteKeepsItsConnectionAlive(t *testing.T) {
 		for versionID, expectedRoot := range map[string]string{"": resultRoot, "another-version": "Error"} {
 			t.Run(operation+"/"+expectedRoot, func(t *testing.T) {
 				resume := make(chan struct{})
-				response := startLongWrite(t, operation, testTimeout, func(ctx context.Context, write *s3api.LongWrite) error {
+				response := startLongWrite(t, operation, testTimeout, func(ctx context.Context, write *longwrite.Supervisor) error {
 					select {
 					case <-resume:
 					case <-ctx.Done():
@@ -123,7 +125,7 @@ func TestLongWriteEndsWithItsClient(t *testing.T) {
 	t.Parallel()
 	for operation := range longWriteRoots {
 		isPaused, confirmation := make(chan struct{}), make(chan error, 1)
-		connection := startLongWrite(t, operation, time.Hour, func(ctx context.Context, write *s3api.LongWrite) error {
+		connection := startLongWrite(t, operation, time.Hour, func(ctx context.Context, write *longwrite.Supervisor) error {
 			close(isPaused)
 			<-ctx.Done()
 			confirmation <- write.Confirm("")
@@ -144,7 +146,7 @@ func TestLongWriteEndsWithItsClient(t *testing.T) {
 
 func TestWhitespaceDoesNotCountAsProgress(t *testing.T) {
 	t.Parallel()
-	connection := startLongWrite(t, "copy", 2*time.Second, func(ctx context.Context, _ *s3api.LongWrite) error {
+	connection := startLongWrite(t, "copy", 2*time.Second, func(ctx context.Context, _ *longwrite.Supervisor) error {
 		<-ctx.Done()
 		return ctx.Err()
 	})

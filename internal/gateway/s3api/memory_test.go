@@ -10,26 +10,27 @@ import (
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // longNameBackend returns a listing of 6 MB.
-type longNameBackend struct{ s3api.Backend }
+type longNameBackend struct{ model.Backend }
 
-func (longNameBackend) ListObjects(context.Context, s3api.ListQuery) (s3api.Listing[s3api.ObjectInfo], error) {
-	return s3api.Listing[s3api.ObjectInfo]{Entries: slices.Repeat([]s3api.ObjectInfo{{Key: strings.Repeat(`"`, 1000)}}, 1000)}, nil
+func (longNameBackend) ListObjects(context.Context, model.ListQuery) (model.Listing[model.ObjectInfo], error) {
+	return model.Listing[model.ObjectInfo]{Entries: slices.Repeat([]model.ObjectInfo{{Key: strings.Repeat(`"`, 1000)}}, 1000)}, nil
 }
 
 func TestUnreadResponsesKeepTheirMemoryReserved(t *testing.T) {
 	t.Parallel()
 	const limitBytes, responseBytes = 32 << 20, 6_000_000
-	for _, path := range []string{"/user", s3api.AdminPathPrefix + "events"} {
+	for _, path := range []string{"/user", model.AdminPathPrefix + "events"} {
 		memory := admission.NewMemory(limitBytes)
 		server := startServer(t, func(config *s3api.Config) {
 			config.Memory, config.Backend = memory, longNameBackend{config.Backend}
-			config.AdminRoutes = []s3api.AdminRoute{{
+			config.AdminRoutes = []model.AdminRoute{{
 				Method: "GET", Path: "events", Permission: wire.AllPermissions,
-				Handle: func(context.Context, *s3api.AdminRequest) (int, any, error) {
+				Handle: func(context.Context, *model.AdminRequest) (int, any, error) {
 					return http.StatusOK, strings.Repeat("x", responseBytes), nil
 				},
 			}}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -29,13 +30,13 @@ func isStoredHeader(name string) bool {
 }
 
 // collectStoredHeaders returns the request headers that are kept with an object.
-func (x *exchange) collectStoredHeaders() ([]Field, error) {
+func (x *exchange) collectStoredHeaders() ([]model.Field, error) {
 	if x.legacyAuthorization != nil {
 		if err := x.removeUnsignedMetadata(); err != nil {
 			return nil, err
 		}
 	}
-	var stored []Field
+	var stored []model.Field
 	var userBytes, totalBytes int
 	for _, header := range x.request.Headers {
 		if !isStoredHeader(header.Name) {
@@ -50,7 +51,7 @@ func (x *exchange) collectStoredHeaders() ([]Field, error) {
 			continue
 		}
 		if totalBytes += len(header.Name) + len(header.Value); userBytes > maxUserMetadataBytes || totalBytes > maxStoredHeaderBytes {
-			return nil, errMetadataTooLarge
+			return nil, model.ErrMetadataTooLarge
 		}
 		if index := indexField(stored, header.Name); index >= 0 {
 			stored[index].Value = x.request.Arena.Concatenate(stored[index].Value, ",", header.Value)
@@ -62,15 +63,15 @@ func (x *exchange) collectStoredHeaders() ([]Field, error) {
 }
 
 // collectMetadata returns the stored headers and the tags of a new object.
-func (x *exchange) collectMetadata() (headers, tags []Field, err error) {
+func (x *exchange) collectMetadata() (headers, tags []model.Field, err error) {
 	if headers, err = x.collectStoredHeaders(); err == nil {
 		tags, err = x.parseTaggingHeader()
 	}
 	return headers, tags, cmp.Or(err, x.checkNewTags(tags))
 }
 
-func indexField(fields []Field, name string) int {
-	return slices.IndexFunc(fields, func(field Field) bool { return field.Name == name })
+func indexField(fields []model.Field, name string) int {
+	return slices.IndexFunc(fields, func(field model.Field) bool { return field.Name == name })
 }
 
 // removeChunkedEncoding removes "aws-chunked", which describes the request and
@@ -85,22 +86,22 @@ func isChunkedEncoding(encoding string) bool {
 }
 
 // applyOverrides returns the stored headers as changed by response-* parameters.
-func (x *exchange) applyOverrides(stored []Field) ([]Field, error) {
+func (x *exchange) applyOverrides(stored []model.Field) ([]model.Field, error) {
 	for _, parameter := range x.query {
 		name, isOverride := strings.CutPrefix(parameter.Name, overridePrefix)
 		if !isOverride {
 			continue
 		}
 		if !httpguts.ValidHeaderFieldValue(parameter.Value) {
-			return nil, ErrInvalidArgument.WithMessage("The parameter %s is not a valid header value.", parameter.Name)
+			return nil, model.ErrInvalidArgument.WithMessage("The parameter %s is not a valid header value.", parameter.Name)
 		}
-		stored = slices.DeleteFunc(slices.Clone(stored), func(field Field) bool { return field.Name == name })
-		stored = append(stored, Field{Name: name, Value: parameter.Value})
+		stored = slices.DeleteFunc(slices.Clone(stored), func(field model.Field) bool { return field.Name == name })
+		stored = append(stored, model.Field{Name: name, Value: parameter.Value})
 	}
 	return stored, nil
 }
 
-func (x *exchange) addStoredHeaders(stored []Field) {
+func (x *exchange) addStoredHeaders(stored []model.Field) {
 	if indexField(stored, "content-type") < 0 {
 		x.response.AddHeader("Content-Type", defaultContentType)
 	}

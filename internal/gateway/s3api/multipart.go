@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 // The zero value means that the object has none.
 type checksumScheme struct {
 	algorithm *checksum.Algorithm
-	// checksumType is compositeChecksum or fullObjectChecksum.
+	// checksumType is CompositeChecksum or FullObjectChecksum.
 	checksumType string
 }
 
@@ -28,22 +29,22 @@ func newChecksumScheme(algorithm *checksum.Algorithm, checksumType string) (chec
 	case algorithm == nil && checksumType == "":
 		return checksumScheme{}, nil
 	case algorithm == nil:
-		return checksumScheme{}, ErrInvalidRequest.WithMessage("x-amz-checksum-type requires x-amz-checksum-algorithm.")
-	case algorithm.SupportsComposite() && (checksumType == "" || checksumType == compositeChecksum):
-		return checksumScheme{algorithm, compositeChecksum}, nil
-	case algorithm.IsCRC() && (checksumType == "" || checksumType == fullObjectChecksum):
-		return checksumScheme{algorithm, fullObjectChecksum}, nil
+		return checksumScheme{}, model.ErrInvalidRequest.WithMessage("x-amz-checksum-type requires x-amz-checksum-algorithm.")
+	case algorithm.SupportsComposite() && (checksumType == "" || checksumType == model.CompositeChecksum):
+		return checksumScheme{algorithm, model.CompositeChecksum}, nil
+	case algorithm.IsCRC() && (checksumType == "" || checksumType == model.FullObjectChecksum):
+		return checksumScheme{algorithm, model.FullObjectChecksum}, nil
 	}
-	return checksumScheme{}, ErrInvalidRequest.WithMessage("The checksum type %q cannot be used with %s.", checksumType, algorithm.Name)
+	return checksumScheme{}, model.ErrInvalidRequest.WithMessage("The checksum type %q cannot be used with %s.", checksumType, algorithm.Name)
 }
 
-func (u UploadInfo) getChecksumScheme() checksumScheme {
+func getChecksumScheme(u model.UploadInfo) checksumScheme {
 	name, checksumType, _ := strings.Cut(u.ChecksumScheme, ":")
 	return checksumScheme{checksum.FindByName(name), checksumType}
 }
 
 func (x *exchange) createUpload() (err error) {
-	upload := UploadInfo{Key: x.key}
+	upload := model.UploadInfo{Key: x.key}
 	if upload.Headers, upload.Tags, err = x.collectMetadata(); err != nil {
 		return err
 	}
@@ -82,13 +83,13 @@ func (x *exchange) startObjectXML(root string) *xmlWriter {
 // preparePart checks that the upload exists before any bytes are transferred.
 func (x *exchange) preparePart() (partNumber int, scheme checksumScheme, err error) {
 	if !x.hasParameter("partNumber") {
-		return 0, scheme, ErrInvalidArgument.WithMessage("The parameter partNumber is missing.")
+		return 0, scheme, model.ErrInvalidArgument.WithMessage("The parameter partNumber is missing.")
 	}
 	if partNumber, err = x.getIntegerParameter("partNumber", 0, 1, maxPartCount); err != nil {
 		return 0, scheme, err
 	}
 	upload, err := x.backend.GetUpload(x.ctx, x.getUploadRef())
-	return partNumber, upload.getChecksumScheme(), err
+	return partNumber, getChecksumScheme(upload), err
 }
 
 func (x *exchange) uploadPart() error {
@@ -105,7 +106,7 @@ func (x *exchange) uploadPart() error {
 	}
 	x.addETagHeader(body.Digest())
 	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
-	if algorithm, value := body.Digest().splitChecksum(); algorithm != nil {
+	if algorithm, value := body.Digest().SplitChecksum(); algorithm != nil {
 		x.response.AddHeader(algorithm.Header, value)
 	}
 	return nil
@@ -122,7 +123,7 @@ func (x *exchange) abortUpload() error {
 		if upload, err := x.backend.GetUpload(x.ctx, x.getUploadRef()); err != nil {
 			return err
 		} else if upload.Initiated.Unix() != initiated.Unix() {
-			return ErrPreconditionFailed
+			return model.ErrPreconditionFailed
 		}
 	}
 	x.response.Status = http.StatusNoContent
@@ -171,15 +172,15 @@ func (x *exchange) listParts() error {
 	return nil
 }
 
-func findPart(parts []PartInfo, number int) (index int, found bool) {
-	return slices.BinarySearchFunc(parts, number, func(part PartInfo, number int) int { return part.Number - number })
+func findPart(parts []model.PartInfo, number int) (index int, found bool) {
+	return slices.BinarySearchFunc(parts, number, func(part model.PartInfo, number int) int { return part.Number - number })
 }
 
-func (w *xmlWriter) addUploadDetails(upload *UploadInfo) {
+func (w *xmlWriter) addUploadDetails(upload *model.UploadInfo) {
 	w.addOwner("Initiator")
 	w.addOwner("Owner")
 	w.addText("StorageClass", storageClass)
-	if scheme := upload.getChecksumScheme(); scheme.algorithm != nil {
+	if scheme := getChecksumScheme(*upload); scheme.algorithm != nil {
 		w.addText("ChecksumAlgorithm", scheme.algorithm.Name)
 		w.addText("ChecksumType", scheme.checksumType)
 	}

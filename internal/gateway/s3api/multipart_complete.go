@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // completion is a CompleteMultipartUpload request.
@@ -41,23 +42,23 @@ func (x *exchange) completeUpload() (err error) {
 	if err := request.checkPartOrder(); err != nil {
 		return err
 	}
-	input := CompleteInput{UploadRef: x.getUploadRef()}
+	input := model.CompleteInput{UploadRef: x.getUploadRef()}
 	if input.Condition, err = x.parseWriteCondition(); err != nil {
 		return err
 	}
-	var assembly Assembly
-	input.Assemble = func(upload UploadInfo, stored []PartInfo) (_ Assembly, err error) {
-		assembly, err = request.assembleParts(upload.getChecksumScheme(), stored)
+	var assembly model.Assembly
+	input.Assemble = func(upload model.UploadInfo, stored []model.PartInfo) (_ model.Assembly, err error) {
+		assembly, err = request.assembleParts(getChecksumScheme(upload), stored)
 		return assembly, err
 	}
-	input.ConfirmRetry = func(completed Digest) error {
+	input.ConfirmRetry = func(completed model.Digest) error {
 		if completed.ETag != request.computeETag() {
-			return ErrNoSuchUpload
+			return model.ErrNoSuchUpload
 		}
 		assembly.Digest = completed
 		return nil
 	}
-	var result WriteResult
+	var result model.WriteResult
 	err = x.runLongWrite(len(request.Parts) > largePartCount, func() (err error) {
 		result, err = x.backend.CompleteUpload(x.ctx, input)
 		return err
@@ -88,7 +89,7 @@ func (x *exchange) formatLocation() string {
 // takeObjectChecksum removes the checksum header from the request, because on
 // this operation it describes the object and not the XML body.
 func (x *exchange) takeObjectChecksum() (declared declaredChecksum) {
-	x.request.Headers = slices.DeleteFunc(x.request.Headers, func(header Field) bool {
+	x.request.Headers = slices.DeleteFunc(x.request.Headers, func(header model.Field) bool {
 		algorithm := checksum.FindByHeader(header.Name)
 		if algorithm != nil {
 			declared = declaredChecksum{algorithm: algorithm, value: header.Value}
@@ -100,31 +101,31 @@ func (x *exchange) takeObjectChecksum() (declared declaredChecksum) {
 
 func (c *completion) checkPartOrder() error {
 	if count := len(c.Parts); count == 0 || count > maxPartCount {
-		return errMalformedXML.WithMessage("The request lists %d parts, not 1 to %d.", count, maxPartCount)
+		return model.ErrMalformedXML.WithMessage("The request lists %d parts, not 1 to %d.", count, maxPartCount)
 	}
 	for index, part := range c.Parts[1:] {
 		if part.PartNumber <= c.Parts[index].PartNumber {
-			return errInvalidPartOrder
+			return model.ErrInvalidPartOrder
 		}
 	}
 	return nil
 }
 
-func (c *completion) assembleParts(scheme checksumScheme, stored []PartInfo) (assembly Assembly, err error) {
+func (c *completion) assembleParts(scheme checksumScheme, stored []model.PartInfo) (assembly model.Assembly, err error) {
 	for position, listed := range c.Parts {
 		index, found := findPart(stored, listed.PartNumber)
 		if !found || !listed.matchesDigest(stored[index].Digest) {
-			return assembly, errInvalidPart.WithMessage("Part %d was not uploaded, or has another ETag or checksum.", listed.PartNumber)
+			return assembly, model.ErrInvalidPart.WithMessage("Part %d was not uploaded, or has another ETag or checksum.", listed.PartNumber)
 		}
 		part := stored[index]
 		if part.Size < minPartBytes && position < len(c.Parts)-1 {
-			return assembly, errEntityTooSmall
+			return assembly, model.ErrEntityTooSmall
 		}
 		assembly.Parts = append(assembly.Parts, part)
 		assembly.Size += part.Size
 	}
 	if c.expectedSize != "" && c.expectedSize != strconv.FormatInt(assembly.Size, 10) {
-		return assembly, ErrInvalidRequest.WithMessage("x-amz-mp-object-size is %q, but the parts have %d bytes.", c.expectedSize, assembly.Size)
+		return assembly, model.ErrInvalidRequest.WithMessage("x-amz-mp-object-size is %q, but the parts have %d bytes.", c.expectedSize, assembly.Size)
 	}
 	assembly.ETag = c.computeETag()
 	assembly.Checksum, err = c.combineChecksums(scheme, assembly.Parts)
@@ -135,23 +136,23 @@ func (c *completion) assembleParts(scheme checksumScheme, stored []PartInfo) (as
 func (c *completion) computeETag() string {
 	var partSums []byte
 	for _, part := range c.Parts {
-		partSums, _ = hex.AppendDecode(partSums, []byte(unquoteETag(part.ETag))) // An invalid ETag matches no stored part.
+		partSums, _ = hex.AppendDecode(partSums, []byte(model.UnquoteETag(part.ETag))) // An invalid ETag matches no stored part.
 	}
 	return fmt.Sprintf("%x-%d", md5.Sum(partSums), len(c.Parts))
 }
 
-func (p *listedPart) matchesDigest(stored Digest) bool {
+func (p *listedPart) matchesDigest(stored model.Digest) bool {
 	for _, element := range p.Checksums {
 		if name, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum"); isChecksum && element.Text != "" && name+":"+element.Text != stored.Checksum {
 			return false
 		}
 	}
-	return unquoteETag(p.ETag) == stored.ETag
+	return model.UnquoteETag(p.ETag) == stored.ETag
 }
 
 // combineChecksums returns the object's Digest.Checksum, verified against the
 // request's headers.
-func (c *completion) combineChecksums(scheme checksumScheme, parts []PartInfo) (_ string, err error) {
+func (c *completion) combineChecksums(scheme checksumScheme, parts []model.PartInfo) (_ string, err error) {
 	expected := c.expectedChecksum
 	if scheme.algorithm == nil {
 		if expected.algorithm == nil {
@@ -163,25 +164,25 @@ func (c *completion) combineChecksums(scheme checksumScheme, parts []PartInfo) (
 	}
 	algorithm := scheme.algorithm
 	if cmp.Or(expected.algorithm, algorithm) != algorithm || cmp.Or(c.expectedType, scheme.checksumType) != scheme.checksumType {
-		return "", ErrInvalidRequest.WithMessage("The upload was created with the checksum %s of type %s.", algorithm.Name, scheme.checksumType)
+		return "", model.ErrInvalidRequest.WithMessage("The upload was created with the checksum %s of type %s.", algorithm.Name, scheme.checksumType)
 	}
 	sums := make([]checksum.Part, len(parts))
 	for index, part := range parts {
-		partAlgorithm, value := part.splitChecksum()
+		partAlgorithm, value := part.SplitChecksum()
 		if partAlgorithm != algorithm {
-			return "", ErrInvalidRequest.WithMessage("Part %d has no %s checksum.", part.Number, algorithm.Name)
+			return "", model.ErrInvalidRequest.WithMessage("Part %d has no %s checksum.", part.Number, algorithm.Name)
 		}
 		sums[index].Sum, _ = algorithm.DecodeValue(value)
 		sums[index].SizeBytes = part.Size
 	}
 	combine := algorithm.CombineFullObject
-	if scheme.checksumType == compositeChecksum {
+	if scheme.checksumType == model.CompositeChecksum {
 		combine = algorithm.CombineComposite
 	}
 	value := combine(sums)
 	// Clients state a composite checksum with or without its part count.
 	if withoutCount, _, _ := strings.Cut(value, "-"); expected.algorithm != nil && expected.value != value && expected.value != withoutCount {
-		return "", errBadDigest.WithMessage("The %s checksum does not match the parts.", algorithm.Name)
+		return "", model.ErrBadDigest.WithMessage("The %s checksum does not match the parts.", algorithm.Name)
 	}
 	return algorithm.Name + ":" + value, nil
 }

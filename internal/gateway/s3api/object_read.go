@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
-	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
-
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -34,20 +34,20 @@ func (x *exchange) getObject() error {
 
 // checkReadable refuses a delete marker or a failed precondition, and answers with
 // 304 if that is due.
-func (x *exchange) checkReadable(info *ObjectInfo) error {
+func (x *exchange) checkReadable(info *model.ObjectInfo) error {
 	x.addOptionalHeader("x-amz-version-id", info.VersionID)
 	if info.DeleteMarker {
 		x.response.AddHeader("x-amz-delete-marker", "true")
 		if !x.hasParameter("versionId") {
-			return ErrNoSuchKey
+			return model.ErrNoSuchKey
 		}
 		x.response.AddHeader("Allow", http.MethodDelete)
 		x.response.AddHeader("Last-Modified", x.formatHTTPTime(info.LastModified))
-		return ErrMethodNotAllowed
+		return model.ErrMethodNotAllowed
 	}
 	switch x.evaluateReadConditions("", info) {
 	case http.StatusPreconditionFailed:
-		return ErrPreconditionFailed
+		return model.ErrPreconditionFailed
 	case http.StatusNotModified:
 		x.sendNotModified(info)
 	}
@@ -55,7 +55,7 @@ func (x *exchange) checkReadable(info *ObjectInfo) error {
 }
 
 // sendObject answers a GET, or a HEAD if content is nil.
-func (x *exchange) sendObject(info *ObjectInfo, content Content) (err error) {
+func (x *exchange) sendObject(info *model.ObjectInfo, content model.Content) (err error) {
 	if info.Headers, err = x.applyOverrides(info.Headers); err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (x *exchange) sendObject(info *ObjectInfo, content Content) (err error) {
 	return nil
 }
 
-func (x *exchange) sendNotModified(info *ObjectInfo) {
+func (x *exchange) sendNotModified(info *model.ObjectInfo) {
 	x.response.Status = http.StatusNotModified
 	x.addValidatorHeaders(info)
 	for _, name := range []string{"cache-control", "expires"} {
@@ -98,7 +98,7 @@ func (x *exchange) sendNotModified(info *ObjectInfo) {
 	}
 }
 
-func (x *exchange) addValidatorHeaders(info *ObjectInfo) {
+func (x *exchange) addValidatorHeaders(info *model.ObjectInfo) {
 	x.addETagHeader(info.Digest)
 	x.response.AddHeader("Last-Modified", x.formatHTTPTime(info.LastModified))
 }
@@ -108,7 +108,7 @@ func (x *exchange) formatHTTPTime(value time.Time) string {
 }
 
 // sendContent reads a small range into the response, and streams a large one.
-func (x *exchange) sendContent(content Content, selected byteRange) error {
+func (x *exchange) sendContent(content model.Content, selected byteRange) error {
 	reader, err := x.openContent(content, selected)
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func (x *exchange) sendContent(content Content, selected byteRange) error {
 }
 
 // openContent admits a large range as a transfer.
-func (x *exchange) openContent(content Content, selected byteRange) (io.ReadCloser, error) {
+func (x *exchange) openContent(content model.Content, selected byteRange) (io.ReadCloser, error) {
 	if selected.length > maxBufferedBytes {
 		if err := x.beginTransfer(); err != nil {
 			return nil, err
@@ -151,7 +151,7 @@ type download struct {
 func (d *download) WriteTo(client io.Writer) (int64, error) {
 	d.client = client
 	written, err := io.Copy(d, d.reader)
-	if err != nil && d.clientErr == nil && classifyError(err) == errInternal {
+	if err != nil && d.clientErr == nil && model.ClassifyError(err) == model.ErrInternal {
 		d.handler.logFailure("GetObject", "", err)
 	}
 	return written, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // checkInput is the input of the published check values of CRCs.
@@ -145,7 +146,7 @@ func TestVirtualHostedAddressing(t *testing.T) {
 	names := make(chan string, 1)
 	server := startServer(t,
 		func(config *s3api.Config) { config.Domains = []string{"example.test", "S3.example.test"} },
-		withPutHook(func(_ context.Context, input s3api.PutInput) error {
+		withPutHook(func(_ context.Context, input model.PutInput) error {
 			names <- input.Bucket + " " + input.Key
 			return nil
 		}))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 )
 
@@ -34,8 +35,8 @@ func (x *exchange) putObject() error {
 }
 
 // prepareWrite returns all of a new object but its Body, and the checksum to compute.
-func (x *exchange) prepareWrite() (input PutInput, algorithm *checksum.Algorithm, err error) {
-	input = PutInput{Bucket: x.bucket, Key: x.key}
+func (x *exchange) prepareWrite() (input model.PutInput, algorithm *checksum.Algorithm, err error) {
+	input = model.PutInput{Bucket: x.bucket, Key: x.key}
 	if input.Headers, input.Tags, err = x.collectMetadata(); err != nil {
 		return input, nil, err
 	}
@@ -46,7 +47,7 @@ func (x *exchange) prepareWrite() (input PutInput, algorithm *checksum.Algorithm
 	return input, algorithm, err
 }
 
-func (x *exchange) commitWrite(input PutInput) error {
+func (x *exchange) commitWrite(input model.PutInput) error {
 	result, err := x.backend.PutObject(x.ctx, input)
 	if err != nil {
 		return err
@@ -58,8 +59,8 @@ func (x *exchange) commitWrite(input PutInput) error {
 }
 
 // addNewVersionHeaders omits the ID of a null version, as S3 does for a write.
-func (x *exchange) addNewVersionHeaders(result WriteResult) {
-	if result.VersionID != NullVersionID {
+func (x *exchange) addNewVersionHeaders(result model.WriteResult) {
+	if result.VersionID != model.NullVersionID {
 		x.addOptionalHeader("x-amz-version-id", result.VersionID)
 	}
 	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
@@ -93,8 +94,8 @@ type deletion struct {
 	LastModifiedTime *string
 	Unknown          []xmlElement `xml:",any"`
 
-	result  WriteResult
-	failure *Error
+	result  model.WriteResult
+	failure *model.Error
 }
 
 func (x *exchange) deleteObjects() error {
@@ -117,13 +118,13 @@ func (x *exchange) deleteObjects() error {
 		return err
 	}
 	if count := len(request.Objects); count == 0 || count > maxDeleteCount {
-		return errMalformedXML.WithMessage("The request lists %d objects, not 1 to %d.", count, maxDeleteCount)
+		return model.ErrMalformedXML.WithMessage("The request lists %d objects, not 1 to %d.", count, maxDeleteCount)
 	}
 	responseBytes := 0
 	for index, entry := range request.Objects {
 		responseBytes += getEscapedLength(entry.Key) + getEscapedLength(getElementText(entry.VersionID))
 		if entry.Key == "" {
-			return errMalformedXML.WithMessage("Object %d has no key.", index+1)
+			return model.ErrMalformedXML.WithMessage("Object %d has no key.", index+1)
 		}
 		if err := errors.Join(rejectElements(entry.Unknown), validateNames(x.bucket, entry.Key)); err != nil {
 			return err
@@ -153,7 +154,7 @@ func (x *exchange) runDeletions(entries []*deletion) error {
 	for _, entry := range entries {
 		entriesByKey[entry.Key] = append(entriesByKey[entry.Key], entry)
 	}
-	var bucketRefusal atomic.Pointer[Error]
+	var bucketRefusal atomic.Pointer[model.Error]
 	group, ctx := errgroup.WithContext(x.ctx)
 	group.SetLimit(deleteConcurrency)
 	for _, versions := range entriesByKey {
@@ -169,16 +170,16 @@ func (x *exchange) runDeletions(entries []*deletion) error {
 }
 
 // runKeyDeletions runs entries in order. Once bucketRefusal is set, they fail with it.
-func (x *exchange) runKeyDeletions(ctx context.Context, entries []*deletion, bucketRefusal *atomic.Pointer[Error]) error {
+func (x *exchange) runKeyDeletions(ctx context.Context, entries []*deletion, bucketRefusal *atomic.Pointer[model.Error]) error {
 	for _, entry := range entries {
 		if entry.failure = bucketRefusal.Load(); entry.failure != nil {
 			continue
 		}
 		if err := x.runDeletion(ctx, entry); err != nil {
-			switch entry.failure = classifyError(err); {
-			case entry.failure.Is(errUserErased), entry.failure.Status >= http.StatusInternalServerError:
+			switch entry.failure = model.ClassifyError(err); {
+			case entry.failure.Is(model.ErrUserErased), entry.failure.Status >= http.StatusInternalServerError:
 				return err
-			case entry.failure.Is(ErrNoSuchBucket), entry.failure.Is(ErrUserSuspended):
+			case entry.failure.Is(model.ErrNoSuchBucket), entry.failure.Is(model.ErrUserSuspended):
 				bucketRefusal.Store(entry.failure)
 			}
 		}
@@ -189,13 +190,13 @@ func (x *exchange) runKeyDeletions(ctx context.Context, entries []*deletion, buc
 
 func (x *exchange) runDeletion(ctx context.Context, entry *deletion) (err error) {
 	if slices.ContainsFunc([]*string{entry.VersionID, entry.ETag, entry.LastModifiedTime}, func(text *string) bool { return text != nil && *text == "" }) {
-		return ErrInvalidArgument.WithMessage("VersionId, ETag and LastModifiedTime must not be empty.")
+		return model.ErrInvalidArgument.WithMessage("VersionId, ETag and LastModifiedTime must not be empty.")
 	}
-	ref := ObjectRef{Bucket: x.bucket, Key: entry.Key, VersionID: getElementText(entry.VersionID)}
+	ref := model.ObjectRef{Bucket: x.bucket, Key: entry.Key, VersionID: getElementText(entry.VersionID)}
 	if err := x.checkScope(temporary.DeleteObject, ref); err != nil {
 		return err
 	}
-	condition := Condition{IfMatch: getElementText(entry.ETag), Size: entry.Size}
+	condition := model.Condition{IfMatch: getElementText(entry.ETag), Size: entry.Size}
 	if condition.LastModified, err = parseConditionTime("LastModifiedTime", getElementText(entry.LastModifiedTime)); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // maxPayloadBytes bounds a PutObject, a part and a copy.
@@ -35,7 +36,7 @@ type payload struct {
 	// Each expected value is empty if the request does not declare it.
 	expectedSHA256, expectedETag string
 	expectedChecksum             declaredChecksum
-	digest                       Digest
+	digest                       model.Digest
 	err                          error
 }
 
@@ -78,7 +79,7 @@ func (x *exchange) startDigest(p *payload, required *checksum.Algorithm) error {
 	}
 	algorithm := cmp.Or(p.expectedChecksum.algorithm, required)
 	if required != nil && algorithm != required {
-		return ErrInvalidRequest.WithMessage("The upload uses the checksum %s, not %s.", required.Name, algorithm.Name)
+		return model.ErrInvalidRequest.WithMessage("The upload uses the checksum %s, not %s.", required.Name, algorithm.Name)
 	}
 	p.digester = x.hashes.newDigester(p.expectedSHA256 != "", algorithm)
 	return nil
@@ -91,7 +92,7 @@ func (x *exchange) setPayloadSource(p *payload) error {
 	case sigv4.IsChunked(x.payloadHash):
 		size, err := strconv.ParseUint(x.getHeader("x-amz-decoded-content-length"), 10, 63)
 		if err != nil {
-			return errMissingLength
+			return model.ErrMissingLength
 		}
 		if x.body.isPresent {
 			p.source = bytes.NewReader(x.body.bytes)
@@ -100,17 +101,17 @@ func (x *exchange) setPayloadSource(p *payload) error {
 		p.source, p.size = p.chunks, int64(size)
 	case encoding != "" && slices.ContainsFunc(strings.Split(encoding, ","), isChunkedEncoding):
 		// Storing this body would store its chunk framing.
-		return ErrInvalidRequest.WithMessage("Content-Encoding aws-chunked requires a STREAMING value of x-amz-content-sha256.")
+		return model.ErrInvalidRequest.WithMessage("Content-Encoding aws-chunked requires a STREAMING value of x-amz-content-sha256.")
 	case x.body.isPresent:
 		p.source, p.size, p.verifiedBytes = nil, int64(len(x.body.bytes)), x.body.bytes
 	}
 	switch declared := x.getHeader("x-amz-decoded-content-length"); {
 	case p.size < 0, x.request.LacksFraming && x.operationName != adminOperationName:
-		return errMissingLength
+		return model.ErrMissingLength
 	case p.size > maxPayloadBytes:
-		return errEntityTooLarge
+		return model.ErrEntityTooLarge
 	case declared != "" && declared != strconv.FormatInt(p.size, 10):
-		return errIncompleteBody
+		return model.ErrIncompleteBody
 	}
 	return nil
 }
@@ -120,12 +121,12 @@ func (x *exchange) setPayloadExpectations(p *payload) (err error) {
 	case len(x.payloadHash) == 2*sha256.Size:
 		p.expectedSHA256 = x.payloadHash
 	case p.chunks == nil && x.payloadHash != sigv4.UnsignedPayload:
-		return ErrInvalidArgument.WithMessage("The x-amz-content-sha256 value %q is neither a SHA-256 hash nor a supported mode.", x.payloadHash)
+		return model.ErrInvalidArgument.WithMessage("The x-amz-content-sha256 value %q is neither a SHA-256 hash nor a supported mode.", x.payloadHash)
 	}
 	if encoded, found := sigv4.FindField(x.request.Headers, "content-md5"); found {
 		sum, err := base64.StdEncoding.DecodeString(encoded)
 		if err != nil || len(sum) != md5.Size {
-			return errInvalidDigest
+			return model.ErrInvalidDigest
 		}
 		p.expectedETag = hex.EncodeToString(sum)
 	}
@@ -141,19 +142,19 @@ func (x *exchange) findDeclaredChecksum() (declared declaredChecksum, err error)
 		}
 		switch {
 		case found.algorithm == nil && found.isTrailer:
-			return declared, ErrNotImplemented.WithMessage("The trailer %q is not supported.", header.Value)
+			return declared, model.ErrNotImplemented.WithMessage("The trailer %q is not supported.", header.Value)
 		case found.algorithm == nil:
 			continue
 		case declared.algorithm != nil:
-			return declared, ErrInvalidRequest.WithMessage("The request declares more than one checksum.")
+			return declared, model.ErrInvalidRequest.WithMessage("The request declares more than one checksum.")
 		}
 		if _, isValid := found.algorithm.DecodeValue(found.value); !isValid && !found.isTrailer {
-			return declared, ErrInvalidRequest.WithMessage("The value of %s is invalid.", header.Name)
+			return declared, model.ErrInvalidRequest.WithMessage("The value of %s is invalid.", header.Name)
 		}
 		declared = found
 	}
 	if name := x.getHeader("x-amz-sdk-checksum-algorithm"); name != "" && declared.algorithm == nil {
-		return declared, ErrInvalidRequest.WithMessage("x-amz-sdk-checksum-algorithm is %q, but the request has no checksum header or trailer.", name)
+		return declared, model.ErrInvalidRequest.WithMessage("x-amz-sdk-checksum-algorithm is %q, but the request has no checksum header or trailer.", name)
 	}
 	return declared, nil
 }
@@ -163,13 +164,13 @@ func (x *exchange) findRequestedAlgorithm() (*checksum.Algorithm, error) {
 	name := x.getHeader("x-amz-checksum-algorithm")
 	algorithm := checksum.FindByName(name)
 	if algorithm == nil && name != "" {
-		return nil, ErrNotImplemented.WithMessage("The checksum algorithm %q is not supported.", name)
+		return nil, model.ErrNotImplemented.WithMessage("The checksum algorithm %q is not supported.", name)
 	}
 	return algorithm, nil
 }
 
 func (p *payload) Size() int64           { return p.size }
-func (p *payload) Digest() Digest        { return p.digest }
+func (p *payload) Digest() model.Digest  { return p.digest }
 func (p *payload) Interrupt()            { p.exchange.request.Control.InterruptRead() }
 func (p *payload) Bytes() ([]byte, bool) { return p.verifiedBytes, p.source == nil }
 
@@ -200,15 +201,15 @@ func (p *payload) verify() error {
 		return err
 	}
 	if p.expectedSHA256 != "" && !p.digester.matchesSHA256(p.expectedSHA256) {
-		return errContentHashMismatch
+		return model.ErrContentHashMismatch
 	}
 	digest := p.digester.computeDigest()
 	if p.expectedETag != "" && p.expectedETag != digest.ETag {
-		return errBadDigest
+		return model.ErrBadDigest
 	}
 	if expected := p.expectedChecksum; expected.algorithm != nil {
-		if _, value := digest.splitChecksum(); value != expected.value {
-			return errBadDigest.WithMessage("The %s checksum does not match the payload.", expected.algorithm.Name)
+		if _, value := digest.SplitChecksum(); value != expected.value {
+			return model.ErrBadDigest.WithMessage("The %s checksum does not match the payload.", expected.algorithm.Name)
 		}
 	}
 	p.digest = digest
@@ -217,10 +218,10 @@ func (p *payload) verify() error {
 
 // readTrailers consumes the end of an aws-chunked body.
 func (p *payload) readTrailers() error {
-	var trailers []Field
+	var trailers []model.Field
 	if p.chunks != nil {
 		if _, err := io.ReadFull(p.chunks, make([]byte, 1)); !errors.Is(err, io.EOF) {
-			return cmp.Or(classifyReadError(err), error(errIncompleteBody))
+			return cmp.Or(classifyReadError(err), error(model.ErrIncompleteBody))
 		}
 		trailers = p.chunks.Trailers()
 	}
@@ -228,7 +229,7 @@ func (p *payload) readTrailers() error {
 	if expected.isTrailer && len(trailers) == 1 && trailers[0].Name == expected.algorithm.Header {
 		expected.value = trailers[0].Value
 	} else if expected.isTrailer || len(trailers) > 0 {
-		return errMalformedTrailer
+		return model.ErrMalformedTrailer
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // byteRange is a range of an object.
@@ -50,7 +52,7 @@ func (s rangeSpecifier) resolve(size int64) (selected byteRange, isSatisfiable b
 }
 
 // selectRange applies the Range header or the partNumber parameter.
-func (x *exchange) selectRange(info *ObjectInfo) (selected byteRange, isPartial bool, err error) {
+func (x *exchange) selectRange(info *model.ObjectInfo) (selected byteRange, isPartial bool, err error) {
 	whole := byteRange{length: info.Size}
 	partNumber, err := x.getIntegerParameter("partNumber", 0, 1, maxPartCount)
 	header := x.getHeader("range")
@@ -58,9 +60,9 @@ func (x *exchange) selectRange(info *ObjectInfo) (selected byteRange, isPartial 
 	case err != nil:
 		return whole, false, err
 	case partNumber > 0 && header != "":
-		return whole, false, ErrInvalidRequest.WithMessage("Range and partNumber exclude each other.")
+		return whole, false, model.ErrInvalidRequest.WithMessage("Range and partNumber exclude each other.")
 	case partNumber > max(1, len(info.PartSizes)):
-		return whole, false, errInvalidPartNumber
+		return whole, false, model.ErrInvalidPartNumber
 	case partNumber > 0 && len(info.PartSizes) == 0:
 		return whole, info.Size > 0, nil
 	case partNumber > 0:
@@ -81,16 +83,16 @@ func (x *exchange) selectRange(info *ObjectInfo) (selected byteRange, isPartial 
 	selected, isSatisfiable := specifier.resolve(info.Size)
 	if !isSatisfiable {
 		x.response.AddHeader("Content-Range", "bytes */"+strconv.FormatInt(info.Size, 10))
-		return whole, false, errInvalidRange
+		return whole, false, model.ErrInvalidRange
 	}
 	return selected, true, nil
 }
 
 // checkRangeFallback fails if an unsigned If-Range would widen a signed Range to the whole object.
 func (x *exchange) checkRangeFallback() error {
-	isParameter := slices.ContainsFunc(x.query, func(parameter Field) bool { return strings.EqualFold(parameter.Name, "range") })
+	isParameter := slices.ContainsFunc(x.query, func(parameter model.Field) bool { return strings.EqualFold(parameter.Name, "range") })
 	if (isParameter || x.authorization.SignsHeader("range")) && !x.authorization.SignsHeader("if-range") {
-		return ErrPreconditionFailed.WithMessage("If-Range does not match, and the signature admits only the Range.")
+		return model.ErrPreconditionFailed.WithMessage("If-Range does not match, and the signature admits only the Range.")
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 )
 
@@ -121,7 +122,7 @@ func TestBackendErrorsMapToStatuses(t *testing.T) {
 	var log bytes.Buffer
 	server := startServer(t,
 		func(config *s3api.Config) { config.Logger = slog.New(slog.NewTextHandler(&log, nil)) },
-		withPutHook(func(context.Context, s3api.PutInput) error {
+		withPutHook(func(context.Context, model.PutInput) error {
 			if err := <-failures; err != nil {
 				return fmt.Errorf("commit: %w", err)
 			}
@@ -137,7 +138,7 @@ func TestBackendErrorsMapToStatuses(t *testing.T) {
 		{wire.ErrUnavailable, 503, "ServiceUnavailable"},
 		{&wire.NotLeaderError{}, 503, "ServiceUnavailable"},
 		{wire.ErrQuota, 429, "QuotaExceeded"},
-		{s3api.ErrNoSuchBucket, 404, "NoSuchBucket"},
+		{model.ErrNoSuchBucket, 404, "NoSuchBucket"},
 		{errors.New("unclassified failure"), 500, "InternalError"},
 		{nil, 500, "InternalError"},
 	} {

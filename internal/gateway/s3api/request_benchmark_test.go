@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // BenchmarkSmallRequest sends one signed request after another over a socket. The
@@ -23,7 +23,7 @@ func BenchmarkSmallRequest(b *testing.B) {
 			server := startServer(b)
 			server.putObject(b, "/user/notes/1", body, nil)
 			if method == "PUT" {
-				server = startServer(b, withPutHook(func(context.Context, s3api.PutInput) error { return nil }))
+				server = startServer(b, withPutHook(func(context.Context, model.PutInput) error { return nil }))
 			}
 			head := sigv4.Request{Method: method, Host: "gateway", Path: "/user/notes/1", PayloadHash: sigv4.HashPayload([]byte(request.payload))}
 			message, responseEnd := append(testSigner.AppendRequestHead(nil, head, time.Now()), request.rest...), []byte(request.responseEnd)

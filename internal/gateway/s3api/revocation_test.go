@@ -13,12 +13,13 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // revokingBackend revokes every access key after remainingCount lookups.
 type revokingBackend struct {
-	s3api.Backend
+	model.Backend
 	remainingCount atomic.Int64
 }
 
@@ -33,15 +34,15 @@ func TestRevocationEndsAuthenticatedRequests(t *testing.T) {
 	backend, largeBody := &revokingBackend{}, strings.Repeat(" ", 1<<20)
 	server := startServer(t, func(config *s3api.Config) {
 		backend.Backend, config.Backend = config.Backend, backend
-		config.AdminRoutes = []s3api.AdminRoute{{
+		config.AdminRoutes = []model.AdminRoute{{
 			Method: "POST", Path: "tokens", Permission: wire.PermissionAdmin,
-			Handle: func(context.Context, *s3api.AdminRequest) (int, any, error) { return http.StatusOK, nil, nil },
+			Handle: func(context.Context, *model.AdminRequest) (int, any, error) { return http.StatusOK, nil, nil },
 		}}
 	})
 	backend.remainingCount.Store(100)
 	server.putObject(t, "/halina/photo", largeBody, nil)
 	for _, sent := range []call{
-		{method: "POST", target: s3api.AdminPathPrefix + "tokens", body: largeBody + "{}"},
+		{method: "POST", target: model.AdminPathPrefix + "tokens", body: largeBody + "{}"},
 		{method: "POST", target: "/halina?delete", body: "<Delete><Object><Key>photo</Key></Object></Delete>"},
 		{method: "PUT", target: "/halina/small", body: "note"},
 		{method: "PUT", target: "/halina/large", body: largeBody},
@@ -77,11 +78,11 @@ func TestAdminBodyWithTwoReadingsIsRefused(t *testing.T) {
 		`{"uſers": ["a"]}`:                                    false,
 		`{"users": ["a"], "not_before": "2099-01-01T00:00:00Z", "not_before": "2000-01-01T00:00:00Z"}`: false,
 	} {
-		if err := (&s3api.AdminRequest{Body: []byte(body)}).DecodeJSON(new(adminapi.ErasuresRequest)); (err == nil) != isValid {
+		if err := (&model.AdminRequest{Body: []byte(body)}).DecodeJSON(new(adminapi.ErasuresRequest)); (err == nil) != isValid {
 			t.Errorf("DecodeJSON(%s) = %v, expected success = %t", body, err, isValid)
 		}
 	}
-	nested := &s3api.AdminRequest{Body: []byte(`{"rules": [{"Expiration": {"Days": 365, "days": 1}}]}`)}
+	nested := &model.AdminRequest{Body: []byte(`{"rules": [{"Expiration": {"Days": 365, "days": 1}}]}`)}
 	if err := nested.DecodeJSON(new(any)); err == nil {
 		t.Error("DecodeJSON accepted a repeated member of a nested object")
 	}

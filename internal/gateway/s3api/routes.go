@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 )
 
@@ -111,7 +112,7 @@ func (x *exchange) selectOperation() (*operation, error) {
 			table = bucketOperations
 		}
 	}
-	isCopy := indexField(x.request.Headers, copySourceHeader) >= 0 || slices.ContainsFunc(x.query, func(parameter Field) bool {
+	isCopy := indexField(x.request.Headers, copySourceHeader) >= 0 || slices.ContainsFunc(x.query, func(parameter model.Field) bool {
 		return strings.EqualFold(parameter.Name, copySourceHeader)
 	})
 	for index := range table {
@@ -121,25 +122,25 @@ func (x *exchange) selectOperation() (*operation, error) {
 			return candidate, candidate.checkParameters(x.query)
 		}
 	}
-	return nil, ErrNotImplemented
+	return nil, model.ErrNotImplemented
 }
 
 // checkParameters refuses unknown parameters, since one may name an unsupported
 // operation: PUT ?acl must not overwrite an object. S3 ignores parameters that
 // start with "x-". Those that stand for headers are checked as headers.
-func (o *operation) checkParameters(query []Field) error {
+func (o *operation) checkParameters(query []model.Field) error {
 	for index, parameter := range query {
 		switch name := parameter.Name; {
 		case name == operationParameter && parameter.Value != o.name:
-			return ErrInvalidRequest.WithMessage("The parameter %s names %.64q, but the method and URL select %s. Is the key or the upload ID empty?",
+			return model.ErrInvalidRequest.WithMessage("The parameter %s names %.64q, but the method and URL select %s. Is the key or the upload ID empty?",
 				name, parameter.Value, o.name)
 		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"), isHeaderParameter(name):
 		case name != o.subresource && !slices.Contains(o.parameters, name):
-			return ErrNotImplemented.WithMessage("The query parameter %q is not supported on this request.", name)
+			return model.ErrNotImplemented.WithMessage("The query parameter %q is not supported on this request.", name)
 		case indexField(query[:index], name) >= 0:
-			return ErrInvalidArgument.WithMessage("The query parameter %q is repeated.", name)
+			return model.ErrInvalidArgument.WithMessage("The query parameter %q is repeated.", name)
 		case parameter.Value == "" && (name == "" || name == "versionId" || name == "uploadId"):
-			return ErrInvalidArgument.WithMessage("The query parameter %q is empty.", name)
+			return model.ErrInvalidArgument.WithMessage("The query parameter %q is empty.", name)
 		}
 	}
 	return nil

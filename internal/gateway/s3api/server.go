@@ -17,13 +17,14 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
 // Config configures Serve.
 type Config struct {
-	Backend     Backend
-	AdminRoutes []AdminRoute
+	Backend     model.Backend
+	AdminRoutes []model.AdminRoute
 	// Region is reported to clients. A signature for any region is accepted.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects

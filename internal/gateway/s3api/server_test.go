@@ -17,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -41,11 +42,11 @@ func TestHealthChecksAreUnsigned(t *testing.T) {
 
 func TestAdminRoutes(t *testing.T) {
 	t.Parallel()
-	const target, body = s3api.AdminPathPrefix + "echo/halina?wait=1s", `{"text": "a"}`
+	const target, body = model.AdminPathPrefix + "echo/halina?wait=1s", `{"text": "a"}`
 	server := startServer(t, func(config *s3api.Config) {
-		config.AdminRoutes = []s3api.AdminRoute{{
+		config.AdminRoutes = []model.AdminRoute{{
 			Method: "POST", Path: "echo/{user}", Parameters: []string{"wait"}, Permission: wire.PermissionErase | wire.PermissionAudit,
-			Handle: func(_ context.Context, request *s3api.AdminRequest) (int, any, error) {
+			Handle: func(_ context.Context, request *model.AdminRequest) (int, any, error) {
 				var input struct{ Text string }
 				err := request.DecodeJSON(&input)
 				return 202, []string{request.PathValues["user"], request.Query.Get("wait"), input.Text}, err
@@ -62,7 +63,7 @@ func TestAdminRoutes(t *testing.T) {
 	server.sendCall(t, call{method: "POST", target: target, body: body + strings.Repeat(" ", 1<<20)}).expectStatus(t, 202, "")
 	server.sendCall(t, call{method: "POST", target: target, body: body + strings.Repeat(" ", 4<<20)}).expectStatus(t, 400, "")
 	server.sendCall(t, call{method: "GET", target: target}).expectStatus(t, 405, "")
-	server.sendCall(t, call{method: "GET", target: s3api.AdminPathPrefix + "other"}).expectStatus(t, 501, "")
+	server.sendCall(t, call{method: "GET", target: model.AdminPathPrefix + "other"}).expectStatus(t, 501, "")
 
 	// The AWS SDK's general-purpose signer sends no x-amz-content-sha256.
 	signWithoutHashHeader := func(request *http.Request) {
@@ -98,7 +99,7 @@ func TestSlowRequestsTimeOut(t *testing.T) {
 func TestBusyServerStillReportsTheTimeout(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, withLimits(s3api.Limits{ClientTimeout: 500 * time.Millisecond}),
-		withPutHook(func(_ context.Context, input s3api.PutInput) error {
+		withPutHook(func(_ context.Context, input model.PutInput) error {
 			_, err := io.Copy(io.Discard, input.Body)
 			time.Sleep(time.Second)
 			return err
@@ -123,7 +124,7 @@ func TestIdleAndSlowConnectionsCannotExcludeOthers(t *testing.T) {
 func TestStalledBackendGives503(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, withLimits(s3api.Limits{StallTimeout: 2 * time.Second}),
-		withPutHook(func(ctx context.Context, input s3api.PutInput) error {
+		withPutHook(func(ctx context.Context, input model.PutInput) error {
 			if input.Key == "stalled" {
 				<-ctx.Done()
 			}
@@ -139,9 +140,9 @@ func TestStalledBackendGives503(t *testing.T) {
 func TestBlockedUploadIsLimitedAndInterruptible(t *testing.T) {
 	t.Parallel()
 	const bytesForOneTransfer = 100 << 10
-	bodies := make(chan s3api.Body, 1)
+	bodies := make(chan model.Body, 1)
 	server := startServer(t, func(config *s3api.Config) { config.Memory = admission.NewMemory(bytesForOneTransfer) },
-		withPutHook(func(_ context.Context, input s3api.PutInput) error {
+		withPutHook(func(_ context.Context, input model.PutInput) error {
 			if input.Key == "blocked" {
 				bodies <- input.Body
 			}
@@ -165,14 +166,14 @@ func TestBlockedUploadIsLimitedAndInterruptible(t *testing.T) {
 
 // endlessObject is a backend whose one object never ends.
 type endlessObject struct {
-	s3api.Backend
+	model.Backend
 	io.Reader
 	writers  chan io.Writer
 	isClosed chan struct{}
 }
 
-func (o endlessObject) GetObject(context.Context, s3api.ObjectRef, *wipe.Arena) (s3api.ObjectInfo, s3api.Content, error) {
-	return s3api.ObjectInfo{Size: 1 << 40}, o, nil
+func (o endlessObject) GetObject(context.Context, model.ObjectRef, *wipe.Arena) (model.ObjectInfo, model.Content, error) {
+	return model.ObjectInfo{Size: 1 << 40}, o, nil
 }
 
 func (o endlessObject) OpenRange(context.Context, int64, int64) (io.ReadCloser, error) { return o, nil }
@@ -203,7 +204,7 @@ func TestBlockedDownloadEnds(t *testing.T) {
 			t.Fatal(err)
 		}
 		if name == "interrupt" {
-			writer.(s3api.Interrupter).Interrupt()
+			writer.(model.Interrupter).Interrupt()
 		}
 		<-object.isClosed
 		if _, err := io.Copy(io.Discard, response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
@@ -216,7 +217,7 @@ func TestBlockedDownloadEnds(t *testing.T) {
 func TestShutdownFinishesRequestsInFlight(t *testing.T) {
 	t.Parallel()
 	hasStarted := make(chan struct{})
-	server := startServer(t, withPutHook(func(ctx context.Context, input s3api.PutInput) error {
+	server := startServer(t, withPutHook(func(ctx context.Context, input model.PutInput) error {
 		close(hasStarted)
 		_, err := io.Copy(io.Discard, input.Body)
 		return errors.Join(err, ctx.Err())
@@ -249,7 +250,7 @@ func TestPersistentQueueGets503UntilItDrains(t *testing.T) {
 	blockage, unblock := context.WithCancel(t.Context())
 	defer unblock()
 	server := startServer(t, withLimits(s3api.Limits{MinConcurrency: 2}),
-		withPutHook(func(_ context.Context, input s3api.PutInput) error {
+		withPutHook(func(_ context.Context, input model.PutInput) error {
 			if input.Key == "blocked" {
 				<-blockage.Done()
 			}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 const (
@@ -15,27 +17,27 @@ const (
 	maxTagValueCharacters = 256
 )
 
-func validateTags(tags []Field, maxCount int) error {
+func validateTags(tags []model.Field, maxCount int) error {
 	if len(tags) > maxCount {
-		return errInvalidTag.WithMessage("There are %d tags, more than the limit of %d.", len(tags), maxCount)
+		return model.ErrInvalidTag.WithMessage("There are %d tags, more than the limit of %d.", len(tags), maxCount)
 	}
 	for index, tag := range tags {
 		switch {
 		case tag.Name == "" || utf8.RuneCountInString(tag.Name) > maxTagKeyCharacters:
-			return errInvalidTag.WithMessage("The key of tag %d does not have 1 to %d characters.", index+1, maxTagKeyCharacters)
+			return model.ErrInvalidTag.WithMessage("The key of tag %d does not have 1 to %d characters.", index+1, maxTagKeyCharacters)
 		case utf8.RuneCountInString(tag.Value) > maxTagValueCharacters:
-			return errInvalidTag.WithMessage("The value of tag %d exceeds %d characters.", index+1, maxTagValueCharacters)
+			return model.ErrInvalidTag.WithMessage("The value of tag %d exceeds %d characters.", index+1, maxTagValueCharacters)
 		case indexField(tags, tag.Name) != index:
-			return errInvalidTag.WithMessage("The tag key %q is repeated.", tag.Name)
+			return model.ErrInvalidTag.WithMessage("The tag key %q is repeated.", tag.Name)
 		}
 	}
 	return nil
 }
 
-func (x *exchange) parseTaggingHeader() ([]Field, error) {
+func (x *exchange) parseTaggingHeader() ([]model.Field, error) {
 	tags, err := parseQuery(&x.request.Arena, x.getHeader("x-amz-tagging"))
 	if err != nil {
-		return nil, ErrInvalidArgument.WithMessage("x-amz-tagging is not a percent-encoded UTF-8 query string.")
+		return nil, model.ErrInvalidArgument.WithMessage("x-amz-tagging is not a percent-encoded UTF-8 query string.")
 	}
 	return tags, validateTags(tags, maxObjectTagCount)
 }
@@ -43,14 +45,14 @@ func (x *exchange) parseTaggingHeader() ([]Field, error) {
 // tagInput is a tag as XML and JSON documents spell it.
 type tagInput struct{ Key, Value string }
 
-func convertTags(inputs []tagInput, maxCount int) (tags []Field, _ error) {
+func convertTags(inputs []tagInput, maxCount int) (tags []model.Field, _ error) {
 	for _, tag := range inputs {
-		tags = append(tags, Field{Name: tag.Key, Value: tag.Value})
+		tags = append(tags, model.Field{Name: tag.Key, Value: tag.Value})
 	}
 	return tags, validateTags(tags, maxCount)
 }
 
-func (x *exchange) readTagging(maxCount int) ([]Field, error) {
+func (x *exchange) readTagging(maxCount int) ([]model.Field, error) {
 	document, err := x.readXMLDocument()
 	if err != nil {
 		return nil, err
@@ -58,7 +60,7 @@ func (x *exchange) readTagging(maxCount int) ([]Field, error) {
 	return parseTagging(document, maxCount)
 }
 
-func parseTagging(document []byte, maxCount int) ([]Field, error) {
+func parseTagging(document []byte, maxCount int) ([]model.Field, error) {
 	var request struct {
 		XMLName xml.Name `xml:"Tagging"`
 		TagSet  *struct {
@@ -69,21 +71,21 @@ func parseTagging(document []byte, maxCount int) ([]Field, error) {
 		return nil, err
 	}
 	if request.TagSet == nil {
-		return nil, errMalformedXML
+		return nil, model.ErrMalformedXML
 	}
 	return convertTags(request.TagSet.Tags, maxCount)
 }
 
 // writeTagging sorts the tags by key, as S3 does.
-func (x *exchange) writeTagging(tags []Field) {
+func (x *exchange) writeTagging(tags []model.Field) {
 	document := x.startXML("Tagging")
 	document.openElement("TagSet")
-	document.addTags(slices.SortedFunc(slices.Values(tags), func(left, right Field) int { return strings.Compare(left.Name, right.Name) }))
+	document.addTags(slices.SortedFunc(slices.Values(tags), func(left, right model.Field) int { return strings.Compare(left.Name, right.Name) }))
 	document.closeElement("TagSet")
 	document.finish()
 }
 
-func (w *xmlWriter) addTags(tags []Field) {
+func (w *xmlWriter) addTags(tags []model.Field) {
 	for _, tag := range tags {
 		w.openElement("Tag")
 		w.addText("Key", tag.Name)
@@ -98,7 +100,7 @@ func (x *exchange) getObjectTags() error {
 		return err
 	}
 	if info.DeleteMarker {
-		return ErrMethodNotAllowed
+		return model.ErrMethodNotAllowed
 	}
 	x.addOptionalHeader("x-amz-version-id", info.VersionID)
 	x.writeTagging(info.Tags)
@@ -118,7 +120,7 @@ func (x *exchange) deleteObjectTags() error {
 	return x.setObjectTags(nil)
 }
 
-func (x *exchange) setObjectTags(tags []Field) error {
+func (x *exchange) setObjectTags(tags []model.Field) error {
 	result, err := x.backend.SetObjectTags(x.ctx, x.getObjectRef(), tags)
 	x.addOptionalHeader("x-amz-version-id", result.VersionID)
 	return err
@@ -130,7 +132,7 @@ func (x *exchange) getBucketTags() error {
 		return err
 	}
 	if len(config.Tags) == 0 {
-		return errNoSuchTagSet
+		return model.ErrNoSuchTagSet
 	}
 	x.writeTagging(config.Tags)
 	return nil
@@ -141,9 +143,9 @@ func (x *exchange) putBucketTags() error {
 	if err != nil {
 		return err
 	}
-	return x.updateBucketConfig("tags", http.StatusNoContent, func(config *BucketConfig) { config.Tags = tags })
+	return x.updateBucketConfig("tags", http.StatusNoContent, func(config *model.BucketConfig) { config.Tags = tags })
 }
 
 func (x *exchange) deleteBucketTags() error {
-	return x.updateBucketConfig("tags", http.StatusNoContent, func(config *BucketConfig) { config.Tags = nil })
+	return x.updateBucketConfig("tags", http.StatusNoContent, func(config *model.BucketConfig) { config.Tags = nil })
 }

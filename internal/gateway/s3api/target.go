@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -16,7 +17,7 @@ const maxKeyBytes = 1024
 // with the request.
 type target struct {
 	path        string
-	query       []Field
+	query       []model.Field
 	bucket, key string
 	// isVirtualHosted reports that the bucket comes from the host.
 	isVirtualHosted bool
@@ -27,7 +28,7 @@ func parseTarget(arena *wipe.Arena, rawTarget, host string, domains []string) (p
 	if !strings.HasPrefix(rawTarget, "/") {
 		absolute, err := url.Parse(rawTarget)
 		if err != nil || absolute.Host == "" {
-			return parsed, errInvalidURI
+			return parsed, model.ErrInvalidURI
 		}
 		rawTarget = absolute.RequestURI()
 	}
@@ -50,11 +51,11 @@ func parseTarget(arena *wipe.Arena, rawTarget, host string, domains []string) (p
 
 // parseQuery keeps the order of the parameters, and unlike url.ParseQuery
 // accepts semicolons in them.
-func parseQuery(arena *wipe.Arena, rawQuery string) ([]Field, error) {
+func parseQuery(arena *wipe.Arena, rawQuery string) ([]model.Field, error) {
 	if rawQuery == "" {
 		return nil, nil
 	}
-	query := make([]Field, 0, strings.Count(rawQuery, "&")+1)
+	query := make([]model.Field, 0, strings.Count(rawQuery, "&")+1)
 	for parameter := range strings.SplitSeq(rawQuery, "&") {
 		if parameter == "" {
 			continue
@@ -65,7 +66,7 @@ func parseQuery(arena *wipe.Arena, rawQuery string) ([]Field, error) {
 		if err := cmp.Or(nameErr, valueErr); err != nil {
 			return nil, err
 		}
-		query = append(query, Field{Name: name, Value: value})
+		query = append(query, model.Field{Name: name, Value: value})
 	}
 	return query, nil
 }
@@ -83,7 +84,7 @@ func unescapeText(arena *wipe.Arena, text string, plusMeaning byte) (string, err
 			case '%':
 				value, err := strconv.ParseUint(text[index+1:min(index+3, len(text))], 16, 8)
 				if index += 2; err != nil || index >= len(text) {
-					return "", errInvalidURI
+					return "", model.ErrInvalidURI
 				}
 				character = byte(value)
 			}
@@ -92,7 +93,7 @@ func unescapeText(arena *wipe.Arena, text string, plusMeaning byte) (string, err
 		text = wipe.AliasString(decoded)
 	}
 	if !utf8.ValidString(text) {
-		return "", errInvalidURI
+		return "", model.ErrInvalidURI
 	}
 	return text, nil
 }
@@ -115,9 +116,9 @@ func findHostBucket(host string, domains []string) (bucket string, found bool) {
 func validateNames(bucket, key string) error {
 	switch {
 	case !IsValidBucketName(bucket):
-		return errInvalidBucketName
+		return model.ErrInvalidBucketName
 	case len(key) > maxKeyBytes:
-		return errKeyTooLong
+		return model.ErrKeyTooLong
 	}
 	return nil
 }

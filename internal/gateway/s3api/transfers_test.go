@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -23,7 +24,7 @@ func TestSlowUploadsOfOneUserLeaveSlotsForOthers(t *testing.T) {
 	t.Parallel()
 	const slowUploadCount = 1100
 	var admittedCount, refusedCount atomic.Int64
-	server := startServer(t, withPutHook(func(_ context.Context, input s3api.PutInput) error {
+	server := startServer(t, withPutHook(func(_ context.Context, input model.PutInput) error {
 		if input.Bucket == "slow" {
 			admittedCount.Add(1)
 		}
@@ -53,7 +54,7 @@ func TestSlowUploadsOfManyUsersExcludeNobody(t *testing.T) {
 	t.Parallel()
 	const slowUploadCount = 1100
 	var admittedCount atomic.Int64
-	server := startServer(t, withPutHook(func(_ context.Context, input s3api.PutInput) error {
+	server := startServer(t, withPutHook(func(_ context.Context, input model.PutInput) error {
 		admittedCount.Add(1)
 		_, err := io.Copy(io.Discard, input.Body)
 		return err
@@ -73,9 +74,9 @@ func TestUnfinishedDocumentsCannotBlockAdminRequests(t *testing.T) {
 	memory := admission.NewMemory(32 << 20)
 	server := startServer(t, withLimits(s3api.Limits{ClientTimeout: time.Hour}), func(config *s3api.Config) {
 		config.Memory = memory
-		config.AdminRoutes = []s3api.AdminRoute{{
+		config.AdminRoutes = []model.AdminRoute{{
 			Method: "POST", Path: "erasures", Permission: wire.PermissionErase,
-			Handle: func(context.Context, *s3api.AdminRequest) (int, any, error) { return 202, "", nil },
+			Handle: func(context.Context, *model.AdminRequest) (int, any, error) { return 202, "", nil },
 		}}
 	})
 	for index := range documentCount {
@@ -84,7 +85,7 @@ func TestUnfinishedDocumentsCannotBlockAdminRequests(t *testing.T) {
 		conn.sendText(t, strings.Repeat(" ", sentBytes))
 	}
 	testutil.WaitUntil(t, testTimeout, "the documents fill the memory", memory.IsNearlyFull)
-	server.sendCall(t, call{method: "POST", target: s3api.AdminPathPrefix + "erasures", body: strings.Repeat(" ", 200<<10), signer: newSigner("erase")}).
+	server.sendCall(t, call{method: "POST", target: model.AdminPathPrefix + "erasures", body: strings.Repeat(" ", 200<<10), signer: newSigner("erase")}).
 		expectStatus(t, 202, "")
 	server.putObject(t, "/user/note", "body", nil)
 }
@@ -125,14 +126,14 @@ func TestEmptyUploadHoldsNoTicketWhileItWaitsForItsTrailers(t *testing.T) {
 }
 
 // stalledBackend has a stalled partition for the bucket "stalled".
-type stalledBackend struct{ s3api.Backend }
+type stalledBackend struct{ model.Backend }
 
 func (stalledBackend) IsPartitionStalled(bucket string) bool { return bucket == "stalled" }
 
 func TestRequestForAStalledPartitionReleasesItsTicket(t *testing.T) {
 	t.Parallel()
 	registry, started := prometheus.NewRegistry(), make(chan struct{})
-	server := startServer(t, withPutHook(func(context.Context, s3api.PutInput) error {
+	server := startServer(t, withPutHook(func(context.Context, model.PutInput) error {
 		started <- struct{}{}
 		<-t.Context().Done()
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -162,17 +163,17 @@ func (w *xmlWriter) addETag(etag string) {
 }
 
 // addDigest adds the ETag and any checksum.
-func (w *xmlWriter) addDigest(digest Digest) {
+func (w *xmlWriter) addDigest(digest model.Digest) {
 	w.addETag(digest.ETag)
-	if algorithm, value := digest.splitChecksum(); algorithm != nil {
+	if algorithm, value := digest.SplitChecksum(); algorithm != nil {
 		w.addText("Checksum"+algorithm.Name, value)
 	}
 }
 
 // addObjectDigest also adds the type of any checksum.
-func (w *xmlWriter) addObjectDigest(digest Digest) {
+func (w *xmlWriter) addObjectDigest(digest model.Digest) {
 	if w.addDigest(digest); digest.Checksum != "" {
-		w.addText("ChecksumType", digest.getChecksumType())
+		w.addText("ChecksumType", digest.GetChecksumType())
 	}
 }
 
@@ -186,7 +187,7 @@ type xmlElement struct {
 func rejectElements(elements ...[]xmlElement) error {
 	for _, group := range elements {
 		if len(group) > 0 {
-			return ErrNotImplemented.WithMessage("The XML element %s is not supported.", group[0].XMLName.Local)
+			return model.ErrNotImplemented.WithMessage("The XML element %s is not supported.", group[0].XMLName.Local)
 		}
 	}
 	return nil
@@ -211,7 +212,7 @@ func (x *exchange) readXMLDocument() ([]byte, error) {
 	}
 	switch nodeCount := countXMLNodes(document); {
 	case nodeCount > maxXMLNodeCount:
-		return nil, errMalformedXML.WithMessage("The XML has %d elements and attributes, more than the limit of %d.", nodeCount, maxXMLNodeCount)
+		return nil, model.ErrMalformedXML.WithMessage("The XML has %d elements and attributes, more than the limit of %d.", nodeCount, maxXMLNodeCount)
 	case nodeCount > smallXMLNodeCount:
 		err = x.reserveMemory(x.memory.GetBytes() + int64(nodeCount)*xmlNodeBytes)
 	}
@@ -230,7 +231,7 @@ func (x *exchange) readXML(document any) error {
 func decodeXML(body []byte, document any) (err error) {
 	// The decoder's copies of names are then zeroed by the next garbage collection.
 	if keymem.Protect(func() { err = xml.Unmarshal(body, document) }); err != nil {
-		return errMalformedXML.WithMessage("The XML is invalid: %q.", err)
+		return model.ErrMalformedXML.WithMessage("The XML is invalid: %q.", err)
 	}
 	return nil
 }

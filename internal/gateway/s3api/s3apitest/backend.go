@@ -1,4 +1,4 @@
-// Package s3apitest provides an in-memory s3api.Backend without versioning, for
+// Package s3apitest provides an in-memory model.Backend without versioning, for
 // tests and benchmarks of the protocol layer alone.
 package s3apitest
 
@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -28,28 +28,28 @@ const AccessKeyID = "read.write.erase.audit.admin"
 // Backend treats every bucket as existing and as holding the same objects. The
 // methods that it does not define panic.
 type Backend struct {
-	s3api.Backend
+	model.Backend
 
 	mutex   sync.Mutex
-	config  s3api.BucketConfig
+	config  model.BucketConfig
 	objects map[string]object
 	uploads map[string]upload
 }
 
 type object struct {
-	info    s3api.ObjectInfo
+	info    model.ObjectInfo
 	content Content
 }
 
 type upload struct {
-	info  s3api.UploadInfo
+	info  model.UploadInfo
 	parts map[int]object
 }
 
-// Content is an s3api.Content in memory.
+// Content is an model.Content in memory.
 type Content []byte
 
-// OpenRange implements s3api.Content.
+// OpenRange implements model.Content.
 func (c Content) OpenRange(_ context.Context, offset, length int64) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(c[offset : offset+length])), nil
 }
@@ -68,7 +68,7 @@ func (b *Backend) CountObjects() int {
 
 var fullAccessKey = wire.AccessKey{ID: AccessKeyID, Secret: Secret, Permissions: wire.AllPermissions}
 
-// GetAccessKey implements s3api.Backend.
+// GetAccessKey implements model.Backend.
 func (*Backend) GetAccessKey(_ context.Context, id string) (*wire.AccessKey, error) {
 	if id == AccessKeyID {
 		return &fullAccessKey, nil
@@ -80,49 +80,49 @@ func (*Backend) GetAccessKey(_ context.Context, id string) (*wire.AccessKey, err
 	return &wire.AccessKey{ID: strings.Clone(id), Secret: Secret, Permissions: permissions}, nil
 }
 
-// IsPartitionStalled implements s3api.Backend.
+// IsPartitionStalled implements model.Backend.
 func (*Backend) IsPartitionStalled(string) bool { return false }
 
-// HeadBucket implements s3api.Backend.
+// HeadBucket implements model.Backend.
 func (*Backend) HeadBucket(context.Context, string) error { return nil }
 
-// GetBucketConfig implements s3api.Backend.
-func (b *Backend) GetBucketConfig(context.Context, string) (s3api.BucketConfig, error) {
+// GetBucketConfig implements model.Backend.
+func (b *Backend) GetBucketConfig(context.Context, string) (model.BucketConfig, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.config, nil
 }
 
-// GetBucketDefaults implements s3api.Backend.
-func (*Backend) GetBucketDefaults() *s3api.BucketDefaults { return new(s3api.BucketDefaults) }
+// GetBucketDefaults implements model.Backend.
+func (*Backend) GetBucketDefaults() *model.BucketDefaults { return new(model.BucketDefaults) }
 
-// ApplyLifecycle implements s3api.Backend.
+// ApplyLifecycle implements model.Backend.
 func (*Backend) ApplyLifecycle(context.Context, string, func() bool) error { return nil }
 
 // PeekBucketConfig treats every key as cached.
-func (b *Backend) PeekBucketConfig(ctx context.Context, bucket string) (s3api.BucketConfig, bool, error) {
+func (b *Backend) PeekBucketConfig(ctx context.Context, bucket string) (model.BucketConfig, bool, error) {
 	config, err := b.GetBucketConfig(ctx, bucket)
 	return config, true, err
 }
 
-// UpdateBucketConfig implements s3api.Backend.
-func (b *Backend) UpdateBucketConfig(_ context.Context, _ string, change s3api.SettingChange) error {
+// UpdateBucketConfig implements model.Backend.
+func (b *Backend) UpdateBucketConfig(_ context.Context, _ string, change model.SettingChange) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	change.Update(&b.config)
 	return nil
 }
 
-func readObject(body s3api.Body) (object, error) {
+func readObject(body model.Body) (object, error) {
 	content, err := io.ReadAll(body) // The Size of a chunked form is 5 GiB until its end.
-	return object{s3api.ObjectInfo{Digest: body.Digest(), Size: body.Size(), LastModified: time.Now()}, content}, err
+	return object{model.ObjectInfo{Digest: body.Digest(), Size: body.Size(), LastModified: time.Now()}, content}, err
 }
 
-// PutObject implements s3api.Backend.
-func (b *Backend) PutObject(_ context.Context, input s3api.PutInput) (s3api.WriteResult, error) {
+// PutObject implements model.Backend.
+func (b *Backend) PutObject(_ context.Context, input model.PutInput) (model.WriteResult, error) {
 	created, err := readObject(input.Body)
 	if err != nil {
-		return s3api.WriteResult{}, err
+		return model.WriteResult{}, err
 	}
 	created.info.Key, created.info.Headers, created.info.Tags = strings.Clone(input.Key), cloneFields(input.Headers), cloneFields(input.Tags)
 	b.mutex.Lock()
@@ -130,34 +130,34 @@ func (b *Backend) PutObject(_ context.Context, input s3api.PutInput) (s3api.Writ
 	return b.commitObject(created, input.Condition)
 }
 
-func cloneFields(fields []s3api.Field) (cloned []s3api.Field) {
+func cloneFields(fields []model.Field) (cloned []model.Field) {
 	for _, field := range fields {
-		cloned = append(cloned, s3api.Field{Name: strings.Clone(field.Name), Value: strings.Clone(field.Value)})
+		cloned = append(cloned, model.Field{Name: strings.Clone(field.Name), Value: strings.Clone(field.Value)})
 	}
 	return cloned
 }
 
-func (b *Backend) commitObject(created object, condition s3api.Condition) (s3api.WriteResult, error) {
+func (b *Backend) commitObject(created object, condition model.Condition) (model.WriteResult, error) {
 	if err := condition.Check(new(b.objects[created.info.Key].info)); err != nil {
-		return s3api.WriteResult{}, err
+		return model.WriteResult{}, err
 	}
 	b.objects[created.info.Key] = created
-	return s3api.WriteResult{LastModified: created.info.LastModified}, nil
+	return model.WriteResult{LastModified: created.info.LastModified}, nil
 }
 
-// GetObject implements s3api.Backend.
-func (b *Backend) GetObject(_ context.Context, ref s3api.ObjectRef, _ *wipe.Arena) (s3api.ObjectInfo, s3api.Content, error) {
+// GetObject implements model.Backend.
+func (b *Backend) GetObject(_ context.Context, ref model.ObjectRef, _ *wipe.Arena) (model.ObjectInfo, model.Content, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	stored, found := b.objects[ref.Key]
 	if !found {
-		return stored.info, nil, s3api.ErrNoSuchKey
+		return stored.info, nil, model.ErrNoSuchKey
 	}
 	return stored.info, stored.content, nil
 }
 
 // ListObjects returns all objects on one page.
-func (b *Backend) ListObjects(context.Context, s3api.ListQuery) (listing s3api.Listing[s3api.ObjectInfo], _ error) {
+func (b *Backend) ListObjects(context.Context, model.ListQuery) (listing model.Listing[model.ObjectInfo], _ error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, key := range slices.Sorted(maps.Keys(b.objects)) {
@@ -166,28 +166,28 @@ func (b *Backend) ListObjects(context.Context, s3api.ListQuery) (listing s3api.L
 	return listing, nil
 }
 
-// CreateUpload implements s3api.Backend.
-func (b *Backend) CreateUpload(_ context.Context, _ string, info s3api.UploadInfo) (s3api.UploadInfo, error) {
+// CreateUpload implements model.Backend.
+func (b *Backend) CreateUpload(_ context.Context, _ string, info model.UploadInfo) (model.UploadInfo, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	info = s3api.UploadInfo{UploadID: rand.Text(), ChecksumScheme: info.ChecksumScheme}
+	info = model.UploadInfo{UploadID: rand.Text(), ChecksumScheme: info.ChecksumScheme}
 	b.uploads[info.UploadID] = upload{info: info, parts: map[int]object{}}
 	return info, nil
 }
 
-// GetUpload implements s3api.Backend.
-func (b *Backend) GetUpload(_ context.Context, ref s3api.UploadRef) (s3api.UploadInfo, error) {
+// GetUpload implements model.Backend.
+func (b *Backend) GetUpload(_ context.Context, ref model.UploadRef) (model.UploadInfo, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	open, found := b.uploads[ref.UploadID]
 	if !found {
-		return open.info, s3api.ErrNoSuchUpload
+		return open.info, model.ErrNoSuchUpload
 	}
 	return open.info, nil
 }
 
-// PutPart implements s3api.Backend.
-func (b *Backend) PutPart(_ context.Context, ref s3api.UploadRef, partNumber int, body s3api.Body) error {
+// PutPart implements model.Backend.
+func (b *Backend) PutPart(_ context.Context, ref model.UploadRef, partNumber int, body model.Body) error {
 	part, err := readObject(body)
 	if err != nil {
 		return err
@@ -199,20 +199,20 @@ func (b *Backend) PutPart(_ context.Context, ref s3api.UploadRef, partNumber int
 }
 
 // CompleteUpload leaves the upload open, so that a test can complete it again.
-func (b *Backend) CompleteUpload(_ context.Context, input s3api.CompleteInput) (s3api.WriteResult, error) {
+func (b *Backend) CompleteUpload(_ context.Context, input model.CompleteInput) (model.WriteResult, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	open := b.uploads[input.UploadID]
-	var stored []s3api.PartInfo
+	var stored []model.PartInfo
 	for _, number := range slices.Sorted(maps.Keys(open.parts)) {
 		info := open.parts[number].info
-		stored = append(stored, s3api.PartInfo{Digest: info.Digest, Number: number, Size: info.Size})
+		stored = append(stored, model.PartInfo{Digest: info.Digest, Number: number, Size: info.Size})
 	}
 	assembly, err := input.Assemble(open.info, stored)
 	if err != nil {
-		return s3api.WriteResult{}, err
+		return model.WriteResult{}, err
 	}
-	created := object{info: s3api.ObjectInfo{Digest: assembly.Digest, Key: strings.Clone(input.Key), Size: assembly.Size}}
+	created := object{info: model.ObjectInfo{Digest: assembly.Digest, Key: strings.Clone(input.Key), Size: assembly.Size}}
 	for _, part := range assembly.Parts {
 		created.content = append(created.content, open.parts[part.Number].content...)
 		created.info.PartSizes = append(created.info.PartSizes, part.Size)

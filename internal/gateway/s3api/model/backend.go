@@ -1,4 +1,6 @@
-package s3api
+// Package model defines what the S3 protocol layer and its backend share: the Backend interface, the values that
+// cross it, the admin route types and the S3 error responses. It performs no I/O.
+package model
 
 import (
 	"context"
@@ -111,6 +113,10 @@ type UploadBackend interface {
 	// ListUploads lists open uploads by key and then by initiation time.
 	ListUploads(ctx context.Context, query ListQuery) (Listing[UploadInfo], error)
 }
+
+// MaxSmallBodyBytes is the largest body or range for which a Backend must not require a reservation of memory:
+// a 64 KiB payload and its chunk framing.
+const MaxSmallBodyBytes = 65 << 10
 
 // Body is the payload of a write, free of chunk framing.
 //

@@ -1,6 +1,7 @@
-package s3api
+package model
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
@@ -21,15 +22,6 @@ type ObjectRef struct {
 // UploadRef names a multipart upload.
 type UploadRef struct {
 	Bucket, Key, UploadID string
-}
-
-// Digest identifies the bytes of an object or part. A backend stores both
-// strings unchanged.
-type Digest struct {
-	// ETag has no quotes: hexadecimal MD5, with "-N" for an object of N parts.
-	ETag string
-	// Checksum is "ALGORITHM:value", or empty if the client sent none.
-	Checksum string
 }
 
 // ObjectInfo describes an object version. Listings need not set Headers, Tags
@@ -171,3 +163,11 @@ type BucketInfo struct {
 	// Created may be zero if it is unknown.
 	Created time.Time
 }
+
+// GetMarkers returns the ListQuery.AfterKey and AfterID that resume a listing after o.
+func (o ObjectInfo) GetMarkers() (key, id string) {
+	return o.Key, cmp.Or(o.ResumeID, o.VersionID, NullVersionID)
+}
+
+// GetMarkers returns the ListQuery.AfterKey and AfterID that resume a listing after u.
+func (u UploadInfo) GetMarkers() (key, id string) { return u.Key, u.UploadID }

@@ -1,4 +1,4 @@
-package s3api
+package model
 
 import (
 	"time"
@@ -47,4 +47,10 @@ type CORSRule struct {
 	AllowedHeaders []string `json:"allowed_headers,omitempty" xml:"AllowedHeader"`
 	ExposeHeaders  []string `json:"expose_headers,omitempty"  xml:"ExposeHeader"`
 	MaxAgeSeconds  *int     `json:"max_age_seconds,omitempty" xml:"MaxAgeSeconds"`
+}
+
+// BucketDefaults are the CORS and lifecycle rules of every bucket that has none of its own.
+type BucketDefaults struct {
+	CORS      []CORSRule
+	Lifecycle []LifecycleRule
 }
