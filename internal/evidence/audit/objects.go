@@ -17,7 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/storage/blob"
-	"github.com/harbornote/shredstore/internal/storage/partition"
+	"github.com/harbornote/shredstore/internal/storage/partition/offline"
 )
 
 // chunkKey identifies the content of a chunk, wherever it is stored.
@@ -42,7 +42,7 @@ type target struct {
 	key keymem.UserKey
 }
 
-// decryptor implements partition.StoredDataVisitor, whose methods take no context.
+// decryptor implements offline.StoredDataVisitor, whose methods take no context.
 type decryptor struct {
 	ctx     context.Context
 	targets map[wire.StorageID]target
@@ -51,7 +51,7 @@ type decryptor struct {
 func (d decryptor) visitInventory(files *inventory) error {
 	for _, tree := range files.trees {
 		files.reportProgress("Decrypting data in %s", tree)
-		if err := errors.Join(partition.VisitStoredData(tree, d), d.visitVolumes(tree)); err != nil {
+		if err := errors.Join(offline.VisitStoredData(tree, d), d.visitVolumes(tree)); err != nil {
 			return err
 		}
 	}

@@ -22,7 +22,7 @@ func (r *replica) serveRetainUploads(decoder *wire.Decoder, reply []byte) ([]byt
 	if err := cmp.Or(decoder.Finish(), err); err != nil {
 		return nil, err
 	}
-	r.deletions.retain(request.Uploads, time.Now())
+	r.deletions.Retain(request.Uploads, time.Now())
 	return r.appendAppliedIndex(reply), nil
 }
 

@@ -2,8 +2,6 @@ package partition
 
 import (
 	"context"
-	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,94 +11,18 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/partition/maintenance"
 )
 
 const (
-	// maxQueuedDeletions bounds the memory of a deletionQueue. The index holds the rest.
-	maxQueuedDeletions     = 1 << 16
 	maxUploadsPerDeletion  = 4096
 	maxConcurrentDeletions = 32
 	deletionTimeout        = 5 * time.Second
 )
 
-// deletionQueue is the leader's cache of the dead uploads in its index, and of the
-// downloads that they wait for. A new leader starts with an empty one, and so waits
-// for the leases that its predecessor granted.
-type deletionQueue struct {
-	mutex sync.Mutex
-	dead  map[blobapi.UploadID]deadUpload
-	// readAt is when a download last asked to retain each upload.
-	readAt map[blobapi.UploadID]time.Time
-}
-
-type deadUpload struct {
-	engine.UserUpload
-	// The upload was dead at foundIndex, and this leader has known so since foundAt.
-	foundIndex uint64
-	foundAt    time.Time
-}
-
-func (q *deletionQueue) reset() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.dead = nil
-}
-
-func (q *deletionQueue) add(report *engine.WorkReport, now time.Time) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.dead) == 0 {
-		q.dead = make(map[blobapi.UploadID]deadUpload, len(report.DeadUploads))
-	}
-	for _, upload := range report.DeadUploads {
-		if queued, isQueued := q.dead[upload.ID]; isQueued {
-			queued.UserUpload = upload
-			q.dead[upload.ID] = queued
-		} else if len(q.dead) < maxQueuedDeletions {
-			q.dead[upload.ID] = deadUpload{UserUpload: upload, foundIndex: report.Index, foundAt: now}
-		}
-	}
-}
-
-func (q *deletionQueue) retain(uploads []blobapi.UploadID, now time.Time) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.readAt == nil {
-		q.readAt = make(map[blobapi.UploadID]time.Time)
-	}
-	for _, upload := range uploads {
-		q.readAt[upload] = now
-	}
-}
-
-func (q *deletionQueue) getLength() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.dead)
-}
-
-// takeDue removes and returns the uploads that no download and no pin needs. If their
-// deletion fails, a later report adds them again.
-func (q *deletionQueue) takeDue(now time.Time, lease time.Duration, pins map[uint64]engine.Pin) (due []engine.UserUpload) {
-	pinnedIndex := uint64(math.MaxUint64)
-	for _, pin := range pins {
-		pinnedIndex = min(pinnedIndex, storageapi.GetEntryIndex(pin.Revision))
-	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	maps.DeleteFunc(q.readAt, func(_ blobapi.UploadID, readAt time.Time) bool { return now.Sub(readAt) >= lease })
-	for id, upload := range q.dead {
-		if _, isRead := q.readAt[id]; !isRead && now.Sub(upload.foundAt) >= lease && upload.foundIndex < pinnedIndex {
-			due = append(due, upload.UserUpload)
-			delete(q.dead, id)
-		}
-	}
-	return due
-}
-
 // takeDueDeletions returns the uploads whose chunks may be deleted now.
 func (r *replica) takeDueDeletions(now time.Time) []engine.UserUpload {
-	due := r.deletions.takeDue(now, r.server.config.DownloadLease, r.partition.ListPins())
+	due := r.deletions.TakeDue(now, r.server.config.DownloadLease, r.partition.ListPins())
 	if len(due) == 0 {
 		return nil
 	}
@@ -129,7 +51,7 @@ func (r *replica) newDeletion(upload *engine.UserUpload) blobapi.Decision {
 func (s *Server) deleteDeadUploads(now time.Time) {
 	due, byVolume, queuedCount := map[*replica][]engine.UserUpload{}, map[blobapi.VolumeID][]blobapi.Decision{}, 0
 	for _, r := range s.listRunningReplicas() {
-		queuedCount += r.deletions.getLength()
+		queuedCount += r.deletions.GetLength()
 		for _, upload := range r.takeDueDeletions(now) {
 			due[r] = append(due[r], upload)
 			for _, volume := range upload.Volumes {
@@ -143,7 +65,7 @@ func (s *Server) deleteDeadUploads(now time.Time) {
 		var commands []storageapi.Command
 		for _, upload := range uploads {
 			if !slices.ContainsFunc(upload.Volumes, func(volume blobapi.VolumeID) bool { return hasFailed[volume] }) {
-				commands = append(commands, newUploadCommand(storageapi.CommandForgetUpload, upload))
+				commands = append(commands, maintenance.NewUploadCommand(storageapi.CommandForgetUpload, upload))
 			}
 		}
 		s.metrics.deletedUploads.Add(float64(len(commands)))

@@ -22,7 +22,7 @@ func TestLeaderWithoutAMajorityDeletesNoChunk(t *testing.T) {
 		var leader *testNode
 		testutil.WaitUntil(t, waitTimeout, "the leader knows of the deletion", func() bool {
 			leader, _ = c.findLeader()
-			return leader.getReplica().deletions.getLength() == 1
+			return leader.getReplica().deletions.GetLength() == 1
 		})
 		c.network.Isolate(leader.replica.Node())
 		if due := leader.getReplica().takeDueDeletions(time.Now().Add(2 * time.Hour)); len(due) > 0 {

@@ -1,15 +1,11 @@
 package partition
 
 import (
-	"reflect"
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/export"
-	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
@@ -48,7 +44,7 @@ func TestDeletionWaitsForBackupAcrossLeaderChange(t *testing.T) {
 			c.commit(newDelete(user, newKey(1)))
 			c.transferLeadership(followers[0])
 			r := followers[0].getReplica()
-			testutil.WaitUntil(t, waitTimeout, "the new leader knows of the deletion", func() bool { return r.deletions.getLength() == 1 })
+			testutil.WaitUntil(t, waitTimeout, "the new leader knows of the deletion", func() bool { return r.deletions.GetLength() == 1 })
 			followers[0].server.deleteDeadUploads(time.Now().Add(time.Hour))
 			chunk, err := view.AppendChunk(t.Context(), nil, user, upload.Finish(), 0)
 			if string(chunk) != "photo" {
@@ -72,22 +68,4 @@ func TestPinOfDeadBackupExpires(t *testing.T) {
 		c.waitForVolumeChunks(0)
 		testutil.RequireError(t, pin.Renew(t.Context(), user), wire.ErrUnavailable)
 	})
-}
-
-func TestDeletionQueueWaitsForDownloadsAndPins(t *testing.T) {
-	const lease = 10 * time.Second
-	var queue deletionQueue
-	start, read, unread := time.Now(), engine.UserUpload{ID: blobapi.UploadID{1}}, engine.UserUpload{ID: blobapi.UploadID{2}}
-	expectDue := func(elapsed time.Duration, pinIndex uint64, expected ...engine.UserUpload) {
-		t.Helper()
-		if due := queue.takeDue(start.Add(elapsed), lease, map[uint64]engine.Pin{1: {Revision: storageapi.NewRevision(pinIndex, 0)}}); !reflect.DeepEqual(due, expected) {
-			t.Fatalf("after %v with a pin at index %d: due = %v, expected %v", elapsed, pinIndex, due, expected)
-		}
-	}
-	queue.add(&engine.WorkReport{Index: 100, DeadUploads: []engine.UserUpload{read, unread}}, start)
-	queue.retain([]blobapi.UploadID{read.ID}, start.Add(lease-time.Second))
-	expectDue(lease-time.Second, 101)
-	expectDue(lease, 100)
-	expectDue(lease, 101, unread)
-	expectDue(2*lease, 101, read)
 }

@@ -1,108 +1,86 @@
 package partition
 
 import (
-	"cmp"
+	"errors"
+	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-// idleTracker is the leader's record of which uploads and pins are idle, each by the
-// revision of its last renewal. Its clock only decides when an abort is proposed; the
-// log decides whether the commit or the abort wins.
-type idleTracker struct {
-	mutex     sync.Mutex
-	idleSince map[uint64]time.Time
-	// openUploads are those of the last report, by revision.
-	openUploads map[uint64]engine.UserUpload
-}
-
-func (t *idleTracker) setOpenUploads(uploads []engine.UserUpload) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.openUploads = make(map[uint64]engine.UserUpload, len(uploads))
-	for _, upload := range uploads {
-		t.openUploads[upload.Revision] = upload
+// deleteExpired frees those of items whose time had passed at now and on most key nodes, and was given
+// by the current rules. The others wait until a gateway has evaluated them again.
+func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) {
+	var histories storageapi.RuleHistories
+	passedSeconds := r.server.config.Endpoint.GetClock().ToWallTime(now).Unix()
+	if client := r.server.config.Client; client != nil {
+		if histories.Defaults, err = client.FetchDefaultRuleHistory(r.ctx, now); err != nil {
+			return err
+		}
+		clusterTime, err := client.GetClusterInterval()
+		if err != nil {
+			return err
+		}
+		passedSeconds = min(passedSeconds, clusterTime.Earliest.Unix())
 	}
-}
-
-// selectDue returns those of aborts, and the aborts of those open uploads, whose
-// revision has been idle for timeout.
-func (t *idleTracker) selectDue(aborts map[uint64]*storageapi.Command, now time.Time, timeout time.Duration) (due []storageapi.Command) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	previous := t.idleSince
-	t.idleSince = make(map[uint64]time.Time, len(previous))
-	isDue := func(revision uint64) bool {
-		t.idleSince[revision] = cmp.Or(previous[revision], now)
-		return now.Sub(t.idleSince[revision]) >= timeout
-	}
-	for revision, abort := range aborts {
-		if isDue(revision) {
-			due = append(due, *abort)
+	var commands []storageapi.Command
+	for index := range items {
+		commit, err := r.planExpiry(&items[index], histories, passedSeconds)
+		if err != nil && !errors.Is(err, wire.ErrErased) && !errors.Is(err, wire.ErrWrongRange) {
+			return err
+		}
+		if len(commit.Mutations) > 0 {
+			commands = append(commands, storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit})
 		}
 	}
-	for revision, upload := range t.openUploads {
-		if isDue(revision) {
-			due = append(due, newUploadCommand(storageapi.CommandAbortUpload, upload))
-			delete(t.openUploads, revision)
-		}
+	if len(commands) == 0 {
+		return nil
 	}
-	return due
+	if r.server.ordersDefaults() {
+		// A re-created or recovered partition may lack the generation, and so does one that no expiry has concerned yet.
+		commands = slices.Insert(commands, 0, *r.newPartitionCommand(storageapi.CommandSetDefaultsGeneration, uint64(histories.Defaults.GetGeneration())))
+	}
+	// Waiting paces the deletions by what the group can apply.
+	applied := make(chan error, 1)
+	r.group.Propose(multiraft.Proposal{Data: r.encodeCommands(commands), Done: func(_ any, err error) { applied <- err }})
+	select {
+	case err := <-applied:
+		return err
+	case <-time.After(deletionTimeout):
+		return fmt.Errorf("the deletion of %d expired records has not committed: %w", len(commands), wire.ErrUnavailable)
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
 }
 
-// newUploadCommand returns a command that takes effect only if upload has not changed.
-func newUploadCommand(kind storageapi.CommandKind, upload engine.UserUpload) storageapi.Command {
-	return storageapi.Command{
-		Kind: kind, Commit: storageapi.Commit{User: upload.User}, Upload: storageapi.UploadDescription{ID: upload.ID}, Argument: upload.Revision,
+// planExpiry returns a commit without mutations if item must stay.
+func (r *replica) planExpiry(item *engine.Item, histories storageapi.RuleHistories, now int64) (storageapi.Commit, error) {
+	commit := storageapi.Commit{User: item.User, IgnoreConfig: true, IsInternal: r.server.tracksChanges()}
+	if r.isNeededByRestore(item) {
+		return commit, nil
 	}
+	if item.Kind == engine.KindRetained {
+		commit.Mutations = []storageapi.Mutation{{Operation: storageapi.OperationDeleteRetained, Key: item.Key}}
+		return commit, nil
+	}
+	config, configRevision, err := r.partition.GetConfig(item.User)
+	if err == nil {
+		histories.Bucket, _, err = storageapi.SplitConfig(config)
+	}
+	operation, isDue := histories.FindDueOperation(&item.Expiry, now)
+	if !isDue || err != nil {
+		return commit, err
+	}
+	commit = storageapi.NewExpiryCommit(item.User, &storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry}, operation, configRevision)
+	commit.IsInternal = r.server.tracksChanges()
+	return commit, nil
 }
 
-// newPartitionCommand returns a command that concerns no user. Splits keep the start
-// of a partition's range, so that is where the command is addressed.
-func (r *replica) newPartitionCommand(kind storageapi.CommandKind, argument uint64) *storageapi.Command {
-	descriptor, _ := r.partition.GetDescriptor()
-	return &storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: descriptor.Range.Start}, Argument: argument}
-}
-
-// expireIdleState aborts the uploads and removes the pins whose owners have gone.
-func (r *replica) expireIdleState(now time.Time) {
-	aborts := map[uint64]*storageapi.Command{}
-	if r.isLeader.Load() {
-		for handle, user := range r.partition.ListUploads() {
-			aborts[handle] = &storageapi.Command{
-				Kind: storageapi.CommandAbortChunkFiles, Commit: storageapi.Commit{User: user}, Upload: storageapi.UploadDescription{Handle: handle},
-			}
-		}
-		for id, pin := range r.partition.ListPins() {
-			aborts[pin.RenewalRevision] = r.newPartitionCommand(storageapi.CommandUnpinBlobs, id)
-		}
-	} else {
-		r.idle.setOpenUploads(nil)
-	}
-	r.proposeCommands(r.idle.selectDue(aborts, now, r.server.config.UploadTimeout))
-}
-
-// startLeaderWork finds the leader's open and dead uploads, and deletes expired records.
-func (r *replica) startLeaderWork(now time.Time, entryBudget int) {
-	wallTime := r.server.config.Endpoint.GetClock().ToWallTime(now)
-	report, err := r.partition.FindWork(r.ctx, engine.WorkRequest{Now: wallTime, EntryBudget: entryBudget, HandleExpired: func(items []engine.Item) error {
-		if r.isIncomplete() {
-			return nil // The holds of the users may not have been reapplied yet.
-		}
-		return r.deleteExpired(items, now)
-	}})
-	if !r.isLeader.Load() {
-		return
-	}
-	r.logFailure("find expired records and dead uploads", err)
-	// The lost replicas may have committed an upload that the survivor knows as open.
-	r.idle.setOpenUploads(slices.DeleteFunc(report.OpenUploads, func(upload engine.UserUpload) bool {
-		return r.isSharedWithEarlierReplicas(upload.Revision)
-	}))
-	report.DeadUploads = slices.DeleteFunc(report.DeadUploads, r.isPartOfEarlierReplicas)
-	r.deletions.add(&report, time.Now())
+// ordersDefaults reports whether partitions know storageapi.CommandSetDefaultsGeneration.
+func (s *Server) ordersDefaults() bool {
+	return s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion5
 }

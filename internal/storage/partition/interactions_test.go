@@ -77,7 +77,7 @@ func TestBackupRetriesInsteadOfReportingDamageAfterAChildLostItsPin(t *testing.T
 			c.commit(newDelete(upperUser, newKey(1)))
 			testutil.WaitUntil(t, waitTimeout, "the child knows of the deletion", func() (isQueued bool) {
 				for _, node := range c.nodes {
-					if child := node.server.getReplica(1); child != nil && child.deletions.getLength() == 1 {
+					if child := node.server.getReplica(1); child != nil && child.deletions.GetLength() == 1 {
 						node.server.deleteDeadUploads(time.Now().Add(time.Hour))
 						isQueued = true
 					}

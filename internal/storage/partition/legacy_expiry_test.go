@@ -2,7 +2,6 @@ package partition
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"testing"
 	"time"
@@ -11,13 +10,14 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/partition/legacy"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
-func amendCommit(t *testing.T, state lifecycleState, commit storageapi.Commit) *storageapi.Commit {
+func amendCommit(t *testing.T, state legacy.LifecycleState, commit storageapi.Commit) *storageapi.Commit {
 	command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit}
 	var decoder storageapi.BatchDecoder
-	if decoder.Reset(state.applyLeaderTime(command.Append(storageapi.BatchHeader{}.Append(nil)))); !decoder.Next() {
+	if decoder.Reset(state.ApplyLeaderTime(command.Append(storageapi.BatchHeader{}.Append(nil)))); !decoder.Next() {
 		t.Fatalf("decode the amended batch: %v", decoder.Err())
 	}
 	return &decoder.Command.Commit
@@ -40,7 +40,7 @@ func TestDueTimeOfReplacedDefaultsIsNotStored(t *testing.T) {
 			{now, current, false, storageapi.ErrConditionFailed},
 			{now + 86400, current, false, nil},
 		} {
-			state := lifecycleState{defaults: storageapi.RuleHistory{0, replaced, current}, isConfirmed: test.isConfirmed}
+			state := legacy.LifecycleState{Defaults: storageapi.RuleHistory{0, replaced, current}, IsConfirmed: test.isConfirmed}
 			expiry := storageapi.Expiry{MarkerAt: test.markerAt, DefaultsGeneration: test.generation, Source: storageapi.SourceDefaultRules}
 			for _, operation := range []storageapi.Operation{storageapi.OperationSetExpiry, storageapi.OperationPut} {
 				commit := storageapi.Commit{
@@ -52,29 +52,6 @@ func TestDueTimeOfReplacedDefaultsIsNotStored(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestOnlyOneBatchWaitsForAnUnreachableController(t *testing.T) {
-	var fetcher defaultsFetcher
-	var isReachable bool
-	var waitCount int
-	fetch := func(ctx context.Context, _ time.Time) (storageapi.RuleHistory, error) {
-		if isReachable {
-			return storageapi.RuleHistory{0}, nil
-		}
-		if !errors.Is(ctx.Err(), context.Canceled) {
-			waitCount++
-		}
-		return nil, wire.ErrUnavailable
-	}
-	for _, isReachable = range []bool{true, false, false, false, true} {
-		if _, err := fetcher.fetchHistory(t.Context(), fetch); (err == nil) != isReachable {
-			t.Fatalf("error = %v with isReachable = %t", err, isReachable)
-		}
-	}
-	if waitCount != 1 {
-		t.Errorf("%d fetches waited for the controller, expected 1", waitCount)
-	}
 }
 
 func TestCommitIsRefusedFromItsDeadline(t *testing.T) {
@@ -91,7 +68,7 @@ func TestCommitIsRefusedFromItsDeadline(t *testing.T) {
 
 func TestLateRuleChangeStartsItsGenerationAtTheProposal(t *testing.T) {
 	encodeConfig := func(history ...int64) []byte { return storageapi.JoinConfig(history, []byte("config")) }
-	state := lifecycleState{now: time.UnixMilli(9500), getConfig: func(wire.StorageID) ([]byte, storageapi.Revision, error) { return encodeConfig(0, 1000), 1, nil }}
+	state := legacy.LifecycleState{Now: time.UnixMilli(9500), GetConfig: func(wire.StorageID) ([]byte, storageapi.Revision, error) { return encodeConfig(0, 1000), 1, nil }}
 	for name, test := range map[string]struct{ sent, expected []byte }{
 		"late generation":   {encodeConfig(0, 1000, 7000), encodeConfig(0, 1000, 9500)},
 		"timely generation": {encodeConfig(0, 1000, 9400), encodeConfig(0, 1000, 9400)},
@@ -124,7 +101,7 @@ func TestDelayedChangeIsDatedAtItsProposal(t *testing.T) {
 			t.Errorf("%s: summary = %+v, error = %v, expected needsAmendment = %t", name, batch, err, expected)
 		}
 		// The leader's own clock is behind.
-		amended := amendCommit(t, lifecycleState{clusterTime: time.UnixMilli(proposedAtMillis), now: time.UnixMilli(1)}, commit)
+		amended := amendCommit(t, legacy.LifecycleState{ClusterTime: time.UnixMilli(proposedAtMillis), Now: time.UnixMilli(1)}, commit)
 		if actual := amended.Mutations[0].Expiry.ChangedAtMillis; actual != test.expected {
 			t.Errorf("%s: ChangedAtMillis = %d, expected %d", name, actual, test.expected)
 		}
@@ -144,7 +121,7 @@ func TestChangeThatPrecedesNewDefaultsIsRefused(t *testing.T) {
 		"bucket's own rules":        {storageapi.SourceBucketRules, 0, current - 1, true, false},
 		"unreachable controller":    {storageapi.SourceDefaultRules, replaced, current - 1, false, false},
 	} {
-		state := lifecycleState{defaults: storageapi.RuleHistory{0, replaced, current}, isConfirmed: test.isConfirmed, clusterTime: time.UnixMilli(60000)}
+		state := legacy.LifecycleState{Defaults: storageapi.RuleHistory{0, replaced, current}, IsConfirmed: test.isConfirmed, ClusterTime: time.UnixMilli(60000)}
 		expiry := storageapi.Expiry{Source: test.source, DefaultsGeneration: test.generation, ChangedAtMillis: test.changedAtMillis}
 		commit := storageapi.Commit{User: newUser(1), Mutations: []storageapi.Mutation{{Key: newKey(0), Expiry: expiry}}}
 		if conditions := amendCommit(t, state, commit).Conditions; len(conditions) > 0 {
@@ -152,7 +129,7 @@ func TestChangeThatPrecedesNewDefaultsIsRefused(t *testing.T) {
 		}
 		commit.Conditions = []storageapi.Condition{{Key: newKey(0), Revision: 1}}
 		amended := amendCommit(t, state, commit)
-		if isRefused := amended.Conditions[0].Revision == unusedRevision; isRefused != test.expectedRefusal {
+		if isRefused := amended.Conditions[0].Revision == legacy.UnusedRevision; isRefused != test.expectedRefusal {
 			t.Errorf("%s: conditions = %+v, expected refusal = %t", name, amended.Conditions, test.expectedRefusal)
 		}
 	}

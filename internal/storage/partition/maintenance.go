@@ -34,7 +34,7 @@ func (s *Server) startMaintenance() {
 	if s.engine.HadDamagedPack() {
 		s.RequestScrub()
 	}
-	s.background.Go(s.runScrubs)
+	s.background.Go(func() { s.scrubber.Run(s.ctx) })
 	s.background.Go(func() {
 		if err := s.engine.MigrateMetas(s.ctx, func() bool { return s.getSpareDiskBytes() > s.config.ReservedDiskBytes }); err != nil && s.ctx.Err() == nil {
 			s.config.Logger.Warn("copying metas into the index failed; the next start continues", "error", err)

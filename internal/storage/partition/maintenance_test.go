@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/partition/offline"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
@@ -184,7 +185,7 @@ func TestOfflineReaderFindsEverythingAndWritesNothing(t *testing.T) {
 		c.stopNode(leader)
 
 		filesBefore, found := leader.readFiles(), make(valueCollector)
-		testutil.RequireNoError(t, VisitStoredData(leader.config.Directory, found))
+		testutil.RequireNoError(t, offline.VisitStoredData(leader.config.Directory, found))
 		for _, value := range []string{"packed", "overwritten", "fenced", "uncommitted"} {
 			if found[value] == 0 {
 				t.Errorf("value %q was not found", value)

@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/partition/maintenance"
 	"github.com/harbornote/shredstore/internal/storage/partition/state"
 )
 
@@ -47,8 +48,8 @@ type replica struct {
 	// voters is the voter set of the last applied entry.
 	voters    []wire.ReplicaID
 	fetcher   chunkFetcher
-	idle      idleTracker
-	deletions deletionQueue
+	idle      maintenance.IdleTracker
+	deletions maintenance.DeletionQueue
 	usage     usageMeter
 	repairs   repairQueue
 	observer  observerState
@@ -120,7 +121,7 @@ func (r *replica) FlushForSnapshot(index uint64) error {
 
 func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
 	r.isLeader.Store(leadership.IsLeader)
-	r.deletions.reset()
+	r.deletions.Reset()
 	r.leader.Store(uint64(leadership.Leader))
 }
 

@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/storage/partition/maintenance"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func (s *Server) scrubOnce(hasSuspicion bool) (damagedCount int) {
-	progress := scrubProgress{HasSuspicion: hasSuspicion}
-	s.scrubReplicas(&progress, func(*scrubProgress) {})
+	progress := maintenance.ScrubProgress{HasSuspicion: hasSuspicion}
+	s.scrubber.ScrubRecords(s.ctx, &progress, func(*maintenance.ScrubProgress) {})
 	return progress.DamagedCount
 }
 
@@ -28,13 +29,13 @@ func TestScrubResumesAfterARestart(t *testing.T) {
 		const earlierDamagedCount = 10
 		for index, node := range c.nodes {
 			if index == len(c.nodes)-1 {
-				node.server.saveScrubProgress(&scrubProgress{DueAt: time.Now(), Cursor: upperUser, DamagedCount: earlierDamagedCount})
+				node.server.scrubber.SaveProgress(&maintenance.ScrubProgress{DueAt: time.Now(), Cursor: upperUser, DamagedCount: earlierDamagedCount})
 			}
 			c.damageFiles(node, func(contents []byte) []byte { return bytes.ReplaceAll(contents, value, newValue(2, 100)) })
 		}
 		restarted := c.nodes[len(c.nodes)-1].server
-		testutil.WaitUntil(t, waitTimeout, "the scrub has ended", func() bool { return restarted.loadScrubProgress().LastDamagedCount > 0 })
-		if actual := restarted.loadScrubProgress().LastDamagedCount; actual != earlierDamagedCount+1 {
+		testutil.WaitUntil(t, waitTimeout, "the scrub has ended", func() bool { return restarted.scrubber.LoadProgress().LastDamagedCount > 0 })
+		if actual := restarted.scrubber.LoadProgress().LastDamagedCount; actual != earlierDamagedCount+1 {
 			t.Fatalf("damaged count = %d, expected the earlier %d and the record after the cursor", actual, earlierDamagedCount)
 		}
 	})
@@ -55,7 +56,7 @@ func TestDamagedPackIsKeptUntilPeersReturnAndRepairIt(t *testing.T) {
 			return slices.ContainsFunc(slices.Collect(maps.Values(damaged.readFiles())), func(contents []byte) bool { return bytes.HasSuffix(contents, []byte(marker)) })
 		}
 		testutil.WaitUntil(t, waitTimeout, "a scrub and a reclamation have run", func() bool {
-			return len(damaged.server.scrubRequests) == 0 && !damaged.server.loadScrubProgress().HasSuspicion && damaged.server.reclaimPassCount.Load() > 0
+			return !damaged.server.scrubber.HasPendingRequest() && !damaged.server.scrubber.LoadProgress().HasSuspicion && damaged.server.reclaimPassCount.Load() > 0
 		})
 		if !hasDamagedPack() {
 			t.Error("the damaged pack was deleted before its values were repaired")

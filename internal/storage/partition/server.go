@@ -21,6 +21,8 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/partition/legacy"
+	"github.com/harbornote/shredstore/internal/storage/partition/maintenance"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -103,9 +105,10 @@ type Server struct {
 	host      *multiraft.Host
 	engine    *engine.Engine
 	scheduler *iosched.Scheduler
+	scrubber  *maintenance.Scrubber
 	metrics   *metrics
 	limits    callLimits
-	defaults  defaultsFetcher
+	defaults  legacy.DefaultsFetcher
 
 	// ctx ends at Close. failure ends, with a cause, when the server has failed.
 	ctx        context.Context
@@ -115,7 +118,6 @@ type Server struct {
 	background sync.WaitGroup
 	calls      sync.WaitGroup
 
-	scrubRequests      chan struct{}
 	splitEvents        chan struct{}
 	freeDiskBytes      atomic.Int64
 	diskState          atomic.Uint32 // a peerhealth.DiskState
@@ -143,7 +145,7 @@ func Open(config Config) (*Server, error) {
 	config.setDefaults()
 	s := &Server{
 		config: config, limits: newCallLimits(),
-		scrubRequests: make(chan struct{}, 1), splitEvents: make(chan struct{}, 1), replicas: make(map[wire.PartitionID]*replica),
+		splitEvents: make(chan struct{}, 1), replicas: make(map[wire.PartitionID]*replica),
 	}
 	s.failure, s.fail = context.WithCancelCause(context.Background())
 	var err error
@@ -169,6 +171,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
+	s.scrubber = s.newScrubber()
 	s.recordFreeDisk(config.measureFreeDisk())
 	s.background.Go(s.watchHost)
 	s.registerHandlers()

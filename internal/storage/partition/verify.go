@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/partition/maintenance"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -121,4 +122,33 @@ func (r *replica) serveFindDamaged(request *wire.Decoder, reply []byte) ([]byte,
 		report.Records = append(report.Records, storageapi.Record{Key: item.Key, Revision: item.Revision, Meta: summary.Meta, Expiry: item.Expiry})
 	}
 	return report.Append(wire.AppendUvarint(reply, page.AppliedIndex)), nil
+}
+
+// RequestScrub starts a scrub soon.
+func (s *Server) RequestScrub() { s.scrubber.RequestScrub() }
+
+func (s *Server) newScrubber() *maintenance.Scrubber {
+	return maintenance.NewScrubber(maintenance.ScrubConfig{
+		Engine: s.engine, FS: s.config.FS, Directory: s.config.Directory, Logger: s.config.Logger,
+		Interval: s.config.ScrubInterval, MinDelay: s.config.ReclaimInterval, VerifyPage: s.verifyPage,
+		DamagedRecords: s.metrics.damagedRecords, FinishedScrubs: s.metrics.scrubs,
+	})
+}
+
+// verifyPage implements maintenance.ScrubConfig.VerifyPage.
+func (s *Server) verifyPage(partition wire.PartitionID, page []engine.Item, hasSuspicion bool) maintenance.PageResult {
+	r := s.getReplica(partition)
+	if r == nil {
+		return maintenance.PageResult{IsUnfinished: true}
+	}
+	scrub := verifier{replica: r, class: iosched.Scrub, looksUpChunks: hasSuspicion || r.isLeader.Load()}
+	damaged, err := scrub.findDamaged(r.ctx, page)
+	r.logFailure("scrub", err)
+	if len(damaged) > 0 {
+		s.config.Logger.Error("records are damaged and no reachable peer has a copy; `shredstore damage list` names them",
+			"partition", partition, "record_count", len(damaged))
+	}
+	return maintenance.PageResult{
+		DamagedCount: len(damaged), IsUnfinished: scrub.hasPendingRepair || r.ctx.Err() != nil, HasLocalDamage: scrub.hasLocalDamage,
+	}
 }

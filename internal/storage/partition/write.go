@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/storage/partition/legacy"
 	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
@@ -22,7 +23,7 @@ type batchSummary struct {
 	hasPut, hasOnlyPins bool
 	commandCount        int
 	lastUser            wire.StorageID
-	legacySummary
+	legacy.Summary
 }
 
 func summarizeBatch(payload []byte, nodeClock *clock.Clock) (batchSummary, error) {
@@ -36,7 +37,7 @@ func summarizeBatch(payload []byte, nodeClock *clock.Clock) (batchSummary, error
 		summary.hasOnlyPins = summary.hasOnlyPins && decoder.Command.Kind.IsPin()
 		summary.hasPut = summary.hasPut || decoder.Command.HasPut()
 		if isLegacy := summary.TimeMillis == 0 || decoder.Command.Deadline != 0; isLegacy {
-			summary.addLegacyCommand(&decoder.Command, nodeClock)
+			summary.AddCommand(&decoder.Command, nodeClock)
 		}
 	}
 	return summary, decoder.Err()

@@ -1,4 +1,5 @@
-package partition
+// Package offline reads every record and chunk in the files of a storage node, without running the node.
+package offline
 
 import (
 	"errors"
