@@ -1,6 +1,6 @@
-// Package gateway is the gateway role. It implements the S3 backend and the
-// admin routes: it encrypts and decrypts with leased user keys, and keeps all
-// state on storage and key nodes. It writes nothing to disk.
+// Package gateway is the gateway role. It connects the S3 protocol layer (s3api) to the packages that implement its
+// operations (objects, buckets and admin), and runs the key lease and the sweeper. A gateway encrypts and decrypts
+// with leased user keys, keeps all state on storage and key nodes, and writes nothing to disk.
 package gateway
 
 import (
@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,12 +22,19 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/chunkcache"
+	"github.com/harbornote/shredstore/internal/gateway/cluster"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/sweeper"
+	"github.com/harbornote/shredstore/internal/gateway/userdata"
 	"github.com/harbornote/shredstore/internal/replication/transport"
-	"github.com/harbornote/shredstore/internal/sys/clock"
 	"github.com/harbornote/shredstore/internal/sys/heap"
+
+	"github.com/harbornote/shredstore/internal/gateway/admin"
+	"github.com/harbornote/shredstore/internal/gateway/buckets"
+	"github.com/harbornote/shredstore/internal/gateway/objects"
 )
 
 // The defaults of Config.
@@ -73,23 +79,10 @@ type Config struct {
 	SetReady func(bool)
 }
 
-// backend implements model.Backend and the admin routes.
+// backend is the model.Backend that package s3api calls.
 type backend struct {
-	config        Config
-	clock         *clock.Clock
-	keyService    timedKeyService
-	storage       *storageclient.Client
-	keys          *keycache.Cache
-	listings      *listing.Cache
-	chunks        *chunkcache.Cache
-	memory        *admission.Memory
-	objectLocks   objectLocks
-	controller    *placement.Client
-	defaults      atomic.Pointer[parsedDefaults]
-	rules         ruleCache
-	lastClockStep atomic.Pointer[clockStep]
-	// unfinishedBuckets feeds finishRuleChanges.
-	unfinishedBuckets chan string
+	objects.Service
+	model.BucketBackend
 }
 
 // Run serves clients until ctx is canceled. It then finishes the requests in
@@ -103,29 +96,29 @@ func Run(ctx context.Context, config Config) error {
 
 	leaseContext, endLease := context.WithCancel(context.WithoutCancel(ctx))
 	var leaseHolder sync.WaitGroup
-	leaseHolder.Go(func() { b.keys.Run(leaseContext) })
+	leaseHolder.Go(func() { b.KeyCache.Run(leaseContext) })
 	defer leaseHolder.Wait()
 	defer endLease()
 	b.waitForFirstLease(ctx)
-	sweepContext, endSweep := context.WithCancel(exemptFromRestrictions(ctx))
+	sweepContext, endSweep := context.WithCancel(userdata.ExemptFromRestrictions(ctx))
 	defer endSweep()
-	leaseHolder.Go(func() { b.sweepLifecycleDefaults(sweepContext) })
-	leaseHolder.Go(func() { b.finishRuleChanges(sweepContext) })
+	leaseHolder.Go(func() { sweeper.RunSweeps(sweepContext, &b.Store) })
+	leaseHolder.Go(func() { sweeper.FinishRuleChanges(sweepContext, &b.Store) })
 
 	return s3api.Serve(ctx, config.Listener, s3api.Config{
 		Backend:            b,
-		Memory:             b.memory,
-		AdminRoutes:        b.listAdminRoutes(),
+		Memory:             b.Memory,
+		AdminRoutes:        admin.ListRoutes(&b.Store),
 		Region:             config.Settings.Region,
 		Domains:            config.Domains,
 		TLSCertificateFile: config.TLSCertificateFile,
 		TLSKeyFile:         config.TLSKeyFile,
 		DrainDelay:         config.DrainDelay,
 		TrustedProxies:     config.TrustedProxies,
-		IsReady:            func() bool { return b.keys.CheckLease() == nil && !config.Placement.IsClockOutlier() },
-		Clock:              b.clock,
-		GetGrantTime:       b.getWriteTime,
-		CheckWritable:      b.keys.CheckWritable,
+		IsReady:            func() bool { return b.KeyCache.CheckLease() == nil && !config.Placement.IsClockOutlier() },
+		Clock:              b.Clock,
+		GetGrantTime:       b.GetWriteTime,
+		CheckWritable:      b.KeyCache.CheckWritable,
 		Logger:             config.Logger,
 		Metrics:            config.Metrics,
 	})
@@ -137,7 +130,7 @@ func (b *backend) waitForFirstLease(ctx context.Context) {
 	const timeout, pollInterval = 2 * time.Second, 5 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for ctx.Err() == nil && b.keys.CheckLease() != nil {
+	for ctx.Err() == nil && b.KeyCache.CheckLease() != nil {
 		time.Sleep(pollInterval)
 	}
 }
@@ -155,25 +148,29 @@ func (c Config) withDefaultCacheSizes(memoryBytes int64) Config {
 func newBackend(config Config) *backend {
 	config.UploadExpiry = cmp.Or(config.UploadExpiry, DefaultUploadExpiry)
 	config = config.withDefaultCacheSizes(heap.ReadMemoryLimit())
-	b := &backend{
-		config:            config,
-		clock:             config.Endpoint.GetClock(),
-		keyService:        newTimedKeyService(keyclient.New(config.Endpoint)),
-		storage:           storageclient.New(config.Endpoint, config.Placement),
-		listings:          listing.NewCache(config.ListingCacheBytes),
-		chunks:            chunkcache.New(config.ChunkCacheBytes),
-		memory:            admission.NewMemory(0),
-		objectLocks:       newObjectLocks(),
-		unfinishedBuckets: make(chan string, 1),
-		controller:        placement.NewClient(config.Endpoint),
+	b := new(backend)
+	b.BucketBackend, b.UploadExpiry = &buckets.Service{Store: &b.Store}, config.UploadExpiry
+	b.Initialize()
+	b.Clients = cluster.Clients{
+		Endpoint:   config.Endpoint,
+		Placement:  config.Placement,
+		Controller: placement.NewClient(config.Endpoint),
+		Storage:    storageclient.New(config.Endpoint, config.Placement),
+		KeyService: cluster.NewTimedKeyService(keyclient.New(config.Endpoint)),
+		Settings:   config.Settings,
+		Clock:      config.Endpoint.GetClock(),
+		Logger:     config.Logger,
 	}
-	b.storage.SetVolumes(config.Volumes)
-	b.storage.StartObserver(config.Logger)
-	b.keys = keycache.New(keycache.Config{
-		KeyService:   b.keyService,
+	b.ListingCache = listing.NewCache(config.ListingCacheBytes)
+	b.ChunkCache = chunkcache.New(config.ChunkCacheBytes)
+	b.Memory = admission.NewMemory(0)
+	b.Storage.SetVolumes(config.Volumes)
+	b.Storage.StartObserver(config.Logger)
+	b.KeyCache = keycache.New(keycache.Config{
+		KeyService:   b.KeyService,
 		LeaseSession: keyapi.NewSession(config.PeerAddress),
-		ReadClock:    b.clock.EstimateBootTime,
-		Plaintext:    b.listings,
+		ReadClock:    b.Clock.EstimateBootTime,
+		Plaintext:    b.ListingCache,
 		Capacity:     config.KeyCacheUsers,
 		SetReady:     config.SetReady,
 		Logger:       config.Logger,
@@ -182,5 +179,5 @@ func newBackend(config Config) *backend {
 }
 
 func (b *backend) GetAccessKey(_ context.Context, id string) (*wire.AccessKey, error) {
-	return b.keys.GetAccessKey(id)
+	return b.KeyCache.GetAccessKey(id)
 }

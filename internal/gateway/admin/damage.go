@@ -1,0 +1,175 @@
+package admin
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/cluster"
+	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
+	"github.com/harbornote/shredstore/internal/gateway/objects"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/userdata"
+)
+
+// maxConcurrentDamageChecks bounds the users that one request checks at a time.
+const maxConcurrentDamageChecks = 32
+
+var errNoDamagedRecord = fmt.Errorf("the object has no damaged record, apart from any held copy: %w", wire.ErrNotFound)
+
+func (h *handlers) listDamageRoutes() []model.AdminRoute {
+	return []model.AdminRoute{
+		{Method: http.MethodPost, Path: "damage-checks", Permission: wire.PermissionAdmin, Handle: h.handleDamageCheck},
+		{Method: http.MethodPost, Path: "damage-deletions", Permission: wire.PermissionAdmin, Handle: h.handleDamageDeletion},
+	}
+}
+
+// handleDamageDeletion needs no name, and decrypts nothing, so it also deletes the
+// records that no S3 request can.
+func (h *handlers) handleDamageDeletion(ctx context.Context, request *model.AdminRequest) (int, any, error) {
+	var deletion adminapi.DamageDeletion
+	if err := request.DecodeJSON(&deletion); err != nil {
+		return 0, nil, err
+	}
+	objectID, err := hex.DecodeString(deletion.ObjectID)
+	if err != nil || len(objectID) != storageapi.ObjectIDBytes {
+		return 0, nil, fmt.Errorf("object_id %q is not %d hexadecimal digits: %w", deletion.ObjectID, 2*storageapi.ObjectIDBytes, wire.ErrInvalid)
+	}
+	if err := validateUserIDs([]string{deletion.User}, 1); err != nil {
+		return 0, nil, err
+	}
+	deletion.RecordCount, err = userdata.Serve(ctx, h.Store, deletion.User, func(r *userdata.Request) (int, error) {
+		records, err := r.Storage.FindDamaged(r.Context, storageapi.Scan{User: r.KeyHandle.StorageID(), Prefix: objectID})
+		if err != nil {
+			return 0, err
+		}
+		// This follows the scan, so a late copy deletes no record that was damaged after the request had ended.
+		if isRepeated, err := r.KeyService.FindOutcome(r.Context); isRepeated || err != nil {
+			return 0, err
+		} else if len(records) == 0 {
+			return 0, r.KeyService.CommitOutcome(r.Context, errNoDamagedRecord)
+		}
+		for batch := range slices.Chunk(records, userdata.MaxDeletedRecordsPerCommit) {
+			if err := deleteUnchangedRecords(r, batch); err != nil {
+				return 0, err
+			}
+		}
+		return len(records), r.KeyService.CommitOutcome(r.Context, nil)
+	})
+	return http.StatusOK, deletion, err
+}
+
+func (h *handlers) handleDamageCheck(ctx context.Context, request *model.AdminRequest) (int, any, error) {
+	var step adminapi.DamageCheckRequest
+	if err := request.DecodeJSON(&step); err != nil {
+		return 0, nil, err
+	}
+	if len(step.Users) > adminapi.MaxDamageCheckUsers {
+		return 0, nil, storageapi.NewLimitError("user count", len(step.Users), adminapi.MaxDamageCheckUsers)
+	}
+	report := adminapi.DamageReport{Damaged: []adminapi.DamagedObject{}, Unchecked: []adminapi.UncheckedUser{}}
+	storageIDs := make([]wire.StorageID, len(step.Users))
+	if len(step.Users) == 0 {
+		listContext, cancel := context.WithTimeout(ctx, cluster.AdminTimeout)
+		defer cancel()
+		page, err := h.KeyService.ListUsers(listContext, step.Cursor, adminapi.MaxDamageCheckUsers)
+		if err != nil {
+			return 0, nil, err
+		}
+		report.Cursor = page.NextCursor
+		for _, user := range page.Users {
+			step.Users, storageIDs = append(step.Users, user.ID), append(storageIDs, user.StorageID)
+		}
+	}
+	results := make([]adminapi.DamageReport, len(step.Users))
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentDamageChecks)
+	for index, userID := range step.Users {
+		checks.Go(func() error {
+			// An erased user has no objects.
+			if damaged, err := h.findDamagedObjects(ctx, userID, storageIDs[index]); err == nil || errors.Is(err, wire.ErrErased) {
+				results[index] = adminapi.DamageReport{CheckedUserCount: 1, Damaged: damaged}
+			} else {
+				results[index].Unchecked = []adminapi.UncheckedUser{{User: userID, Error: err.Error()}}
+			}
+			return ctx.Err()
+		})
+	}
+	err := checks.Wait()
+	for _, result := range results {
+		report.Add(result)
+	}
+	return http.StatusOK, report, err
+}
+
+// findDamagedObjects needs the user's key only to name what it finds, or if storageID is zero.
+func (h *handlers) findDamagedObjects(ctx context.Context, userID string, storageID wire.StorageID) (objects []adminapi.DamagedObject, err error) {
+	if storageID == (wire.StorageID{}) {
+		storageID, err = userdata.Serve(ctx, h.Store, userID, func(r *userdata.Request) (wire.StorageID, error) { return r.KeyHandle.StorageID(), nil })
+	}
+	for _, isRetained := range []bool{false, true} {
+		var records []storageapi.Record
+		if err == nil {
+			records, err = h.Storage.FindDamaged(ctx, storageapi.Scan{User: storageID, IsRetained: isRetained})
+		}
+		if err == nil && len(records) > 0 {
+			err = h.RunForUser(ctx, userID, func(r *userdata.Request) (err error) {
+				if !isRetained {
+					records, err = dropExpiredDamage(r, records)
+				}
+				for _, stored := range records {
+					objects = append(objects, describeDamage(r, userID, stored, isRetained))
+				}
+				return err
+			})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return objects, nil
+}
+
+// dropExpiredDamage expires the user's due records, which no client can miss, and returns the damaged ones that remain.
+func dropExpiredDamage(r *userdata.Request, damaged []storageapi.Record) ([]storageapi.Record, error) {
+	if !slices.ContainsFunc(damaged, func(stored storageapi.Record) bool { return stored.Expiry != storageapi.Expiry{} }) {
+		return damaged, nil
+	}
+	if err := lifecycle.ExpireDueRecords(r); err != nil && !errors.Is(err, wire.ErrCorrupt) {
+		return nil, err
+	}
+	return r.Storage.FindDamaged(r.Context, storageapi.Scan{User: r.KeyHandle.StorageID()})
+}
+
+func describeDamage(r *userdata.Request, userID string, stored storageapi.Record, isRetained bool) adminapi.DamagedObject {
+	defer clear(stored.Meta)
+	stored.Key = storageapi.GetOriginalKey(stored.Key)
+	object := adminapi.DamagedObject{User: userID, ObjectID: hex.EncodeToString(stored.Key[:storageapi.ObjectIDBytes]), IsHeld: isRetained}
+	if summary, err := r.DecryptSummary(&stored); err == nil {
+		if object.Key = strings.Clone(summary.Name); summary.VersionID != (envelope.ID{}) {
+			object.VersionID = objects.FormatID(summary.VersionID)
+		}
+	}
+	return object
+}
+
+// deleteUnchangedRecords fails with wire.ErrConflict if one of records has changed. A returned
+// replica may bring back an intact copy.
+func deleteUnchangedRecords(r *userdata.Request, records []storageapi.Record) error {
+	commit := storageapi.Commit{User: r.KeyHandle.StorageID(), IgnoreConfig: true, IsInternal: true}
+	for index := range records {
+		userdata.AddConditionalMutation(&commit, storageapi.OperationDelete, &records[index])
+	}
+	_, err := r.Storage.Commit(r.Context, &commit)
+	return err
+}

@@ -1,0 +1,76 @@
+package buckets
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/clustertime"
+	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/userdata"
+)
+
+// GetBucketConfig implements model.BucketBackend.
+func (s *Service) GetBucketConfig(ctx context.Context, bucket string) (model.BucketConfig, error) {
+	config, err := userdata.Serve(ctx, s.Store, bucket, (*userdata.Request).LoadOpenConfig)
+	if err != nil {
+		return model.BucketConfig{}, err
+	}
+	return s.AddDefaults(config.BucketConfig), nil
+}
+
+// UpdateBucketConfig implements model.BucketBackend.
+func (s *Service) UpdateBucketConfig(ctx context.Context, bucket string, change model.SettingChange) error {
+	return s.RunForUser(ctx, bucket, func(r *userdata.Request) error {
+		r.RefreshTimeAfterClockStep()
+		clockOffset, _ := r.Storage.GetClockOffset(s.Clock.Now()) // It is zero after an error.
+		current, err := r.LoadOpenConfig()
+		if err != nil {
+			return err
+		}
+		next := current.BucketConfig
+		if change.Update(&next); lifecycle.ChangesExpiry(current.BucketConfig, next) {
+			lifecycle.ExpireBeforeRuleChange(r)
+		}
+		return r.TransactConfig(storageapi.Commit{}, func(config *userdata.BucketConfig) error {
+			previous := config.BucketConfig
+			if err := applySettingChange(config, change, s.Clock.Now(), clockOffset); err != nil {
+				return err
+			}
+			hasHistory := len(config.RuleHistory) > 0 || s.Storage.StoresRuleGenerations()
+			if hasHistory && lifecycle.ChangesExpiry(previous, config.BucketConfig) {
+				return lifecycle.StartBucketGeneration(r, config, previous)
+			}
+			return nil
+		})
+	})
+}
+
+// applySettingChange records the time of change even if the setting keeps its value, since an earlier attempt may still
+// arrive. The local clock, which gives now and change.ReceivedAt, is clockOffset ahead of the cluster time.
+func applySettingChange(c *userdata.BucketConfig, change model.SettingChange, now time.Time, clockOffset time.Duration) error {
+	// A small lead may be the lag of the gateway's reading, and a large one a step of all clocks.
+	if clockOffset < 0 || clockOffset > clustertime.Tolerance && clockOffset <= wire.MaxClockOffset {
+		change.ReceivedAt = change.ReceivedAt.Add(-clockOffset)
+	}
+	requestTime := wire.RequestTime{ReceivedAtMillis: change.ReceivedAt.UnixMilli(), SignedAtMillis: change.SignedAt.UnixMilli()}
+	previous, latest := c.BucketConfig, c.SettingTimes[change.Setting]
+	change.Update(&c.BucketConfig)
+	// The check takes the later clock, because a resumed gateway may hold an outdated reading of the cluster time.
+	if err := requestTime.CheckOrder(latest, now.Add(-min(clockOffset, 0)).UnixMilli()); err != nil && !reflect.DeepEqual(previous, c.BucketConfig) {
+		return err
+	}
+	if c.SettingTimes == nil {
+		c.SettingTimes = map[string]wire.RequestTime{}
+	}
+	c.SettingTimes[change.Setting] = latest.AddRequest(requestTime, now.Add(-clockOffset).UnixMilli())
+	return nil
+}
+
+// ApplyLifecycle continues if the client has gone or the user is restricted, since the rules are stored already.
+func (s *Service) ApplyLifecycle(ctx context.Context, bucket string, beginLargeScan func() bool) error {
+	return lifecycle.FinishRuleChange(userdata.ExemptFromRestrictions(ctx), s.Store, bucket, beginLargeScan)
+}

@@ -1,0 +1,210 @@
+package objects
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
+	"github.com/harbornote/shredstore/internal/gateway/listing"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/userdata"
+	"github.com/harbornote/shredstore/internal/sys/progress"
+)
+
+const (
+	listingExpiryWorkerCount = 64
+	// A listing expires entries in rounds, of which maxSmallRoundCount may expire fewer than minLargeRoundCount.
+	// An object can take one round for its versions, one for its marker, and one after a conflict.
+	maxSmallRoundCount = 4
+	minLargeRoundCount = 256
+)
+
+var (
+	errInvalidUploadMarker = model.ErrInvalidArgument.WithMessage("The upload-id-marker is not valid.")
+	errNullMarkerDeleted   = model.ErrInvalidArgument.WithMessage(
+		"The version-id-marker is null, and the key has no null version. Pass the NextVersionIdMarker of the previous page.")
+)
+
+// pagePool reuses the entries of listings, which would otherwise be most of a gateway's garbage.
+type pagePool[Entry any] struct{ pool sync.Pool }
+
+var (
+	objectPages pagePool[model.ObjectInfo]
+	uploadPages pagePool[model.UploadInfo]
+)
+
+func (p *pagePool[Entry]) takeEntries(count int) (_ []Entry, release func()) {
+	entries, isPooled := p.pool.Get().(*[]Entry)
+	if !isPooled {
+		entries = new([]Entry)
+	}
+	*entries = slices.Grow((*entries)[:0], count)[:count]
+	return *entries, func() {
+		clear(*entries) // They would keep an erased user's names reachable.
+		p.pool.Put(entries)
+	}
+}
+
+// ListObjects implements model.ObjectBackend.
+func (s *Service) ListObjects(ctx context.Context, query model.ListQuery) (model.Listing[model.ObjectInfo], error) {
+	return listView(ctx, s, listing.ViewObjects, query, &objectPages, func(r *userdata.Request, entry *listing.Entry) model.ObjectInfo {
+		return describeSummary(r, &entry.Summary)
+	})
+}
+
+// ListVersions implements model.ObjectBackend.
+func (s *Service) ListVersions(ctx context.Context, query model.ListQuery) (model.Listing[model.ObjectInfo], error) {
+	return listView(ctx, s, listing.ViewVersions, query, &objectPages, describeVersionEntry)
+}
+
+// ListUploads implements model.UploadBackend.
+func (s *Service) ListUploads(ctx context.Context, query model.ListQuery) (model.Listing[model.UploadInfo], error) {
+	return listView(ctx, s, listing.ViewUploads, query, &uploadPages, func(_ *userdata.Request, entry *listing.Entry) model.UploadInfo {
+		return describeUploadSummary(entry.Order, &entry.Summary)
+	})
+}
+
+func describeVersionEntry(r *userdata.Request, entry *listing.Entry) model.ObjectInfo {
+	info := describeSummary(r, &entry.Summary)
+	info.IsLatest = entry.SupersededAt == 0
+	if entry.VersionID == (envelope.ID{}) {
+		info.ResumeID = FormatID(entry.Order) // The null version may be gone or replaced by the next page.
+	}
+	return info
+}
+
+func listView[Entry any](
+	ctx context.Context, s *Service, view listing.View, query model.ListQuery,
+	pages *pagePool[Entry], describe func(*userdata.Request, *listing.Entry) Entry,
+) (model.Listing[Entry], error) {
+	ctx, cancel := context.WithTimeout(ctx, userdata.FullScanTimeout)
+	defer cancel()
+	return userdata.Serve(ctx, &s.Store, query.Bucket, func(r *userdata.Request) (model.Listing[Entry], error) {
+		afterOrder, err := resolveMarker(r, view, query)
+		if err != nil {
+			return model.Listing[Entry]{}, err
+		}
+		page, err := ListPage(r, view, listing.Query{
+			Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder, MaxCount: query.MaxCount,
+		})
+		defer page.Release()
+		entries, release := pages.takeEntries(len(page.Entries))
+		for index, entry := range page.Entries {
+			entries[index] = describe(r, entry)
+		}
+		return model.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated, Release: release}, err
+	})
+}
+
+// ListPage returns one page of view, and sets query.Now itself. If the page would hold due entries, it expires them
+// and lists again.
+func ListPage(r *userdata.Request, view listing.View, query listing.Query) (listing.Page, error) {
+	var index *listing.Index
+	err := r.KeyHandle.UseKey(func(keymem.UserKey) error {
+		index = r.ListingCache.GetIndex(r.KeyHandle.StorageID(), view)
+		return nil
+	})
+	if err != nil {
+		return listing.Page{}, err
+	}
+	source := &listingSource{request: r, view: view}
+	query.Now = r.GetWriteTime().Unix()
+	for smallRoundCount := 0; ; {
+		page, err := index.List(r.Context, source.scanBatches, query)
+		if err != nil || len(page.DueKeys) == 0 {
+			return page, err
+		}
+		dueKeys := page.DueKeys
+		page.Release()
+		now, err := r.GetExpiryTime(query.Now)
+		if err != nil {
+			return listing.Page{}, err
+		} else if now < query.Now {
+			query.Now = now
+			continue
+		}
+		expiredCount, err := expireListedRecords(r, dueKeys)
+		if err != nil {
+			return listing.Page{}, err
+		}
+		if expiredCount < minLargeRoundCount {
+			smallRoundCount++
+		}
+		// What is still due is damaged, or was written during the listing. It exists, so the page may show it.
+		if smallRoundCount == maxSmallRoundCount {
+			query.Now = 0
+		}
+	}
+}
+
+// expireListedRecords expires the due ones of the records at keys concurrently, so that their commits share batches.
+func expireListedRecords(r *userdata.Request, keys []string) (expiredCount int64, _ error) {
+	var count atomic.Int64
+	workers, ctx := errgroup.WithContext(r.Context)
+	workers.SetLimit(listingExpiryWorkerCount)
+	for _, encodedKey := range keys {
+		key, err := envelope.ParseRecordKey([]byte(encodedKey))
+		if err != nil || ctx.Err() != nil {
+			return 0, cmp.Or(workers.Wait(), err, ctx.Err())
+		}
+		workers.Go(func() error {
+			return storageclient.RetryOverload(ctx, func() error {
+				isExpired, err := userdata.Serve(ctx, r.Store, r.Bucket, func(worker *userdata.Request) (bool, error) { return expireListedRecord(worker, key) })
+				if progress.Report(ctx); isExpired {
+					count.Add(1)
+				}
+				return err
+			})
+		})
+	}
+	err := workers.Wait()
+	return count.Load(), err
+}
+
+// expireListedRecord reports whether the record at key has expired, also by another request.
+func expireListedRecord(r *userdata.Request, key envelope.RecordKey) (isExpired bool, _ error) {
+	stored, err := r.ReadRecord(key)
+	if isExpired = err == nil && !stored.Exists(); err == nil && stored.Exists() {
+		isExpired, err = lifecycle.EvaluateAndExpire(r, &stored)
+	}
+	if errors.Is(err, wire.ErrConflict) || errors.Is(err, wire.ErrCorrupt) {
+		return errors.Is(err, wire.ErrConflict), nil
+	}
+	return isExpired, err
+}
+
+// resolveMarker returns the order of the entry that query.AfterID names.
+func resolveMarker(r *userdata.Request, view listing.View, query model.ListQuery) (*envelope.ID, error) {
+	if query.AfterID == "" {
+		return nil, nil
+	}
+	if id, isValid := parseID(query.AfterID); isValid {
+		return &id, nil
+	}
+	if view == listing.ViewUploads {
+		return nil, errInvalidUploadMarker
+	}
+	object, err := r.DeriveObjectID(query.AfterKey)
+	if err != nil {
+		return nil, err
+	}
+	nullVersion, err := FindVersion(r, object, query.AfterID)
+	if !errors.Is(err, model.ErrNoSuchVersion) {
+		return new(getVersionOrder(&nullVersion.Summary)), err
+	}
+	// Its order went with it, and a guess would repeat or skip the key's other versions.
+	if _, err = FindVersion(r, object, ""); errors.Is(err, model.ErrNoSuchKey) {
+		return &envelope.ID{}, nil
+	}
+	return nil, cmp.Or(err, error(errNullMarkerDeleted))
+}

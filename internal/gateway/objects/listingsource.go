@@ -1,0 +1,173 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
+	"github.com/harbornote/shredstore/internal/gateway/listing"
+	"github.com/harbornote/shredstore/internal/gateway/userdata"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
+)
+
+const (
+	// decryptionTaskRecords is how many records of a page one goroutine decrypts.
+	decryptionTaskRecords = 1000
+	maxDecryptionWorkers  = 4
+)
+
+// listingSource scans and decrypts one view of a user for the listing cache.
+type listingSource struct {
+	request *userdata.Request
+	view    listing.View
+	// ctx and rules are those of the scan in progress.
+	ctx   context.Context
+	rules userdata.ExpiryRules
+}
+
+// scanBatches is a listing.Source.
+func (s *listingSource) scanBatches(ctx context.Context, since storageapi.PartitionPosition) iter.Seq2[listing.Batch, error] {
+	return func(yield func(listing.Batch, error) bool) {
+		s.ctx = ctx
+		scan := storageapi.Scan{User: s.request.KeyHandle.StorageID(), Since: since}
+		first, err := s.scanFirstBatch(&scan)
+		if !first.yieldAndWipe(yield, err) || err != nil || !first.More {
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		batches := make(chan decryptedBatch)
+		go func() {
+			err = scanKeyRanges(ctx, s.request.Storage, scan, func(records []storageapi.Record) error {
+				batch, err := s.decryptBatch(records)
+				if err == nil {
+					batches <- batch
+				} else {
+					batch.yieldAndWipe(nil, err)
+				}
+				return err
+			})
+			close(batches)
+		}()
+		// The loop outlives the scanners, which use the request.
+		for batch := range batches {
+			if !batch.yieldAndWipe(yield, nil) {
+				yield = nil
+				cancel()
+			}
+		}
+		if yield != nil && err != nil {
+			yield(listing.Batch{}, err)
+		}
+	}
+}
+
+// scanFirstBatch returns the first page of scan, and advances scan.After.
+func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, error) {
+	var page storageapi.ScanResult
+	err := s.request.RepeatForNewerRules(func() (_ storageapi.Revision, err error) {
+		if page, err = s.request.Storage.Scan(s.ctx, *scan); err == nil {
+			err = s.request.CheckExists(page.ConfigRevision)
+		}
+		return page.ConfigRevision, err
+	})
+	if err == nil {
+		s.rules, err = s.request.LoadExpiryRules()
+	}
+	if err != nil {
+		return decryptedBatch{}, err
+	}
+	if page.More {
+		scan.After = page.Records[len(page.Records)-1].Key
+	}
+	batch, err := s.decryptBatch(page.Records)
+	batch.More, batch.Position = page.More, page.Position
+	batch.RuleGenerations = [2]int64{s.rules.BucketGeneration, s.rules.DefaultsGeneration}
+	return batch, err
+}
+
+// decryptedBatch is a batch whose entries alias the decrypted records.
+type decryptedBatch struct {
+	listing.Batch
+	records []storageapi.Record
+}
+
+// yieldAndWipe passes the batch to yield unless that is nil.
+func (b decryptedBatch) yieldAndWipe(yield func(listing.Batch, error) bool, err error) bool {
+	defer func() {
+		for index := range b.records {
+			clear(b.records[index].Meta)
+		}
+	}()
+	return yield != nil && yield(b.Batch, err)
+}
+
+func (s *listingSource) decryptBatch(records []storageapi.Record) (decryptedBatch, error) {
+	batch := decryptedBatch{records: records}
+	entries, err := s.decryptEntries(records)
+	for index, entry := range entries {
+		if entry == nil {
+			batch.RemovedKeys = append(batch.RemovedKeys, wipe.AliasString(records[index].Key))
+		} else {
+			batch.Entries = append(batch.Entries, entry)
+		}
+	}
+	return batch, err
+}
+
+// decryptEntries returns the result of decryptEntry for each of records.
+func (s *listingSource) decryptEntries(records []storageapi.Record) ([]*listing.Entry, error) {
+	entries := make([]*listing.Entry, len(records))
+	decryptShare := func(start int) (err error) {
+		for index := start; index < min(len(records), start+decryptionTaskRecords) && err == nil; index++ {
+			entries[index], err = s.decryptEntry(&records[index])
+		}
+		return err
+	}
+	if len(records) <= decryptionTaskRecords {
+		return entries, decryptShare(0)
+	}
+	var workers errgroup.Group
+	workers.SetLimit(min(maxDecryptionWorkers, (runtime.GOMAXPROCS(0)+1)/2))
+	for start := 0; start < len(records); start += decryptionTaskRecords {
+		workers.Go(func() error { return decryptShare(start) })
+	}
+	return entries, workers.Wait()
+}
+
+// decryptEntry returns the entry of stored in the view, or nil if it has none.
+func (s *listingSource) decryptEntry(stored *storageapi.Record) (*listing.Entry, error) {
+	key, err := envelope.ParseRecordKey(stored.Key)
+	if err != nil || stored.Deleted || !isKindInView(key.Kind, s.view) {
+		return nil, err
+	}
+	decrypted, schedule, err := lifecycle.EvaluateScannedRecord(s.ctx, s.request, &s.rules, stored)
+	if errors.Is(err, storageapi.ErrConditionFailed) {
+		schedule.DueAt, err = storageapi.DueAtOnce, nil // The listing then reads the record, and scans the changes again.
+	}
+	if err != nil || decrypted.DeleteMarker && s.view == listing.ViewObjects {
+		return nil, err
+	}
+	entry := &listing.Entry{Summary: decrypted.Summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), DueAt: schedule.DueAt}
+	entry.ModifiedMillis = decrypted.GetLastModified().UnixMilli()
+	if s.view == listing.ViewVersions {
+		entry.Order = getVersionOrder(&decrypted.Summary)
+	}
+	return entry, nil
+}
+
+func isKindInView(kind envelope.Kind, view listing.View) bool {
+	switch kind {
+	case envelope.KindCurrent:
+		return view != listing.ViewUploads
+	case envelope.KindNoncurrent:
+		return view == listing.ViewVersions
+	}
+	return kind == envelope.KindUpload && view == listing.ViewUploads
+}

@@ -1,0 +1,54 @@
+package objects
+
+import (
+	"encoding/binary"
+
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/longwrite"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/userdata"
+)
+
+// reserveVersionID chooses the version ID of a large copy or completion, whose response headers may precede its commit.
+// It returns zero for any other write, and unless versioning is enabled.
+func reserveVersionID(r *userdata.Request, write *longwrite.Supervisor) (id envelope.ID, err error) {
+	if !write.IsLarge() {
+		return id, nil
+	}
+	config, err := r.LoadConfig()
+	if err != nil {
+		return id, err
+	}
+	if config.Versioning == model.VersioningEnabled {
+		id = generateID(^uint64(r.GetWriteTime().UnixMicro()))
+	}
+	return id, confirmLongWrite(write, id)
+}
+
+// chooseVersionID prefers the reserved ID, unless that would sort after the version with previousSequence.
+func chooseVersionID(version *userdata.Record, previousSequence uint64) {
+	if sequence := ^binary.BigEndian.Uint64(version.ReservedID[:]); version.ReservedID != (envelope.ID{}) && sequence > previousSequence {
+		version.VersionID, version.Sequence = version.ReservedID, sequence
+		return
+	}
+	version.VersionID = generateID(^version.Sequence)
+}
+
+// planSupervisedVersion is planNewVersion for a write that may be a copy or completion.
+func planSupervisedVersion(r *userdata.Request, version *userdata.Record, condition model.Condition, write *longwrite.Supervisor) error {
+	if err := planNewVersion(r, version, condition); err != nil {
+		return err
+	}
+	return confirmLongWrite(write, version.VersionID)
+}
+
+// confirmLongWrite fails if the client has left, or has been told another versionID. write may be nil.
+func confirmLongWrite(write *longwrite.Supervisor, versionID envelope.ID) error {
+	switch {
+	case write == nil:
+		return nil
+	case versionID == envelope.ID{}:
+		return write.Confirm("")
+	}
+	return write.Confirm(FormatID(versionID))
+}

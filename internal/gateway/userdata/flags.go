@@ -1,0 +1,102 @@
+package userdata
+
+import (
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/expiry"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+)
+
+// CachedBucketFlags is the part of a BucketConfig that every write needs. It is cached
+// beside the user key and may be out of date: storage refuses a commit whose
+// ConfigRevision is not current.
+type CachedBucketFlags struct {
+	ConfigRevision storageapi.Revision
+	Bits           uint64
+}
+
+// The bits of CachedBucketFlags.
+const (
+	FlagVersioningEnabled = 1 << iota
+	flagVersioningSuspended
+	FlagHasOwnRules
+	// FlagHasRuleHistory means that the bucket's generation is not zero.
+	FlagHasRuleHistory
+	flagClosed
+	flagMigrating
+	// FlagApplyingRules stands for RuleChange.IsApplyingRules.
+	FlagApplyingRules
+
+	bucketFlagCount = iota
+)
+
+func getVersioningFlag(status model.VersioningStatus) uint64 {
+	switch status {
+	case model.VersioningEnabled:
+		return FlagVersioningEnabled
+	case model.VersioningSuspended:
+		return flagVersioningSuspended
+	}
+	return 0
+}
+
+func newBucketFlags(revision storageapi.Revision, config *BucketConfig) CachedBucketFlags {
+	bucketFlags := CachedBucketFlags{ConfigRevision: revision, Bits: getVersioningFlag(config.Versioning)}
+	if config.IsApplyingRules {
+		bucketFlags.Bits |= FlagApplyingRules
+	}
+	if len(config.Lifecycle) > 0 {
+		bucketFlags.Bits |= FlagHasOwnRules
+	}
+	if len(config.RuleHistory) > 0 {
+		bucketFlags.Bits |= FlagHasRuleHistory
+	}
+	if config.isClosed() {
+		bucketFlags.Bits |= flagClosed
+	}
+	if config.isMigrating() {
+		bucketFlags.Bits |= flagMigrating
+	}
+	return bucketFlags
+}
+
+// HasFlag reports whether any bit of mask is set.
+func (f CachedBucketFlags) HasFlag(mask uint64) bool { return f.Bits&mask != 0 }
+
+// IsVersioned reports whether versioning has ever been enabled.
+func (f CachedBucketFlags) IsVersioned() bool {
+	return f.HasFlag(FlagVersioningEnabled | flagVersioningSuspended)
+}
+
+func (f CachedBucketFlags) getVersioning() expiry.Versioning {
+	switch {
+	case f.HasFlag(FlagVersioningEnabled):
+		return expiry.VersioningEnabled
+	case f.HasFlag(flagVersioningSuspended):
+		return expiry.VersioningSuspended
+	}
+	return expiry.VersioningOff
+}
+
+// GetBucketFlags returns the cached flags. Without them it assumes that the user has
+// no config record.
+func (r *Request) GetBucketFlags() CachedBucketFlags {
+	hint := r.KeyHandle.GetHint()
+	if hint == 0 && r.Settings.Versioning {
+		hint = FlagVersioningEnabled
+	}
+	return CachedBucketFlags{ConfigRevision: hint >> bucketFlagCount, Bits: hint & (1<<bucketFlagCount - 1)}
+}
+
+// CacheBucketFlags stores bucketFlags beside the user's cached key.
+func (r *Request) CacheBucketFlags(bucketFlags CachedBucketFlags) {
+	r.KeyHandle.SetHint(bucketFlags.ConfigRevision<<bucketFlagCount | bucketFlags.Bits)
+}
+
+// getFlagsForWrite is GetBucketFlags for a bucket that must accept writes.
+func (r *Request) getFlagsForWrite() (CachedBucketFlags, error) {
+	if err := r.checkWritable(); err != nil {
+		return CachedBucketFlags{}, err
+	}
+	bucketFlags := r.GetBucketFlags()
+	return bucketFlags, r.guardMigration(bucketFlags)
+}

@@ -1,0 +1,153 @@
+package userdata
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+)
+
+// Record is a decrypted record with its storage attributes.
+type Record struct {
+	envelope.Record
+	Key envelope.RecordKey
+	// Revision is zero if storage has no record at key.
+	Revision   storageapi.Revision
+	BlobRefs   []storageapi.BlobRef
+	Attributes storageapi.WriteAttributes
+	// ReservedID is the result of reserveVersionID for a new version.
+	ReservedID envelope.ID
+	// TagChangeCount is as in storageapi.VersionLabel.
+	TagChangeCount uint64
+	// Expiry is the stored one, or the hint that scheduleRecord has set for a write.
+	Expiry storageapi.Expiry
+	// AnnouncedExpiration is what responses announce for a current version.
+	AnnouncedExpiration model.Expiration
+	// HasSummaryExpiration marks a record whose stored summary has an Expiration.
+	HasSummaryExpiration bool
+	// IsSummaryOnly marks a record without its envelope.Contents and BlobRefs.
+	IsSummaryOnly bool
+}
+
+// Exists reports whether storage has a record at r.Key.
+func (r *Record) Exists() bool { return r.Revision != 0 }
+
+// IsCurrentMarker reports whether r is a delete marker that is its object's current version.
+func (r *Record) IsCurrentMarker() bool { return r.Key.Kind == envelope.KindCurrent && r.DeleteMarker }
+
+// SetStoredExpiry sets the expiry of a record that was just decrypted. Below
+// wire.ClusterVersion3 the time of a future delete marker was in the summary.
+func (r *Record) SetStoredExpiry(stored storageapi.Expiry) {
+	if r.Expiration != nil && r.Expiration.KeepsVersion && stored.Source == storageapi.SourceUnknown {
+		stored.MarkerAt, stored.ValueAt = r.Expiration.At, stored.At
+	}
+	r.Expiry, r.HasSummaryExpiration, r.Expiration = stored, r.Expiration != nil, nil
+}
+
+// GetLastModified returns the time at which the partition committed the version. A version that an earlier release
+// wrote has no commit time, and reports the time of its gateway. Lifecycle rules always count the age from the
+// gateway's time.
+func (r *Record) GetLastModified() time.Time {
+	return time.UnixMilli(cmp.Or(r.Attributes.ModifiedMillis, r.ModifiedMillis))
+}
+
+// IsVersion reports whether r is a current or noncurrent version, as opposed to an upload or a part.
+func (r *Record) IsVersion() bool {
+	return r.Key.Kind == envelope.KindCurrent || r.Key.Kind == envelope.KindNoncurrent
+}
+
+// newLabel returns the label of a version that is written under BucketFlags.
+func (r *Record) newLabel(bucketFlags CachedBucketFlags) storageapi.VersionLabel {
+	label := storageapi.VersionLabel{
+		ID: storageapi.VersionID(r.VersionID), TagChangeCount: r.TagChangeCount, IsBoundToNoncurrentKey: r.Key.Kind == envelope.KindNoncurrent,
+	}
+	if label.ID.IsNull() && bucketFlags.IsVersioned() {
+		// Sequences count microseconds, so a version from before versioning sorts first.
+		label.NullSequence = cmp.Or(r.Sequence, uint64(r.ModifiedMillis))
+	}
+	return label
+}
+
+// DeriveObjectID returns the keyed hash under which storage keeps the object called name.
+func (r *Request) DeriveObjectID(name string) (object envelope.ObjectID, err error) {
+	err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
+		object = envelope.DeriveObjectID(userKey, name)
+		return nil
+	})
+	return object, err
+}
+
+// PutRecord encrypts written and adds it to the request's transaction.
+func (r *Request) PutRecord(written *Record) error {
+	t := &r.Transaction
+	return r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
+		key := t.EncodeKey(written.Key)
+		metaStart := len(t.buffer)
+		if written.IsVersion() && r.Storage.TracksChanges() {
+			t.buffer = written.newLabel(t.BucketFlags).Append(t.buffer)
+		}
+		ciphertext, valueLength := envelope.EncryptRecord(t.buffer, userKey, key, &written.Record)
+		valueStart := len(ciphertext) - valueLength
+		t.AddMutation(storageapi.Mutation{
+			Key: key, Meta: ciphertext[metaStart:valueStart], Value: ciphertext[valueStart:],
+			Blobs: written.BlobRefs, Expiry: written.Expiry, Attributes: written.Attributes,
+		})
+		t.buffer = ciphertext
+		return nil
+	})
+}
+
+// DecryptRecord decrypts stored in place. The result is valid until r.plaintext is reset.
+func (r *Request) DecryptRecord(stored *storageapi.Record) (Record, error) {
+	stored.Key = storageapi.GetOriginalKey(stored.Key)
+	key, err := envelope.ParseRecordKey(stored.Key)
+	if err != nil {
+		return Record{}, err
+	}
+	r.Plaintext.Adopt(stored.Meta)
+	r.Plaintext.Adopt(stored.Value)
+	if stored.Expiry.HasNoValue {
+		return r.DecryptScannedRecord(stored)
+	}
+	label, _, _ := storageapi.SplitVersionLabel(stored.Key, stored.Meta)
+	opened := Record{Key: key, Revision: stored.Revision, BlobRefs: stored.Blobs, Attributes: stored.Attributes, TagChangeCount: label.TagChangeCount}
+	err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) (err error) {
+		opened.Record, err = envelope.DecryptRecord(userKey, stored.Key, stored.Meta, stored.Value)
+		return err
+	})
+	opened.SetStoredExpiry(stored.Expiry)
+	return opened, err
+}
+
+// DecryptScannedRecord is DecryptRecord for a record without its value. It decrypts the Meta of
+// stored in place, which the caller must zero. It is safe for concurrent use.
+func (r *Request) DecryptScannedRecord(stored *storageapi.Record) (opened Record, err error) {
+	opened.Revision, opened.Attributes, opened.IsSummaryOnly = stored.Revision, stored.Attributes, true
+	if opened.Key, err = envelope.ParseRecordKey(stored.Key); err == nil {
+		opened.Summary, err = r.DecryptSummary(stored)
+	}
+	opened.SetStoredExpiry(stored.Expiry)
+	return opened, err
+}
+
+// DecryptSummary decrypts the Meta of stored in place, which the caller must zero.
+func (r *Request) DecryptSummary(stored *storageapi.Record) (summary envelope.Summary, err error) {
+	err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
+		summary, err = envelope.DecryptSummary(userKey, stored.Key, stored.Meta)
+		return err
+	})
+	return summary, err
+}
+
+// DecryptTags decrypts meta and value in place, which the caller must zero. It is safe for concurrent use.
+func (r *Request) DecryptTags(key, meta, value []byte) (tags []envelope.Field, err error) {
+	err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
+		complete, err := envelope.DecryptRecord(userKey, key, meta, value)
+		tags = complete.Tags
+		return err
+	})
+	return tags, err
+}

@@ -1,0 +1,102 @@
+package userdata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/keycache"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
+)
+
+// FullScanTimeout bounds an operation that scans all records of a user.
+const FullScanTimeout = 10 * time.Minute
+
+// Request is one operation on one user's records.
+type Request struct {
+	*Store
+	Context     context.Context
+	Bucket      string
+	KeyHandle   keycache.Handle
+	Transaction Transaction
+	// payload is the buffer for an inline body that arrives in several reads.
+	payload []byte
+	// Plaintext holds the decrypted records. It is ownPlaintext, which close zeroes,
+	// unless the records must outlive the operation.
+	Plaintext    *wipe.Arena
+	ownPlaintext wipe.Arena
+}
+
+var requestPool = sync.Pool{New: func() any { return new(Request) }}
+
+// Serve runs operation with the key of bucket. If the key was revoked or the
+// lease was lost meanwhile, that error replaces whatever operation returned.
+func Serve[Result any](ctx context.Context, s *Store, bucket string, operation func(*Request) (Result, error)) (Result, error) {
+	var none Result
+	request, err := s.OpenRequest(ctx, bucket)
+	if err != nil {
+		return none, err
+	}
+	defer request.Close()
+	result, err := operation(request)
+	if err := cmp.Or(request.KeyHandle.Check(), err); err != nil {
+		return none, err
+	}
+	return result, nil
+}
+
+// RunForUser is Serve for an operation without a result.
+func (s *Store) RunForUser(ctx context.Context, bucket string, operation func(*Request) error) error {
+	_, err := Serve(ctx, s, bucket, func(r *Request) (struct{}, error) { return struct{}{}, operation(r) })
+	return err
+}
+
+// OpenRequest obtains the key of bucket, and fails if the user is erased or restricted. The caller must close the
+// request, and call KeyHandle.Check before it releases any plaintext. Serve does both.
+func (s *Store) OpenRequest(ctx context.Context, bucket string) (*Request, error) {
+	request := requestPool.Get().(*Request)
+	if err := s.KeyCache.OpenHandle(ctx, bucket, &request.KeyHandle); err != nil {
+		requestPool.Put(request)
+		if errors.Is(err, wire.ErrNotFound) {
+			return nil, model.ErrNoSuchBucket
+		}
+		return nil, err
+	}
+	request.Store, request.Context, request.Plaintext = s, ctx, &request.ownPlaintext
+	request.Bucket = bucket
+	if err := request.checkRestriction(); err != nil {
+		request.Close()
+		return nil, err
+	}
+	return request, nil
+}
+
+// Close aborts an uncommitted upload, releases the key and zeroes the request's plaintext. r must not be used again.
+func (r *Request) Close() {
+	r.Transaction.abortUpload()
+	r.KeyHandle.Close()
+	r.ownPlaintext.Reset()
+	clear(r.payload)
+	r.Context, r.Plaintext, r.payload = nil, nil, r.payload[:0]
+	r.Bucket = ""
+	requestPool.Put(r)
+}
+
+// ReadInlineBody returns the verified payload, which is valid until the request ends.
+func (r *Request) ReadInlineBody(body model.Body) ([]byte, error) {
+	if payload, isBuffered := body.Bytes(); isBuffered {
+		return payload, nil
+	}
+	if err := r.KeyHandle.SetInterrupter(body); err != nil {
+		return nil, err
+	}
+	r.payload = slices.Grow(r.payload[:0], int(body.Size()))[:body.Size()]
+	_, err := io.ReadFull(body, r.payload)
+	return r.payload, err
+}
