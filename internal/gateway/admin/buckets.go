@@ -11,8 +11,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/cluster"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 	"github.com/harbornote/shredstore/internal/gateway/sweeper"
 )
 
@@ -41,7 +41,7 @@ func (h *handlers) handleSetDefaults(ctx context.Context, request *model.AdminRe
 		return 0, nil, cmp.Or(err, error(model.ErrInvalidArgument.WithMessage("The body is not a JSON object.")))
 	}
 	document := bytes.TrimPrefix(request.Body, []byte("\uFEFF"))
-	defaults, err := s3api.ParseBucketDefaults(document)
+	defaults, err := validation.ParseBucketDefaults(document)
 	if err != nil {
 		return 0, nil, err
 	}

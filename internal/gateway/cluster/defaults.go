@@ -12,8 +12,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/expiry/legacy"
-	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -54,7 +54,7 @@ func (c *Clients) GetParsedDefaults() *ParsedDefaults {
 // ParseStoredDefaults decodes state. If state is malformed, it logs the error and returns no rules.
 func (c *Clients) ParseStoredDefaults(state *adminapi.BucketDefaultsState) *ParsedDefaults {
 	generations, historyErr := storageapi.ParseRuleHistory(state.RuleHistory)
-	defaults, err := s3api.ParseBucketDefaults(DescribeDefaults(state).Document)
+	defaults, err := validation.ParseBucketDefaults(DescribeDefaults(state).Document)
 	history := legacy.History{Generations: generations, FrozenCount: state.FrozenGenerationCount}
 	if err := cmp.Or(historyErr, err, json.Unmarshal([]byte(cmp.Or(state.ReplacedRules, "null")), &history.Replaced)); err != nil {
 		c.Logger.Error("ignoring bucket defaults that this release cannot parse", "error", err)

@@ -27,8 +27,8 @@ func (x *exchange) findAdminRoute() (*model.AdminRoute, map[string]string, error
 	err := model.ErrNotImplemented
 	for index := range x.handler.config.AdminRoutes {
 		route := &x.handler.config.AdminRoutes[index]
-		if values, ok := route.MatchPath(strings.TrimPrefix(x.path, model.AdminPathPrefix)); ok {
-			if route.Method == x.request.Method {
+		if values, ok := route.MatchPath(strings.TrimPrefix(x.Path, model.AdminPathPrefix)); ok {
+			if route.Method == x.HTTP.Method {
 				return route, values, nil
 			}
 			err = model.ErrMethodNotAllowed
@@ -47,16 +47,16 @@ func (x *exchange) serveAdmin() error {
 	if err != nil {
 		return err
 	}
-	if err := x.requirePermission(route.Permission); err != nil {
+	if err := x.RequirePermission(route.Permission); err != nil {
 		return err
 	}
 	request := &model.AdminRequest{
-		AccessKey: x.accessKey, Source: x.describeSource(), PollContext: x.handler.pollContext,
-		IdempotencyKey: strings.Clone(x.getHeader(adminapi.IdempotencyKeyHeader)),
-		ErasureDelay:   strings.Clone(x.getHeader(adminapi.ErasureDelayHeader)),
-		Path:           strings.Clone(x.path), PathValues: pathValues, Query: url.Values{},
+		AccessKey: x.AccessKey, Source: x.describeSource(), PollContext: x.handler.pollContext,
+		IdempotencyKey: strings.Clone(x.GetHeader(adminapi.IdempotencyKeyHeader)),
+		ErasureDelay:   strings.Clone(x.GetHeader(adminapi.ErasureDelayHeader)),
+		Path:           strings.Clone(x.Path), PathValues: pathValues, Query: url.Values{},
 	}
-	for _, parameter := range x.query {
+	for _, parameter := range x.Query {
 		// X-Amz-* parameters carry the signature of a presigned URL.
 		if !slices.Contains(route.Parameters, parameter.Name) && !strings.HasPrefix(parameter.Name, "X-Amz-") {
 			return model.ErrInvalidArgument.WithMessage("The query parameter %.64q is not supported on this request.", parameter.Name)
@@ -89,7 +89,7 @@ func (x *exchange) serveAdmin() error {
 
 // checkUnreadTime refuses a change that has waited for over maxUnreadTime.
 func (x *exchange) checkUnreadTime() error {
-	if x.request.Method != http.MethodGet && x.request.Control.GetInputAge() > maxUnreadTime {
+	if x.HTTP.Method != http.MethodGet && x.HTTP.Control.GetInputAge() > maxUnreadTime {
 		return errUnreadTooLong
 	}
 	return nil
@@ -97,25 +97,25 @@ func (x *exchange) checkUnreadTime() error {
 
 // getArrivalTime returns the value of AdminRequest.ReceivedAt.
 func (x *exchange) getArrivalTime() time.Time {
-	if x.request.Method == http.MethodGet {
-		return x.receivedAt
+	if x.HTTP.Method == http.MethodGet {
+		return x.ReceivedAt
 	}
 	const inputAgeErrorBound = 20 * time.Millisecond // The kernel counts in ticks of up to 10 ms.
-	inputAge := x.request.Control.GetInputAge() - inputAgeErrorBound
-	return x.receivedAt.Add(min(time.Since(x.startedAt)-inputAge, 0))
+	inputAge := x.HTTP.Control.GetInputAge() - inputAgeErrorBound
+	return x.ReceivedAt.Add(min(time.Since(x.StartedAt)-inputAge, 0))
 }
 
 // getSigningTime returns the value of AdminRequest.SignedAt.
 func (x *exchange) getSigningTime() (time.Time, error) {
-	signedAt, text := x.receivedAt, x.getHeader(adminapi.MinSigningTimeHeader)
-	if !x.authorization.Presigned {
-		signedAt = x.authorization.GetSigningTime()
+	signedAt, text := x.ReceivedAt, x.GetHeader(adminapi.MinSigningTimeHeader)
+	if !x.Authorization.Presigned {
+		signedAt = x.Authorization.GetSigningTime()
 	}
 	if text == "" {
 		return signedAt, nil
 	}
 	seconds, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || seconds > x.receivedAt.Add(wire.RequestRetention).Unix() {
+	if err != nil || seconds > x.ReceivedAt.Add(wire.RequestRetention).Unix() {
 		return signedAt, model.ErrInvalidArgument.WithMessage("The header %s must have the value from the previous response.", adminapi.MinSigningTimeHeader)
 	}
 	if seconds > signedAt.Unix() {
@@ -125,7 +125,7 @@ func (x *exchange) getSigningTime() (time.Time, error) {
 }
 
 func (x *exchange) getSeenPosition() (wire.SeenPosition, error) {
-	text := x.getHeader(adminapi.PositionHeader)
+	text := x.GetHeader(adminapi.PositionHeader)
 	position, err := strconv.ParseUint(text, 10, 64)
 	if err != nil && text != "" {
 		return wire.SeenPosition{}, model.ErrInvalidArgument.WithMessage("The header %s must be 0, or a position from an earlier response.", adminapi.PositionHeader)
@@ -133,19 +133,19 @@ func (x *exchange) getSeenPosition() (wire.SeenPosition, error) {
 	return wire.SeenPosition{HasPosition: text != "", Position: position}, nil
 }
 
-func (x *exchange) isLongPoll() bool { return x.hasParameter("wait") }
+func (x *exchange) isLongPoll() bool { return x.HasParameter("wait") }
 
 func (x *exchange) runAdminRoute(route *model.AdminRoute, request *model.AdminRequest) (status int, response any, err error) {
 	if !x.isLongPoll() {
 		return route.Handle(x.handler.adminContext, request)
 	}
-	monitor := pollMonitor{control: x.request.Control}
+	monitor := pollMonitor{control: x.HTTP.Control}
 	request.PollContext, monitor.endPoll = context.WithCancel(request.PollContext)
 	defer monitor.endPoll()
-	x.request.Control.SetMonitor(monitor)
-	defer x.request.Control.SetMonitor(nil)
+	x.HTTP.Control.SetMonitor(monitor)
+	defer x.HTTP.Control.SetMonitor(nil)
 	if status, response, err = route.Handle(x.handler.adminContext, request); err == nil {
-		err = x.recheckAccessKey() // The answer can be minutes newer than the request.
+		err = x.RecheckAccessKey() // The answer can be minutes newer than the request.
 	}
 	return status, response, err
 }

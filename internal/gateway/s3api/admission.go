@@ -21,19 +21,19 @@ func (x *exchange) enterQueue(queue *admission.Queue) error {
 	var ownerCost *atomic.Int32
 	switch {
 	case queue == x.handler.requests:
-		ownerCost = x.handler.bucketCosts.GetCounter(x.bucket)
+		ownerCost = x.handler.bucketCosts.GetCounter(x.Bucket)
 	case queue == x.handler.anonymousReads:
 	case x.isLongPoll(): // A key's polls must not cause refusals of its other requests.
-		ownerCost = x.handler.accessKeyCosts.GetCounter(x.accessKey.ID + "/polls")
+		ownerCost = x.handler.accessKeyCosts.GetCounter(x.AccessKey.ID + "/polls")
 	default:
-		ownerCost = x.handler.accessKeyCosts.GetCounter(x.accessKey.ID)
+		ownerCost = x.handler.accessKeyCosts.GetCounter(x.AccessKey.ID)
 	}
 	var isAdmitted bool
 	if x.ticket, isAdmitted = queue.TryAdmit(ownerCost, 1); !isAdmitted {
 		return model.ErrSlowDown
 	}
 	if queue != x.handler.adminRequests {
-		x.request.Control.SetMonitor(x)
+		x.HTTP.Control.SetMonitor(x)
 	}
 	return nil
 }
@@ -41,14 +41,14 @@ func (x *exchange) enterQueue(queue *admission.Queue) error {
 // CheckRequest implements httpserver.Monitor. A request for a stalled partition uses neither the CPU
 // nor the key service, so it gives up its ticket. The partition's own queues limit such requests.
 func (x *exchange) CheckRequest() {
-	if x.ticket.GetQueue() != nil && x.backend.IsPartitionStalled(x.bucket) {
+	if x.ticket.GetQueue() != nil && x.backend.IsPartitionStalled(x.Bucket) {
 		x.ticket.Release(wire.ErrUnavailable)
 	}
 }
 
 // leaveQueue releases any ticket of a request whose outcome is err, and returns the ticket's queue or nil.
 func (x *exchange) leaveQueue(err error) *admission.Queue {
-	x.request.Control.SetMonitor(nil)
+	x.HTTP.Control.SetMonitor(nil)
 	queue := x.ticket.GetQueue()
 	x.ticket.Release(err)
 	return queue
@@ -56,12 +56,12 @@ func (x *exchange) leaveQueue(err error) *admission.Queue {
 
 // reserveMemory grows the request's reservation to sizeBytes.
 func (x *exchange) reserveMemory(sizeBytes int64) error {
-	owner, priority := x.bucket, admission.PriorityNew
+	owner, priority := x.Bucket, admission.PriorityNew
 	switch {
-	case x.accessKey == nil:
+	case x.AccessKey == nil:
 		owner, priority = "/unverified", admission.PriorityOptional
 	case x.operationName == adminOperationName:
-		owner, priority = "/"+x.accessKey.ID, admission.PriorityAdmin
+		owner, priority = "/"+x.AccessKey.ID, admission.PriorityAdmin
 	}
 	if x.memory.GetBytes() == 0 {
 		x.memory = x.handler.config.Memory.NewReservation(owner)
@@ -112,7 +112,7 @@ func (x *exchange) waitForClient(read func() error) error {
 // as much memory as the client has sent.
 func (x *exchange) readFromClient(source io.Reader) (content []byte, err error) {
 	err = x.waitForClient(func() (err error) {
-		content, err = x.request.Arena.ReadAll(&reservingReader{exchange: x, source: source})
+		content, err = x.HTTP.Arena.ReadAll(&reservingReader{exchange: x, source: source})
 		return err
 	})
 	return content, err

@@ -8,16 +8,15 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 )
-
-const objectAttributesHeader = "x-amz-object-attributes"
 
 var objectAttributes = []string{"ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize"}
 
 // listRequestedAttributes joins repeated headers, which is how some SDKs send a list.
 func (x *exchange) listRequestedAttributes() (names []string, _ error) {
-	for _, header := range x.request.Headers {
-		if header.Name != objectAttributesHeader {
+	for _, header := range x.HTTP.Headers {
+		if header.Name != model.ObjectAttributesHeader {
 			continue
 		}
 		for name := range strings.SplitSeq(header.Value, ",") {
@@ -28,13 +27,13 @@ func (x *exchange) listRequestedAttributes() (names []string, _ error) {
 		}
 	}
 	if names == nil {
-		return nil, model.ErrInvalidRequest.WithMessage("The header %s is missing.", objectAttributesHeader)
+		return nil, model.ErrInvalidRequest.WithMessage("The header %s is missing.", model.ObjectAttributesHeader)
 	}
 	return names, nil
 }
 
 func (x *exchange) getIntegerHeader(name string, fallback int64) (int64, error) {
-	text := x.getHeader(name)
+	text := x.GetHeader(name)
 	if text == "" {
 		return fallback, nil
 	}
@@ -58,7 +57,7 @@ func (x *exchange) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	info, _, err := x.backend.GetObject(x.ctx, x.getObjectRef(), &x.request.Arena)
+	info, _, err := x.backend.GetObject(x.Context, x.GetObjectRef(), &x.HTTP.Arena)
 	if err != nil {
 		return err
 	}
@@ -68,43 +67,43 @@ func (x *exchange) getObjectAttributes() error {
 	x.response.AddHeader("Last-Modified", x.formatHTTPTime(info.LastModified))
 	document := x.startXML("GetObjectAttributesResponse")
 	if slices.Contains(names, "ETag") {
-		document.addText("ETag", info.ETag)
+		document.AddText("ETag", info.ETag)
 	}
 	if algorithm, value := info.SplitChecksum(); algorithm != nil && slices.Contains(names, "Checksum") {
 		withoutPartCount, _, _ := strings.Cut(value, "-")
-		document.openElement("Checksum")
-		document.addText("Checksum"+algorithm.Name, withoutPartCount)
-		document.addText("ChecksumType", info.GetChecksumType())
-		document.closeElement("Checksum")
+		document.OpenElement("Checksum")
+		document.AddText("Checksum"+algorithm.Name, withoutPartCount)
+		document.AddText("ChecksumType", info.GetChecksumType())
+		document.CloseElement("Checksum")
 	}
 	if len(info.PartSizes) > 0 && slices.Contains(names, "ObjectParts") {
-		document.addObjectParts(info.PartSizes, marker, min(maxCount, maxPageSize))
+		addObjectParts(document, info.PartSizes, marker, min(maxCount, maxPageSize))
 	}
 	if slices.Contains(names, "StorageClass") {
-		document.addText("StorageClass", storageClass)
+		document.AddText("StorageClass", model.StorageClass)
 	}
 	if slices.Contains(names, "ObjectSize") {
-		document.addInteger("ObjectSize", info.Size)
+		document.AddInteger("ObjectSize", info.Size)
 	}
-	document.finish()
+	document.Finish()
 	return nil
 }
 
-func (w *xmlWriter) addObjectParts(sizes []int64, marker, maxCount int64) {
+func addObjectParts(w *s3xml.Writer, sizes []int64, marker, maxCount int64) {
 	partCount := int64(len(sizes))
 	start := min(marker, partCount)
 	end := min(start+maxCount, partCount)
-	w.openElement("ObjectParts")
-	w.addInteger("PartsCount", partCount)
-	w.addInteger("PartNumberMarker", marker)
-	w.addInteger("NextPartNumberMarker", end)
-	w.addInteger("MaxParts", maxCount)
-	w.addBoolean("IsTruncated", end < partCount)
+	w.OpenElement("ObjectParts")
+	w.AddInteger("PartsCount", partCount)
+	w.AddInteger("PartNumberMarker", marker)
+	w.AddInteger("NextPartNumberMarker", end)
+	w.AddInteger("MaxParts", maxCount)
+	w.AddBoolean("IsTruncated", end < partCount)
 	for index := start; index < end; index++ {
-		w.openElement("Part")
-		w.addInteger("PartNumber", index+1)
-		w.addInteger("Size", sizes[index])
-		w.closeElement("Part")
+		w.OpenElement("Part")
+		w.AddInteger("PartNumber", index+1)
+		w.AddInteger("Size", sizes[index])
+		w.CloseElement("Part")
 	}
-	w.closeElement("ObjectParts")
+	w.CloseElement("ObjectParts")
 }

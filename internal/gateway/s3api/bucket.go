@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 )
 
 const (
@@ -18,29 +19,29 @@ const (
 )
 
 func (x *exchange) createBucket() error {
-	if x.request.ContentLength != 0 {
+	if x.HTTP.ContentLength != 0 {
 		// Any location is accepted, as is a signature for any region.
 		var request struct {
 			XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 			LocationConstraint string
-			Unknown            []xmlElement `xml:",any"`
+			Unknown            []s3xml.Element `xml:",any"`
 		}
 		if err := x.readXML(&request); err != nil {
 			return err
 		}
-		if err := rejectElements(request.Unknown); err != nil {
+		if err := s3xml.RejectElements(request.Unknown); err != nil {
 			return err
 		}
 	}
-	if err := x.backend.CreateBucket(x.ctx, x.bucket); err != nil {
+	if err := x.backend.CreateBucket(x.Context, x.Bucket); err != nil {
 		return err
 	}
-	x.response.AddHeader("Location", "/"+x.bucket)
+	x.response.AddHeader("Location", "/"+x.Bucket)
 	return nil
 }
 
 func (x *exchange) headBucket() error {
-	if err := x.backend.HeadBucket(x.ctx, x.bucket); err != nil {
+	if err := x.backend.HeadBucket(x.Context, x.Bucket); err != nil {
 		return err
 	}
 	x.response.AddHeader("x-amz-bucket-region", x.handler.config.Region)
@@ -51,55 +52,55 @@ func (x *exchange) deleteBucket() error {
 	if err := x.checkUnreadTime(); err != nil {
 		return err
 	}
-	signedAt := x.receivedAt // Signature Version 2 has no such time.
-	if x.legacyAuthorization == nil {
+	signedAt := x.ReceivedAt // Signature Version 2 has no such time.
+	if x.LegacyAuthorization == nil {
 		// An SDK that follows the Date header signs up to a second early.
-		signedAt = x.authorization.GetSigningTime().Add(time.Second)
+		signedAt = x.Authorization.GetSigningTime().Add(time.Second)
 	}
 	x.response.Status = http.StatusNoContent
-	return x.backend.DeleteBucket(x.ctx, x.bucket, &model.AdminRequest{
-		AccessKey: x.accessKey, Source: x.describeSource(), ReceivedAt: x.getArrivalTime(), SignedAt: signedAt, Path: "/" + x.bucket,
+	return x.backend.DeleteBucket(x.Context, x.Bucket, &model.AdminRequest{
+		AccessKey: x.AccessKey, Source: x.describeSource(), ReceivedAt: x.getArrivalTime(), SignedAt: signedAt, Path: "/" + x.Bucket,
 	})
 }
 
 func (x *exchange) getBucketLocation() error {
-	if err := x.backend.HeadBucket(x.ctx, x.bucket); err != nil {
+	if err := x.backend.HeadBucket(x.Context, x.Bucket); err != nil {
 		return err
 	}
 	document := x.startXML("LocationConstraint")
 	if region := x.handler.config.Region; region != defaultRegion {
-		document.addEscaped(region)
+		document.AddEscaped(region)
 	}
-	document.finish()
+	document.Finish()
 	return nil
 }
 
 func (x *exchange) listBuckets() (err error) {
-	query := model.BucketQuery{Prefix: x.getParameter("prefix"), Token: x.getParameter("continuation-token")}
-	if query.MaxCount, err = x.getIntegerParameter("max-buckets", maxBucketPageSize, 1, maxBucketPageSize); err != nil {
+	query := model.BucketQuery{Prefix: x.GetParameter("prefix"), Token: x.GetParameter("continuation-token")}
+	if query.MaxCount, err = x.GetIntegerParameter("max-buckets", maxBucketPageSize, 1, maxBucketPageSize); err != nil {
 		return err
 	}
 	var listing model.BucketListing
 	region := x.handler.config.Region
-	if cmp.Or(x.getParameter("bucket-region"), region) == region {
-		if listing, err = x.backend.ListBuckets(x.ctx, query); err != nil {
+	if cmp.Or(x.GetParameter("bucket-region"), region) == region {
+		if listing, err = x.backend.ListBuckets(x.Context, query); err != nil {
 			return err
 		}
 	}
 	document := x.startXML("ListAllMyBucketsResult")
-	document.addOwner("Owner")
-	document.openElement("Buckets")
+	document.AddOwner("Owner")
+	document.OpenElement("Buckets")
 	for _, bucket := range listing.Buckets {
-		document.openElement("Bucket")
-		document.addText("Name", bucket.Name)
-		document.addTime("CreationDate", cmp.Or(bucket.Created, time.Unix(0, 0)))
-		document.addText("BucketRegion", region)
-		document.closeElement("Bucket")
+		document.OpenElement("Bucket")
+		document.AddText("Name", bucket.Name)
+		document.AddTime("CreationDate", cmp.Or(bucket.Created, time.Unix(0, 0)))
+		document.AddText("BucketRegion", region)
+		document.CloseElement("Bucket")
 	}
-	document.closeElement("Buckets")
-	document.addOptionalText("Prefix", query.Prefix)
-	document.addOptionalText("ContinuationToken", listing.NextToken)
-	document.finish()
+	document.CloseElement("Buckets")
+	document.AddOptionalText("Prefix", query.Prefix)
+	document.AddOptionalText("ContinuationToken", listing.NextToken)
+	document.Finish()
 	return nil
 }
 
@@ -113,19 +114,19 @@ func (x *exchange) updateBucketConfig(setting string, status int, update func(*m
 		return err
 	}
 	x.response.Status = status
-	return x.backend.UpdateBucketConfig(x.ctx, x.bucket, model.SettingChange{
+	return x.backend.UpdateBucketConfig(x.Context, x.Bucket, model.SettingChange{
 		Setting: setting, ReceivedAt: x.getArrivalTime(), SignedAt: signedAt.Add(settingSigningTolerance), Update: update,
 	})
 }
 
 func (x *exchange) getBucketVersioning() error {
-	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	config, err := x.backend.GetBucketConfig(x.Context, x.Bucket)
 	if err != nil {
 		return err
 	}
 	document := x.startXML("VersioningConfiguration")
-	document.addOptionalText("Status", string(config.Versioning))
-	document.finish()
+	document.AddOptionalText("Status", string(config.Versioning))
+	document.Finish()
 	return nil
 }
 
@@ -134,13 +135,13 @@ func (x *exchange) putBucketVersioning() error {
 		XMLName   xml.Name `xml:"VersioningConfiguration"`
 		Status    model.VersioningStatus
 		MfaDelete string
-		Unknown   []xmlElement `xml:",any"`
+		Unknown   []s3xml.Element `xml:",any"`
 	}
 	switch err := x.readXML(&request); {
 	case err != nil:
 		return err
 	case len(request.Unknown) > 0:
-		return rejectElements(request.Unknown)
+		return s3xml.RejectElements(request.Unknown)
 	case request.MfaDelete != "" && request.MfaDelete != "Disabled":
 		return model.ErrNotImplemented.WithMessage("MfaDelete is not supported.")
 	case request.Status != model.VersioningEnabled && request.Status != model.VersioningSuspended:

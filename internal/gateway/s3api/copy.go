@@ -9,8 +9,11 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/incoming"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/payload"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 	"github.com/harbornote/shredstore/internal/sys/progress"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -31,36 +34,36 @@ func (s *copySource) isReplacedByWriteTo(bucket, key string) bool {
 // parseCopySource reads '+' as a space, as S3 does in this header.
 func parseCopySource(arena *wipe.Arena, header string) (model.ObjectRef, error) {
 	rawPath, rawQuery, _ := strings.Cut(header, "?")
-	path, pathErr := unescapeText(arena, rawPath, ' ')
-	query, queryErr := parseQuery(arena, rawQuery)
+	path, pathErr := incoming.UnescapeText(arena, rawPath, ' ')
+	query, queryErr := incoming.ParseQuery(arena, rawQuery)
 	if pathErr == nil && queryErr == nil {
 		bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 		ref := model.ObjectRef{Bucket: strings.Clone(bucket), Key: key}
 		ref.VersionID, _ = sigv4.FindField(query, "versionId")
 		if ref.Key != "" && (len(query) == 0 || len(query) == 1 && ref.VersionID != "") {
-			return ref, validateNames(ref.Bucket, ref.Key)
+			return ref, validation.CheckNames(ref.Bucket, ref.Key)
 		}
 	}
-	return model.ObjectRef{}, model.ErrInvalidArgument.WithMessage("%s is not of the form BUCKET/KEY[?versionId=ID], percent-encoded.", copySourceHeader)
+	return model.ObjectRef{}, model.ErrInvalidArgument.WithMessage("%s is not of the form BUCKET/KEY[?versionId=ID], percent-encoded.", model.CopySourceHeader)
 }
 
 func (x *exchange) getCopySource() (source copySource, err error) {
-	if err := x.requirePermission(canRead); err != nil {
+	if err := x.RequirePermission(canRead); err != nil {
 		return source, err
 	}
-	if x.legacyAuthorization != nil {
+	if x.LegacyAuthorization != nil {
 		return source, model.ErrAccessDenied.WithMessage("A URL of Signature Version 2 cannot copy. Presign it with Signature Version 4.")
 	}
-	if x.request.ContentLength > 0 {
-		return source, model.ErrInvalidRequest.WithMessage("A request with %s must not have a body.", copySourceHeader)
+	if x.HTTP.ContentLength > 0 {
+		return source, model.ErrInvalidRequest.WithMessage("A request with %s must not have a body.", model.CopySourceHeader)
 	}
-	if source.ref, err = parseCopySource(&x.request.Arena, x.getHeader(copySourceHeader)); err != nil {
+	if source.ref, err = parseCopySource(&x.HTTP.Arena, x.GetHeader(model.CopySourceHeader)); err != nil {
 		return source, err
 	}
-	if err := x.checkScope(temporary.GetObject, source.ref); err != nil {
+	if err := x.CheckScope(temporary.GetObject, source.ref); err != nil {
 		return source, err
 	}
-	source.info, source.content, err = x.backend.GetObject(x.ctx, source.ref, &x.request.Arena)
+	source.info, source.content, err = x.backend.GetObject(x.Context, source.ref, &x.HTTP.Arena)
 	switch {
 	case err != nil:
 		return source, err
@@ -68,7 +71,7 @@ func (x *exchange) getCopySource() (source copySource, err error) {
 		return source, model.ErrInvalidRequest.WithMessage("The source of a copy must not be a delete marker.")
 	case source.info.DeleteMarker:
 		return source, model.ErrNoSuchKey
-	case x.evaluateReadConditions(copySourceHeader+"-", &source.info) != http.StatusOK:
+	case x.evaluateReadConditions(model.CopySourceHeader+"-", &source.info) != http.StatusOK:
 		return source, model.ErrPreconditionFailed
 	}
 	x.addOptionalHeader("x-amz-copy-source-version-id", source.info.VersionID)
@@ -80,7 +83,7 @@ func (x *exchange) copyObject() error {
 	if err != nil {
 		return err
 	}
-	input := model.PutInput{Bucket: x.bucket, Key: x.key}
+	input := model.PutInput{Bucket: x.Bucket, Key: x.Key}
 	if input.Headers, err = x.applyDirective("x-amz-metadata-directive", source.info.Headers, x.collectStoredHeaders); err != nil {
 		return err
 	}
@@ -94,13 +97,13 @@ func (x *exchange) copyObject() error {
 	if err != nil {
 		return err
 	}
-	if source.ref == x.getObjectRef() && x.getHeader("x-amz-metadata-directive") != "REPLACE" &&
-		algorithm == nil && x.getHeader("x-amz-storage-class") == "" && x.getHeader(encryptionHeader) == "" {
+	if source.ref == x.GetObjectRef() && x.GetHeader("x-amz-metadata-directive") != "REPLACE" &&
+		algorithm == nil && x.GetHeader("x-amz-storage-class") == "" && x.GetHeader(model.EncryptionHeader) == "" {
 		return model.ErrInvalidRequest.WithMessage("A copy of an object onto itself must replace its metadata.")
 	}
-	if source.isReplacedByWriteTo(x.bucket, x.key) {
+	if source.isReplacedByWriteTo(x.Bucket, x.Key) {
 		input.Condition.SourceRevision = source.info.Revision
-	} else if source.ref == (model.ObjectRef{Bucket: x.bucket, Key: x.key, VersionID: model.NullVersionID}) {
+	} else if source.ref == (model.ObjectRef{Bucket: x.Bucket, Key: x.Key, VersionID: model.NullVersionID}) {
 		input.NullSource = &source.info
 	}
 	return x.runLongWrite(source.info.Size > largeCopyBytes, func() error { return x.writeCopy(&source, input, algorithm) })
@@ -114,15 +117,15 @@ func (x *exchange) writeCopy(source *copySource, input model.PutInput, algorithm
 	}
 	defer body.source.Close()
 	input.Body = body
-	result, err := x.backend.PutObject(x.ctx, input)
+	result, err := x.backend.PutObject(x.Context, input)
 	if err != nil {
 		return err
 	}
 	x.addNewVersionHeaders(result)
 	document := x.startXML("CopyObjectResult")
-	document.addTime("LastModified", result.LastModified)
-	document.addObjectDigest(body.Digest())
-	document.finish()
+	document.AddTime("LastModified", result.LastModified)
+	document.AddObjectDigest(body.Digest())
+	document.Finish()
 	return nil
 }
 
@@ -130,15 +133,15 @@ func (x *exchange) writeCopy(source *copySource, input model.PutInput, algorithm
 func (x *exchange) selectCopyTags(source *copySource) ([]model.Field, error) {
 	const directiveHeader = "x-amz-tagging-directive"
 	tags, err := x.applyDirective(directiveHeader, source.info.Tags, x.parseTaggingHeader)
-	if err == nil && len(tags) > 0 && x.getHeader(directiveHeader) != "REPLACE" {
-		err = x.checkScope(temporary.GetObjectTagging, source.ref)
+	if err == nil && len(tags) > 0 && x.GetHeader(directiveHeader) != "REPLACE" {
+		err = x.CheckScope(temporary.GetObjectTagging, source.ref)
 	}
-	return tags, cmp.Or(err, x.checkNewTags(tags))
+	return tags, cmp.Or(err, x.CheckNewTags(tags))
 }
 
 // applyDirective chooses between the source's fields and those of the request.
 func (x *exchange) applyDirective(header string, copied []model.Field, getReplacement func() ([]model.Field, error)) ([]model.Field, error) {
-	switch directive := x.getHeader(header); directive {
+	switch directive := x.GetHeader(header); directive {
 	case "", "COPY":
 		return copied, nil
 	case "REPLACE":
@@ -158,7 +161,7 @@ func (x *exchange) copyPart() error {
 		return err
 	}
 	selected := byteRange{length: source.info.Size}
-	if header := x.getHeader("x-amz-copy-source-range"); header != "" {
+	if header := x.GetHeader("x-amz-copy-source-range"); header != "" {
 		specifier, isValid := parseRangeSpecifier(header)
 		if !isValid || specifier.first < 0 || specifier.last < 0 || specifier.last >= source.info.Size {
 			return model.ErrInvalidArgument.WithMessage("x-amz-copy-source-range is %q, not bytes=FIRST-LAST within %d bytes.", header, source.info.Size)
@@ -174,14 +177,14 @@ func (x *exchange) writePartCopy(content model.Content, selected byteRange, part
 		return err
 	}
 	defer body.source.Close()
-	if err := x.backend.PutPart(x.ctx, x.getUploadRef(), partNumber, body); err != nil {
+	if err := x.backend.PutPart(x.Context, x.GetUploadRef(), partNumber, body); err != nil {
 		return err
 	}
-	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
+	x.response.AddHeader(model.EncryptionHeader, model.EncryptionAlgorithm)
 	document := x.startXML("CopyPartResult")
-	document.addTime("LastModified", x.receivedAt)
-	document.addDigest(body.Digest())
-	document.finish()
+	document.AddTime("LastModified", x.ReceivedAt)
+	document.AddDigest(body.Digest())
+	document.Finish()
 	return nil
 }
 
@@ -189,17 +192,17 @@ func (x *exchange) writePartCopy(content model.Content, selected byteRange, part
 type copyBody struct {
 	source               io.ReadCloser
 	ctx                  context.Context
-	digester             digester
+	digester             payload.Digester
 	size, remainingBytes int64
 	err                  error
 }
 
 func (x *exchange) openCopyBody(content model.Content, selected byteRange, algorithm *checksum.Algorithm) (body *copyBody, err error) {
-	if selected.length > maxPayloadBytes {
-		return nil, model.ErrInvalidRequest.WithMessage("The copy source has %d bytes, more than the limit of %d.", selected.length, maxPayloadBytes)
+	if selected.length > payload.MaxPayloadBytes {
+		return nil, model.ErrInvalidRequest.WithMessage("The copy source has %d bytes, more than the limit of %d.", selected.length, payload.MaxPayloadBytes)
 	}
 	body = &copyBody{
-		source: http.NoBody, ctx: x.ctx, digester: x.hashes.newDigester(false, algorithm),
+		source: http.NoBody, ctx: x.Context, digester: x.hashes.NewDigester(false, algorithm),
 		size: selected.length, remainingBytes: selected.length,
 	}
 	if selected.length > 0 {
@@ -209,7 +212,7 @@ func (x *exchange) openCopyBody(content model.Content, selected byteRange, algor
 }
 
 func (b *copyBody) Size() int64           { return b.size }
-func (b *copyBody) Digest() model.Digest  { return b.digester.computeDigest() }
+func (b *copyBody) Digest() model.Digest  { return b.digester.ComputeDigest() }
 func (b *copyBody) Bytes() ([]byte, bool) { return nil, false }
 
 // Interrupt does nothing, since a copy never waits for the client.
@@ -223,7 +226,7 @@ func (b *copyBody) Read(buffer []byte) (int, error) {
 		return 0, b.err
 	}
 	buffer = buffer[:min(int64(len(buffer)), b.remainingBytes)]
-	if b.err = b.digester.readAndHash(b.source, buffer); b.err != nil {
+	if b.err = b.digester.ReadAndHash(b.source, buffer); b.err != nil {
 		return 0, b.err
 	}
 	b.remainingBytes -= int64(len(buffer))

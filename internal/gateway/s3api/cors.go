@@ -8,42 +8,12 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/net/http/httpguts"
-
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
-)
-
-const (
-	maxCORSRuleCount     = 100
-	maxCORSDocumentBytes = 64 << 10
+	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 )
 
 var errKeyNotCached = errors.New("the user's key is not cached")
-
-var corsMethods = []string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}
-
-func validate(r *model.CORSRule) error {
-	if len(r.AllowedOrigins) == 0 || len(r.AllowedMethods) == 0 {
-		return model.ErrMalformedXML.WithMessage("A CORS rule needs an AllowedOrigin and an AllowedMethod.")
-	}
-	for _, method := range r.AllowedMethods {
-		if !slices.Contains(corsMethods, method) {
-			return model.ErrInvalidRequest.WithMessage("AllowedMethod is %q, not one of %q.", method, corsMethods)
-		}
-	}
-	for _, pattern := range slices.Concat(r.AllowedOrigins, r.AllowedHeaders) {
-		if strings.Count(pattern, "*") > 1 {
-			return model.ErrInvalidRequest.WithMessage("The pattern %q has more than one wildcard.", pattern)
-		}
-	}
-	for _, name := range r.ExposeHeaders {
-		if !httpguts.ValidHeaderFieldName(name) {
-			return model.ErrInvalidRequest.WithMessage("ExposeHeader %q is not a header name.", name)
-		}
-	}
-	return nil
-}
 
 // corsRequest is what a CORS rule must allow. origin and headerNames are in lower case.
 type corsRequest struct {
@@ -82,7 +52,7 @@ func (x *exchange) getCORSRules() ([]model.CORSRule, error) {
 		return nil, err
 	}
 	defer x.leaveQueue(nil)
-	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	config, err := x.backend.GetBucketConfig(x.Context, x.Bucket)
 	return config.CORS, err
 }
 
@@ -93,7 +63,7 @@ func (x *exchange) peekCORSRules() ([]model.CORSRule, error) {
 		return nil, err
 	}
 	defer x.leaveQueue(nil)
-	config, isCached, err := x.backend.PeekBucketConfig(x.ctx, x.bucket)
+	config, isCached, err := x.backend.PeekBucketConfig(x.Context, x.Bucket)
 	if !isCached {
 		return x.backend.GetBucketDefaults().CORS, errKeyNotCached
 	}
@@ -110,19 +80,19 @@ func (x *exchange) findPreflightRules(isAllowedBy func(model.CORSRule) bool) ([]
 	case !x.handler.anonymousLookups.Allow():
 		return nil, model.ErrSlowDown
 	}
-	config, err := x.backend.FetchBucketConfig(x.ctx, x.bucket)
+	config, err := x.backend.FetchBucketConfig(x.Context, x.Bucket)
 	return config.CORS, err
 }
 
 // applyCORSRule adds the headers of the first rule that allows the request. It does
 // not reveal whether the user exists.
 func (x *exchange) applyCORSRule(getRules func() ([]model.CORSRule, error), origin, method, headerNames string) error {
-	if indexField(x.response.Headers, "Vary") < 0 {
+	if model.IndexField(x.response.Headers, "Vary") < 0 {
 		x.response.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
 	}
 	var rules []model.CORSRule
 	var err error = model.ErrNoSuchBucket
-	if IsValidBucketName(x.bucket) {
+	if validation.IsValidBucketName(x.Bucket) {
 		rules, err = getRules()
 	}
 	if errors.Is(err, model.ErrNoSuchBucket) || errors.Is(err, wire.ErrErased) {
@@ -152,8 +122,8 @@ func (x *exchange) applyCORSRule(getRules func() ([]model.CORSRule, error), orig
 
 // addCORSHeaders serves an authenticated request, which proceeds either way: it is the browser that enforces CORS.
 func (x *exchange) addCORSHeaders() {
-	if origin := x.getHeader("origin"); origin != "" {
-		err := x.applyCORSRule(x.getCORSRules, origin, x.request.Method, "")
+	if origin := x.GetHeader("origin"); origin != "" {
+		err := x.applyCORSRule(x.getCORSRules, origin, x.HTTP.Method, "")
 		x.isCORSDecided = err == nil || errors.Is(err, model.ErrOriginForbidden)
 	}
 }
@@ -161,14 +131,14 @@ func (x *exchange) addCORSHeaders() {
 // addRefusalCORSHeaders lets a page read a refusal that preceded addCORSHeaders, or whose cause also kept that from reading
 // the rules. Without the headers, a browser reports an expired URL or a 503 as a network error.
 func (x *exchange) addRefusalCORSHeaders(failure *model.Error) {
-	origin, method := x.getHeader("origin"), x.request.Method
+	origin, method := x.GetHeader("origin"), x.HTTP.Method
 	if origin == "" || x.isCORSDecided || method == http.MethodOptions {
 		return
 	}
 	areRulesKnown := false
 	err := x.applyCORSRule(func() ([]model.CORSRule, error) {
 		// A 503 causes no further read, since the gateway or the partition is overloaded or unavailable.
-		if failure.Status != http.StatusServiceUnavailable && x.accessKey == nil {
+		if failure.Status != http.StatusServiceUnavailable && x.AccessKey == nil {
 			if rules, err := x.peekCORSRules(); err == nil {
 				areRulesKnown = true
 				return rules, nil
@@ -183,11 +153,11 @@ func (x *exchange) addRefusalCORSHeaders(failure *model.Error) {
 }
 
 func (x *exchange) servePreflight() error {
-	origin, method := x.getHeader("origin"), x.getHeader("access-control-request-method")
+	origin, method := x.GetHeader("origin"), x.GetHeader("access-control-request-method")
 	if origin == "" || method == "" {
 		return model.ErrMalformedHTTP.WithMessage("OPTIONS requires the headers Origin and Access-Control-Request-Method.")
 	}
-	headerNames := x.getHeader("access-control-request-headers")
+	headerNames := x.GetHeader("access-control-request-headers")
 	return x.applyCORSRule(func() ([]model.CORSRule, error) {
 		return x.findPreflightRules(newCORSRequest(origin, method, headerNames).isAllowedBy)
 	}, origin, method, headerNames)
@@ -201,11 +171,11 @@ func (x *exchange) putBucketCORS() error {
 	if err := x.readXML(&request); err != nil {
 		return err
 	}
-	if count := len(request.Rules); count == 0 || count > maxCORSRuleCount || x.payload.Size() > maxCORSDocumentBytes {
-		return model.ErrMalformedXML.WithMessage("A CORS configuration has 1 to %d rules in at most %d bytes.", maxCORSRuleCount, maxCORSDocumentBytes)
+	if count := len(request.Rules); count == 0 || count > validation.MaxCORSRuleCount || x.payload.Size() > validation.MaxCORSDocumentBytes {
+		return model.ErrMalformedXML.WithMessage("A CORS configuration has 1 to %d rules in at most %d bytes.", validation.MaxCORSRuleCount, validation.MaxCORSDocumentBytes)
 	}
 	for _, rule := range request.Rules {
-		if err := validate(&rule); err != nil {
+		if err := validation.CheckCORSRule(&rule); err != nil {
 			return err
 		}
 	}
@@ -213,7 +183,7 @@ func (x *exchange) putBucketCORS() error {
 }
 
 func (x *exchange) getBucketCORS() error {
-	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	config, err := x.backend.GetBucketConfig(x.Context, x.Bucket)
 	if err != nil {
 		return err
 	}
@@ -222,18 +192,18 @@ func (x *exchange) getBucketCORS() error {
 	}
 	document := x.startXML("CORSConfiguration")
 	for _, rule := range config.CORS {
-		document.openElement("CORSRule")
-		document.addOptionalText("ID", rule.ID)
-		document.addTexts("AllowedOrigin", rule.AllowedOrigins)
-		document.addTexts("AllowedMethod", rule.AllowedMethods)
-		document.addTexts("AllowedHeader", rule.AllowedHeaders)
-		document.addTexts("ExposeHeader", rule.ExposeHeaders)
+		document.OpenElement("CORSRule")
+		document.AddOptionalText("ID", rule.ID)
+		document.AddTexts("AllowedOrigin", rule.AllowedOrigins)
+		document.AddTexts("AllowedMethod", rule.AllowedMethods)
+		document.AddTexts("AllowedHeader", rule.AllowedHeaders)
+		document.AddTexts("ExposeHeader", rule.ExposeHeaders)
 		if rule.MaxAgeSeconds != nil {
-			document.addInteger("MaxAgeSeconds", int64(*rule.MaxAgeSeconds))
+			document.AddInteger("MaxAgeSeconds", int64(*rule.MaxAgeSeconds))
 		}
-		document.closeElement("CORSRule")
+		document.CloseElement("CORSRule")
 	}
-	document.finish()
+	document.Finish()
 	return nil
 }
 

@@ -6,24 +6,21 @@ import (
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 )
 
-// encryptionAlgorithm is the only default encryption. It always applies, so these
-// operations store nothing.
-const encryptionAlgorithm = "AES256"
-
 func (x *exchange) getBucketEncryption() error {
-	if err := x.backend.HeadBucket(x.ctx, x.bucket); err != nil {
+	if err := x.backend.HeadBucket(x.Context, x.Bucket); err != nil {
 		return err
 	}
 	document := x.startXML("ServerSideEncryptionConfiguration")
-	document.openElement("Rule")
-	document.openElement("ApplyServerSideEncryptionByDefault")
-	document.addText("SSEAlgorithm", encryptionAlgorithm)
-	document.closeElement("ApplyServerSideEncryptionByDefault")
-	document.addBoolean("BucketKeyEnabled", false)
-	document.closeElement("Rule")
-	document.finish()
+	document.OpenElement("Rule")
+	document.OpenElement("ApplyServerSideEncryptionByDefault")
+	document.AddText("SSEAlgorithm", model.EncryptionAlgorithm)
+	document.CloseElement("ApplyServerSideEncryptionByDefault")
+	document.AddBoolean("BucketKeyEnabled", false)
+	document.CloseElement("Rule")
+	document.Finish()
 	return nil
 }
 
@@ -34,8 +31,8 @@ func (x *exchange) putBucketEncryption() error {
 			Default *struct{ SSEAlgorithm, KMSMasterKeyID string } `xml:"ApplyServerSideEncryptionByDefault"`
 			// BucketKeyEnabled has a meaning only for KMS.
 			BucketKeyEnabled bool
-			BlockedTypes     []string     `xml:"BlockedEncryptionTypes>EncryptionType"`
-			Unknown          []xmlElement `xml:",any"`
+			BlockedTypes     []string        `xml:"BlockedEncryptionTypes>EncryptionType"`
+			Unknown          []s3xml.Element `xml:",any"`
 		} `xml:"Rule"`
 	}
 	if err := x.readXML(&request); err != nil {
@@ -46,16 +43,16 @@ func (x *exchange) putBucketEncryption() error {
 	}
 	switch rule := request.Rules[0]; {
 	case len(rule.Unknown) > 0:
-		return rejectElements(rule.Unknown)
-	case rule.Default != nil && (rule.Default.SSEAlgorithm != encryptionAlgorithm || rule.Default.KMSMasterKeyID != ""):
-		return model.ErrNotImplemented.WithMessage("The only supported SSEAlgorithm is %s, without a KMS key.", encryptionAlgorithm)
+		return s3xml.RejectElements(rule.Unknown)
+	case rule.Default != nil && (rule.Default.SSEAlgorithm != model.EncryptionAlgorithm || rule.Default.KMSMasterKeyID != ""):
+		return model.ErrNotImplemented.WithMessage("The only supported SSEAlgorithm is %s, without a KMS key.", model.EncryptionAlgorithm)
 	case slices.ContainsFunc(rule.BlockedTypes, func(blocked string) bool { return blocked != "SSE-C" }):
 		return model.ErrNotImplemented.WithMessage("SSE-C is always blocked.")
 	}
-	return x.backend.HeadBucket(x.ctx, x.bucket)
+	return x.backend.HeadBucket(x.Context, x.Bucket)
 }
 
 func (x *exchange) deleteBucketEncryption() error {
 	x.response.Status = http.StatusNoContent
-	return x.backend.HeadBucket(x.ctx, x.bucket)
+	return x.backend.HeadBucket(x.Context, x.Bucket)
 }

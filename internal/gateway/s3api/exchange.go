@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -11,16 +10,18 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/admission"
-	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/auth"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/incoming"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/payload"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
-	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -28,19 +29,14 @@ import (
 // the fields that follow requestState.
 type exchange struct {
 	requestState
-	hashes hashCache
+	hashes payload.HashCache
 }
 
 type requestState struct {
-	target
-	ctx      context.Context
-	handler  *Handler
-	backend  model.Backend
-	request  *httpserver.Request
-	response *httpserver.Response
-	// startedAt measures durations. receivedAt is the same instant on the node's wall clock.
-	startedAt     time.Time
-	receivedAt    time.Time
+	auth.SignedRequest
+	handler       *Handler
+	backend       model.Backend
+	response      *httpserver.Response
 	operationName string
 	requestID     string
 	// hasConditions reports that the request has a conditional header.
@@ -52,23 +48,15 @@ type requestState struct {
 	// isCORSDecided reports that the bucket's CORS rules have been applied, or that none apply to the request.
 	isCORSDecided bool
 
-	accessKey     *wire.AccessKey
-	authorization sigv4.Authorization
-	payloadHash   string
-	// permanentKeyID is the ID that the request presented, or the parent of its temporary credentials.
-	permanentKeyID string
-	// legacyAuthorization is set in place of authorization for a SigV2 URL.
-	legacyAuthorization *sigv2.Authorization
-	// session is set for temporary credentials, and form for a browser's POST.
-	session *temporary.Claims
-	form    *form
+	// form is set for a browser's POST.
+	form *payload.Form
 
 	ticket admission.Ticket
 	// memory is empty unless the request streams a body or has a large document.
 	memory     admission.Reservation
 	isTransfer bool
-	body       bufferedBody
-	payload    payload
+	body       payload.Buffer
+	payload    payload.Reader
 }
 
 // serveWithRecovery confines a panic to the request that caused it.
@@ -81,14 +69,14 @@ func (x *exchange) serveWithRecovery() (err error) {
 	}()
 	x.response.Status, x.requestID = http.StatusOK, x.generateRequestID()
 	x.response.AddHeader("x-amz-request-id", x.requestID)
-	if x.target, err = parseTarget(&x.request.Arena, x.request.Target, x.getHeader("host"), x.handler.config.Domains); err != nil {
+	if x.Target, err = incoming.ParseTarget(&x.HTTP.Arena, x.HTTP.Target, x.GetHeader("host"), x.handler.config.Domains); err != nil {
 		return err
 	}
 	switch {
-	case !x.isVirtualHosted && strings.HasPrefix(x.path, model.AdminPathPrefix):
+	case !x.IsVirtualHosted && strings.HasPrefix(x.Path, model.AdminPathPrefix):
 		x.operationName = adminOperationName
 		return x.serveAdmin()
-	case x.request.Method == http.MethodOptions:
+	case x.HTTP.Method == http.MethodOptions:
 		x.operationName = "Preflight"
 		return x.servePreflight()
 	case x.isSTSRequest():
@@ -105,21 +93,21 @@ func (x *exchange) serveWithRecovery() (err error) {
 func (x *exchange) generateRequestID() string {
 	var random [8]byte
 	binary.BigEndian.PutUint64(random[:], rand.Uint64())
-	return wipe.AliasString(hex.AppendEncode(x.request.Arena.Reserve(hex.EncodedLen(len(random))), random[:]))
+	return wipe.AliasString(hex.AppendEncode(x.HTTP.Arena.Reserve(hex.EncodedLen(len(random))), random[:]))
 }
 
 // isHealthCheck tells probes from signed requests for the users "healthz" and
 // "readyz".
 func (x *exchange) isHealthCheck() bool {
-	return (x.path == "/healthz" || x.path == "/readyz") &&
-		(x.request.Method == http.MethodGet || x.request.Method == http.MethodHead) &&
-		len(x.query) == 0 && x.getHeader("authorization") == ""
+	return (x.Path == "/healthz" || x.Path == "/readyz") &&
+		(x.HTTP.Method == http.MethodGet || x.HTTP.Method == http.MethodHead) &&
+		len(x.Query) == 0 && x.GetHeader("authorization") == ""
 }
 
 func (x *exchange) serveHealthCheck() {
 	isReady := x.handler.config.IsReady
 	text := "ok\n"
-	if x.path == "/readyz" && (x.handler.serverContext.Err() != nil || isReady != nil && !isReady()) {
+	if x.Path == "/readyz" && (x.handler.serverContext.Err() != nil || isReady != nil && !isReady()) {
 		x.response.Status, text = http.StatusServiceUnavailable, "not ready\n"
 	}
 	x.response.AddHeader("Content-Type", "text/plain")
@@ -127,14 +115,14 @@ func (x *exchange) serveHealthCheck() {
 }
 
 func (x *exchange) serveOperation() error {
-	if x.key != "" {
-		x.legacyAuthorization, x.query = sigv2.ExtractAuthorization(x.query)
+	if x.Key != "" {
+		x.LegacyAuthorization, x.Query = sigv2.ExtractAuthorization(x.Query)
 	}
 	selected, err := x.selectOperation()
 	if err == nil {
 		x.operationName = selected.name
 	}
-	if x.handler.requests.RefuseIfFull(x.handler.bucketCosts.GetCounter(x.bucket)) {
+	if x.handler.requests.RefuseIfFull(x.handler.bucketCosts.GetCounter(x.Bucket)) {
 		return model.ErrSlowDown
 	}
 	if err := x.authenticateOperation(); err != nil {
@@ -155,17 +143,18 @@ func (x *exchange) serveOperation() error {
 func (x *exchange) isSupersededByErasure(err error) bool {
 	status := model.ClassifyError(err).Status
 	return (status == http.StatusBadRequest || status == http.StatusNotImplemented) &&
-		IsValidBucketName(x.bucket) && errors.Is(x.backend.HeadBucket(x.ctx, x.bucket), wire.ErrErased)
+		validation.IsValidBucketName(x.Bucket) && errors.Is(x.backend.HeadBucket(x.Context, x.Bucket), wire.ErrErased)
 }
 
 func (x *exchange) runOperation(selected *operation) error {
-	if err := x.requirePermission(selected.permission); err != nil {
+	if err := x.RequirePermission(selected.permission); err != nil {
 		return err
 	}
 	if err := x.checkOperationScope(selected); err != nil {
 		return err
 	}
-	if err := x.checkHeaders(selected.traits); err != nil {
+	var err error
+	if x.hasConditions, err = validation.CheckHeaders(x.HTTP, x.operationName, selected.traits); err != nil {
 		return err
 	}
 	if check := x.handler.config.CheckWritable; check != nil && selected.method != http.MethodGet && selected.method != http.MethodHead {
@@ -180,7 +169,7 @@ func (x *exchange) runOperation(selected *operation) error {
 	if err := x.enterQueue(x.handler.requests); err != nil {
 		return err
 	}
-	err := selected.serve(x)
+	err = selected.serve(x)
 	x.leaveQueue(err)
 	return err
 }
@@ -191,11 +180,9 @@ func (x *exchange) releaseResources() {
 	if x.isTransfer {
 		x.handler.transferCount.Add(-1)
 	}
-	x.body.release()
-	x.hashes.wipeStates()
-	if x.payload.chunks != nil {
-		x.payload.chunks.Wipe()
-	}
+	x.body.Release()
+	x.hashes.WipeStates()
+	x.payload.WipeBuffers()
 	x.requestState = requestState{}
 }
 
@@ -210,7 +197,7 @@ func (x *exchange) writeError(err error) {
 		x.response.AddHeader(adminapi.PositionHeader, strconv.FormatUint(outdated.Position, 10))
 	}
 	if failure.Code == adminapi.OutOfOrderCode {
-		x.response.AddHeader(adminapi.MinSigningTimeHeader, strconv.FormatInt(max(wire.GetMinSigningTime(err), x.receivedAt.Unix()), 10))
+		x.response.AddHeader(adminapi.MinSigningTimeHeader, strconv.FormatInt(max(wire.GetMinSigningTime(err), x.ReceivedAt.Unix()), 10))
 	}
 	switch x.operationName {
 	case assumeRoleOperationName:
@@ -228,9 +215,9 @@ func (x *exchange) writeError(err error) {
 
 func writeErrorXML(response *httpserver.Response, failure *model.Error, requestID string) {
 	response.Status = failure.Status
-	document := startXML(response, "Error", "")
-	document.addText("Code", failure.Code)
-	document.addText("Message", failure.Message)
-	document.addOptionalText("RequestId", requestID)
-	document.finish()
+	document := s3xml.Start(response, "Error", "")
+	document.AddText("Code", failure.Code)
+	document.AddText("Message", failure.Message)
+	document.AddOptionalText("RequestId", requestID)
+	document.Finish()
 }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
-	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/auth"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
@@ -27,9 +27,9 @@ const pollShutdownTimeout = 3 * time.Second
 
 // Handler is the protocol layer, independent of any HTTP server library.
 type Handler struct {
-	config   Config
-	verifier sigv4.Verifier
-	metrics  *requestMetrics
+	config        Config
+	authenticator auth.Authenticator
+	metrics       *requestMetrics
 	// serverContext ends when shutdown begins, pollContext a little later, and adminContext when it times out.
 	serverContext, pollContext, adminContext context.Context
 
@@ -71,6 +71,7 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 
 	handler := &Handler{
 		config:           config,
+		authenticator:    auth.Authenticator{AccessKeys: config.Backend, GetGrantTime: config.GetGrantTime},
 		metrics:          newRequestMetrics(config.Metrics),
 		serverContext:    ctx,
 		pollContext:      delayCancellation(ctx, config.DrainDelay+pollShutdownTimeout),
@@ -99,10 +100,9 @@ func delayCancellation(parent context.Context, delay time.Duration) context.Cont
 func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request, response *httpserver.Response) {
 	x, _ := h.exchanges.Get().(*exchange)
 	now := time.Now()
-	x.requestState = requestState{
-		ctx: ctx, handler: h, backend: h.config.Backend, request: request, response: response,
-		startedAt: now, receivedAt: h.config.Clock.ToWallTime(now), operationName: "Unknown",
-	}
+	x.requestState = requestState{handler: h, backend: h.config.Backend, response: response, operationName: "Unknown"}
+	x.Context, x.HTTP, x.Authenticator = ctx, request, &h.authenticator
+	x.StartedAt, x.ReceivedAt = now, h.config.Clock.ToWallTime(now)
 	x.markMigration()
 	err := x.serveWithRecovery()
 	if err == nil && request.Method == http.MethodGet {
@@ -115,7 +115,7 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	}
 	x.removeSentXMLHeader()
 	x.retainResponseMemory()
-	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.startedAt))
+	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.StartedAt))
 	x.releaseResources()
 	h.exchanges.Put(x)
 	time.Sleep(h.refusals.RecordResponse(err != nil && model.ClassifyError(err) == model.ErrSlowDown))

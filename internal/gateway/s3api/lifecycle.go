@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 )
 
 func (x *exchange) putBucketLifecycle() error {
@@ -12,7 +14,7 @@ func (x *exchange) putBucketLifecycle() error {
 	if err != nil {
 		return err
 	}
-	rules, err := parseLifecycle(document)
+	rules, err := validation.ParseLifecycle(document)
 	if err != nil {
 		return err
 	}
@@ -36,11 +38,11 @@ func (x *exchange) replaceLifecycle(status int, rules []model.LifecycleRule) err
 // the memory for that it keeps its ticket, because the change is stored and can no longer be refused.
 func (x *exchange) applyLifecycle() error {
 	const scanMemoryBytes = 8 << 20
-	return x.backend.ApplyLifecycle(x.ctx, x.bucket, func() bool { return x.reserveMemory(scanMemoryBytes) == nil && x.beginTransfer() == nil })
+	return x.backend.ApplyLifecycle(x.Context, x.Bucket, func() bool { return x.reserveMemory(scanMemoryBytes) == nil && x.beginTransfer() == nil })
 }
 
 func (x *exchange) getBucketLifecycle() error {
-	config, err := x.backend.GetBucketConfig(x.ctx, x.bucket)
+	config, err := x.backend.GetBucketConfig(x.Context, x.Bucket)
 	if err != nil {
 		return err
 	}
@@ -49,74 +51,74 @@ func (x *exchange) getBucketLifecycle() error {
 	}
 	document := x.startXML("LifecycleConfiguration")
 	for index := range config.Lifecycle {
-		document.addLifecycleRule(&config.Lifecycle[index])
+		addLifecycleRule(document, &config.Lifecycle[index])
 	}
-	document.finish()
+	document.Finish()
 	return nil
 }
 
-func (w *xmlWriter) addLifecycleRule(rule *model.LifecycleRule) {
+func addLifecycleRule(w *s3xml.Writer, rule *model.LifecycleRule) {
 	status := "Disabled"
 	if rule.Enabled {
 		status = "Enabled"
 	}
-	w.openElement("Rule")
-	w.addOptionalText("ID", rule.ID)
-	w.addLifecycleFilter(rule)
-	w.addText("Status", status)
-	w.addLifecycleAction("Expiration", "Days", rule.ExpirationDays)
+	w.OpenElement("Rule")
+	w.AddOptionalText("ID", rule.ID)
+	addLifecycleFilter(w, rule)
+	w.AddText("Status", status)
+	addLifecycleAction(w, "Expiration", "Days", rule.ExpirationDays)
 	if !rule.ExpirationDate.IsZero() {
-		w.openElement("Expiration")
-		w.addTime("Date", rule.ExpirationDate)
-		w.closeElement("Expiration")
+		w.OpenElement("Expiration")
+		w.AddTime("Date", rule.ExpirationDate)
+		w.CloseElement("Expiration")
 	}
 	if rule.ExpiresDeleteMarkers != nil {
-		w.openElement("Expiration")
-		w.addBoolean("ExpiredObjectDeleteMarker", *rule.ExpiresDeleteMarkers)
-		w.closeElement("Expiration")
+		w.OpenElement("Expiration")
+		w.AddBoolean("ExpiredObjectDeleteMarker", *rule.ExpiresDeleteMarkers)
+		w.CloseElement("Expiration")
 	}
-	w.addLifecycleAction("NoncurrentVersionExpiration", "NoncurrentDays", rule.NoncurrentDays)
-	w.addLifecycleAction("AbortIncompleteMultipartUpload", "DaysAfterInitiation", rule.AbortUploadDays)
-	w.closeElement("Rule")
+	addLifecycleAction(w, "NoncurrentVersionExpiration", "NoncurrentDays", rule.NoncurrentDays)
+	addLifecycleAction(w, "AbortIncompleteMultipartUpload", "DaysAfterInitiation", rule.AbortUploadDays)
+	w.CloseElement("Rule")
 }
 
-func (w *xmlWriter) addLifecycleFilter(rule *model.LifecycleRule) {
+func addLifecycleFilter(w *s3xml.Writer, rule *model.LifecycleRule) {
 	if rule.HasLegacyPrefix {
-		w.addText("Prefix", rule.Prefix)
+		w.AddText("Prefix", rule.Prefix)
 		return
 	}
-	predicateCount := len(rule.Tags) + countTrue(rule.Prefix != "", rule.SizeGreaterThan != nil, rule.SizeLessThan != nil)
-	if w.openElement("Filter"); predicateCount > 1 {
-		w.openElement("And")
+	predicateCount := len(rule.Tags) + validation.CountTrue(rule.Prefix != "", rule.SizeGreaterThan != nil, rule.SizeLessThan != nil)
+	if w.OpenElement("Filter"); predicateCount > 1 {
+		w.OpenElement("And")
 	}
 	if rule.Prefix != "" || predicateCount == 0 {
-		w.addText("Prefix", rule.Prefix)
+		w.AddText("Prefix", rule.Prefix)
 	}
-	w.addTags(rule.Tags)
+	addTags(w, rule.Tags)
 	if rule.SizeGreaterThan != nil {
-		w.addInteger("ObjectSizeGreaterThan", *rule.SizeGreaterThan)
+		w.AddInteger("ObjectSizeGreaterThan", *rule.SizeGreaterThan)
 	}
 	if rule.SizeLessThan != nil {
-		w.addInteger("ObjectSizeLessThan", *rule.SizeLessThan)
+		w.AddInteger("ObjectSizeLessThan", *rule.SizeLessThan)
 	}
 	if predicateCount > 1 {
-		w.closeElement("And")
+		w.CloseElement("And")
 	}
-	w.closeElement("Filter")
+	w.CloseElement("Filter")
 }
 
-func (w *xmlWriter) addLifecycleAction(action, daysName string, days int) {
+func addLifecycleAction(w *s3xml.Writer, action, daysName string, days int) {
 	if days > 0 {
-		w.openElement(action)
-		w.addInteger(daysName, int64(days))
-		w.closeElement(action)
+		w.OpenElement(action)
+		w.AddInteger(daysName, int64(days))
+		w.CloseElement(action)
 	}
 }
 
 func (x *exchange) addExpirationHeader(expiration model.Expiration) {
 	if !expiration.Date.IsZero() {
 		ruleID := x.escapePath(expiration.RuleID)
-		x.response.AddHeader("x-amz-expiration", x.request.Arena.Concatenate(`expiry-date="`, x.formatHTTPTime(expiration.Date), `", rule-id="`, ruleID, `"`))
+		x.response.AddHeader("x-amz-expiration", x.HTTP.Arena.Concatenate(`expiry-date="`, x.formatHTTPTime(expiration.Date), `", rule-id="`, ruleID, `"`))
 	}
 }
 

@@ -6,9 +6,8 @@ import (
 	"encoding/base64"
 	"math"
 
-	"github.com/harbornote/shredstore/internal/api/sigv4"
-	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -19,7 +18,7 @@ const (
 )
 
 func (x *exchange) getPageSize(parameter string) (int, error) {
-	size, err := x.getIntegerParameter(parameter, maxPageSize, 0, math.MaxInt32)
+	size, err := x.GetIntegerParameter(parameter, maxPageSize, 0, math.MaxInt32)
 	return min(size, maxPageSize), err
 }
 
@@ -32,7 +31,7 @@ type listEntry interface {
 // page is one page of any listing, and the writer of its XML.
 type page[Entry listEntry] struct {
 	model.Listing[Entry]
-	*xmlWriter
+	*s3xml.Writer
 	query        model.ListQuery
 	isURLEncoded bool
 	// nextKey and nextID are empty unless the listing is truncated.
@@ -44,19 +43,19 @@ type page[Entry listEntry] struct {
 func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query model.ListQuery,
 	list func(context.Context, model.ListQuery) (model.Listing[Entry], error),
 ) (_ *page[Entry], err error) {
-	query.Bucket, query.Prefix, query.Delimiter = x.bucket, x.getParameter("prefix"), x.getParameter("delimiter")
+	query.Bucket, query.Prefix, query.Delimiter = x.Bucket, x.GetParameter("prefix"), x.GetParameter("delimiter")
 	if query.MaxCount, err = x.getPageSize(sizeParameter); err != nil {
 		return nil, err
 	}
-	encoding := x.getParameter("encoding-type")
+	encoding := x.GetParameter("encoding-type")
 	p := &page[Entry]{query: query, isURLEncoded: encoding == "url"}
 	switch {
 	case encoding != "" && !p.isURLEncoded:
 		err = model.ErrInvalidArgument.WithMessage("The parameter encoding-type is %q, not url.", encoding)
 	case query.MaxCount == 0:
-		err = x.backend.HeadBucket(x.ctx, x.bucket)
+		err = x.backend.HeadBucket(x.Context, x.Bucket)
 	default:
-		p.Listing, err = list(x.ctx, query)
+		p.Listing, err = list(x.Context, query)
 	}
 	if err != nil {
 		return nil, err
@@ -72,22 +71,22 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query m
 		p.releaseEntries()
 		return nil, err
 	}
-	p.xmlWriter = x.startXML(root)
-	p.buffer = httpserver.GrowBody(p.buffer, sizeBytes)
+	p.Writer = x.startXML(root)
+	p.ReserveBytes(sizeBytes)
 	p.addKey("Prefix", query.Prefix)
 	p.addOptionalKey("Delimiter", query.Delimiter)
-	p.addOptionalText("EncodingType", encoding)
-	p.addBoolean("IsTruncated", p.Truncated)
+	p.AddOptionalText("EncodingType", encoding)
+	p.AddBoolean("IsTruncated", p.Truncated)
 	return p, nil
 }
 
 func (p *page[Entry]) estimateBytes() (sizeBytes int) {
 	for index := range p.Entries {
 		key, _ := p.Entries[index].GetMarkers()
-		sizeBytes += typicalEntryBytes + getEscapedLength(key)
+		sizeBytes += typicalEntryBytes + s3xml.GetEscapedLength(key)
 	}
 	for _, prefix := range p.CommonPrefixes {
-		sizeBytes += len("<CommonPrefixes><Prefix></Prefix></CommonPrefixes>") + getEscapedLength(prefix)
+		sizeBytes += len("<CommonPrefixes><Prefix></Prefix></CommonPrefixes>") + s3xml.GetEscapedLength(prefix)
 	}
 	return sizeBytes
 }
@@ -95,13 +94,10 @@ func (p *page[Entry]) estimateBytes() (sizeBytes int) {
 // addKey adds a key or a part of one, in the requested encoding.
 func (p *page[Entry]) addKey(name, key string) {
 	if !p.isURLEncoded {
-		p.addText(name, key)
+		p.AddText(name, key)
 		return
 	}
-	p.openElement(name)
-	p.reserveText(key)
-	p.buffer = sigv4.AppendEscapedPath(p.buffer, key)
-	p.closeElement(name)
+	p.AddURLEncoded(name, key)
 }
 
 func (p *page[Entry]) addOptionalKey(name, key string) {
@@ -112,11 +108,11 @@ func (p *page[Entry]) addOptionalKey(name, key string) {
 
 func (p *page[Entry]) finishPage() {
 	for _, prefix := range p.CommonPrefixes {
-		p.openElement("CommonPrefixes")
+		p.OpenElement("CommonPrefixes")
 		p.addKey("Prefix", prefix)
-		p.closeElement("CommonPrefixes")
+		p.CloseElement("CommonPrefixes")
 	}
-	p.finish()
+	p.Finish()
 	p.releaseEntries()
 }
 
@@ -127,7 +123,7 @@ func (p *page[Entry]) releaseEntries() {
 }
 
 func (x *exchange) listObjectsV1() error {
-	query := model.ListQuery{AfterKey: x.getParameter("marker")}
+	query := model.ListQuery{AfterKey: x.GetParameter("marker")}
 	p, err := startPage(x, "ListBucketResult", "max-keys", query, x.backend.ListObjects)
 	if err != nil {
 		return err
@@ -139,11 +135,11 @@ func (x *exchange) listObjectsV1() error {
 }
 
 func (x *exchange) listObjectsV2() error {
-	if listType := x.getParameter("list-type"); listType != "2" {
+	if listType := x.GetParameter("list-type"); listType != "2" {
 		return model.ErrInvalidArgument.WithMessage("The parameter list-type is %q, not 2.", listType)
 	}
-	token, startAfter := x.getParameter("continuation-token"), x.getParameter("start-after")
-	lastKey, err := base64.RawURLEncoding.AppendDecode(x.request.Arena.Reserve(len(token)), wipe.AliasBytes(token))
+	token, startAfter := x.GetParameter("continuation-token"), x.GetParameter("start-after")
+	lastKey, err := base64.RawURLEncoding.AppendDecode(x.HTTP.Arena.Reserve(len(token)), wipe.AliasBytes(token))
 	if err != nil {
 		return model.ErrInvalidArgument.WithMessage("The continuation token is invalid.")
 	}
@@ -152,45 +148,45 @@ func (x *exchange) listObjectsV2() error {
 		return err
 	}
 	p.addOptionalKey("StartAfter", startAfter)
-	p.addOptionalText("ContinuationToken", token)
-	nextToken := x.request.Arena.Reserve(base64.RawURLEncoding.EncodedLen(len(p.nextKey)))
-	p.addOptionalText("NextContinuationToken", wipe.AliasString(base64.RawURLEncoding.AppendEncode(nextToken, wipe.AliasBytes(p.nextKey))))
-	p.addInteger("KeyCount", int64(len(p.Entries)+len(p.CommonPrefixes)))
-	finishObjectPage(p, x.getParameter("fetch-owner") == "true")
+	p.AddOptionalText("ContinuationToken", token)
+	nextToken := x.HTTP.Arena.Reserve(base64.RawURLEncoding.EncodedLen(len(p.nextKey)))
+	p.AddOptionalText("NextContinuationToken", wipe.AliasString(base64.RawURLEncoding.AppendEncode(nextToken, wipe.AliasBytes(p.nextKey))))
+	p.AddInteger("KeyCount", int64(len(p.Entries)+len(p.CommonPrefixes)))
+	finishObjectPage(p, x.GetParameter("fetch-owner") == "true")
 	return nil
 }
 
 func finishObjectPage(p *page[model.ObjectInfo], hasOwner bool) {
-	p.addText("Name", p.query.Bucket)
-	p.addInteger("MaxKeys", int64(p.query.MaxCount))
+	p.AddText("Name", p.query.Bucket)
+	p.AddInteger("MaxKeys", int64(p.query.MaxCount))
 	for index := range p.Entries {
-		p.openElement("Contents")
+		p.OpenElement("Contents")
 		addObjectDetails(p, &p.Entries[index], hasOwner)
-		p.closeElement("Contents")
+		p.CloseElement("Contents")
 	}
 	p.finishPage()
 }
 
 func addObjectDetails(p *page[model.ObjectInfo], object *model.ObjectInfo, hasOwner bool) {
 	p.addKey("Key", object.Key)
-	p.addTime("LastModified", object.LastModified)
+	p.AddTime("LastModified", object.LastModified)
 	if hasOwner {
-		p.addOwner("Owner")
+		p.AddOwner("Owner")
 	}
 	if object.DeleteMarker {
 		return
 	}
-	p.addETag(object.ETag)
+	p.AddETag(object.ETag)
 	if algorithm, _ := object.SplitChecksum(); algorithm != nil {
-		p.addText("ChecksumAlgorithm", algorithm.Name)
-		p.addText("ChecksumType", object.GetChecksumType())
+		p.AddText("ChecksumAlgorithm", algorithm.Name)
+		p.AddText("ChecksumType", object.GetChecksumType())
 	}
-	p.addInteger("Size", object.Size)
-	p.addText("StorageClass", storageClass)
+	p.AddInteger("Size", object.Size)
+	p.AddText("StorageClass", model.StorageClass)
 }
 
 func (x *exchange) listVersions() error {
-	query := model.ListQuery{AfterKey: x.getParameter("key-marker"), AfterID: x.getParameter("version-id-marker")}
+	query := model.ListQuery{AfterKey: x.GetParameter("key-marker"), AfterID: x.GetParameter("version-id-marker")}
 	if query.AfterKey == "" && query.AfterID != "" {
 		return model.ErrInvalidArgument.WithMessage("The parameter version-id-marker requires key-marker.")
 	}
@@ -198,19 +194,19 @@ func (x *exchange) listVersions() error {
 	if err != nil {
 		return err
 	}
-	p.addText("Name", x.bucket)
-	p.addInteger("MaxKeys", int64(p.query.MaxCount))
+	p.AddText("Name", x.Bucket)
+	p.AddInteger("MaxKeys", int64(p.query.MaxCount))
 	p.addMarkers("VersionIdMarker")
 	for index := range p.Entries {
 		version, name := &p.Entries[index], "Version"
 		if version.DeleteMarker {
 			name = "DeleteMarker"
 		}
-		p.openElement(name)
+		p.OpenElement(name)
 		addObjectDetails(p, version, true)
-		p.addText("VersionId", cmp.Or(version.VersionID, model.NullVersionID))
-		p.addBoolean("IsLatest", version.IsLatest)
-		p.closeElement(name)
+		p.AddText("VersionId", cmp.Or(version.VersionID, model.NullVersionID))
+		p.AddBoolean("IsLatest", version.IsLatest)
+		p.CloseElement(name)
 	}
 	p.finishPage()
 	return nil
@@ -218,30 +214,30 @@ func (x *exchange) listVersions() error {
 
 func (p *page[Entry]) addMarkers(idMarkerName string) {
 	p.addKey("KeyMarker", p.query.AfterKey)
-	p.addText(idMarkerName, p.query.AfterID)
+	p.AddText(idMarkerName, p.query.AfterID)
 	p.addOptionalKey("NextKeyMarker", p.nextKey)
-	p.addOptionalText("Next"+idMarkerName, p.nextID)
+	p.AddOptionalText("Next"+idMarkerName, p.nextID)
 }
 
 func (x *exchange) listUploads() error {
-	query := model.ListQuery{AfterKey: x.getParameter("key-marker")}
+	query := model.ListQuery{AfterKey: x.GetParameter("key-marker")}
 	if query.AfterKey != "" {
-		query.AfterID = x.getParameter("upload-id-marker")
+		query.AfterID = x.GetParameter("upload-id-marker")
 	}
 	p, err := startPage(x, "ListMultipartUploadsResult", "max-uploads", query, x.backend.ListUploads)
 	if err != nil {
 		return err
 	}
-	p.addText("Bucket", x.bucket)
-	p.addInteger("MaxUploads", int64(p.query.MaxCount))
+	p.AddText("Bucket", x.Bucket)
+	p.AddInteger("MaxUploads", int64(p.query.MaxCount))
 	p.addMarkers("UploadIdMarker")
 	for _, upload := range p.Entries {
-		p.openElement("Upload")
+		p.OpenElement("Upload")
 		p.addKey("Key", upload.Key)
-		p.addText("UploadId", upload.UploadID)
-		p.addTime("Initiated", upload.Initiated)
-		p.addUploadDetails(&upload)
-		p.closeElement("Upload")
+		p.AddText("UploadId", upload.UploadID)
+		p.AddTime("Initiated", upload.Initiated)
+		addUploadDetails(p.Writer, &upload)
+		p.CloseElement("Upload")
 	}
 	p.finishPage()
 	return nil

@@ -22,18 +22,18 @@ const (
 // runLongWrite calls write under the supervision of a Supervisor. The request's body must have been read.
 func (x *exchange) runLongWrite(isLarge bool, write func() error) error {
 	headers := append(slices.Clone(x.response.Headers),
-		model.Field{Name: encryptionHeader, Value: encryptionAlgorithm}, model.Field{Name: "Content-Type", Value: "application/xml"})
-	supervised := longwrite.NewSupervisor(x.request, headers, isLarge)
+		model.Field{Name: model.EncryptionHeader, Value: model.EncryptionAlgorithm}, model.Field{Name: "Content-Type", Value: "application/xml"})
+	supervised := longwrite.NewSupervisor(x.HTTP, headers, isLarge)
 	limits := x.handler.config.Limits
 	delay := limits.KeepAliveDelay
 	if !isLarge {
 		delay = max(delay, smallWriteStallFactor*limits.StallTimeout)
 	}
 	// The connection's own stall timeout would take the whitespace for progress.
-	parent := x.ctx
+	parent := x.Context
 	ctx, cancel := progress.WithStallTimeout(longwrite.NewContext(parent, supervised), limits.StallTimeout)
 	var supervisor sync.WaitGroup
-	startAt := x.startedAt.Add(delay)
+	startAt := x.StartedAt.Add(delay)
 	supervisor.Go(func() {
 		supervised.KeepAlive(ctx, startAt)
 		cancel()
@@ -41,9 +41,9 @@ func (x *exchange) runLongWrite(isLarge bool, write func() error) error {
 	defer func() {
 		cancel()
 		supervisor.Wait()
-		x.ctx, x.hasSentXMLHeader = parent, supervised.HasStartedResponse()
+		x.Context, x.hasSentXMLHeader = parent, supervised.HasStartedResponse()
 	}()
-	x.ctx = ctx
+	x.Context = ctx
 	return write()
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/payload"
 )
 
 const (
@@ -21,31 +22,23 @@ const (
 	overridePrefix       = "response-"
 )
 
-func isStoredHeader(name string) bool {
-	switch name {
-	case "content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires":
-		return true
-	}
-	return strings.HasPrefix(name, userMetadataPrefix)
-}
-
 // collectStoredHeaders returns the request headers that are kept with an object.
 func (x *exchange) collectStoredHeaders() ([]model.Field, error) {
-	if x.legacyAuthorization != nil {
-		if err := x.removeUnsignedMetadata(); err != nil {
+	if x.LegacyAuthorization != nil {
+		if err := x.RemoveUnsignedMetadata(); err != nil {
 			return nil, err
 		}
 	}
 	var stored []model.Field
 	var userBytes, totalBytes int
-	for _, header := range x.request.Headers {
-		if !isStoredHeader(header.Name) {
+	for _, header := range x.HTTP.Headers {
+		if !model.IsStoredHeader(header.Name) {
 			continue
 		}
 		if header.Name == "content-encoding" {
 			header.Value = removeChunkedEncoding(header.Value)
 		}
-		if name, isUserMetadata := strings.CutPrefix(header.Name, userMetadataPrefix); isUserMetadata {
+		if name, isUserMetadata := strings.CutPrefix(header.Name, model.UserMetadataPrefix); isUserMetadata {
 			userBytes += len(name) + measureMetadataValue(header.Value)
 		} else if header.Value == "" {
 			continue
@@ -53,8 +46,8 @@ func (x *exchange) collectStoredHeaders() ([]model.Field, error) {
 		if totalBytes += len(header.Name) + len(header.Value); userBytes > maxUserMetadataBytes || totalBytes > maxStoredHeaderBytes {
 			return nil, model.ErrMetadataTooLarge
 		}
-		if index := indexField(stored, header.Name); index >= 0 {
-			stored[index].Value = x.request.Arena.Concatenate(stored[index].Value, ",", header.Value)
+		if index := model.IndexField(stored, header.Name); index >= 0 {
+			stored[index].Value = x.HTTP.Arena.Concatenate(stored[index].Value, ",", header.Value)
 			continue
 		}
 		stored = append(stored, header)
@@ -67,27 +60,19 @@ func (x *exchange) collectMetadata() (headers, tags []model.Field, err error) {
 	if headers, err = x.collectStoredHeaders(); err == nil {
 		tags, err = x.parseTaggingHeader()
 	}
-	return headers, tags, cmp.Or(err, x.checkNewTags(tags))
-}
-
-func indexField(fields []model.Field, name string) int {
-	return slices.IndexFunc(fields, func(field model.Field) bool { return field.Name == name })
+	return headers, tags, cmp.Or(err, x.CheckNewTags(tags))
 }
 
 // removeChunkedEncoding removes "aws-chunked", which describes the request and
 // not the object.
 func removeChunkedEncoding(contentEncoding string) string {
-	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), isChunkedEncoding)
+	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), payload.IsChunkedEncoding)
 	return strings.TrimSpace(strings.Join(encodings, ","))
-}
-
-func isChunkedEncoding(encoding string) bool {
-	return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
 }
 
 // applyOverrides returns the stored headers as changed by response-* parameters.
 func (x *exchange) applyOverrides(stored []model.Field) ([]model.Field, error) {
-	for _, parameter := range x.query {
+	for _, parameter := range x.Query {
 		name, isOverride := strings.CutPrefix(parameter.Name, overridePrefix)
 		if !isOverride {
 			continue
@@ -102,15 +87,15 @@ func (x *exchange) applyOverrides(stored []model.Field) ([]model.Field, error) {
 }
 
 func (x *exchange) addStoredHeaders(stored []model.Field) {
-	if indexField(stored, "content-type") < 0 {
+	if model.IndexField(stored, "content-type") < 0 {
 		x.response.AddHeader("Content-Type", defaultContentType)
 	}
-	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
+	x.response.AddHeader(model.EncryptionHeader, model.EncryptionAlgorithm)
 	for _, header := range stored {
-		if header.Name == encryptionHeader {
+		if header.Name == model.EncryptionHeader {
 			continue // Releases before 0.3.0 stored it.
 		}
-		if !strings.HasPrefix(header.Name, amzPrefix) {
+		if !strings.HasPrefix(header.Name, model.AmzPrefix) {
 			header.Name = http.CanonicalHeaderKey(header.Name)
 		} else {
 			header.Value = encodeMetadataValue(header.Value)

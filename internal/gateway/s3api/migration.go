@@ -9,9 +9,9 @@ import (
 
 // markMigration passes adminapi.MigrationHeader to the backend in the request's context.
 func (x *exchange) markMigration() {
-	if value := x.getHeader(adminapi.MigrationHeader); value != "" {
+	if value := x.GetHeader(adminapi.MigrationHeader); value != "" {
 		x.isMigration = true
-		run := strings.Clone(x.getHeader(adminapi.MigrationRunHeader))
-		x.ctx = model.WithMigrationWrite(x.ctx, model.MigrationWrite{Replaces: value != adminapi.MigrationAdd, Run: run})
+		run := strings.Clone(x.GetHeader(adminapi.MigrationRunHeader))
+		x.Context = model.WithMigrationWrite(x.Context, model.MigrationWrite{Replaces: value != adminapi.MigrationAdd, Run: run})
 	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 )
 
 const (
@@ -44,7 +46,7 @@ func getChecksumScheme(u model.UploadInfo) checksumScheme {
 }
 
 func (x *exchange) createUpload() (err error) {
-	upload := model.UploadInfo{Key: x.key}
+	upload := model.UploadInfo{Key: x.Key}
 	if upload.Headers, upload.Tags, err = x.collectMetadata(); err != nil {
 		return err
 	}
@@ -52,7 +54,7 @@ func (x *exchange) createUpload() (err error) {
 	if err != nil {
 		return err
 	}
-	scheme, err := newChecksumScheme(algorithm, x.getHeader("x-amz-checksum-type"))
+	scheme, err := newChecksumScheme(algorithm, x.GetHeader("x-amz-checksum-type"))
 	if err != nil {
 		return err
 	}
@@ -61,34 +63,34 @@ func (x *exchange) createUpload() (err error) {
 		x.response.AddHeader("x-amz-checksum-algorithm", algorithm.Name)
 		x.response.AddHeader("x-amz-checksum-type", scheme.checksumType)
 	}
-	created, err := x.backend.CreateUpload(x.ctx, x.bucket, upload)
+	created, err := x.backend.CreateUpload(x.Context, x.Bucket, upload)
 	if err != nil {
 		return err
 	}
-	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
+	x.response.AddHeader(model.EncryptionHeader, model.EncryptionAlgorithm)
 	x.addAbortHeader(created.ExpiresAt)
 	document := x.startObjectXML("InitiateMultipartUploadResult")
-	document.addText("UploadId", created.UploadID)
-	document.finish()
+	document.AddText("UploadId", created.UploadID)
+	document.Finish()
 	return nil
 }
 
-func (x *exchange) startObjectXML(root string) *xmlWriter {
+func (x *exchange) startObjectXML(root string) *s3xml.Writer {
 	document := x.startXML(root)
-	document.addText("Bucket", x.bucket)
-	document.addText("Key", x.key)
+	document.AddText("Bucket", x.Bucket)
+	document.AddText("Key", x.Key)
 	return document
 }
 
 // preparePart checks that the upload exists before any bytes are transferred.
 func (x *exchange) preparePart() (partNumber int, scheme checksumScheme, err error) {
-	if !x.hasParameter("partNumber") {
+	if !x.HasParameter("partNumber") {
 		return 0, scheme, model.ErrInvalidArgument.WithMessage("The parameter partNumber is missing.")
 	}
-	if partNumber, err = x.getIntegerParameter("partNumber", 0, 1, maxPartCount); err != nil {
+	if partNumber, err = x.GetIntegerParameter("partNumber", 0, 1, maxPartCount); err != nil {
 		return 0, scheme, err
 	}
-	upload, err := x.backend.GetUpload(x.ctx, x.getUploadRef())
+	upload, err := x.backend.GetUpload(x.Context, x.GetUploadRef())
 	return partNumber, getChecksumScheme(upload), err
 }
 
@@ -101,11 +103,11 @@ func (x *exchange) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	if err := x.backend.PutPart(x.ctx, x.getUploadRef(), partNumber, body); err != nil {
+	if err := x.backend.PutPart(x.Context, x.GetUploadRef(), partNumber, body); err != nil {
 		return err
 	}
 	x.addETagHeader(body.Digest())
-	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
+	x.response.AddHeader(model.EncryptionHeader, model.EncryptionAlgorithm)
 	if algorithm, value := body.Digest().SplitChecksum(); algorithm != nil {
 		x.response.AddHeader(algorithm.Header, value)
 	}
@@ -114,20 +116,20 @@ func (x *exchange) uploadPart() error {
 
 func (x *exchange) abortUpload() error {
 	const conditionHeader = "x-amz-if-match-initiated-time"
-	initiated, err := parseConditionTime(conditionHeader, x.getHeader(conditionHeader))
+	initiated, err := validation.ParseConditionTime(conditionHeader, x.GetHeader(conditionHeader))
 	if err != nil {
 		return err
 	}
 	if !initiated.IsZero() {
 		// The time of an upload never changes, so it need not be checked atomically.
-		if upload, err := x.backend.GetUpload(x.ctx, x.getUploadRef()); err != nil {
+		if upload, err := x.backend.GetUpload(x.Context, x.GetUploadRef()); err != nil {
 			return err
 		} else if upload.Initiated.Unix() != initiated.Unix() {
 			return model.ErrPreconditionFailed
 		}
 	}
 	x.response.Status = http.StatusNoContent
-	return x.backend.AbortUpload(x.ctx, x.getUploadRef())
+	return x.backend.AbortUpload(x.Context, x.GetUploadRef())
 }
 
 func (x *exchange) listParts() error {
@@ -135,15 +137,15 @@ func (x *exchange) listParts() error {
 	if err != nil {
 		return err
 	}
-	marker, err := x.getIntegerParameter("part-number-marker", 0, 0, math.MaxInt32)
+	marker, err := x.GetIntegerParameter("part-number-marker", 0, 0, math.MaxInt32)
 	if err != nil {
 		return err
 	}
-	upload, err := x.backend.GetUpload(x.ctx, x.getUploadRef())
+	upload, err := x.backend.GetUpload(x.Context, x.GetUploadRef())
 	if err != nil {
 		return err
 	}
-	parts, err := x.backend.ListParts(x.ctx, x.getUploadRef())
+	parts, err := x.backend.ListParts(x.Context, x.GetUploadRef())
 	if err != nil {
 		return err
 	}
@@ -152,23 +154,23 @@ func (x *exchange) listParts() error {
 
 	x.addAbortHeader(upload.ExpiresAt)
 	document := x.startObjectXML("ListPartsResult")
-	document.addText("UploadId", x.getParameter("uploadId"))
-	document.addUploadDetails(&upload)
-	document.addInteger("PartNumberMarker", int64(marker))
+	document.AddText("UploadId", x.GetParameter("uploadId"))
+	addUploadDetails(document, &upload)
+	document.AddInteger("PartNumberMarker", int64(marker))
 	if len(page) > 0 {
-		document.addInteger("NextPartNumberMarker", int64(page[len(page)-1].Number))
+		document.AddInteger("NextPartNumberMarker", int64(page[len(page)-1].Number))
 	}
-	document.addInteger("MaxParts", int64(maxCount))
-	document.addBoolean("IsTruncated", maxCount > 0 && start+len(page) < len(parts))
+	document.AddInteger("MaxParts", int64(maxCount))
+	document.AddBoolean("IsTruncated", maxCount > 0 && start+len(page) < len(parts))
 	for _, part := range page {
-		document.openElement("Part")
-		document.addInteger("PartNumber", int64(part.Number))
-		document.addTime("LastModified", part.LastModified)
-		document.addDigest(part.Digest)
-		document.addInteger("Size", part.Size)
-		document.closeElement("Part")
+		document.OpenElement("Part")
+		document.AddInteger("PartNumber", int64(part.Number))
+		document.AddTime("LastModified", part.LastModified)
+		document.AddDigest(part.Digest)
+		document.AddInteger("Size", part.Size)
+		document.CloseElement("Part")
 	}
-	document.finish()
+	document.Finish()
 	return nil
 }
 
@@ -176,12 +178,12 @@ func findPart(parts []model.PartInfo, number int) (index int, found bool) {
 	return slices.BinarySearchFunc(parts, number, func(part model.PartInfo, number int) int { return part.Number - number })
 }
 
-func (w *xmlWriter) addUploadDetails(upload *model.UploadInfo) {
-	w.addOwner("Initiator")
-	w.addOwner("Owner")
-	w.addText("StorageClass", storageClass)
+func addUploadDetails(w *s3xml.Writer, upload *model.UploadInfo) {
+	w.AddOwner("Initiator")
+	w.AddOwner("Owner")
+	w.AddText("StorageClass", model.StorageClass)
 	if scheme := getChecksumScheme(*upload); scheme.algorithm != nil {
-		w.addText("ChecksumAlgorithm", scheme.algorithm.Name)
-		w.addText("ChecksumType", scheme.checksumType)
+		w.AddText("ChecksumAlgorithm", scheme.algorithm.Name)
+		w.AddText("ChecksumType", scheme.checksumType)
 	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/payload"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 )
 
 // completion is a CompleteMultipartUpload request.
@@ -21,19 +23,19 @@ type completion struct {
 
 	// These come from headers, and are empty if the client states nothing.
 	expectedSize, expectedType string
-	expectedChecksum           declaredChecksum
+	expectedChecksum           payload.DeclaredChecksum
 }
 
 type listedPart struct {
 	PartNumber int
 	ETag       string
-	Checksums  []xmlElement `xml:",any"`
+	Checksums  []s3xml.Element `xml:",any"`
 }
 
 func (x *exchange) completeUpload() (err error) {
 	request := completion{
-		expectedSize:     x.getHeader("x-amz-mp-object-size"),
-		expectedType:     x.getHeader("x-amz-checksum-type"),
+		expectedSize:     x.GetHeader("x-amz-mp-object-size"),
+		expectedType:     x.GetHeader("x-amz-checksum-type"),
 		expectedChecksum: x.takeObjectChecksum(),
 	}
 	if err := x.readXML(&request); err != nil {
@@ -42,7 +44,7 @@ func (x *exchange) completeUpload() (err error) {
 	if err := request.checkPartOrder(); err != nil {
 		return err
 	}
-	input := model.CompleteInput{UploadRef: x.getUploadRef()}
+	input := model.CompleteInput{UploadRef: x.GetUploadRef()}
 	if input.Condition, err = x.parseWriteCondition(); err != nil {
 		return err
 	}
@@ -60,7 +62,7 @@ func (x *exchange) completeUpload() (err error) {
 	}
 	var result model.WriteResult
 	err = x.runLongWrite(len(request.Parts) > largePartCount, func() (err error) {
-		result, err = x.backend.CompleteUpload(x.ctx, input)
+		result, err = x.backend.CompleteUpload(x.Context, input)
 		return err
 	})
 	if err != nil {
@@ -68,31 +70,31 @@ func (x *exchange) completeUpload() (err error) {
 	}
 	x.addNewVersionHeaders(result)
 	document := x.startObjectXML("CompleteMultipartUploadResult")
-	document.addText("Location", x.formatLocation())
-	document.addObjectDigest(assembly.Digest)
-	document.finish()
+	document.AddText("Location", x.formatLocation())
+	document.AddObjectDigest(assembly.Digest)
+	document.Finish()
 	return nil
 }
 
 func (x *exchange) formatLocation() string {
 	scheme := "http://"
-	if x.handler.config.TLSCertificateFile != "" || x.getHeader("x-forwarded-proto") == "https" {
+	if x.handler.config.TLSCertificateFile != "" || x.GetHeader("x-forwarded-proto") == "https" {
 		scheme = "https://"
 	}
-	bucketPath := "/" + x.bucket + "/"
-	if x.isVirtualHosted {
+	bucketPath := "/" + x.Bucket + "/"
+	if x.IsVirtualHosted {
 		bucketPath = "/"
 	}
-	return x.request.Arena.Concatenate(scheme, x.getHeader("host"), bucketPath, x.escapePath(x.key))
+	return x.HTTP.Arena.Concatenate(scheme, x.GetHeader("host"), bucketPath, x.escapePath(x.Key))
 }
 
 // takeObjectChecksum removes the checksum header from the request, because on
 // this operation it describes the object and not the XML body.
-func (x *exchange) takeObjectChecksum() (declared declaredChecksum) {
-	x.request.Headers = slices.DeleteFunc(x.request.Headers, func(header model.Field) bool {
+func (x *exchange) takeObjectChecksum() (declared payload.DeclaredChecksum) {
+	x.HTTP.Headers = slices.DeleteFunc(x.HTTP.Headers, func(header model.Field) bool {
 		algorithm := checksum.FindByHeader(header.Name)
 		if algorithm != nil {
-			declared = declaredChecksum{algorithm: algorithm, value: header.Value}
+			declared = payload.DeclaredChecksum{Algorithm: algorithm, Value: header.Value}
 		}
 		return algorithm != nil || header.Name == "x-amz-sdk-checksum-algorithm"
 	})
@@ -155,15 +157,15 @@ func (p *listedPart) matchesDigest(stored model.Digest) bool {
 func (c *completion) combineChecksums(scheme checksumScheme, parts []model.PartInfo) (_ string, err error) {
 	expected := c.expectedChecksum
 	if scheme.algorithm == nil {
-		if expected.algorithm == nil {
+		if expected.Algorithm == nil {
 			return "", nil
 		}
-		if scheme, err = newChecksumScheme(expected.algorithm, c.expectedType); err != nil {
+		if scheme, err = newChecksumScheme(expected.Algorithm, c.expectedType); err != nil {
 			return "", err
 		}
 	}
 	algorithm := scheme.algorithm
-	if cmp.Or(expected.algorithm, algorithm) != algorithm || cmp.Or(c.expectedType, scheme.checksumType) != scheme.checksumType {
+	if cmp.Or(expected.Algorithm, algorithm) != algorithm || cmp.Or(c.expectedType, scheme.checksumType) != scheme.checksumType {
 		return "", model.ErrInvalidRequest.WithMessage("The upload was created with the checksum %s of type %s.", algorithm.Name, scheme.checksumType)
 	}
 	sums := make([]checksum.Part, len(parts))
@@ -181,7 +183,7 @@ func (c *completion) combineChecksums(scheme checksumScheme, parts []model.PartI
 	}
 	value := combine(sums)
 	// Clients state a composite checksum with or without its part count.
-	if withoutCount, _, _ := strings.Cut(value, "-"); expected.algorithm != nil && expected.value != value && expected.value != withoutCount {
+	if withoutCount, _, _ := strings.Cut(value, "-"); expected.Algorithm != nil && expected.Value != value && expected.Value != withoutCount {
 		return "", model.ErrBadDigest.WithMessage("The %s checksum does not match the parts.", algorithm.Name)
 	}
 	return algorithm.Name + ":" + value, nil

@@ -17,7 +17,7 @@ import (
 )
 
 func (x *exchange) headObject() error {
-	info, _, err := x.backend.GetObject(x.ctx, x.getObjectRef(), &x.request.Arena)
+	info, _, err := x.backend.GetObject(x.Context, x.GetObjectRef(), &x.HTTP.Arena)
 	if err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func (x *exchange) headObject() error {
 }
 
 func (x *exchange) getObject() error {
-	info, content, err := x.backend.GetObject(x.ctx, x.getObjectRef(), &x.request.Arena)
+	info, content, err := x.backend.GetObject(x.Context, x.GetObjectRef(), &x.HTTP.Arena)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (x *exchange) checkReadable(info *model.ObjectInfo) error {
 	x.addOptionalHeader("x-amz-version-id", info.VersionID)
 	if info.DeleteMarker {
 		x.response.AddHeader("x-amz-delete-marker", "true")
-		if !x.hasParameter("versionId") {
+		if !x.HasParameter("versionId") {
 			return model.ErrNoSuchKey
 		}
 		x.response.AddHeader("Allow", http.MethodDelete)
@@ -76,14 +76,14 @@ func (x *exchange) sendObject(info *model.ObjectInfo, content model.Content) (er
 	x.addStoredHeaders(info.Headers)
 	x.response.AddHeader("Accept-Ranges", "bytes")
 	x.addExpirationHeader(info.Expiration)
-	if len(info.Tags) > 0 && x.checkScope(temporary.GetObjectTagging, x.getObjectRef()) == nil {
+	if len(info.Tags) > 0 && x.CheckScope(temporary.GetObjectTagging, x.GetObjectRef()) == nil {
 		x.response.AddHeader("x-amz-tagging-count", strconv.Itoa(len(info.Tags)))
 	}
 	if isPartial {
 		x.response.Status = http.StatusPartialContent
 		x.response.AddHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, info.Size))
 	}
-	if selected.length == info.Size && x.getHeader("x-amz-checksum-mode") == "ENABLED" {
+	if selected.length == info.Size && x.GetHeader("x-amz-checksum-mode") == "ENABLED" {
 		x.addChecksumHeaders(info.Digest)
 	}
 	return nil
@@ -104,7 +104,7 @@ func (x *exchange) addValidatorHeaders(info *model.ObjectInfo) {
 }
 
 func (x *exchange) formatHTTPTime(value time.Time) string {
-	return wipe.AliasString(value.UTC().AppendFormat(x.request.Arena.Reserve(len(http.TimeFormat)), http.TimeFormat))
+	return wipe.AliasString(value.UTC().AppendFormat(x.HTTP.Arena.Reserve(len(http.TimeFormat)), http.TimeFormat))
 }
 
 // sendContent reads a small range into the response, and streams a large one.
@@ -114,7 +114,7 @@ func (x *exchange) sendContent(content model.Content, selected byteRange) error 
 		return err
 	}
 	if selected.length > maxBufferedBytes {
-		x.response.Stream = &download{reader: reader, handler: x.handler, control: x.request.Control, memory: x.memory, accessKeyID: strings.Clone(x.permanentKeyID)}
+		x.response.Stream = &download{reader: reader, handler: x.handler, control: x.HTTP.Control, memory: x.memory, accessKeyID: strings.Clone(x.PermanentKeyID)}
 		x.memory, x.isTransfer = admission.Reservation{}, false
 		return nil
 	}
@@ -131,7 +131,7 @@ func (x *exchange) openContent(content model.Content, selected byteRange) (io.Re
 			return nil, err
 		}
 	}
-	return content.OpenRange(x.ctx, selected.offset, selected.length)
+	return content.OpenRange(x.Context, selected.offset, selected.length)
 }
 
 // download is a streamed response. It outlives its exchange, and is also the

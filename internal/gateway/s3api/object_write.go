@@ -14,7 +14,9 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 )
 
 const (
@@ -36,7 +38,7 @@ func (x *exchange) putObject() error {
 
 // prepareWrite returns all of a new object but its Body, and the checksum to compute.
 func (x *exchange) prepareWrite() (input model.PutInput, algorithm *checksum.Algorithm, err error) {
-	input = model.PutInput{Bucket: x.bucket, Key: x.key}
+	input = model.PutInput{Bucket: x.Bucket, Key: x.Key}
 	if input.Headers, input.Tags, err = x.collectMetadata(); err != nil {
 		return input, nil, err
 	}
@@ -48,7 +50,7 @@ func (x *exchange) prepareWrite() (input model.PutInput, algorithm *checksum.Alg
 }
 
 func (x *exchange) commitWrite(input model.PutInput) error {
-	result, err := x.backend.PutObject(x.ctx, input)
+	result, err := x.backend.PutObject(x.Context, input)
 	if err != nil {
 		return err
 	}
@@ -63,7 +65,7 @@ func (x *exchange) addNewVersionHeaders(result model.WriteResult) {
 	if result.VersionID != model.NullVersionID {
 		x.addOptionalHeader("x-amz-version-id", result.VersionID)
 	}
-	x.response.AddHeader(encryptionHeader, encryptionAlgorithm)
+	x.response.AddHeader(model.EncryptionHeader, model.EncryptionAlgorithm)
 	x.addExpirationHeader(result.Expiration)
 }
 
@@ -72,7 +74,7 @@ func (x *exchange) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	result, err := x.backend.DeleteObject(x.ctx, x.getObjectRef(), condition)
+	result, err := x.backend.DeleteObject(x.Context, x.GetObjectRef(), condition)
 	if err != nil {
 		return err
 	}
@@ -92,7 +94,7 @@ type deletion struct {
 	Size      *int64
 	// LastModifiedTime is an HTTP date.
 	LastModifiedTime *string
-	Unknown          []xmlElement `xml:",any"`
+	Unknown          []s3xml.Element `xml:",any"`
 
 	result  model.WriteResult
 	failure *model.Error
@@ -109,9 +111,9 @@ func (x *exchange) deleteObjects() error {
 		return err
 	}
 	keymem.Protect(func() {
-		err = decodeXML(escapeControls(body), &request)
+		err = s3xml.Decode(s3xml.EscapeControls(body), &request)
 		for _, entry := range request.Objects {
-			entry.Key = unescapeControls(entry.Key)
+			entry.Key = s3xml.UnescapeControls(entry.Key)
 		}
 	})
 	if err != nil {
@@ -122,11 +124,11 @@ func (x *exchange) deleteObjects() error {
 	}
 	responseBytes := 0
 	for index, entry := range request.Objects {
-		responseBytes += getEscapedLength(entry.Key) + getEscapedLength(getElementText(entry.VersionID))
+		responseBytes += s3xml.GetEscapedLength(entry.Key) + s3xml.GetEscapedLength(getElementText(entry.VersionID))
 		if entry.Key == "" {
 			return model.ErrMalformedXML.WithMessage("Object %d has no key.", index+1)
 		}
-		if err := errors.Join(rejectElements(entry.Unknown), validateNames(x.bucket, entry.Key)); err != nil {
+		if err := errors.Join(s3xml.RejectElements(entry.Unknown), validation.CheckNames(x.Bucket, entry.Key)); err != nil {
 			return err
 		}
 	}
@@ -139,10 +141,10 @@ func (x *exchange) deleteObjects() error {
 	document := x.startXML("DeleteResult")
 	for _, entry := range request.Objects {
 		if entry.failure != nil || !request.Quiet {
-			document.addDeletion(entry)
+			addDeletion(document, entry)
 		}
 	}
-	document.finish()
+	document.Finish()
 	return nil
 }
 
@@ -155,7 +157,7 @@ func (x *exchange) runDeletions(entries []*deletion) error {
 		entriesByKey[entry.Key] = append(entriesByKey[entry.Key], entry)
 	}
 	var bucketRefusal atomic.Pointer[model.Error]
-	group, ctx := errgroup.WithContext(x.ctx)
+	group, ctx := errgroup.WithContext(x.Context)
 	group.SetLimit(deleteConcurrency)
 	for _, versions := range entriesByKey {
 		group.Go(func() error { return x.runKeyDeletions(ctx, versions, &bucketRefusal) })
@@ -183,7 +185,7 @@ func (x *exchange) runKeyDeletions(ctx context.Context, entries []*deletion, buc
 				bucketRefusal.Store(entry.failure)
 			}
 		}
-		x.request.Control.ReportProgress()
+		x.HTTP.Control.ReportProgress()
 	}
 	return nil
 }
@@ -192,12 +194,12 @@ func (x *exchange) runDeletion(ctx context.Context, entry *deletion) (err error)
 	if slices.ContainsFunc([]*string{entry.VersionID, entry.ETag, entry.LastModifiedTime}, func(text *string) bool { return text != nil && *text == "" }) {
 		return model.ErrInvalidArgument.WithMessage("VersionId, ETag and LastModifiedTime must not be empty.")
 	}
-	ref := model.ObjectRef{Bucket: x.bucket, Key: entry.Key, VersionID: getElementText(entry.VersionID)}
-	if err := x.checkScope(temporary.DeleteObject, ref); err != nil {
+	ref := model.ObjectRef{Bucket: x.Bucket, Key: entry.Key, VersionID: getElementText(entry.VersionID)}
+	if err := x.CheckScope(temporary.DeleteObject, ref); err != nil {
 		return err
 	}
 	condition := model.Condition{IfMatch: getElementText(entry.ETag), Size: entry.Size}
-	if condition.LastModified, err = parseConditionTime("LastModifiedTime", getElementText(entry.LastModifiedTime)); err != nil {
+	if condition.LastModified, err = validation.ParseConditionTime("LastModifiedTime", getElementText(entry.LastModifiedTime)); err != nil {
 		return err
 	}
 	entry.result, err = x.backend.DeleteObject(ctx, ref, condition)
@@ -214,8 +216,8 @@ func getElementText(element *string) string {
 
 // addDeletion writes no key that XML 1.0 forbids, because an SDK repeats a request whose reply it cannot parse.
 // It omits the success of such a key, and quotes the key in the message of a failure.
-func (w *xmlWriter) addDeletion(entry *deletion) {
-	if strings.ContainsFunc(entry.Key, isForbiddenInXML) {
+func addDeletion(w *s3xml.Writer, entry *deletion) {
+	if strings.ContainsFunc(entry.Key, s3xml.IsForbidden) {
 		if entry.failure == nil {
 			return
 		}
@@ -227,15 +229,15 @@ func (w *xmlWriter) addDeletion(entry *deletion) {
 	if entry.failure != nil {
 		name = "Error"
 	}
-	w.openElement(name)
-	w.addText("Key", entry.Key)
-	w.addOptionalText("VersionId", getElementText(entry.VersionID))
+	w.OpenElement(name)
+	w.AddText("Key", entry.Key)
+	w.AddOptionalText("VersionId", getElementText(entry.VersionID))
 	if entry.failure != nil {
-		w.addText("Code", entry.failure.Code)
-		w.addText("Message", entry.failure.Message)
+		w.AddText("Code", entry.failure.Code)
+		w.AddText("Message", entry.failure.Message)
 	} else if entry.result.DeleteMarker {
-		w.addBoolean("DeleteMarker", true)
-		w.addText("DeleteMarkerVersionId", entry.result.VersionID)
+		w.AddBoolean("DeleteMarker", true)
+		w.AddText("DeleteMarkerVersionId", entry.result.VersionID)
 	}
-	w.closeElement(name)
+	w.CloseElement(name)
 }

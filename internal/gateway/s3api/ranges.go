@@ -54,8 +54,8 @@ func (s rangeSpecifier) resolve(size int64) (selected byteRange, isSatisfiable b
 // selectRange applies the Range header or the partNumber parameter.
 func (x *exchange) selectRange(info *model.ObjectInfo) (selected byteRange, isPartial bool, err error) {
 	whole := byteRange{length: info.Size}
-	partNumber, err := x.getIntegerParameter("partNumber", 0, 1, maxPartCount)
-	header := x.getHeader("range")
+	partNumber, err := x.GetIntegerParameter("partNumber", 0, 1, maxPartCount)
+	header := x.GetHeader("range")
 	switch {
 	case err != nil:
 		return whole, false, err
@@ -90,8 +90,8 @@ func (x *exchange) selectRange(info *model.ObjectInfo) (selected byteRange, isPa
 
 // checkRangeFallback fails if an unsigned If-Range would widen a signed Range to the whole object.
 func (x *exchange) checkRangeFallback() error {
-	isParameter := slices.ContainsFunc(x.query, func(parameter model.Field) bool { return strings.EqualFold(parameter.Name, "range") })
-	if (isParameter || x.authorization.SignsHeader("range")) && !x.authorization.SignsHeader("if-range") {
+	isParameter := slices.ContainsFunc(x.Query, func(parameter model.Field) bool { return strings.EqualFold(parameter.Name, "range") })
+	if (isParameter || x.Authorization.SignsHeader("range")) && !x.Authorization.SignsHeader("if-range") {
 		return model.ErrPreconditionFailed.WithMessage("If-Range does not match, and the signature admits only the Range.")
 	}
 	return nil

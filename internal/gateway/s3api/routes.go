@@ -6,8 +6,10 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/auth"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 )
 
 const (
@@ -27,7 +29,7 @@ type operation struct {
 	permission wire.Permission
 	// action is what temporary credentials must allow. Zero refuses them.
 	action temporary.Action
-	traits trait
+	traits validation.Trait
 	// parameters lists what the operation accepts beyond what all do.
 	parameters []string
 }
@@ -73,9 +75,9 @@ var (
 		{"PutBucketCors", http.MethodPut, "cors", (*exchange).putBucketCORS, canWrite, 0, 0, nil},
 		{"PutBucketTagging", http.MethodPut, "tagging", (*exchange).putBucketTags, canWrite, 0, 0, nil},
 		{"PutBucketEncryption", http.MethodPut, "encryption", (*exchange).putBucketEncryption, canWrite, 0, 0, nil},
-		{"CreateBucket", http.MethodPut, "", (*exchange).createBucket, canWrite, 0, createsBucket, nil},
+		{"CreateBucket", http.MethodPut, "", (*exchange).createBucket, canWrite, 0, validation.CreatesBucket, nil},
 		{"DeleteObjects", http.MethodPost, "delete", (*exchange).deleteObjects, canWrite, temporary.LocateBucket, 0, nil},
-		{postObjectOperationName, http.MethodPost, "", (*exchange).postObject, canWrite, temporary.PutObject, createsObject | checksConditions, nil},
+		{postObjectOperationName, http.MethodPost, "", (*exchange).postObject, canWrite, temporary.PutObject, validation.CreatesObject | validation.ChecksConditions, nil},
 		{"DeleteBucketEncryption", http.MethodDelete, "encryption", (*exchange).deleteBucketEncryption, canWrite, 0, 0, nil},
 		{"DeleteBucketLifecycle", http.MethodDelete, "lifecycle", (*exchange).deleteBucketLifecycle, canWrite, 0, 0, nil},
 		{"DeleteBucketCors", http.MethodDelete, "cors", (*exchange).deleteBucketCORS, canWrite, 0, 0, nil},
@@ -83,43 +85,43 @@ var (
 		{"DeleteBucket", http.MethodDelete, "", (*exchange).deleteBucket, wire.PermissionErase, 0, 0, nil},
 	}
 	objectOperations = []operation{
-		{"UploadPartCopy", http.MethodPut, "uploadId", (*exchange).copyPart, canWrite, temporary.PutObject, copiesPart, partParameters},
+		{"UploadPartCopy", http.MethodPut, "uploadId", (*exchange).copyPart, canWrite, temporary.PutObject, validation.CopiesPart, partParameters},
 		{"UploadPart", http.MethodPut, "uploadId", (*exchange).uploadPart, canWrite, temporary.PutObject, 0, partParameters},
 		{"PutObjectTagging", http.MethodPut, "tagging", (*exchange).putObjectTags, canWrite, temporary.PutObjectTagging, 0, versionParameters},
-		{"CopyObject", http.MethodPut, "", (*exchange).copyObject, canWrite, temporary.PutObject, copiesObject | createsObject | checksConditions, nil},
-		{"PutObject", http.MethodPut, "", (*exchange).putObject, canWrite, temporary.PutObject, createsObject | checksConditions, nil},
+		{"CopyObject", http.MethodPut, "", (*exchange).copyObject, canWrite, temporary.PutObject, validation.CopiesObject | validation.CreatesObject | validation.ChecksConditions, nil},
+		{"PutObject", http.MethodPut, "", (*exchange).putObject, canWrite, temporary.PutObject, validation.CreatesObject | validation.ChecksConditions, nil},
 		{"ListParts", http.MethodGet, "uploadId", (*exchange).listParts, canReadOrWrite, temporary.ListMultipartUploadParts, 0, []string{"max-parts", "part-number-marker"}},
 		{"GetObjectTagging", http.MethodGet, "tagging", (*exchange).getObjectTags, canRead, temporary.GetObjectTagging, 0, versionParameters},
 		{"GetObjectAttributes", http.MethodGet, "attributes", (*exchange).getObjectAttributes, canRead, temporary.GetObject, 0, versionParameters},
 		{"GetObject", http.MethodGet, "", (*exchange).getObject, canRead, temporary.GetObject, 0, readParameters},
 		{"HeadObject", http.MethodHead, "", (*exchange).headObject, canRead, temporary.GetObject, 0, readParameters},
-		{"CreateMultipartUpload", http.MethodPost, "uploads", (*exchange).createUpload, canWrite, temporary.PutObject, createsObject, nil},
-		{"CompleteMultipartUpload", http.MethodPost, "uploadId", (*exchange).completeUpload, canWrite, temporary.PutObject, checksConditions, nil},
-		{"AbortMultipartUpload", http.MethodDelete, "uploadId", (*exchange).abortUpload, canWrite, temporary.AbortMultipartUpload, abortsUpload, nil},
+		{"CreateMultipartUpload", http.MethodPost, "uploads", (*exchange).createUpload, canWrite, temporary.PutObject, validation.CreatesObject, nil},
+		{"CompleteMultipartUpload", http.MethodPost, "uploadId", (*exchange).completeUpload, canWrite, temporary.PutObject, validation.ChecksConditions, nil},
+		{"AbortMultipartUpload", http.MethodDelete, "uploadId", (*exchange).abortUpload, canWrite, temporary.AbortMultipartUpload, validation.AbortsUpload, nil},
 		{"DeleteObjectTagging", http.MethodDelete, "tagging", (*exchange).deleteObjectTags, canWrite, temporary.DeleteObjectTagging, 0, versionParameters},
-		{"DeleteObject", http.MethodDelete, "", (*exchange).deleteObject, canWrite, temporary.DeleteObject, checksConditions, versionParameters},
+		{"DeleteObject", http.MethodDelete, "", (*exchange).deleteObject, canWrite, temporary.DeleteObject, validation.ChecksConditions, versionParameters},
 	}
 )
 
 func (x *exchange) selectOperation() (*operation, error) {
 	table := serviceOperations
-	if x.path != "/" || x.isVirtualHosted {
-		if err := validateNames(x.bucket, x.key); err != nil {
+	if x.Path != "/" || x.IsVirtualHosted {
+		if err := validation.CheckNames(x.Bucket, x.Key); err != nil {
 			return nil, err
 		}
 		table = objectOperations
-		if x.key == "" {
+		if x.Key == "" {
 			table = bucketOperations
 		}
 	}
-	isCopy := indexField(x.request.Headers, copySourceHeader) >= 0 || slices.ContainsFunc(x.query, func(parameter model.Field) bool {
-		return strings.EqualFold(parameter.Name, copySourceHeader)
+	isCopy := model.IndexField(x.HTTP.Headers, model.CopySourceHeader) >= 0 || slices.ContainsFunc(x.Query, func(parameter model.Field) bool {
+		return strings.EqualFold(parameter.Name, model.CopySourceHeader)
 	})
 	for index := range table {
 		candidate := &table[index]
-		if candidate.method == x.request.Method && (isCopy || candidate.traits&copies == 0) &&
-			(candidate.subresource == "" || x.hasParameter(candidate.subresource)) {
-			return candidate, candidate.checkParameters(x.query)
+		if candidate.method == x.HTTP.Method && (isCopy || candidate.traits&validation.Copies == 0) &&
+			(candidate.subresource == "" || x.HasParameter(candidate.subresource)) {
+			return candidate, candidate.checkParameters(x.Query)
 		}
 	}
 	return nil, model.ErrNotImplemented
@@ -134,10 +136,10 @@ func (o *operation) checkParameters(query []model.Field) error {
 		case name == operationParameter && parameter.Value != o.name:
 			return model.ErrInvalidRequest.WithMessage("The parameter %s names %.64q, but the method and URL select %s. Is the key or the upload ID empty?",
 				name, parameter.Value, o.name)
-		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"), isHeaderParameter(name):
+		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"), auth.IsHeaderParameter(name):
 		case name != o.subresource && !slices.Contains(o.parameters, name):
 			return model.ErrNotImplemented.WithMessage("The query parameter %q is not supported on this request.", name)
-		case indexField(query[:index], name) >= 0:
+		case model.IndexField(query[:index], name) >= 0:
 			return model.ErrInvalidArgument.WithMessage("The query parameter %q is repeated.", name)
 		case parameter.Value == "" && (name == "" || name == "versionId" || name == "uploadId"):
 			return model.ErrInvalidArgument.WithMessage("The query parameter %q is empty.", name)

@@ -9,10 +9,10 @@ import (
 // describeSource returns the client's address for the event log. If that is one of Config.TrustedProxies, it adds the
 // last address in X-Forwarded-For that is not. Anything before that is the client's own claim.
 func (x *exchange) describeSource() string {
-	remote, _ := netip.ParseAddrPort(x.request.Control.RemoteAddr().String()) // The listener is TCP.
+	remote, _ := netip.ParseAddrPort(x.HTTP.Control.RemoteAddr().String()) // The listener is TCP.
 	// HAProxy appends a header line of its own, and other proxies extend the last one.
 	var forwarded []string
-	for _, header := range x.request.Headers {
+	for _, header := range x.HTTP.Headers {
 		if header.Name == "x-forwarded-for" {
 			forwarded = append(forwarded, strings.Split(header.Value, ",")...)
 		}

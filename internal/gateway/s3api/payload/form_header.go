@@ -1,4 +1,4 @@
-package s3api
+package payload
 
 import (
 	"net/url"

@@ -1,4 +1,4 @@
-package s3api
+package incoming
 
 import (
 	"cmp"
@@ -11,20 +11,18 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
-const maxKeyBytes = 1024
-
-// target is the decoded URL of a request. All its strings but bucket are zeroed
+// Target is the decoded URL of a request. All its strings but bucket are zeroed
 // with the request.
-type target struct {
-	path        string
-	query       []model.Field
-	bucket, key string
-	// isVirtualHosted reports that the bucket comes from the host.
-	isVirtualHosted bool
+type Target struct {
+	Path        string
+	Query       []model.Field
+	Bucket, Key string
+	// IsVirtualHosted reports that the bucket comes from the host.
+	IsVirtualHosted bool
 }
 
-// parseTarget decodes rawTarget into arena. domains is sorted longest first.
-func parseTarget(arena *wipe.Arena, rawTarget, host string, domains []string) (parsed target, err error) {
+// ParseTarget decodes rawTarget into arena. domains is sorted longest first.
+func ParseTarget(arena *wipe.Arena, rawTarget, host string, domains []string) (parsed Target, err error) {
 	if !strings.HasPrefix(rawTarget, "/") {
 		absolute, err := url.Parse(rawTarget)
 		if err != nil || absolute.Host == "" {
@@ -33,25 +31,24 @@ func parseTarget(arena *wipe.Arena, rawTarget, host string, domains []string) (p
 		rawTarget = absolute.RequestURI()
 	}
 	rawPath, rawQuery, _ := strings.Cut(rawTarget, "?")
-	if parsed.path, err = unescapeText(arena, rawPath, '+'); err != nil {
+	if parsed.Path, err = UnescapeText(arena, rawPath, '+'); err != nil {
 		return parsed, err
 	}
-	if parsed.query, err = parseQuery(arena, rawQuery); err != nil {
+	if parsed.Query, err = ParseQuery(arena, rawQuery); err != nil {
 		return parsed, err
 	}
-	if parsed.bucket, parsed.isVirtualHosted = findHostBucket(host, domains); parsed.isVirtualHosted {
-		parsed.key = parsed.path[1:]
+	if parsed.Bucket, parsed.IsVirtualHosted = findHostBucket(host, domains); parsed.IsVirtualHosted {
+		parsed.Key = parsed.Path[1:]
 	} else {
-		parsed.bucket, parsed.key, _ = strings.Cut(parsed.path[1:], "/")
+		parsed.Bucket, parsed.Key, _ = strings.Cut(parsed.Path[1:], "/")
 	}
 	// A key lookup can outlive the request that started it.
-	parsed.bucket = strings.Clone(parsed.bucket)
+	parsed.Bucket = strings.Clone(parsed.Bucket)
 	return parsed, nil
 }
 
-// parseQuery keeps the order of the parameters, and unlike url.ParseQuery
-// accepts semicolons in them.
-func parseQuery(arena *wipe.Arena, rawQuery string) ([]model.Field, error) {
+// ParseQuery decodes rawQuery into arena, and keeps the order of its parameters.
+func ParseQuery(arena *wipe.Arena, rawQuery string) ([]model.Field, error) {
 	if rawQuery == "" {
 		return nil, nil
 	}
@@ -61,8 +58,8 @@ func parseQuery(arena *wipe.Arena, rawQuery string) ([]model.Field, error) {
 			continue
 		}
 		rawName, rawValue, _ := strings.Cut(parameter, "=")
-		name, nameErr := unescapeText(arena, rawName, ' ')
-		value, valueErr := unescapeText(arena, rawValue, ' ')
+		name, nameErr := UnescapeText(arena, rawName, ' ')
+		value, valueErr := UnescapeText(arena, rawValue, ' ')
 		if err := cmp.Or(nameErr, valueErr); err != nil {
 			return nil, err
 		}
@@ -71,9 +68,9 @@ func parseQuery(arena *wipe.Arena, rawQuery string) ([]model.Field, error) {
 	return query, nil
 }
 
-// unescapeText decodes percent-encoded UTF-8, in which '+' stands for plusMeaning.
+// UnescapeText decodes percent-encoded UTF-8, in which '+' stands for plusMeaning.
 // Package url would leave a copy of the name on the heap.
-func unescapeText(arena *wipe.Arena, text string, plusMeaning byte) (string, error) {
+func UnescapeText(arena *wipe.Arena, text string, plusMeaning byte) (string, error) {
 	if strings.IndexByte(text, '%') >= 0 || strings.IndexByte(text, '+') >= 0 {
 		decoded := arena.Reserve(len(text))
 		for index := 0; index < len(text); index++ {
@@ -111,29 +108,4 @@ func findHostBucket(host string, domains []string) (bucket string, found bool) {
 		}
 	}
 	return "", false
-}
-
-func validateNames(bucket, key string) error {
-	switch {
-	case !IsValidBucketName(bucket):
-		return model.ErrInvalidBucketName
-	case len(key) > maxKeyBytes:
-		return model.ErrKeyTooLong
-	}
-	return nil
-}
-
-// IsValidBucketName reports whether name is a user ID: 1 to 63 characters of
-// a-z, 0-9, '.', '_' and '-', starting with a letter or digit.
-func IsValidBucketName(name string) bool {
-	const maxBucketNameLength = 63
-	for index := range len(name) {
-		switch character := name[index]; {
-		case character >= 'a' && character <= 'z', character >= '0' && character <= '9':
-		case index > 0 && (character == '.' || character == '_' || character == '-'):
-		default:
-			return false
-		}
-	}
-	return name != "" && len(name) <= maxBucketNameLength
 }

@@ -1,4 +1,4 @@
-package s3api
+package validation
 
 import (
 	"bytes"
@@ -23,12 +23,12 @@ func ParseBucketDefaults(document []byte) (defaults model.BucketDefaults, err er
 	if err := decoder.Decode(&input); err != nil {
 		return defaults, model.ErrInvalidArgument.WithMessage("The defaults are not the expected JSON: %v.", err)
 	}
-	if len(input.CORSRules) > maxCORSRuleCount || len(document) > maxCORSDocumentBytes {
-		return defaults, model.ErrInvalidArgument.WithMessage("The defaults exceed %d CORS rules or %d bytes.", maxCORSRuleCount, maxCORSDocumentBytes)
+	if len(input.CORSRules) > MaxCORSRuleCount || len(document) > MaxCORSDocumentBytes {
+		return defaults, model.ErrInvalidArgument.WithMessage("The defaults exceed %d CORS rules or %d bytes.", MaxCORSRuleCount, MaxCORSDocumentBytes)
 	}
 	for _, sent := range input.CORSRules {
 		rule := model.CORSRule(sent)
-		if err := validate(&rule); err != nil {
+		if err := CheckCORSRule(&rule); err != nil {
 			return defaults, err
 		}
 		defaults.CORS = append(defaults.CORS, rule)

@@ -1,4 +1,4 @@
-package s3api
+package s3xml
 
 import (
 	"bytes"
@@ -18,21 +18,22 @@ const (
 // referencePattern matches a character reference, or a section in which one is plain text.
 var referencePattern = regexp.MustCompile(`(?s)&#(?:[0-9]+|x[0-9a-fA-F]+);|<!\[CDATA\[.*?(?:\]\]>|\z)|<!--.*?(?:-->|\z)|<\?.*?(?:\?>|\z)`)
 
-func isForbiddenInXML(character rune) bool {
+// IsForbidden reports whether XML 1.0 forbids character, even as a reference.
+func IsForbidden(character rune) bool {
 	isControl := character < ' ' && character != '\t' && character != '\n' && character != '\r'
 	return isControl || character == '\ufffe' || character == '\uffff'
 }
 
 func needsControlEscape(character rune) bool {
-	return character == controlEscape || isForbiddenInXML(character)
+	return character == controlEscape || IsForbidden(character)
 }
 
 func appendControlEscape(buffer []byte, character rune) []byte {
 	return utf8.AppendRune(append(buffer, controlEscape), controlBase+character&0xff)
 }
 
-// escapeControls escapes such characters in document, whether they are literal or references.
-func escapeControls(document []byte) []byte {
+// EscapeControls escapes such characters in document, whether they are literal or references.
+func EscapeControls(document []byte) []byte {
 	if bytes.ContainsFunc(document, needsControlEscape) {
 		escaped := make([]byte, 0, len(document))
 		for len(document) > 0 {
@@ -64,8 +65,8 @@ func escapeReference(match []byte) []byte {
 	return match
 }
 
-// unescapeControls reverses escapeControls in the decoded text of an element.
-func unescapeControls(text string) string {
+// UnescapeControls reverses EscapeControls in the decoded text of an element.
+func UnescapeControls(text string) string {
 	isEscaped := false
 	return strings.Map(func(character rune) rune {
 		wasEscaped := isEscaped

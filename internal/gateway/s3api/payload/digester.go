@@ -1,4 +1,4 @@
-package s3api
+package payload
 
 import (
 	"crypto/md5"
@@ -20,8 +20,8 @@ import (
 // hashStepBytes is the unit in which a large read is handed to MD5.
 const hashStepBytes = 64 << 10
 
-// hashCache holds the hash states that the requests of one exchange reuse.
-type hashCache struct {
+// HashCache holds the hash states that the requests of one exchange reuse.
+type HashCache struct {
 	md5, sha256, checksum hash.Hash
 	// algorithm is that of checksum.
 	algorithm *checksum.Algorithm
@@ -29,15 +29,15 @@ type hashCache struct {
 	isUsed    bool
 }
 
-// digester computes the hashes of one payload.
-type digester struct {
-	*hashCache
+// Digester computes the hashes of one payload.
+type Digester struct {
+	*HashCache
 	hasSHA256, hasChecksum bool
 }
 
-// newDigester always computes MD5. algorithm may be nil.
-func (c *hashCache) newDigester(hasSHA256 bool, algorithm *checksum.Algorithm) digester {
-	if c.wipeStates(); c.md5 == nil {
+// NewDigester always computes MD5. algorithm may be nil.
+func (c *HashCache) NewDigester(hasSHA256 bool, algorithm *checksum.Algorithm) Digester {
+	if c.WipeStates(); c.md5 == nil {
 		c.md5, c.sha256 = md5.New(), sha256.New()
 	}
 	c.isUsed = true
@@ -46,11 +46,11 @@ func (c *hashCache) newDigester(hasSHA256 bool, algorithm *checksum.Algorithm) d
 			c.algorithm, c.checksum = algorithm, algorithm.NewHash()
 		}
 	}
-	return digester{hashCache: c, hasSHA256: hasSHA256, hasChecksum: algorithm != nil}
+	return Digester{HashCache: c, hasSHA256: hasSHA256, hasChecksum: algorithm != nil}
 }
 
-// wipeStates resets the hashes, which hold the end of the last payload.
-func (c *hashCache) wipeStates() {
+// WipeStates resets the hashes, which hold the end of the last payload.
+func (c *HashCache) WipeStates() {
 	if !c.isUsed {
 		return
 	}
@@ -61,12 +61,12 @@ func (c *hashCache) wipeStates() {
 	}
 }
 
-func (d digester) hashBytes(data []byte) {
+func (d Digester) hashBytes(data []byte) {
 	d.md5.Write(data)
 	d.hashWithoutMD5(data)
 }
 
-func (d digester) hashWithoutMD5(data []byte) {
+func (d Digester) hashWithoutMD5(data []byte) {
 	if d.hasSHA256 {
 		d.sha256.Write(data)
 	}
@@ -75,9 +75,9 @@ func (d digester) hashWithoutMD5(data []byte) {
 	}
 }
 
-// readAndHash fills buffer from source. MD5 is slower than everything else that
+// ReadAndHash fills buffer from source. MD5 is slower than everything else that
 // an upload does, so for a large buffer it runs on a goroutine of its own.
-func (d digester) readAndHash(source io.Reader, buffer []byte) error {
+func (d Digester) ReadAndHash(source io.Reader, buffer []byte) error {
 	if len(buffer) <= 2*hashStepBytes {
 		err := fillBuffer(source, buffer)
 		d.hashBytes(buffer)
@@ -112,7 +112,8 @@ func fillBuffer(source io.Reader, buffer []byte) error {
 	return err
 }
 
-func (d digester) computeDigest() model.Digest {
+// ComputeDigest returns the ETag and the checksum of the bytes that have been hashed.
+func (d Digester) ComputeDigest() model.Digest {
 	var text [128]byte
 	encoded := hex.AppendEncode(text[:0], d.md5.Sum(d.sum[:0]))
 	if d.hasChecksum {
@@ -124,19 +125,8 @@ func (d digester) computeDigest() model.Digest {
 }
 
 // matchesSHA256 compares the payload's hash with hexadecimal digits.
-func (d digester) matchesSHA256(expected string) bool {
+func (d Digester) matchesSHA256(expected string) bool {
 	var digits [2 * sha256.Size]byte
 	hex.Encode(digits[:], d.sha256.Sum(d.sum[:0]))
 	return string(digits[:]) == expected || string(digits[:]) == strings.ToLower(expected)
-}
-
-func (x *exchange) addETagHeader(digest model.Digest) {
-	x.response.AddHeader("ETag", x.request.Arena.Concatenate(`"`, digest.ETag, `"`))
-}
-
-func (x *exchange) addChecksumHeaders(digest model.Digest) {
-	if algorithm, value := digest.SplitChecksum(); algorithm != nil {
-		x.response.AddHeader(algorithm.Header, value)
-		x.response.AddHeader("x-amz-checksum-type", digest.GetChecksumType())
-	}
 }

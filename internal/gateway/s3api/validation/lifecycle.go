@@ -1,4 +1,4 @@
-package s3api
+package validation
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 )
 
 const (
@@ -23,20 +24,20 @@ type lifecycleRuleInput struct {
 		predicatesInput
 		Tag     *tagInput
 		And     *conjunctionInput
-		Unknown []xmlElement `xml:",any" json:"-"`
+		Unknown []s3xml.Element `xml:",any" json:"-"`
 	}
 	Expiration struct {
 		Days                      *int
 		Date                      *time.Time
 		ExpiredObjectDeleteMarker *bool
-		Unknown                   []xmlElement `xml:",any" json:"-"`
+		Unknown                   []s3xml.Element `xml:",any" json:"-"`
 	}
 	NoncurrentVersionExpiration struct {
 		NoncurrentDays *int
-		Unknown        []xmlElement `xml:",any" json:"-"`
+		Unknown        []s3xml.Element `xml:",any" json:"-"`
 	}
 	AbortIncompleteMultipartUpload struct{ DaysAfterInitiation *int }
-	Unknown                        []xmlElement `xml:",any" json:"-"`
+	Unknown                        []s3xml.Element `xml:",any" json:"-"`
 }
 
 type predicatesInput struct {
@@ -46,11 +47,12 @@ type predicatesInput struct {
 
 type conjunctionInput struct {
 	predicatesInput
-	Tags    []tagInput   `xml:"Tag"`
-	Unknown []xmlElement `xml:",any" json:"-"`
+	Tags    []tagInput      `xml:"Tag"`
+	Unknown []s3xml.Element `xml:",any" json:"-"`
 }
 
-func countTrue(conditions ...bool) (count int) {
+// CountTrue returns how many of conditions are true.
+func CountTrue(conditions ...bool) (count int) {
 	for _, condition := range conditions {
 		if condition {
 			count++
@@ -59,7 +61,8 @@ func countTrue(conditions ...bool) (count int) {
 	return count
 }
 
-func parseLifecycle(document []byte) ([]model.LifecycleRule, error) {
+// ParseLifecycle decodes and checks a LifecycleConfiguration document.
+func ParseLifecycle(document []byte) ([]model.LifecycleRule, error) {
 	var request struct {
 		XMLName xml.Name             `xml:"LifecycleConfiguration"`
 		Rules   []lifecycleRuleInput `xml:"Rule"`
@@ -75,7 +78,7 @@ func parseLifecycle(document []byte) ([]model.LifecycleRule, error) {
 			}
 		} `xml:"Rule"`
 	}
-	if err := cmp.Or(decodeXML(document, &request), decodeXML(document, &repeated)); err != nil {
+	if err := cmp.Or(s3xml.Decode(document, &request), s3xml.Decode(document, &repeated)); err != nil {
 		return nil, err
 	}
 	for index, rule := range repeated.Rules {
@@ -105,8 +108,8 @@ func convertLifecycle(inputs []lifecycleRuleInput) (rules []model.LifecycleRule,
 		switch {
 		case !rule.Enabled && input.Status != "Disabled":
 			return nil, model.ErrMalformedXML.WithMessage("The status of rule %q is %q, not Enabled or Disabled.", rule.ID, input.Status)
-		case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > maxKeyBytes:
-			return nil, model.ErrInvalidArgument.WithMessage("A rule's ID exceeds %d bytes or its prefix exceeds %d.", maxRuleIDBytes, maxKeyBytes)
+		case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > MaxKeyBytes:
+			return nil, model.ErrInvalidArgument.WithMessage("A rule's ID exceeds %d bytes or its prefix exceeds %d.", maxRuleIDBytes, MaxKeyBytes)
 		case rule.ID != "" && slices.ContainsFunc(rules, func(other model.LifecycleRule) bool { return other.ID == rule.ID }):
 			return nil, model.ErrInvalidArgument.WithMessage("The rule ID %q is repeated.", rule.ID)
 		}
@@ -121,13 +124,13 @@ func (r *lifecycleRuleInput) convertFilter(rule *model.LifecycleRule) error {
 	if filter.Tag != nil {
 		all.Tags = []tagInput{*filter.Tag}
 	}
-	if err := rejectElements(r.Unknown, filter.Unknown, all.Unknown); err != nil {
+	if err := s3xml.RejectElements(r.Unknown, filter.Unknown, all.Unknown); err != nil {
 		return err
 	}
 	legacyPrefix := *cmp.Or(r.Prefix, new(""))
-	filterCount := countTrue(filter.Prefix != "", filter.Tag != nil, filter.And != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil)
+	filterCount := CountTrue(filter.Prefix != "", filter.Tag != nil, filter.And != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil)
 	rule.HasLegacyPrefix = r.Prefix != nil && filterCount == 0
-	if filterCount+countTrue(legacyPrefix != "") > 1 {
+	if filterCount+CountTrue(legacyPrefix != "") > 1 {
 		return model.ErrMalformedXML.WithMessage("Rule %q has several predicates, which belong in Filter.And.", r.ID)
 	}
 	rule.Prefix, rule.SizeGreaterThan, rule.SizeLessThan = cmp.Or(all.Prefix, legacyPrefix), all.ObjectSizeGreaterThan, all.ObjectSizeLessThan
@@ -136,13 +139,13 @@ func (r *lifecycleRuleInput) convertFilter(rule *model.LifecycleRule) error {
 		return model.ErrInvalidArgument.WithMessage("Rule %q has a negative size, or an ObjectSizeLessThan that does not exceed its ObjectSizeGreaterThan.", r.ID)
 	}
 	var err error
-	rule.Tags, err = convertTags(all.Tags, maxObjectTagCount)
+	rule.Tags, err = convertTags(all.Tags, MaxObjectTagCount)
 	return err
 }
 
 func (r *lifecycleRuleInput) convertActions(rule *model.LifecycleRule) error {
 	current, noncurrentDays, abortDays := &r.Expiration, r.NoncurrentVersionExpiration.NoncurrentDays, r.AbortIncompleteMultipartUpload.DaysAfterInitiation
-	if err := rejectElements(current.Unknown, r.NoncurrentVersionExpiration.Unknown); err != nil {
+	if err := s3xml.RejectElements(current.Unknown, r.NoncurrentVersionExpiration.Unknown); err != nil {
 		return err
 	}
 	for _, days := range []*int{current.Days, noncurrentDays, abortDays} {
@@ -157,7 +160,7 @@ func (r *lifecycleRuleInput) convertActions(rule *model.LifecycleRule) error {
 	if marker := current.ExpiredObjectDeleteMarker; marker != nil && (*marker || !hasPeriod) {
 		rule.ExpiresDeleteMarkers = marker
 	}
-	switch expirationCount := countTrue(current.Days != nil, current.Date != nil, rule.ExpiresDeleteMarkers != nil); {
+	switch expirationCount := CountTrue(current.Days != nil, current.Date != nil, rule.ExpiresDeleteMarkers != nil); {
 	case expirationCount > 1:
 		return model.ErrMalformedXML.WithMessage("The Expiration of rule %q has more than one of Days, Date and ExpiredObjectDeleteMarker.", r.ID)
 	case current.Date != nil && (rule.ExpirationDate.Unix() <= 0 || !rule.ExpirationDate.Truncate(24*time.Hour).Equal(rule.ExpirationDate)):
