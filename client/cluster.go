@@ -47,7 +47,11 @@ func (c *Client) CheckSafeToStop(ctx context.Context, nodeNames ...string) (Safe
 
 // PreviewSafeToStop is CheckSafeToStop for monitoring. It neither leases an approval nor counts earlier ones.
 func (c *Client) PreviewSafeToStop(ctx context.Context, nodeNames ...string) (SafeToStopResponse, error) {
-	return postJSON[SafeToStopResponse](ctx, c, "nodes/safe-to-stop", SafeToStopRequest{Nodes: nodeNames, IsCheckOnly: true})
+	response, err := postJSON[SafeToStopResponse](ctx, c, "nodes/safe-to-stop", SafeToStopRequest{Nodes: nodeNames, IsCheckOnly: true})
+	if isCheckOnlyUnsupported(err) {
+		return c.CheckSafeToStop(ctx, nodeNames...)
+	}
+	return response, err
 }
 
 // UpdatePolicy sets the fields of the Policy that changes names by their JSON

@@ -29,6 +29,23 @@ func newFirstContactRouter(first, other http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
+func TestPreviewSafeToStopWorksWithAGatewayThatLacksCheckOnly(t *testing.T) {
+	cluster := newTestClient(t, client.Config{}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var query struct{ Nodes []string }
+		decoder := json.NewDecoder(r.Body)
+		decoder.DisallowUnknownFields()
+		var response any = client.SafeToStopResponse{IsSafe: true}
+		if err := decoder.Decode(&query); err != nil {
+			w.WriteHeader(http.StatusBadRequest)
+			response = client.Error{Code: "InvalidArgument", Message: "The body is not the expected JSON: " + err.Error() + "."}
+		}
+		_ = json.NewEncoder(w).Encode(response) // The caller reports a truncated response.
+	}))
+	if response, err := cluster.PreviewSafeToStop(t.Context(), "key-1"); err != nil || !response.IsSafe {
+		t.Errorf("response = %+v with error %v, expected an approval", response, err)
+	}
+}
+
 func TestSlowedDownErasureKeepsOneIdempotencyKeyAndSurvivesADeadGateway(t *testing.T) {
 	slowDown, server := &fixedResponse{statusCode: http.StatusServiceUnavailable, body: `{"code":"SlowDown"}`}, benchtest.NewServer()
 	var keys sync.Map

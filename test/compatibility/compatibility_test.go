@@ -63,11 +63,16 @@ func checkEvidence(f *fixture) {
 	}
 }
 
-func checkResumedCluster(f *fixture) {
+// startAllNodes is a restart of all nodes with the current release.
+func (f *fixture) startAllNodes() {
 	if recognizesCopies := filepath.Base(f.t.Name()) >= "0.5"; recognizesCopies {
 		f.StartOnCopiedRepository()
 	}
 	f.StartNodes(f.ListNodes(wire.AllRoles)...)
+}
+
+func checkResumedCluster(f *fixture) {
+	f.startAllNodes()
 	if f.expected.Version3 != nil {
 		f.checkReturnedReplicas()
 	}

@@ -1,14 +1,10 @@
 package compatibility
 
-import (
-	"testing"
-
-	"github.com/harbornote/shredstore/internal/api/wire"
-)
+import "testing"
 
 func TestReleasedPartitionsSplit(t *testing.T) {
 	checkEachFixture(t, func(f *fixture) {
-		f.StartNodes(f.ListNodes(wire.AllRoles)...)
+		f.startAllNodes()
 		for _, partition := range f.ListPartitions() {
 			f.SplitPartition(partition.ID)
 		}

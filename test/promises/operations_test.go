@@ -15,7 +15,7 @@ import (
 // Each mix of releases also loses a leader, so that both releases lead and follow each other.
 func TestPromisesHoldDuringRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	c := startLoad(t, harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, PartitionCount: 4, Partitionable: true}), smallPurgeSize)
+	c := startLoad(t, harness.Version4Release.Start(t, harness.Options{KeyNodeCount: 3, PartitionCount: 4, Partitionable: true}), smallPurgeSize)
 	oldBackupID := c.createBackup()
 	for _, node := range c.ListNodes(wire.AllRoles) {
 		c.waitUntilSafeToStop(node)
