@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -13,10 +12,9 @@ import (
 )
 
 const (
-	methodEnrollLegacy = wire.NodeMethodBase + iota
+	_ = wire.NodeMethodBase + iota // Release 0.3.0 called this method.
 	methodListKeyNodes
 	methodGetAuthorities
-	// methodCountRevokedKeys needs wire.ClusterVersion3.
 	methodCountRevokedKeys
 )
 
@@ -34,10 +32,6 @@ type keyNodeQuery struct {
 // serveDiscovery makes a key node tell any caller what it needs before it can
 // enroll. None of that is secret.
 func (n *instance) serveDiscovery() {
-	// A node of release 0.3.0 with a token of 0.2.0 calls this first, and needs this answer to go on.
-	n.endpoint.Handle(methodEnrollLegacy, wire.AnyCaller, func(context.Context, transport.Peer, []byte) ([]byte, error) {
-		return nil, fmt.Errorf("generation 0 of the authority issues no certificates: %w", wire.ErrStale)
-	})
 	transport.HandleJSON(n.endpoint, methodListKeyNodes, wire.AnyCaller,
 		func(ctx context.Context, caller transport.Peer, query keyNodeQuery) ([]transport.PeerInfo, error) {
 			if caller.Role == wire.RoleKey && query.Address != "" {
@@ -61,9 +55,6 @@ func (n *instance) serveDiscovery() {
 // lacksRevokedKeys reports whether a new certificate would list more replaced key nodes. A
 // node of another role asks a random key node, as fetchAuthorities does.
 func (n *instance) lacksRevokedKeys(ctx context.Context) bool {
-	if n.endpoint.GetClusterVersion() < wire.ClusterVersion3 {
-		return false
-	}
 	revokedCount := len(n.credentials.GetTrust().Membership.ListRevokedKeys())
 	if n.self.Role != wire.RoleKey {
 		ctx, cancel := context.WithTimeout(ctx, authorityPollInterval)
@@ -76,17 +67,14 @@ func (n *instance) lacksRevokedKeys(ctx context.Context) bool {
 
 // fetchAuthorities asks a random key node, so that one that is behind delays a rotation only once.
 func (n *instance) fetchAuthorities(ctx context.Context) error {
-	return fetchAuthoritiesFrom(ctx, transport.NewLeaderClient(n.endpoint), n.credentials)
-}
-
-func fetchAuthoritiesFrom(ctx context.Context, keyNode transport.Caller, credentials *pki.Credentials) error {
 	ctx, cancel := context.WithTimeout(ctx, authorityPollInterval)
 	defer cancel()
-	chain, err := transport.CallJSON[pki.AuthorityChain](ctx, keyNode, transport.LaneControl, methodGetAuthorities, credentials.GetTrust().GetGeneration())
+	chain, err := transport.CallJSON[pki.AuthorityChain](
+		ctx, transport.NewLeaderClient(n.endpoint), transport.LaneControl, methodGetAuthorities, n.credentials.GetTrust().GetGeneration())
 	if err != nil {
 		return err
 	}
-	return credentials.ExtendAuthorities(chain)
+	return n.credentials.ExtendAuthorities(chain)
 }
 
 // addSeeds enters the token's key nodes in the directory, and in the background

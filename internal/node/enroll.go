@@ -92,7 +92,7 @@ func (n *instance) maintainCertificate(ctx context.Context) {
 			if errors.Is(err, wire.ErrUnavailable) { // That attempt has waited already.
 				continue
 			}
-		} else if !n.credentials.IsMember() && n.endpoint.GetClusterVersion() >= wire.ClusterVersion2 {
+		} else if !n.credentials.IsMember() {
 			_ = n.fetchAuthorities(ctx) // A handshake tells of a new generation too.
 		}
 		select {

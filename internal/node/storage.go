@@ -13,9 +13,6 @@ import (
 
 // runStorageNode returns once either the records or the blobs have stopped, and the other after it.
 func (n *instance) runStorageNode(ctx context.Context) error {
-	if err := n.checkMigration(ctx); err != nil {
-		return err
-	}
 	directories, err := n.listBlobDirectories()
 	if err == nil && n.Storage.IsBlobsOnly {
 		// No store registers the address of a node that has signed its own certificate.

@@ -39,7 +39,7 @@ func (d *dataset) fillUsers(userIDs []string, photoCount, noteCount int) {
 // BenchmarkTrafficAtTrueSizes prints the traffic of each job to an S3 repository, for
 // this release and the previous one. Run it with -benchtime 1x.
 func BenchmarkTrafficAtTrueSizes(b *testing.B) {
-	for name, start := range map[string]func(testing.TB, harness.Options) *harness.Cluster{"current": harness.Start, "previous": harness.StartPreviousRelease} {
+	for name, start := range map[string]func(testing.TB, harness.Options) *harness.Cluster{"current": harness.Start, "previous": harness.Version4Release.Start} {
 		b.Run(name, func(b *testing.B) {
 			proxy := startS3Proxy(b)
 			options := harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 4, BackupRepository: proxy.location + "&region=" + harness.MinIORegion}

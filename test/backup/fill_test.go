@@ -252,7 +252,7 @@ func TestRecordNodesReadNoPhotoOfARestore(t *testing.T) {
 
 func TestLostPartitionsAreRestoredBeforeAndAfterAnUpgradeFinishes(t *testing.T) {
 	t.Parallel()
-	d := newDataset(t, harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount}), 8)
+	d := newDataset(t, harness.Version4Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount}), 8)
 	d.putPhotos(d.userIDs)
 	backup, last := d.createBackup(), d.GetNode("storage-3")
 	for _, node := range d.ListNodes(wire.AllRoles) {

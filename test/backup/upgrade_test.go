@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/harbornote/shredstore/client"
@@ -16,7 +17,7 @@ import (
 
 func TestBackupsDuringRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	d := newDataset(t, harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount}), 16)
+	d := newDataset(t, harness.Version4Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount}), 16)
 	d.putPhotos(d.userIDs[:4])
 	backups := []savedBackup{d.createBackup()}
 	for index, node := range d.ListNodes(wire.AllRoles) {
@@ -40,28 +41,26 @@ func TestBackupsDuringRollingUpgrade(t *testing.T) {
 	d.RunCLI("backup", "verify", "--decrypt")
 }
 
-func TestRestoreDuringAnUpgradeFailsIfChunksStayLost(t *testing.T) {
+// One storage node is down, so the cluster has only the version to which every restart raises it.
+func TestLostChunksAreRestoredAfterARestartOfAllNodes(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, DiskCount: 2})
+	cluster := harness.Version2Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount, DiskCount: 2})
 	d := newDataset(t, cluster, 2)
 	d.putPhotos(d.userIDs)
 	backup := d.createBackup()
-	nodes := d.ListNodes(wire.RoleKey | wire.RoleStorage)
+	nodes, lateNode := d.ListNodes(wire.AllRoles), d.GetNode("storage-3")
 	harness.KillNodes(nodes)
 	for _, node := range nodes {
 		for _, directory := range node.BlobDirectories {
 			harness.RequireNoError(t, os.RemoveAll(directory))
 		}
 	}
-	harness.ApplyToNodes(nodes[:len(nodes)-1], (*harness.Node).UseCurrentRelease)
-	d.StartNodes(nodes...)
-	d.restartGateway()
-	d.waitForPartitionStates(client.PartitionHealthy)
-	d.expectFailure("needs cluster version 3", "restore", backup.ID, "--all", "--lost-only", "--yes")
-	d.expectFailure("needs cluster version 3", "restore", backup.ID, "--user", d.userIDs[0], "--yes")
+	harness.ApplyToNodes(nodes, (*harness.Node).UseCurrentRelease)
+	d.StartNodes(slices.DeleteFunc(nodes, func(node *harness.Node) bool { return node == lateNode })...)
+	d.WaitForKeyStatus("the cluster version is the minimum", func(status keyapi.Status) bool { return status.ClusterVersion == wire.MinClusterVersion })
 	d.runJob("restore", backup.ID, "--user", d.userIDs[0], "--overwrite", "--yes")
 
-	d.RestartAll((*harness.Node).UseCurrentRelease)
+	d.StartNodes(lateNode)
 	d.WaitForKeyStatus("the cluster version is current", func(status keyapi.Status) bool { return status.ClusterVersion == wire.MaxClusterVersion })
 	d.waitForPartitionStates(client.PartitionHealthy)
 	d.runJob("restore", backup.ID, "--all", "--lost-only", "--yes")
@@ -71,7 +70,7 @@ func TestRestoreDuringAnUpgradeFailsIfChunksStayLost(t *testing.T) {
 // Without the backup's blob files, only adoption can make the photos readable.
 func TestRestoreOfABackupWithoutLocationsAdoptsSurvivingChunks(t *testing.T) {
 	t.Parallel()
-	d := newDataset(t, harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount}), 8)
+	d := newDataset(t, harness.Version2Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: partitionCount}), 8)
 	d.putPhotos(d.userIDs)
 	backup := d.createBackup()
 	d.RestartAll((*harness.Node).UseCurrentRelease)

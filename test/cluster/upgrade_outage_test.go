@@ -10,7 +10,7 @@ import (
 
 func TestRollingUpgradeDuringARepositoryOutageKeepsSignUps(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Version3Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2})
+	cluster := harness.Version4Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2})
 	cluster.CreateUsers("marek")
 	cluster.RunCLI("erase", "marek", "--yes", "--wait") // A receipt proves that the archive exists.
 	harness.RequireNoError(t, os.Rename(cluster.BackupRepository, cluster.BackupRepository+".unmounted"))

@@ -71,13 +71,7 @@ func waitForCurrentVersion(t *testing.T, cluster *harness.Cluster) {
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	t.Run("from 0.3.0", func(t *testing.T) { runRollingUpgrade(t, harness.PreviousRelease, wire.ClusterVersion2) })
-	t.Run("from 0.4.0", func(t *testing.T) { runRollingUpgrade(t, harness.Version3Release, wire.ClusterVersion3) })
-	t.Run("from 0.5.0", func(t *testing.T) { runRollingUpgrade(t, harness.Version4Release, wire.ClusterVersion4) })
-}
-
-func runRollingUpgrade(t *testing.T, release *harness.Release, releaseVersion wire.ClusterVersion) {
-	t.Parallel()
+	release, releaseVersion := harness.Version4Release, wire.ClusterVersion4
 	cluster := release.Start(t, harness.Options{ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--drain-delay", "3s"}}})
 	defer startCheckedLoad(t, cluster, release.GetExecutable(t))()
 	defer startCheckedLoad(t, cluster, cluster.Executable)()
@@ -111,7 +105,7 @@ func waitForLog(t *testing.T, node *harness.Node, expected string) {
 func TestOldReleaseIsRefusedAfterUpgrade(t *testing.T) {
 	t.Parallel()
 	const refusal = "upgrade the node"
-	cluster := harness.StartPreviousRelease(t, harness.Options{KeyNodeCount: 3})
+	cluster := harness.Version4Release.Start(t, harness.Options{KeyNodeCount: 3})
 	keyNodes, storageNode, pausedGateway := cluster.ListNodes(wire.RoleKey), cluster.GetNode("storage-3"), cluster.GetNode("gateway-2")
 	cluster.GatewayCount = 1
 	cluster.SetAccessKey(cluster.AccessKey.ID, cluster.AccessKey.Secret)
@@ -122,8 +116,8 @@ func TestOldReleaseIsRefusedAfterUpgrade(t *testing.T) {
 	harness.ApplyToNodes(upgraded, (*harness.Node).UseCurrentRelease)
 	cluster.StartNodes(slices.DeleteFunc(upgraded, func(node *harness.Node) bool { return node == storageNode })...)
 	for range 3 {
-		if version := getClusterVersion(t, cluster); version != wire.ClusterVersion2 {
-			t.Fatalf("cluster version = %d while %s is down, expected 2", version, storageNode.Name)
+		if version := getClusterVersion(t, cluster); version != wire.ClusterVersion4 {
+			t.Fatalf("cluster version = %d while %s is down, expected 4", version, storageNode.Name)
 		}
 		time.Sleep(time.Second)
 	}
@@ -138,7 +132,7 @@ func TestOldReleaseIsRefusedAfterUpgrade(t *testing.T) {
 	}
 	for _, node := range []*harness.Node{cluster.AddNode(wire.RoleGateway), storageNode, keyNodes[0]} {
 		node.Kill()
-		node.UsePreviousRelease()
+		node.UseRelease(harness.Version4Release)
 		if node == keyNodes[0] { // The old release could not read the converted files.
 			harness.RequireNoError(t, os.Rename(node.DataDirectory, node.DataDirectory+".upgraded"))
 		}

@@ -19,7 +19,7 @@ type methodGroup struct {
 
 // The methods whose constants are not exported.
 const (
-	methodEnrollLegacy = wire.NodeMethodBase + iota
+	_ = wire.NodeMethodBase + iota
 	methodListKeyNodes
 	methodGetAuthorities
 	methodCountRevokedKeys
@@ -65,7 +65,7 @@ var (
 // methodGroups lists every RPC.
 var methodGroups = []methodGroup{
 	{"discovery and enrollment", wire.RoleKey, wire.AnyCaller, []wire.Method{
-		methodListKeyNodes, methodGetAuthorities, methodCountRevokedKeys, methodEnrollLegacy, keyapi.MethodEnroll,
+		methodListKeyNodes, methodGetAuthorities, methodCountRevokedKeys, keyapi.MethodEnroll,
 	}},
 	{"joining the key service", wire.RoleKey, wire.RoleKey | wire.RoleCandidate, []wire.Method{
 		methodProbe, methodReport, methodJoin, methodJoinWithUnusedStore, methodRecordDestruction,

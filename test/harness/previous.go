@@ -20,12 +20,12 @@ type Release struct {
 }
 
 var (
-	// Version4Release is 0.5.0, the last release at wire.ClusterVersion4.
+	// Version4Release is 0.5.0, the last release at wire.ClusterVersion4 and the oldest that may run beside the current one.
 	Version4Release = newRelease("171c2e3cf400f9efca35c77999047d222a216408", "SHREDSTORE_VERSION4_EXECUTABLE")
 	// Version3Release is 0.4.0, the last release at wire.ClusterVersion3.
 	Version3Release = newRelease("31d1d1943ea18a8542bee0c5c027aa943a86e05b", "SHREDSTORE_VERSION3_EXECUTABLE")
-	// PreviousRelease is 0.3.0, the oldest release that may run beside the current one.
-	PreviousRelease = newRelease("0a99d598c5e7155fc740902a691095ae303e7862", "SHREDSTORE_PREVIOUS_EXECUTABLE")
+	// Version2Release is 0.3.0, the last release at wire.ClusterVersion2.
+	Version2Release = newRelease("0a99d598c5e7155fc740902a691095ae303e7862", "SHREDSTORE_PREVIOUS_EXECUTABLE")
 	// Version1Release is 0.2.0, the last release at wire.ClusterVersion1.
 	Version1Release = newRelease("cd69a77776cd6578b2dcdbb5d6c754f2e60192a7", "SHREDSTORE_VERSION1_EXECUTABLE")
 )
@@ -81,17 +81,6 @@ func (c *Cluster) StartWithRelease(release *Release) {
 	c.StartFromInit(release.GetExecutable(c.t))
 }
 
-// GetPreviousExecutable returns a binary of PreviousRelease.
-func GetPreviousExecutable(t testing.TB) string { return PreviousRelease.GetExecutable(t) }
-
-// StartPreviousRelease starts a cluster of PreviousRelease.
-func StartPreviousRelease(t testing.TB, options Options) *Cluster {
-	return PreviousRelease.Start(t, options)
-}
-
-// UsePreviousRelease makes later starts run PreviousRelease.
-func (n *Node) UsePreviousRelease() { n.UseRelease(PreviousRelease) }
-
 // RestartAll kills every node, applies useRelease to each, and starts them again.
 func (c *Cluster) RestartAll(useRelease func(*Node)) {
 	c.t.Helper()
@@ -100,6 +89,9 @@ func (c *Cluster) RestartAll(useRelease func(*Node)) {
 	ApplyToNodes(nodes, useRelease)
 	c.StartNodes(nodes...)
 }
+
+// Select is Node.UseRelease as an argument of RestartAll.
+func (r *Release) Select(node *Node) { node.UseRelease(r) }
 
 // UseRelease makes later starts run release, without the flags that it lacks.
 func (n *Node) UseRelease(release *Release) {

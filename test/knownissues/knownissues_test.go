@@ -85,7 +85,7 @@ func (c knownCase) expectFault(t *testing.T, basePort int) {
 	command := exec.CommandContext(ctx, "bash", testutil.RequireValue(filepath.Abs("testdata/"+c.script+".sh")))
 	command.Env = slices.Concat(os.Environ(), c.environment, []string{
 		"BINARY=" + harness.GetExecutable(t), fmt.Sprint("BASE_PORT=", basePort),
-		"PREVIOUS_BINARY=" + harness.GetPreviousExecutable(t), "VERSION3_BINARY=" + harness.Version3Release.GetExecutable(t),
+		"PREVIOUS_BINARY=" + harness.Version2Release.GetExecutable(t), "VERSION3_BINARY=" + harness.Version3Release.GetExecutable(t),
 		"VERSION4_BINARY=" + harness.Version4Release.GetExecutable(t),
 	})
 	// After SIGTERM a script stops its nodes.

@@ -23,11 +23,15 @@ import (
 const (
 	oldPhotoCount = 8
 	oldPhotoBytes = 1_500_000
+
+	oldReleaseRefusal = "runs a release before 0.5.0; upgrade the cluster to 0.5.0 first"
 )
 
 // startVersion1 stores photos in chunk files.
-func (f *fixture) startVersion1() {
-	f.StartWithRelease(harness.Version1Release)
+func (f *fixture) startVersion1() { f.startWithOldPhotos(harness.Version1Release) }
+
+func (f *fixture) startWithOldPhotos(release *harness.Release) {
+	f.StartWithRelease(release)
 	f.CreateUsers("halina")
 	f.s3 = f.NewS3Client(0)
 	for number := range oldPhotoCount {
@@ -92,14 +96,48 @@ func (f *fixture) restartKeyNodesInTurn(useRelease func(*harness.Node)) {
 	}
 }
 
+func (f *fixture) waitForClusterVersion(expected wire.ClusterVersion) {
+	f.t.Helper()
+	f.WaitForKeyStatus(fmt.Sprint("the cluster is at version ", expected), func(status keyapi.Status) bool { return status.ClusterVersion == expected })
+}
+
+func TestRollingUpgradeIsRefusedUntilTheClusterIsAtVersion4(t *testing.T) {
+	f := newFixture(t)
+	f.startWithOldPhotos(harness.Version3Release)
+	for _, name := range []string{"key-1", "storage-1", "gateway-1"} {
+		f.expectRefusedUpgrade(name, harness.Version3Release, oldReleaseRefusal)
+	}
+	nodes, lastNode := f.ListNodes(wire.AllRoles), f.GetNode("storage-3")
+	restartNode := func(node *harness.Node, useRelease func(*harness.Node)) {
+		node.Stop()
+		useRelease(node)
+		f.StartNodes(node)
+	}
+	for _, node := range nodes {
+		if node != lastNode {
+			restartNode(node, harness.Version4Release.Select)
+		}
+	}
+	for _, name := range []string{"key-1", "storage-1", "gateway-1"} {
+		f.expectRefusedUpgrade(name, harness.Version4Release, "the cluster is below version 4; finish its upgrade to 0.5.0")
+	}
+	restartNode(lastNode, harness.Version4Release.Select)
+	f.waitForClusterVersion(wire.ClusterVersion4)
+	for _, node := range nodes {
+		restartNode(node, (*harness.Node).UseCurrentRelease)
+	}
+	f.waitForClusterVersion(wire.MaxClusterVersion)
+	f.expectOldPhotos()
+}
+
 func TestClusterAtVersion1IsUpgradedOnlyByARestartOfAllNodes(t *testing.T) {
 	f := newFixture(t)
 	f.startVersion1()
 	for _, name := range []string{"key-1", "storage-1", "gateway-1"} {
-		f.expectRefusedUpgrade(name, harness.Version1Release, "runs release 0.2.0")
+		f.expectRefusedUpgrade(name, harness.Version1Release, oldReleaseRefusal)
 	}
-	f.restartKeyNodesInTurn((*harness.Node).UsePreviousRelease)
-	f.expectRefusedUpgrade("key-2", harness.PreviousRelease, "the cluster is at version 1")
+	f.restartKeyNodesInTurn(harness.Version2Release.Select)
+	f.expectRefusedUpgrade("key-2", harness.Version2Release, oldReleaseRefusal)
 
 	// One storage node does not return at first.
 	nodes, lateNode := f.ListNodes(wire.AllRoles), f.GetNode("storage-3")
@@ -115,7 +153,7 @@ func TestClusterAtVersion1IsUpgradedOnlyByARestartOfAllNodes(t *testing.T) {
 func TestInterruptedMigrationIsFinishedAfterARestartOfAllNodes(t *testing.T) {
 	f := newFixture(t)
 	f.startVersion1()
-	f.RestartAll((*harness.Node).UsePreviousRelease)
+	f.RestartAll(harness.Version2Release.Select)
 	harness.WaitUntil(t, "the migration has begun", func() error {
 		if len(blobtest.CountCopies(t, f.listBlobDirectories())) == 0 {
 			return fs.ErrNotExist
@@ -133,8 +171,10 @@ func TestInterruptedMigrationIsFinishedAfterARestartOfAllNodes(t *testing.T) {
 func TestMigratedClusterIsUpgradedNodeByNode(t *testing.T) {
 	f := newFixture(t)
 	f.startVersion1()
-	f.RestartAll((*harness.Node).UsePreviousRelease)
+	f.RestartAll(harness.Version2Release.Select)
 	f.waitUntilMigrated()
+	f.RestartAll(harness.Version4Release.Select)
+	f.waitForClusterVersion(wire.ClusterVersion4)
 	f.restartKeyNodesInTurn((*harness.Node).UseCurrentRelease)
 	// A gateway of the previous release can still enroll with its token of version 1.
 	f.GetNode("gateway-1").Kill()
@@ -158,10 +198,9 @@ func TestClusterWithoutRoomForVolumesIsUpgradedOnlyByARestartOfAllNodes(t *testi
 	for _, node := range storageNodes {
 		restores = append(restores, node.FillDisk(100<<20))
 	}
-	f.RestartAll((*harness.Node).UsePreviousRelease)
+	f.RestartAll(harness.Version2Release.Select)
 	f.WaitForKeyStatus("the cluster is at version 2", func(status keyapi.Status) bool { return status.HasLegacyTokens })
-	f.restartKeyNodesInTurn((*harness.Node).UseCurrentRelease)
-	f.expectRefusedUpgrade("storage-1", harness.PreviousRelease, "have not all moved to volumes")
+	f.expectRefusedUpgrade("storage-1", harness.Version2Release, oldReleaseRefusal)
 
 	f.RestartAll((*harness.Node).UseCurrentRelease)
 	// A download of several chunks would keep their files for minutes.

@@ -16,7 +16,7 @@ import (
 // client and a gateway in zone 1 that has the users' keys cached.
 func BenchmarkThreeZones(b *testing.B) {
 	options := harness.Options{GatewayCount: 1, PartitionCount: 12, Partitionable: true, ZoneRoundTrip: 20 * time.Millisecond}
-	b.Run("previous", func(b *testing.B) { measureLatencies(b, harness.StartPreviousRelease(b, options)) })
+	b.Run("previous", func(b *testing.B) { measureLatencies(b, harness.Version4Release.Start(b, options)) })
 	b.Run("current", func(b *testing.B) { measureLatencies(b, harness.Start(b, options)) })
 	b.Run("preferred", func(b *testing.B) {
 		cluster := harness.Start(b, options)

@@ -20,8 +20,9 @@ const (
 	ClusterVersion5
 
 	// MinClusterVersion is that of the oldest release that may run beside this build. A cluster
-	// below it is raised to it by its key nodes, before they admit any other node.
-	MinClusterVersion = ClusterVersion2
+	// below it is raised to it by its controller, before that answers any node. So only code that
+	// reads stored data, or the key service's state, can find a lower version.
+	MinClusterVersion = ClusterVersion4
 	// MaxClusterVersion is the newest version that this build supports.
 	MaxClusterVersion = ClusterVersion5
 )

@@ -65,6 +65,9 @@ type Config struct {
 	// PingTimeout is how long a peer may leave a ping unanswered before calls
 	// to it fail. It defaults to 300 ms.
 	PingTimeout time.Duration
+	// OfferedVersion, unless zero, is the only version that the endpoint offers to the nodes that it dials,
+	// and may be below wire.MinClusterVersion. A node refuses its calls if the cluster version is higher.
+	OfferedVersion wire.ClusterVersion
 }
 
 // Endpoint is one node's client and server. It is safe for concurrent use.

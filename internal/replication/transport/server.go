@@ -160,6 +160,7 @@ func (e *Endpoint) serveConnection(raw net.Conn) {
 
 func (s *serverConnection) serve(raw net.Conn) error {
 	config := s.endpoint.config.Credentials.NewServerConfig()
+	config.NextProtos = protocolNames
 	socket, err := performHandshake(s.ctx, raw, tls.Server, config, new(atomic.Uint64))
 	if err != nil {
 		return err

@@ -125,6 +125,7 @@ func dialPeer(ctx context.Context, config *Config, peer PeerInfo, readCount *ato
 	}
 	roundTripTime = getRoundTripTime(raw)
 	tlsConfig := config.Credentials.NewClientConfig(Peer{ID: peer.ID, Role: peer.Role})
+	tlsConfig.NextProtos = config.listProtocolNames()
 	socket, err = performHandshake(ctx, raw, tls.Client, tlsConfig, readCount)
 	return socket, roundTripTime, err
 }
@@ -152,7 +153,6 @@ func performHandshake(ctx context.Context, raw net.Conn, newConn func(net.Conn, 
 	config *tls.Config, readCount *atomic.Uint64,
 ) (*secureSocket, error) {
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	config.NextProtos = protocolNames
 	config.DynamicRecordSizingDisabled = true
 	direct := new(rawsocket.Socket)
 	direct.Initialize(raw)

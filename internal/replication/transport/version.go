@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -18,6 +19,14 @@ var protocolNames = func() (names []string) {
 	}
 	return names
 }()
+
+// listProtocolNames returns the names to offer in a dial.
+func (c *Config) listProtocolNames() []string {
+	if c.OfferedVersion == 0 {
+		return protocolNames
+	}
+	return protocolNames[wire.MaxClusterVersion-c.OfferedVersion:][:1]
+}
 
 // getSharedVersion returns the newest cluster version that both ends support.
 func getSharedVersion(socket *tls.Conn) wire.ClusterVersion {
@@ -43,7 +52,8 @@ func (e *Endpoint) GetClusterVersion() wire.ClusterVersion {
 }
 
 func (s *serverConnection) checkVersion() error {
-	if required := max(s.endpoint.GetClusterVersion(), wire.MinClusterVersion); s.version < required {
+	minVersion := cmp.Or(s.endpoint.config.OfferedVersion, wire.MinClusterVersion)
+	if required := max(s.endpoint.GetClusterVersion(), minVersion); s.version < required {
 		class := wire.ErrDenied
 		if s.peer.Role == wire.RoleGateway {
 			class = wire.ErrUnavailable // A running gateway would answer its clients with 403 for wire.ErrDenied.

@@ -239,14 +239,3 @@ func (s *storeSet) computeFingerprint(of *store) uint64 {
 	}
 	return hash.Sum64() | 1
 }
-
-// HasChunkFiles reports whether the current store in dataDirectory holds a chunk file. It changes nothing.
-func HasChunkFiles(dataDirectory string) bool {
-	files := os.DirFS(dataDirectory)
-	stores, _ := fs.Glob(files, "store-*") // The patterns are well-formed.
-	if len(stores) == 0 {
-		return false
-	}
-	paths, _ := fs.Glob(files, stores[len(stores)-1]+"/chunks/*/*.chunk")
-	return len(paths) > 0
-}
