@@ -24,7 +24,7 @@ linters:
     forbidigo:
       analyze-types: true
       forbid:
-        - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: use timing.Clock or driver.Scheduler }
+        - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: 'use timing.Clock, driver.Scheduler or core.Environment' }
         - { pattern: '^context\.With(Timeout|Deadline)', msg: timeouts belong to the implementations of driver's interfaces }
     funlen:
       lines: 70
@@ -76,8 +76,16 @@ linters:
             - github.com/harbornote/shredstore/internal/api/export$
             - github.com/harbornote/shredstore/internal/api/storageapi$
             - github.com/harbornote/shredstore/internal/api/wire$
-            - github.com/harbornote/shredstore/internal/replication/multiraft$
+            - github.com/harbornote/shredstore/internal/replication/multiraft/statemachine$
             - github.com/harbornote/shredstore/internal/storage/engine$
+        raft-core:
+          files: ["**/internal/replication/multiraft/core/**", "!$test"]
+          deny:
+            - { pkg: os, desc: the simulation runs this package without I/O }
+            - { pkg: net, desc: the simulation runs this package without I/O }
+            - { pkg: math/rand, desc: the simulation must be repeatable }
+            - { pkg: sync$, desc: a replica belongs to one worker }
+            - { pkg: github.com/harbornote/shredstore/internal/replication/transport, desc: use Environment }
         controller:
           files: ["**/internal/controller/**", "!$test"]
           deny:
@@ -116,7 +124,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - { path: _test\.go, linters: [funlen, forbidigo] }
-      - path-except: internal/keyservice/(accesskeys|driver|erasure|leases|lookup|membership|pacing|pending|requests|schedule|events|state)/
+      - path-except: internal/(keyservice/(accesskeys|driver|erasure|leases|lookup|membership|pacing|pending|requests|schedule|events|state)|replication/multiraft/core)/
         linters: [forbidigo]
 
 formatters:

@@ -114,12 +114,12 @@ func (m *machine) ObserveLeadership(leadership multiraft.Leadership) {
 	m.observeLeadership(leadership.Term, leadership.IsLeader)
 }
 
-// ShouldDeferCampaign implements multiraft.CampaignGate.
+// ShouldDeferCampaign implements statemachine.CampaignGate.
 func (m *machine) ShouldDeferCampaign() bool {
 	return m.database.IsLoading() || m.loadedState.Load() != m.state.Load()
 }
 
-// IsReadyToVote implements multiraft.PromotionGate. The controller's group promotes a replica
+// IsReadyToVote implements statemachine.PromotionGate. The controller's group promotes a replica
 // first, so a fault during a replacement cannot leave the controller alone without a quorum.
 func (m *machine) IsReadyToVote() bool { return m.isReadyToVote() }
 

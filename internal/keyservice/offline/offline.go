@@ -18,7 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
-	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
@@ -69,7 +69,7 @@ func (f *Findings) AddFile(path string) error {
 		if _, err := os.Stat(filepath.Join(directory, "..", database.DirectoryName)); err == nil {
 			f.logDirectories[directory] = true
 		}
-		return multiraft.ReadEntries(path, func(entry multiraft.LoggedEntry) error {
+		return raftlog.ReadEntries(path, func(entry raftlog.LoggedEntry) error {
 			if entry.Group == wire.KeyServiceGroup {
 				f.logDirectories[directory] = true
 				f.AddCommand(entry.Data)

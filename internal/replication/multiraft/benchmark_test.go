@@ -24,10 +24,12 @@ func (m *emptyMachine) Apply(entries []Entry) error {
 	return nil
 }
 
-func (m *emptyMachine) GetDurableIndex() uint64               { return m.appliedIndex.Load() }
-func (*emptyMachine) RequestFlush()                           {}
-func (*emptyMachine) ObserveLeadership(Leadership)            {}
-func (*emptyMachine) OpenSnapshot() (Snapshot, uint64, error) { return nil, 0, errors.ErrUnsupported }
+func (m *emptyMachine) GetDurableIndex() uint64    { return m.appliedIndex.Load() }
+func (*emptyMachine) RequestFlush()                {}
+func (*emptyMachine) ObserveLeadership(Leadership) {}
+func (*emptyMachine) OpenSnapshot() (Snapshot, uint64, error) {
+	return nil, 0, errors.ErrUnsupported
+}
 
 func (*emptyMachine) RestoreSnapshot(context.Context, uint64, io.Reader) error {
 	return errors.ErrUnsupported

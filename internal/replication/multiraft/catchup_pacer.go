@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 )
 
 const (
@@ -59,7 +61,7 @@ func (p *catchUpPacer) recordCommit(duration time.Duration) {
 	p.window.commitCount++
 }
 
-// recordTransfer returns the time that sizeBytes take at the current rate.
+// recordTransfer returns the time that SizeBytes take at the current rate.
 func (p *catchUpPacer) recordTransfer(sizeBytes int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -68,14 +70,14 @@ func (p *catchUpPacer) recordTransfer(sizeBytes int) time.Duration {
 }
 
 // planFetch returns the first of slots that one read should load, and their size.
-func (p *catchUpPacer) planFetch(slots []entrySlot) (_ []entrySlot, sizeBytes int) {
+func (p *catchUpPacer) planFetch(slots []raftlog.EntrySlot) (_ []raftlog.EntrySlot, sizeBytes int) {
 	p.mutex.Lock()
 	p.lastFetchTime = time.Now()
 	limitBytes := max(int(p.rate.bytesPerSecond*pacedFetchInterval.Seconds()), minPacedFetchBytes)
 	p.mutex.Unlock()
 	count := 0
 	for ; count < len(slots) && sizeBytes < limitBytes; count++ {
-		sizeBytes += int(slots[count].location.Length)
+		sizeBytes += int(slots[count].Location.Length)
 	}
 	return slots[:count], sizeBytes
 }
@@ -83,10 +85,10 @@ func (p *catchUpPacer) planFetch(slots []entrySlot) (_ []entrySlot, sizeBytes in
 // isCatchUpPaced is false while commits depend on a lagging member, and for the groups of
 // key nodes, whose full snapshots must arrive before their short logs are truncated.
 func (g *Group) isCatchUpPaced() bool {
-	return isPartition(g.id) && !g.GetStatus().LacksCurrentMajority()
+	return core.IsPartition(g.id) && !g.GetStatus().LacksCurrentMajority()
 }
 
-// waitForCatchUpSlot returns when the group may send sizeBytes to a lagging member, or stops.
+// waitForCatchUpSlot returns when the group may send SizeBytes to a lagging member, or stops.
 func (g *Group) waitForCatchUpSlot(sizeBytes int) {
 	select {
 	case <-g.majorityLost:
@@ -107,11 +109,6 @@ func (g *Group) waitForCatchUpSlot(sizeBytes int) {
 	credit := min(time.Since(pacer.nextStartTime), maxPacingCredit)
 	pacer.nextStartTime = time.Now().Add(pacer.recordTransfer(sizeBytes) - credit)
 	<-pacer.slot
-}
-
-// LacksCurrentMajority reports, on the leader, whether commits need a lagging voter.
-func (s Status) LacksCurrentMajority() bool {
-	return len(s.Lagging) > 0 && !s.Membership.hasMajority(func(voter wire.ReplicaID) bool { return !slices.Contains(s.Lagging, voter) })
 }
 
 // commitSample times one entry at a time. index is zero between samples.

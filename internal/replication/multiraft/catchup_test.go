@@ -77,7 +77,7 @@ func TestCatchUpWaitsForThePacerUnlessCommitsNeedIt(t *testing.T) {
 					return isListed || returning.getGroup().restore.Load() != nil
 				})
 				cluster.commitCommands(20, leader, current)
-				if index := returning.getGroup().GetStatus().LastIndex; index >= missedIndex || returning.machines[testGroup].getRestoreCount() > 0 {
+				if index := returning.getGroup().GetStatus().LastIndex; index >= missedIndex || returning.machines[testGroup].GetRestoreCount() > 0 {
 					t.Fatalf("the follower reached index %d without the pacer's slot", index)
 				}
 				cluster.network.Isolate(current.replica.Node())

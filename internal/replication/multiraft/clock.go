@@ -6,17 +6,13 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
 const (
-	// tickInterval is the unit of every constant that is named in ticks.
-	tickInterval = peerhealth.TickInterval
 	// idleTickInterval applies while no group and no peer needs ticks.
 	idleTickInterval = time.Second
-	// leaderCheckInterval is how often a quiescent follower verifies its leader,
-	// in case the message that announced the leader's end was lost.
-	leaderCheckInterval = 30 * time.Second
 	// The interval between log writes grows by batchIntervalPerRate for each
 	// entry or KiB per second, since one entry may hold many commands. Every sync
 	// starts a round of messages in each busy group, so at high rates fewer syncs
@@ -48,7 +44,7 @@ func (c *hostClock) requestFastTicks() {
 
 // run calls tick, which reports whether it needs the fast rate, until ctx ends.
 func (c *hostClock) run(ctx context.Context, tick func(elapsed time.Duration) bool) {
-	interval := tickInterval
+	interval := core.TickInterval
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for {
@@ -56,15 +52,15 @@ func (c *hostClock) run(ctx context.Context, tick func(elapsed time.Duration) bo
 		case <-ctx.Done():
 			return
 		case <-c.requests:
-			if interval == tickInterval {
+			if interval == core.TickInterval {
 				continue
 			}
-			interval = tickInterval
+			interval = core.TickInterval
 		case <-timer.C:
 			c.isRequested.Store(false)
 			c.congestion.Tick(interval)
 			if tick(interval) {
-				interval = tickInterval
+				interval = core.TickInterval
 			} else {
 				interval = idleTickInterval
 			}
@@ -85,7 +81,7 @@ func (h *Host) tick(elapsed time.Duration) bool {
 			group.enqueueTick()
 		}
 	})
-	if h.sinceLeaderCheck += elapsed; h.sinceLeaderCheck >= leaderCheckInterval {
+	if h.sinceLeaderCheck += elapsed; h.sinceLeaderCheck >= core.LeaderCheckInterval {
 		h.sinceLeaderCheck = 0
 		h.checkLeadersAndPeers()
 	}
@@ -116,11 +112,11 @@ func (h *Host) checkLeadersAndPeers() {
 	members := map[wire.NodeID]bool{}
 	h.visitGroups(func(group *Group) {
 		status := group.GetStatus()
-		for _, member := range status.Membership.listMembers() {
+		for _, member := range status.Membership.ListMembers() {
 			members[member.Node()] = true
 		}
 		if members[status.Leader] = true; !status.IsLeader {
-			group.enqueueTask((*replica).sendPeriodicProbe)
+			group.enqueueTask((*core.Replica).SendPeriodicProbe)
 		}
 	})
 	h.detector.RetainPeers(members)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine/machinetest"
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -34,7 +35,7 @@ type testNode struct {
 	replica  wire.ReplicaID
 	disk     *vfs.MemFS
 	host     *Host
-	machines map[wire.GroupID]*historyMachine
+	machines map[wire.GroupID]*machinetest.HistoryMachine
 }
 
 // newTestCluster starts testGroup on three of nodeCount nodes.
@@ -55,7 +56,7 @@ func newTestCluster(t testing.TB, nodeCount int, config Config) *testCluster {
 func (n *testNode) replaceDisk() {
 	n.replica = wire.NewReplicaID(n.replica.Node(), n.replica.Generation()+1)
 	n.setDisk(vfs.NewCrashableMem())
-	n.machines = map[wire.GroupID]*historyMachine{}
+	n.machines = map[wire.GroupID]*machinetest.HistoryMachine{}
 }
 
 func (n *testNode) setDisk(disk *vfs.MemFS) { n.disk, n.config.FS = disk, disk }
@@ -91,9 +92,9 @@ func (c *testCluster) openHost(node *testNode) {
 
 func (c *testCluster) startGroup(node *testNode, id wire.GroupID, voters []wire.ReplicaID) {
 	if node.machines[id] == nil {
-		node.machines[id] = &historyMachine{}
+		node.machines[id] = &machinetest.HistoryMachine{}
 	}
-	node.machines[id].readAt = node.host.Log().ReadAt
+	node.machines[id].ReadAt = node.host.Log().ReadAt
 	config := GroupConfig{ID: id, Replica: node.replica, InitialVoters: voters, StateMachine: node.machines[id]}
 	if _, err := node.host.StartGroup(config); err != nil {
 		c.t.Fatal(err)
@@ -110,7 +111,7 @@ func (c *testCluster) crashNode(node *testNode) {
 	}
 	node.setDisk(crashedDisk)
 	for _, machine := range node.machines {
-		machine.discardUnflushed()
+		machine.DiscardUnflushed()
 	}
 }
 
@@ -131,7 +132,7 @@ func (c *testCluster) commitCommands(count int, nodes ...*testNode) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
-	var expected []appliedEntry
+	var expected []machinetest.AppliedEntry
 	for count > 0 {
 		leader, _ := c.waitForLeader(nodes...)
 		_, err := leader.getGroup().ProposeAndWait(ctx, fmt.Append(nil, count, strings.Repeat("x", 1024)))
@@ -140,7 +141,7 @@ func (c *testCluster) commitCommands(count int, nodes ...*testNode) {
 		}
 		if err == nil {
 			count--
-			expected = leader.machines[testGroup].getHistory()
+			expected = leader.machines[testGroup].GetHistory()
 		}
 	}
 	for _, node := range nodes {
@@ -148,11 +149,11 @@ func (c *testCluster) commitCommands(count int, nodes ...*testNode) {
 	}
 }
 
-func (c *testCluster) waitForHistory(node *testNode, id wire.GroupID, expected []appliedEntry) {
+func (c *testCluster) waitForHistory(node *testNode, id wire.GroupID, expected []machinetest.AppliedEntry) {
 	c.t.Helper()
 	machine := node.machines[id]
-	testutil.WaitUntil(c.t, testTimeout, "the replica has caught up", func() bool { return len(machine.getHistory()) >= len(expected) })
-	if !slices.Equal(machine.getHistory()[:len(expected)], expected) {
+	testutil.WaitUntil(c.t, testTimeout, "the replica has caught up", func() bool { return len(machine.GetHistory()) >= len(expected) })
+	if !slices.Equal(machine.GetHistory()[:len(expected)], expected) {
 		c.t.Fatalf("replica %s of group %d has a different history", node.replica, id)
 	}
 }
@@ -163,6 +164,6 @@ func (c *testCluster) changeVoters(voters []wire.ReplicaID, nodes ...*testNode) 
 	testutil.WaitUntil(c.t, testTimeout, "the membership equals the target", func() bool {
 		leader, _ := c.waitForLeader(nodes...)
 		leader.getGroup().SetTarget(voters, nil)
-		return leader.getGroup().GetStatus().Membership.hasSameMembers(Membership{Voters: voters})
+		return leader.getGroup().GetStatus().Membership.HasSameMembers(Membership{Voters: voters})
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -14,7 +15,7 @@ const confirmationTimeoutTicks = 5
 
 // groupConfirmation is the part of a round that concerns one group.
 type groupConfirmation struct {
-	state termState
+	state core.TermState
 	// reads is nil once they have been answered.
 	reads            []pendingRead
 	confirmingVoters []wire.ReplicaID
@@ -55,12 +56,12 @@ type readOutcomes struct{ confirmed, failed []pendingRead }
 
 // settleGroup takes the reads of group if their outcome is certain.
 func (o *readOutcomes) settleGroup(group *groupConfirmation) {
-	isConfirmed := group.state.isConfirmedBy(group.confirmingVoters)
+	isConfirmed := group.state.IsConfirmedBy(group.confirmingVoters)
 	if !isConfirmed && group.unansweredCount > 0 {
 		return
 	}
 	for _, read := range group.reads {
-		if isConfirmed && read.term == group.state.term {
+		if isConfirmed && read.term == group.state.Term {
 			o.confirmed = append(o.confirmed, read)
 		} else {
 			o.failed = append(o.failed, read)
@@ -98,7 +99,7 @@ func (c *confirmer) startRound(reads map[*Group][]pendingRead) {
 	defer c.mutex.Unlock()
 	for group, groupReads := range reads {
 		confirmation := &groupConfirmation{state: group.getTermState(), reads: groupReads}
-		for _, voter := range confirmation.state.voters {
+		for _, voter := range confirmation.state.Voters {
 			if node := voter.Node(); node != c.host.nodeID && c.host.detector.IsReachable(node) && !c.isClosed {
 				round.queries[node] = append(round.queries[node], confirmationQuery{confirmation, group.id, voter})
 				confirmation.unansweredCount++
@@ -122,7 +123,7 @@ func (c *confirmer) sendQueries(node wire.NodeID, roundID uint64, queries []conf
 	defer bufferPool.Put(buffer)
 	*buffer = wire.AppendUint64((*buffer)[:0], roundID)
 	for _, query := range queries {
-		for _, field := range [...]uint64{uint64(query.group), uint64(query.voter.Generation()), query.state.term} {
+		for _, field := range [...]uint64{uint64(query.group), uint64(query.voter.Generation()), query.state.Term} {
 			*buffer = wire.AppendUvarint(*buffer, field)
 		}
 	}
@@ -142,7 +143,7 @@ func (c *confirmer) handleQueries(request transport.Request) {
 	for decoder.Err() == nil && decoder.Remaining() > 0 {
 		group, generation, term := host.GetGroup(wire.GroupID(decoder.Uvarint())), decoder.Uvarint(), decoder.Uvarint()
 		isRunning := group != nil && uint64(group.replicaID.Generation()) == generation
-		*buffer = wire.AppendBool(*buffer, isRunning && group.getTermState().confirmsLeader(leader, term))
+		*buffer = wire.AppendBool(*buffer, isRunning && group.getTermState().ConfirmsLeader(leader, term))
 	}
 	if decoder.Err() == nil {
 		host.sendPayload(leader, transport.LaneDefault, methodConfirmationAnswer, *buffer)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 )
 
 const (
@@ -29,6 +31,7 @@ type Group struct {
 	host      *Host
 	id        wire.GroupID
 	replicaID wire.ReplicaID
+	machine   StateMachine
 	// ctx ends, and then stopped is closed, when the replica stops.
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -43,7 +46,7 @@ type Group struct {
 	majorityLost chan struct{}
 
 	// These fields belong to the worker that runs the group.
-	replica        *replica
+	replica        *core.Replica
 	spareEvents    groupEvents
 	spareProposals []Proposal
 	commitSample   commitSample
@@ -64,16 +67,16 @@ type Group struct {
 
 	statusMutex sync.Mutex
 	status      Status
-	termState   termState
+	termState   core.TermState
 	// unappliedReads is in the order of the terms and commit indexes.
 	unappliedReads []pendingRead
 }
 
 // groupEvents is the input that waits for a group's worker.
 type groupEvents struct {
-	messages []message
-	reads    []readCallback
-	tasks    []func(*replica)
+	messages []core.Message
+	reads    []core.ReadCallback
+	tasks    []func(*core.Replica)
 	hasTick  bool
 }
 
@@ -81,7 +84,7 @@ type groupEvents struct {
 // calls, batched, and never forwarded to another node.
 func (g *Group) Propose(proposal Proposal) {
 	if err := g.enqueueProposal(proposal); err != nil {
-		proposal.finish(nil, err)
+		proposal.Finish(nil, err)
 	}
 }
 
@@ -154,9 +157,7 @@ func (g *Group) ReadIndexAndWait(ctx context.Context) (uint64, error) {
 // TransferLeadership makes one attempt to hand leadership to the voter on node.
 // It does nothing unless this replica leads and that voter is caught up and has not resigned.
 func (g *Group) TransferLeadership(node wire.NodeID) {
-	g.enqueueTask(func(r *replica) {
-		r.transferLeadership(func(follower *followerState) bool { return follower.id.Node() == node })
-	})
+	g.enqueueTask(func(r *core.Replica) { r.TransferLeadershipTo(node) })
 }
 
 // Resign makes the replica avoid leadership for duration: no leader hands over to it, and it
@@ -164,12 +165,12 @@ func (g *Group) TransferLeadership(node wire.NodeID) {
 // It keeps leading while every other voter lags or has resigned, so a fault that all
 // voters share moves leadership to each of them only once for each duration.
 func (g *Group) Resign(duration time.Duration) {
-	g.enqueueTask(func(r *replica) { r.resign(duration) })
+	g.enqueueTask(func(r *core.Replica) { r.Resign(duration) })
 }
 
 // ForceLeadershipTransfer is TransferLeadership, but also to a voter that has resigned.
 func (g *Group) ForceLeadershipTransfer(node wire.NodeID) {
-	g.enqueueTask(func(r *replica) { r.forceLeadershipTransfer(node) })
+	g.enqueueTask(func(r *core.Replica) { r.ForceLeadershipTransfer(node) })
 }
 
 // SetTarget makes the leader change the membership, one replica at a time,
@@ -180,18 +181,18 @@ func (g *Group) ForceLeadershipTransfer(node wire.NodeID) {
 // The call does nothing on a follower, and the target is forgotten when
 // leadership is lost, so callers repeat it; that is cheap.
 func (g *Group) SetTarget(voters, learners []wire.ReplicaID) {
-	target := newMembership(voters, learners)
-	g.enqueueTask(func(r *replica) { r.setTarget(target) })
+	target := raftlog.NewMembership(voters, learners)
+	g.enqueueTask(func(r *core.Replica) { r.SetTarget(target) })
 }
 
 // RequestTakeover makes a following voter replace a leader that does not carry out a
 // pending membership change. A leader that has a recent target keeps leading, one
 // without hands over, and one whose replica does not answer loses this follower's support.
-func (g *Group) RequestTakeover() { g.enqueueTask((*replica).requestTakeover) }
+func (g *Group) RequestTakeover() { g.enqueueTask((*core.Replica).RequestTakeover) }
 
 // RequestUrgentTakeover is RequestTakeover for a leader that clients cannot reach. That leader hands over
 // despite a recent target, unless it has made such a request itself under the current membership.
-func (g *Group) RequestUrgentTakeover() { g.enqueueTask((*replica).requestUrgentTakeover) }
+func (g *Group) RequestUrgentTakeover() { g.enqueueTask((*core.Replica).RequestUrgentTakeover) }
 
 // GetStatus returns the replica's status without waiting for its worker.
 func (g *Group) GetStatus() Status {
@@ -212,12 +213,12 @@ func (g *Group) enqueue(add func(*groupEvents)) {
 }
 
 // enqueueTask runs task on the worker, unless the group stops first.
-func (g *Group) enqueueTask(task func(*replica)) {
+func (g *Group) enqueueTask(task func(*core.Replica)) {
 	g.enqueue(func(events *groupEvents) { events.tasks = append(events.tasks, task) })
 }
 
 // enqueueMessage drops the message if the queue is full, as a network may.
-func (g *Group) enqueueMessage(m *message) {
+func (g *Group) enqueueMessage(m *core.Message) {
 	g.enqueue(func(events *groupEvents) {
 		if len(events.messages) < maxQueuedMessageCount {
 			events.messages = append(events.messages, *m)
@@ -263,4 +264,15 @@ func waitForCallback[Value any](ctx context.Context, start func(done func(Value,
 	case <-ctx.Done():
 		return value, fmt.Errorf("replica is %w: %w", wire.ErrUnavailable, context.Cause(ctx))
 	}
+}
+
+// ExcludesEntry reports whether the replica's log proves that its history lacks the entry of term at index.
+// The replica must have applied an entry of a later term.
+func (g *Group) ExcludesEntry(ctx context.Context, term, index uint64) (bool, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(g.ctx, cancel)()
+	return waitForCallback(ctx, func(done func(bool, error)) {
+		g.enqueueTask(func(r *core.Replica) { done(r.ExcludesEntry(raftlog.EntryID{Term: term, Index: index}), nil) })
+	})
 }

@@ -1,9 +1,3 @@
-// Package multiraft runs many etcd/raft groups over one write-ahead log, one
-// endpoint, one pool of workers and one failure detector.
-//
-// The replica type (replica*.go) holds the protocol logic and is deterministic.
-// Group and Host drive it with goroutines, timers, the log and the network.
-// docs/replication.md describes the protocol and the log format.
 package multiraft
 
 import (
@@ -18,14 +12,12 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
-
-// ErrRolledBack means that this node once acknowledged entries that its log
-// lacks. It matches wire.ErrStale. The node must rejoin under a new generation.
-var ErrRolledBack = fmt.Errorf("the log was rolled back: %w", wire.ErrStale)
 
 var errHostStopped = fmt.Errorf("the raft host has stopped: %w", wire.ErrUnavailable)
 
@@ -61,7 +53,7 @@ type Host struct {
 	closeOnce sync.Once
 
 	mutex      sync.RWMutex
-	logs       groupLogSet
+	logs       raftlog.Set
 	groups     map[wire.GroupID]*Group
 	isStopping bool
 }
@@ -74,8 +66,8 @@ func Open(config Config) (*Host, error) {
 		FS:                  h.config.FS,
 		Directory:           config.Directory,
 		SegmentBytes:        h.config.SegmentBytes,
-		Replay:              h.logs.replayRecord,
-		ObserveDamagedBatch: h.logs.observeDamagedBatch,
+		Replay:              h.logs.ReplayRecord,
+		ObserveDamagedBatch: h.logs.ObserveDamagedBatch,
 		ObserveSync:         h.observeSync,
 		ObserveFailure:      h.fail,
 	})
@@ -83,7 +75,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h.log = log
-	if err = h.logs.finishReplay(log); err == nil && config.Metrics != nil {
+	if err = h.logs.FinishReplay(log); err == nil && config.Metrics != nil {
 		err = config.Metrics.Register(h.metrics)
 	}
 	if err != nil {
@@ -105,11 +97,11 @@ func newHost(config Config) *Host {
 		workers:           newWorkerPool(),
 		pacer:             newCatchUpPacer(),
 		clock:             hostClock{requests: make(chan struct{}, 1)},
-		sinceLeaderCheck:  rand.N(leaderCheckInterval),
+		sinceLeaderCheck:  rand.N(core.LeaderCheckInterval),
 		retentionRequests: make(chan struct{}, 1),
 		snapshotSlots:     make(chan struct{}, maxOutgoingSnapshotCount),
 		stopped:           make(chan struct{}),
-		logs:              groupLogSet{},
+		logs:              raftlog.Set{},
 		groups:            map[wire.GroupID]*Group{},
 	}
 	h.failure, h.fail = context.WithCancelCause(context.Background())
@@ -194,8 +186,8 @@ func (h *Host) ListStoredGroups() map[wire.GroupID]wire.ReplicaID {
 	for id, log := range h.logs {
 		if group := h.groups[id]; group != nil {
 			replicas[id] = group.replicaID
-		} else if !log.isRemoved {
-			replicas[id] = log.replica
+		} else if !log.IsRemoved {
+			replicas[id] = log.Replica
 		}
 	}
 	return replicas
@@ -217,19 +209,19 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	if h.groups[config.ID] != nil {
 		return nil, fmt.Errorf("group %d is already running: %w", config.ID, wire.ErrConflict)
 	}
-	group := &Group{host: h, id: config.ID, replicaID: config.Replica, stopped: make(chan struct{}), majorityLost: make(chan struct{}, 1)}
+	group := &Group{host: h, id: config.ID, replicaID: config.Replica, machine: config.StateMachine, stopped: make(chan struct{}), majorityLost: make(chan struct{}, 1)}
 	// The group counts as scheduled until it has a replica, so no worker runs it.
 	group.isScheduled = true
-	log, err := h.logs.prepareLog(config, h.log, group.wake)
+	log, err := h.logs.PrepareLog(config.ID, config.Replica, config.InitialVoters, config.Origin, h.log, group.wake)
 	if err != nil {
 		return nil, err
 	}
-	logger := raftLogger{h.config.Logger.With("group", config.ID)}
-	if group.replica, err = newReplica(config, log, groupEnvironment{group}, logger); err != nil {
+	logger := h.config.Logger.With("group", config.ID)
+	if group.replica, err = core.NewReplica(config, log, groupEnvironment{group}, logger); err != nil {
 		return nil, err
 	}
 	group.ctx, group.cancel = context.WithCancel(context.Background())
-	group.replica.publishStatus()
+	group.replica.PublishStatus()
 	h.groups[config.ID] = group
 	h.workers.schedule(group)
 	return group, nil
@@ -267,8 +259,8 @@ func (h *Host) removeLog(id wire.GroupID, stopped *Group) error {
 		return fmt.Errorf("group %d was started during its removal: %w", id, wire.ErrConflict)
 	}
 	delete(h.groups, id)
-	if log := h.logs[id]; log != nil && !log.isRemoved {
-		log.remove()
+	if log := h.logs[id]; log != nil && !log.IsRemoved {
+		log.Remove()
 	}
 	return nil
 }

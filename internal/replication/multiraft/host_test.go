@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine/machinetest"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -25,7 +27,7 @@ func TestBareMajorityResumesAfterFullOutage(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 3, Config{})
 		cluster.commitCommands(100, cluster.nodes...)
-		expected := cluster.nodes[0].machines[testGroup].getHistory()
+		expected := cluster.nodes[0].machines[testGroup].GetHistory()
 		for _, node := range cluster.nodes {
 			cluster.crashNode(node)
 		}
@@ -33,7 +35,7 @@ func TestBareMajorityResumesAfterFullOutage(t *testing.T) {
 			cluster.openHost(node)
 		}
 		leader, _ := cluster.waitForLeader(cluster.nodes[1:]...)
-		if applied := leader.machines[testGroup].getHistory(); len(applied) < len(expected) {
+		if applied := leader.machines[testGroup].GetHistory(); len(applied) < len(expected) {
 			t.Fatalf("the leader serves with %d entries, expected at least %d", len(applied), len(expected))
 		}
 		cluster.waitForHistory(leader, testGroup, expected)
@@ -95,7 +97,7 @@ func TestOutageRepair(t *testing.T) {
 				}
 				cluster.openHost(stopped)
 				cluster.commitCommands(1, cluster.nodes...)
-				if count := stopped.machines[testGroup].getRestoreCount(); (count > 0) != test.expectsSnapshot {
+				if count := stopped.machines[testGroup].GetRestoreCount(); (count > 0) != test.expectsSnapshot {
 					t.Fatalf("restoreCount = %d, expectsSnapshot = %t", count, test.expectsSnapshot)
 				}
 			})
@@ -113,7 +115,7 @@ func TestIdleAndRemovedGroupsRetainNoSegments(t *testing.T) {
 		if err := node.host.RemoveGroup(removedGroup); err != nil {
 			t.Fatal(err)
 		}
-		testutil.WaitUntil(t, testTimeout, "the idle group has applied an entry", func() bool { return len(node.machines[idleGroup].getHistory()) > 0 })
+		testutil.WaitUntil(t, testTimeout, "the idle group has applied an entry", func() bool { return len(node.machines[idleGroup].GetHistory()) > 0 })
 		_, initialSegment := node.host.Log().GetReplayRange()
 		testutil.WaitUntil(t, testTimeout, "the initial segments are freed", func() bool {
 			cluster.commitCommands(1, cluster.nodes...)
@@ -134,7 +136,7 @@ func TestSetTargetReplacesLeaderOnlyAfterGateOpens(t *testing.T) {
 		cluster.commitCommands(1200, members...) // The snapshot exceeds one chunk.
 		leader, followers := cluster.waitForLeader(members...)
 		cluster.startGroup(incoming, testGroup, nil)
-		incoming.machines[testGroup].isNotReady.Store(true)
+		incoming.machines[testGroup].IsNotReady.Store(true)
 		remaining := []*testNode{followers[0], followers[1], incoming}
 		testutil.WaitUntil(t, testTimeout, "the learner has recovered", func() bool {
 			for _, node := range members {
@@ -146,7 +148,7 @@ func TestSetTargetReplacesLeaderOnlyAfterGateOpens(t *testing.T) {
 		if voters := leader.getGroup().GetStatus().Membership.Voters; !slices.Equal(voters, listReplicas(members...)) {
 			t.Fatalf("voters = %v while the gate is closed", voters)
 		}
-		incoming.machines[testGroup].isNotReady.Store(false)
+		incoming.machines[testGroup].IsNotReady.Store(false)
 		cluster.changeVoters(listReplicas(remaining...), cluster.nodes...)
 		cluster.crashNode(leader)
 		cluster.crashNode(remaining[0])
@@ -222,7 +224,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		cluster := newTestCluster(t, 3, Config{})
 		node := cluster.nodes[0]
 		startGroup := func(id wire.GroupID, replica wire.ReplicaID, durableCount int) error {
-			machine := &historyMachine{durableCount: durableCount}
+			machine := &machinetest.HistoryMachine{DurableCount: durableCount}
 			_, err := node.host.StartGroup(GroupConfig{ID: id, Replica: replica, InitialVoters: []wire.ReplicaID{replica}, StateMachine: machine})
 			return err
 		}
@@ -264,12 +266,12 @@ func TestReadEntriesFindsCommandsOnDisk(t *testing.T) {
 			t.Fatal(err)
 		}
 
-		history, foundCount := node.machines[testGroup].getHistory(), 0
+		history, foundCount := node.machines[testGroup].GetHistory(), 0
 		files, err := os.ReadDir(node.config.Directory)
 		for _, file := range files {
 			if wal.IsSegmentFile(file.Name()) {
-				err = errors.Join(err, ReadEntries(filepath.Join(node.config.Directory, file.Name()), func(entry LoggedEntry) error {
-					if entry.Group == testGroup && string(entry.Data) == history[entry.Index-toIndex(1)].Command {
+				err = errors.Join(err, raftlog.ReadEntries(filepath.Join(node.config.Directory, file.Name()), func(entry raftlog.LoggedEntry) error {
+					if entry.Group == testGroup && string(entry.Data) == history[entry.Index-machinetest.ToIndex(1)].Command {
 						foundCount++
 					}
 					return nil
@@ -287,7 +289,7 @@ func TestReadsFollowLeadershipTransfer(t *testing.T) {
 		cluster := newTestCluster(t, 3, Config{})
 		for _, target := range cluster.nodes {
 			cluster.commitCommands(1, cluster.nodes...)
-			minIndex := toIndex(len(target.machines[testGroup].getHistory()))
+			minIndex := machinetest.ToIndex(len(target.machines[testGroup].GetHistory()))
 			testutil.WaitUntil(t, testTimeout, "the target serves reads", func() bool {
 				for _, node := range cluster.nodes {
 					node.host.checkLeadersAndPeers()

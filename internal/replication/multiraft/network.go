@@ -2,10 +2,12 @@ package multiraft
 
 import (
 	"errors"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -45,24 +47,24 @@ func (h *Host) removeHandlers() {
 	// A restarted replica waits longer for a silent voter than for an absent one.
 	endpoint := h.config.Endpoint
 	endpoint.HandleInline(methodMessage, endpoint.Role(), func(request transport.Request) {
-		m, err := decodeMessage(request.Payload, request.Peer.ID, endpoint.ID())
-		if reply, _ := m.newAbsentReply(); err == nil && m.kind == kindProbe && m.hasFlag(flagFirstProbe) {
-			_ = endpoint.Send(request.Peer.ID, selectLane(&reply), methodMessage, appendMessage(nil, &reply)) // The wait has a timeout.
+		m, err := core.DecodeMessage(request.Payload, request.Peer.ID, endpoint.ID())
+		if reply, _ := m.NewAbsentReply(); err == nil && m.Kind == core.KindProbe && m.HasFlag(core.FlagFirstProbe) {
+			_ = endpoint.Send(request.Peer.ID, selectLane(&reply), methodMessage, core.AppendMessage(nil, &reply)) // The wait has a timeout.
 		}
 	})
 }
 
 // sendMessage relies on the transport to batch the frames for one peer.
-func (h *Host) sendMessage(m *message) {
+func (h *Host) sendMessage(m *core.Message) {
 	node := wire.ReplicaID(m.To).Node()
 	if node == h.nodeID {
 		return // The recipient is another generation of this node.
 	}
-	if m.expectsAnswer() {
+	if m.ExpectsAnswer() {
 		h.detector.MarkAwaited(node)
 	}
 	buffer := bufferPool.Get().(*[]byte)
-	*buffer = appendMessage((*buffer)[:0], m)
+	*buffer = core.AppendMessage((*buffer)[:0], m)
 	h.sendPayload(node, selectLane(m), methodMessage, *buffer)
 	bufferPool.Put(buffer)
 }
@@ -76,27 +78,27 @@ func (h *Host) sendPayload(node wire.NodeID, lane transport.Lane, method wire.Me
 // selectLane keeps the heartbeats, votes and acknowledgments of the key nodes'
 // groups from waiting behind entries of several MiB. Partitions use one lane, so
 // that their messages share packets.
-func selectLane(m *message) transport.Lane {
-	if isPartition(m.group) || m.kind == kindRaft && m.Type == raftpb.MsgApp {
+func selectLane(m *core.Message) transport.Lane {
+	if core.IsPartition(m.Group) || m.Kind == core.KindRaft && m.Type == raftpb.MsgApp {
 		return transport.LaneDefault
 	}
 	return transport.LaneControl
 }
 
 func (h *Host) handleMessage(request transport.Request) {
-	m, err := decodeMessage(request.Payload, request.Peer.ID, h.nodeID)
+	m, err := core.DecodeMessage(request.Payload, request.Peer.ID, h.nodeID)
 	if err != nil {
 		h.config.Logger.Warn("malformed raft message", "peer", request.Peer.ID.String(), "error", err)
 		return
 	}
 	h.detector.MarkHeard(request.Peer.ID)
-	if m.indicatesUse() {
+	if m.IndicatesUse() {
 		h.detector.MarkUsed(request.Peer.ID)
 	}
-	if group := h.GetGroup(m.group); group != nil && group.replicaID == wire.ReplicaID(m.To) {
+	if group := h.GetGroup(m.Group); group != nil && group.replicaID == wire.ReplicaID(m.To) {
 		group.enqueueMessage(&m)
-	} else if reply, isExpected := m.newAbsentReply(); isExpected {
-		reply.setFlag(flagReplaced, group != nil && group.replicaID > wire.ReplicaID(m.To))
+	} else if reply, isExpected := m.NewAbsentReply(); isExpected {
+		reply.SetFlag(core.FlagReplaced, group != nil && group.replicaID > wire.ReplicaID(m.To))
 		h.sendMessage(&reply)
 	}
 }
@@ -113,6 +115,9 @@ func (h *Host) handlePong(request transport.Request) {
 
 func (h *Host) observePeerChange(node wire.NodeID) {
 	h.config.Logger.Info("raft peer changed", "peer", node.String(), "is_reachable", h.detector.IsReachable(node))
-	task := func(r *replica) { r.observePeerChange(node) }
+	task := func(r *core.Replica) { r.ObservePeerChange(node) }
 	h.visitGroups(func(group *Group) { group.enqueueTask(task) })
 }
+
+// bufferPool holds scratch space for encoding messages.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -1,6 +1,9 @@
 package multiraft
 
-import "github.com/harbornote/shredstore/internal/api/wire"
+import (
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+)
 
 // ParallelRead is a read that runs while its leader is being confirmed. Each method is
 // called exactly once, in either order or concurrently, and must not block.
@@ -28,15 +31,15 @@ func (g *Group) StartParallelRead(read ParallelRead) (isStarted bool) {
 	}
 	g.statusMutex.Lock()
 	state := g.termState
-	pending := pendingRead{read, state.term, state.commitIndex}
+	pending := pendingRead{read, state.Term, state.CommitIndex}
 	// An entry that is committed but not applied here has been acknowledged to no client.
 	// It may be a split, though, whose child already takes writes on the other nodes.
-	isApplied := g.status.AppliedIndex >= state.commitIndex
-	if state.isServing() && !isApplied {
+	isApplied := g.status.AppliedIndex >= state.CommitIndex
+	if state.IsServing() && !isApplied {
 		g.unappliedReads = append(g.unappliedReads, pending)
 	}
 	g.statusMutex.Unlock()
-	if !state.isServing() {
+	if !state.IsServing() {
 		return false
 	}
 	g.host.rounds.addRead(g, pending)
@@ -66,13 +69,13 @@ func (g *Group) releaseUnappliedReads(status *Status) {
 	}
 }
 
-func (g *Group) getTermState() termState {
+func (g *Group) getTermState() core.TermState {
 	g.statusMutex.Lock()
 	defer g.statusMutex.Unlock()
 	return g.termState
 }
 
-func (e groupEnvironment) publishTermState(state termState) {
+func (e groupEnvironment) PublishTermState(state core.TermState) {
 	e.statusMutex.Lock()
 	defer e.statusMutex.Unlock()
 	e.termState = state

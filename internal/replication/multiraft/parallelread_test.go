@@ -3,73 +3,13 @@ package multiraft
 import (
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
-
-// sendParallelRead does what Group.StartParallelRead and the confirmer do with the
-// published states, and checks a confirmed read against the acknowledged writes.
-func (s *simulation) sendParallelRead(leader *simulatedNode, confirmedCount *int) {
-	state, minIndex := leader.termState, s.acknowledgedIndex
-	if !leader.isResponsive() || leader.replica == nil || !state.isServing() {
-		return
-	}
-	var confirmingVoters []wire.ReplicaID
-	for _, voter := range state.voters {
-		// The queries ignore cut links, which gives a deposed leader every chance.
-		s.scheduleAfter(s.drawDelay(), func() {
-			follower := s.getNode(voter)
-			if follower.id != voter || follower.replica == nil || !follower.termState.confirmsLeader(leader.id.Node(), state.term) {
-				return
-			}
-			if confirmingVoters = append(confirmingVoters, voter); !state.isConfirmedBy(confirmingVoters) {
-				return
-			}
-			if *confirmedCount++; state.commitIndex < minIndex {
-				s.fail("replica %s read at index %d after index %d was acknowledged", leader.id, state.commitIndex, minIndex)
-			}
-		})
-	}
-}
-
-func TestParallelReadsUnderSimulatedFaults(t *testing.T) {
-	runSeeds(t, 60, func(t *testing.T, seed uint64) {
-		confirmedCount := 0
-		simulateFaults(t, seed, func(s *simulation) {
-			s.scheduleEvery(5*time.Millisecond, func() { s.sendParallelRead(s.drawNode(), &confirmedCount) })
-		})
-		if confirmedCount == 0 {
-			t.Error("no read was confirmed")
-		}
-	})
-}
-
-// The third voter is down, so a read depends on the follower that has just restarted.
-func TestRecoveringFollowerConfirmsNoRead(t *testing.T) {
-	runSeeds(t, 10, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 3, 3)
-		leader, followers := s.findLeader()
-		restarted, isAnswered := followers[0], false
-		restarted.crash()
-		s.commitCommand(time.Second)
-		restarted.boot()
-		requestSync := restarted.store.requestSync
-		restarted.store.requestSync = func() {}
-		s.runFor(time.Second)
-		followers[1].crash()
-		leader.deliver(func(r *replica) { r.read([]readCallback{func(_ uint64, err error) { isAnswered = err == nil }}) })
-		s.runFor(time.Second)
-		if isAnswered || restarted.termState.confirmsLeader(leader.id.Node(), leader.termState.term) {
-			s.fail("a follower in recovery confirmed a read")
-		}
-		requestSync()
-		s.runUntil("the read is answered", time.Second, func() bool { return isAnswered })
-	})
-}
 
 // recordedRead receives the arguments of both methods of ParallelRead.
 type recordedRead chan bool
@@ -125,7 +65,7 @@ func TestGroupsShareOneConfirmationForEachPeer(t *testing.T) {
 				follower.host.GetGroup(id).TransferLeadership(leader.replica.Node())
 				return startRead(group)()
 			})
-			reads[group] = []pendingRead{{ParallelRead: outcomes, term: group.getTermState().term}}
+			reads[group] = []pendingRead{{ParallelRead: outcomes, term: group.getTermState().Term}}
 		}
 		var messageCount atomic.Int32
 		follower.config.Endpoint.HandleInline(methodConfirmationQuery, wire.RoleStorage, func(request transport.Request) {
@@ -157,10 +97,10 @@ func TestParallelReadWaitsForCommittedEntries(t *testing.T) {
 		leader, _ := cluster.waitForLeader(cluster.nodes...)
 		leader.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
 		group, read, started := leader.getGroup(), appliedRead{make(recordedRead, 1)}, make(chan bool)
-		group.enqueueTask(func(r *replica) {
+		group.enqueueTask(func(*core.Replica) {
 			state := group.getTermState()
-			state.commitIndex++
-			r.environment.publishTermState(state)
+			state.CommitIndex++
+			groupEnvironment{group}.PublishTermState(state)
 			started <- group.StartParallelRead(read)
 		})
 		if !<-started || len(read.recordedRead) > 0 {

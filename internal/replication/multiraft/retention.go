@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -18,19 +20,19 @@ const (
 
 // getRetentionLimits also returns the active segment, and whether any segment
 // is due to be retired.
-func (h *Host) getRetentionLimits() (limits retentionLimits, active wal.SegmentID, isExceeded bool) {
+func (h *Host) getRetentionLimits() (limits core.RetentionLimits, active wal.SegmentID, isExceeded bool) {
 	first, active := h.log.GetReplayRange()
 	getLimit := func(retainedBytes int64) wal.SegmentID {
 		return wal.SegmentID(max(int64(active)+1-max(retainedBytes/h.config.SegmentBytes, 1), 0))
 	}
-	limits = retentionLimits{
-		soft: getLimit(h.config.MaxRetainedBytes / softRetentionDivisor),
-		hard: getLimit(max(h.config.MaxRetainedBytes, 2*h.config.SegmentBytes)),
+	limits = core.RetentionLimits{
+		Soft: getLimit(h.config.MaxRetainedBytes / softRetentionDivisor),
+		Hard: getLimit(max(h.config.MaxRetainedBytes, 2*h.config.SegmentBytes)),
 	}
 	if !h.config.StoresValues {
-		limits.snapshotBytesPerSegment = h.config.SegmentBytes
+		limits.SnapshotBytesPerSegment = h.config.SegmentBytes
 	}
-	return limits, active, first < limits.soft
+	return limits, active, first < limits.Soft
 }
 
 func (h *Host) requestRetention() {
@@ -67,14 +69,14 @@ func (h *Host) retireSegments() error {
 	limits, oldestNeeded, _ := h.getRetentionLimits()
 	h.mutex.Lock()
 	for id, log := range h.logs {
-		if log.getOldestSegment() < limits.soft {
+		if log.GetOldestSegment() < limits.Soft {
 			if group := h.groups[id]; group != nil {
-				group.enqueueTask(func(r *replica) { r.releaseSegments(limits) })
-			} else if log.stateSegment < limits.soft {
-				log.writeState(recordState, log.groupState)
+				group.enqueueTask(func(r *core.Replica) { r.ReleaseSegments(limits) })
+			} else if log.StateSegment < limits.Soft {
+				log.WriteState(raftlog.RecordState, log.State)
 			}
 		}
-		oldestNeeded = min(oldestNeeded, log.getOldestSegment())
+		oldestNeeded = min(oldestNeeded, log.GetOldestSegment())
 	}
 	h.mutex.Unlock()
 	if err := h.log.RetireBefore(oldestNeeded); err != nil || h.config.StoresValues {

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 var errTransferEnded = fmt.Errorf("the snapshot transfer was abandoned: %w", wire.ErrStale)
 
-// snapshotAcceptance answers a snapshotOffer.
+// snapshotAcceptance answers a SnapshotOffer.
 type snapshotAcceptance struct {
 	TransferID uint64 `json:"transfer_id"`
 	SinceIndex uint64 `json:"since_index"`
@@ -60,7 +61,7 @@ func decodeChunk(payload []byte) ([]byte, chunkTrailer, error) {
 // snapshotRestore connects the chunks of one transfer to RestoreSnapshot.
 type snapshotRestore struct {
 	transferID uint64
-	offer      snapshotOffer
+	offer      core.SnapshotOffer
 	ctx        context.Context
 	cancel     context.CancelFunc
 	reader     *io.PipeReader
@@ -74,8 +75,8 @@ type snapshotRestore struct {
 	nextChunkIndex uint32
 }
 
-func (h *Host) handleSnapshotOffer(ctx context.Context, peer transport.Peer, offer snapshotOffer) (snapshotAcceptance, error) {
-	if offer.Leader.Node() != peer.ID || offer.Term == 0 || offer.Position.Index == 0 || !offer.Membership.hasMember(offer.Recipient) {
+func (h *Host) handleSnapshotOffer(ctx context.Context, peer transport.Peer, offer core.SnapshotOffer) (snapshotAcceptance, error) {
+	if offer.Leader.Node() != peer.ID || offer.Term == 0 || offer.Position.Index == 0 || !offer.Membership.HasMember(offer.Recipient) {
 		return snapshotAcceptance{}, fmt.Errorf("snapshot offer %+v from node %s: %w", offer, peer.ID, wire.ErrInvalid)
 	}
 	group := h.GetGroup(offer.Group)
@@ -91,12 +92,12 @@ func (h *Host) handleSnapshotOffer(ctx context.Context, peer transport.Peer, off
 		}
 	}
 	return waitForCallback(group.ctx, func(done func(snapshotAcceptance, error)) {
-		group.enqueueTask(func(*replica) { group.startRestore(offer, done) })
+		group.enqueueTask(func(*core.Replica) { group.startRestore(offer, done) })
 	})
 }
 
 // startRestore runs on the worker, which orders it before the group's stop.
-func (g *Group) startRestore(offer snapshotOffer, reply func(snapshotAcceptance, error)) {
+func (g *Group) startRestore(offer core.SnapshotOffer, reply func(snapshotAcceptance, error)) {
 	if g.restore.Load() != nil {
 		reply(snapshotAcceptance{}, fmt.Errorf("group %d is restoring another snapshot: %w", g.id, wire.ErrStale))
 		return
@@ -119,13 +120,13 @@ func (g *Group) startRestore(offer snapshotOffer, reply func(snapshotAcceptance,
 func (g *Group) runRestore(restore *snapshotRestore, reply func(snapshotAcceptance, error)) error {
 	offer := restore.offer
 	sinceIndex, err := waitForCallback(g.ctx, func(done func(uint64, error)) {
-		g.enqueueTask(func(r *replica) { r.acceptSnapshot(offer, done) })
+		g.enqueueTask(func(r *core.Replica) { r.AcceptSnapshot(offer, done) })
 	})
 	reply(snapshotAcceptance{TransferID: restore.transferID, SinceIndex: sinceIndex}, err)
 	if err != nil {
 		return err
 	}
-	if err := g.replica.machine.RestoreSnapshot(restore.ctx, offer.Position.Index, restore.reader); err != nil {
+	if err := g.machine.RestoreSnapshot(restore.ctx, offer.Position.Index, restore.reader); err != nil {
 		return fmt.Errorf("restore snapshot of group %d at index %d: %w", g.id, offer.Position.Index, err)
 	}
 	// A self-delimiting format may stop reading before the last chunk.
@@ -133,7 +134,7 @@ func (g *Group) runRestore(restore *snapshotRestore, reply func(snapshotAcceptan
 		return err
 	}
 	_, err = waitForCallback(g.ctx, func(done func(struct{}, error)) {
-		g.enqueueTask(func(r *replica) { r.installSnapshot(offer, func(err error) { done(struct{}{}, err) }) })
+		g.enqueueTask(func(r *core.Replica) { r.InstallSnapshot(offer, func(err error) { done(struct{}{}, err) }) })
 	})
 	return err
 }

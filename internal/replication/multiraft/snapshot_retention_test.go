@@ -59,7 +59,7 @@ func TestLeaderRetainsTheLogAfterASnapshotUpToItsSize(t *testing.T) {
 				close(resumed)
 
 				cluster.commitCommands(1, cluster.nodes...)
-				if count := returning.machines[testGroup].getRestoreCount(); count != test.expectedRestoreCount {
+				if count := returning.machines[testGroup].GetRestoreCount(); count != test.expectedRestoreCount {
 					t.Fatalf("restore count = %d, expected %d", count, test.expectedRestoreCount)
 				}
 			})

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -32,7 +34,7 @@ func (g *Group) runSnapshotTransfer(recipient wire.ReplicaID, term uint64) {
 	startTime := time.Now()
 	err := g.sendSnapshot(recipient, term)
 	<-g.host.snapshotSlots
-	g.enqueueTask(func(r *replica) { r.finishSnapshot(recipient, term, err == nil) })
+	g.enqueueTask(func(r *core.Replica) { r.FinishSnapshot(recipient, term, err == nil) })
 
 	level := slog.LevelWarn
 	if err == nil {
@@ -49,7 +51,7 @@ func (g *Group) sendSnapshot(recipient wire.ReplicaID, term uint64) error {
 	if err := g.flushForSnapshot(); err != nil {
 		return err
 	}
-	sent := new(sentSnapshot)
+	sent := new(core.SentSnapshot)
 	snapshot, offer, err := g.openSnapshot(recipient, term, sent)
 	if err != nil {
 		return err
@@ -74,11 +76,11 @@ func (g *Group) sendSnapshot(recipient wire.ReplicaID, term uint64) error {
 
 // flushForSnapshot makes the next snapshot include the membership change that has added its recipient.
 func (g *Group) flushForSnapshot() error {
-	var flusher SnapshotFlusher
+	var flusher statemachine.SnapshotFlusher
 	var index uint64
-	g.runTaskAndWait(func(r *replica) {
-		flusher, _ = r.machine.(SnapshotFlusher)
-		index = r.membership.Index
+	g.runTaskAndWait(func(r *core.Replica) {
+		flusher, _ = g.machine.(statemachine.SnapshotFlusher)
+		index = r.GetMembershipIndex()
 	})
 	if flusher == nil {
 		return nil
@@ -87,9 +89,9 @@ func (g *Group) flushForSnapshot() error {
 }
 
 // runTaskAndWait returns once the worker has run task, or the group has stopped.
-func (g *Group) runTaskAndWait(task func(*replica)) {
+func (g *Group) runTaskAndWait(task func(*core.Replica)) {
 	done := make(chan struct{})
-	g.enqueueTask(func(r *replica) {
+	g.enqueueTask(func(r *core.Replica) {
 		task(r)
 		close(done)
 	})
@@ -101,13 +103,12 @@ func (g *Group) runTaskAndWait(task func(*replica)) {
 
 // openSnapshot waits for the worker even while the group stops, so that no
 // opened snapshot is left unclosed. It links sent to the recipient.
-func (g *Group) openSnapshot(recipient wire.ReplicaID, term uint64, sent *sentSnapshot) (snapshot Snapshot, offer snapshotOffer, err error) {
+func (g *Group) openSnapshot(recipient wire.ReplicaID, term uint64, sent *core.SentSnapshot) (snapshot Snapshot, offer core.SnapshotOffer, err error) {
 	err = errStopped
-	g.runTaskAndWait(func(r *replica) {
-		snapshot, offer, err = r.openSnapshot(recipient, term)
+	g.runTaskAndWait(func(r *core.Replica) {
+		snapshot, offer, err = r.OpenSnapshot(recipient, term)
 		if err == nil {
-			sent.index = offer.Position.Index
-			r.findFollower(recipient).sentSnapshot = sent
+			r.TrackSentSnapshot(offer, sent)
 		}
 	})
 	return snapshot, offer, err
@@ -118,7 +119,7 @@ type snapshotWriter struct {
 	group      *Group
 	peer       transport.Caller
 	transferID uint64
-	sent       *sentSnapshot
+	sent       *core.SentSnapshot
 	chunkIndex uint32
 	data       []byte
 	// err is sticky, so that no stream with a gap can complete.
@@ -145,7 +146,7 @@ func (w *snapshotWriter) sendChunk(kind chunkKind) error {
 		return w.err
 	}
 	w.group.waitForCatchUpSlot(len(w.data))
-	w.sent.sizeBytes.Add(int64(len(w.data)))
+	w.sent.SizeBytes.Add(int64(len(w.data)))
 	host.metrics.snapshotBytes.Add(float64(len(w.data)))
 	ctx, cancel := context.WithTimeout(w.group.ctx, snapshotTimeout)
 	defer cancel()

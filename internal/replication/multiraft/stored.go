@@ -4,22 +4,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 )
-
-// StoredGroup describes what the log holds of a group.
-type StoredGroup struct {
-	// Replica is zero if the log never held the group.
-	Replica   wire.ReplicaID
-	IsRemoved bool
-	Term      uint64
-	// LastIndex is zero if the replica is removed, or waits for its first snapshot.
-	LastTerm, LastIndex uint64
-	// IsRestoring means that the state machine is invalid until it gets a snapshot.
-	IsRestoring bool
-	// MinDurableIndex is the least durable index from which the log continues. It is
-	// zero if the log starts with the empty state, or if IsRestoring is set.
-	MinDurableIndex uint64
-}
 
 // HasLog reports whether the log holds the group, or held it under another replica ID
 // than replica before its removal.
@@ -27,7 +14,7 @@ func (h *Host) HasLog(id wire.GroupID, replica wire.ReplicaID) bool {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	log := h.logs[id]
-	return h.groups[id] != nil || log != nil && (!log.isRemoved || log.replica != replica)
+	return h.groups[id] != nil || log != nil && (!log.IsRemoved || log.Replica != replica)
 }
 
 // DescribeStoredGroup describes a running group as of its last status, since its worker owns the log.
@@ -35,23 +22,12 @@ func (h *Host) DescribeStoredGroup(id wire.GroupID) StoredGroup {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	if group := h.groups[id]; group != nil {
-		return group.GetStatus().stored
+		return group.GetStatus().Stored
 	}
 	if log := h.logs[id]; log != nil {
-		return describeLog(log)
+		return raftlog.Describe(log)
 	}
 	return StoredGroup{}
-}
-
-func describeLog(log *groupLog) StoredGroup {
-	last := log.getLastPosition()
-	stored := StoredGroup{
-		Replica: log.replica, IsRemoved: log.isRemoved, Term: log.hardState.Term, LastTerm: last.Term, LastIndex: last.Index, IsRestoring: log.isRestoring,
-	}
-	if !log.isRestoring && log.base.Index > bootstrapPosition.Index {
-		stored.MinDurableIndex = log.base.Index
-	}
-	return stored
 }
 
 // StopGroup stops a replica, if it runs, and keeps its log.
@@ -73,7 +49,7 @@ func (h *Host) StopGroup(id wire.GroupID) error {
 // log of a group that does not run, whether they are committed or not. The state
 // machine that applies them must never run as a member of that group again.
 func (h *Host) VisitStoredEntries(id wire.GroupID, appliedIndex uint64, visit func([]Entry) error) error {
-	for appliedIndex = max(appliedIndex, bootstrapPosition.Index); ; {
+	for appliedIndex = max(appliedIndex, raftlog.BootstrapPosition.Index); ; {
 		batch, err := h.readStoredEntries(id, appliedIndex)
 		if err == nil && len(batch) > 0 {
 			err = visit(batch)
@@ -92,21 +68,21 @@ func (h *Host) readStoredEntries(id wire.GroupID, appliedIndex uint64) ([]Entry,
 	if log == nil {
 		return nil, nil
 	}
-	lastIndex := log.getLastIndex()
-	if log.isRestoring {
+	lastIndex := log.GetLastIndex()
+	if log.IsRestoring {
 		// The state machine may hold a snapshot that the uncommitted entries do not continue.
-		lastIndex = log.hardState.Commit
+		lastIndex = log.HardState.Commit
 	}
-	if appliedIndex < log.base.Index || appliedIndex >= lastIndex {
+	if appliedIndex < log.Base.Index || appliedIndex >= lastIndex {
 		return nil, nil
 	}
-	slots := log.getSlots(appliedIndex+1, lastIndex+1, fetchBytes)
-	entries, err := readEntries(h.log, appliedIndex+1, slots)
+	slots := log.GetSlots(appliedIndex+1, lastIndex+1, core.FetchBytes)
+	entries, err := raftlog.LoadEntries(h.log, appliedIndex+1, slots)
 	batch := make([]Entry, len(entries))
 	for offset, entry := range entries {
-		batch[offset] = Entry{Index: entry.Index, Term: entry.Term, Voters: log.getMembership(entry.Index).Voters}
+		batch[offset] = Entry{Index: entry.Index, Term: entry.Term, Voters: log.GetMembership(entry.Index).Voters}
 		if entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
-			batch[offset].Data, batch[offset].Location = entry.Data, slots[offset].location
+			batch[offset].Data, batch[offset].Location = entry.Data, slots[offset].Location
 		}
 	}
 	return batch, err

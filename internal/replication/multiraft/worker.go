@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
@@ -93,10 +95,10 @@ func (g *Group) run() {
 
 	var hasMoreWork bool
 	if !isStopping {
-		err := g.replica.runGuarded(func() {
+		err := g.replica.RunGuarded(func() {
 			g.deliverEvents(&g.spareEvents)
 			g.deliverProposals()
-			hasMoreWork = g.replica.advance()
+			hasMoreWork = g.replica.Advance()
 		})
 		if err == nil {
 			g.finishRun(hasMoreWork)
@@ -104,23 +106,23 @@ func (g *Group) run() {
 		}
 		g.host.fail(err)
 	} else {
-		g.replica.recordCleanStop()
+		g.replica.RecordCleanStop()
 	}
 	g.shutDown()
 }
 
 func (g *Group) deliverEvents(events *groupEvents) {
 	for index := range events.messages {
-		g.replica.receive(&events.messages[index])
+		g.replica.Receive(&events.messages[index])
 	}
 	for _, task := range events.tasks {
 		task(g.replica)
 	}
 	if events.hasTick {
-		g.replica.tick()
+		g.replica.Tick()
 	}
 	if len(events.reads) > 0 {
-		g.replica.read(events.reads)
+		g.replica.Read(events.reads)
 	}
 	clear(events.messages)
 	clear(events.reads)
@@ -129,7 +131,7 @@ func (g *Group) deliverEvents(events *groupEvents) {
 
 func (g *Group) deliverProposals() {
 	g.mutex.Lock()
-	if !g.hasDueProposalsLocked(1) || !g.replica.canAcceptProposals(g.proposalBytes >= fullBatchBytes) {
+	if !g.hasDueProposalsLocked(1) || !g.replica.CanAcceptProposals(g.proposalBytes >= fullBatchBytes) {
 		g.mutex.Unlock()
 		return
 	}
@@ -137,26 +139,26 @@ func (g *Group) deliverProposals() {
 	g.proposals, g.proposalBytes = g.spareProposals, 0
 	g.mutex.Unlock()
 	g.host.pacer.recordProposals(dataBytes)
-	g.replica.propose(proposals)
+	g.replica.Propose(proposals)
 	clear(proposals)
 	g.spareProposals = proposals[:0]
 }
 
 func (g *Group) finishRun(hasMoreWork bool) {
-	if needsTicks := g.replica.needsTicks(); needsTicks != g.needsTicks.Load() {
+	if needsTicks := g.replica.NeedsTicks(); needsTicks != g.needsTicks.Load() {
 		if g.needsTicks.Store(needsTicks); needsTicks {
 			g.host.clock.requestFastTicks()
 		}
 	}
 	wakeBytes := math.MaxInt
-	if g.replica.canAcceptProposals(false) {
+	if g.replica.CanAcceptProposals(false) {
 		wakeBytes = 1
-	} else if g.replica.canAcceptProposals(true) {
+	} else if g.replica.CanAcceptProposals(true) {
 		wakeBytes = fullBatchBytes
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isScheduled, g.wakeBytes, g.heldReadCount = false, wakeBytes, len(g.replica.requests.queuedReads)
+	g.isScheduled, g.wakeBytes, g.heldReadCount = false, wakeBytes, g.replica.GetQueuedReadCount()
 	if hasMoreWork || g.hasEvents || g.isStopping || g.hasDueProposalsLocked(wakeBytes) {
 		g.scheduleLocked()
 	}
@@ -166,9 +168,9 @@ func (g *Group) finishRun(hasMoreWork bool) {
 func (g *Group) shutDown() {
 	g.startStopping()
 	g.needsTicks.Store(false)
-	g.replica.stop()
+	g.replica.Stop()
 	for _, proposal := range g.proposals {
-		proposal.finish(nil, errStopped)
+		proposal.Finish(nil, errStopped)
 	}
 	for _, done := range append(g.spareEvents.reads, g.events.reads...) {
 		done(0, errStopped)
@@ -179,21 +181,21 @@ func (g *Group) shutDown() {
 // groupEnvironment implements environment with the host's network and disk.
 type groupEnvironment struct{ *Group }
 
-func (e groupEnvironment) sendMessage(m *message) { e.host.sendMessage(m) }
+func (e groupEnvironment) SendMessage(m *core.Message) { e.host.sendMessage(m) }
 
-func (e groupEnvironment) isReachable(node wire.NodeID) bool {
+func (e groupEnvironment) IsReachable(node wire.NodeID) bool {
 	return e.host.detector.IsReachable(node)
 }
 
-func (e groupEnvironment) isStopped(node wire.NodeID) bool {
+func (e groupEnvironment) IsStopped(node wire.NodeID) bool {
 	return e.host.config.Endpoint.GetHealth(node).IsStopped(time.Now())
 }
 
-func (e groupEnvironment) getUptime() time.Duration { return time.Since(e.host.openedAt) }
+func (e groupEnvironment) GetUptime() time.Duration { return time.Since(e.host.openedAt) }
 
-func (e groupEnvironment) getWallTime() time.Time { return e.host.config.Endpoint.GetClock().Now() }
+func (e groupEnvironment) GetWallTime() time.Time { return e.host.config.Endpoint.GetClock().Now() }
 
-func (e groupEnvironment) startFetch(firstIndex uint64, slots []entrySlot) {
+func (e groupEnvironment) StartFetch(firstIndex uint64, slots []raftlog.EntrySlot) {
 	e.background.Go(func() {
 		if e.isCatchUpPaced() {
 			var sizeBytes int
@@ -202,21 +204,21 @@ func (e groupEnvironment) startFetch(firstIndex uint64, slots []entrySlot) {
 			e.waitForCatchUpSlot(sizeBytes)
 			e.host.pacer.queuedFetchCount.Add(-1)
 		}
-		entries, err := readEntries(e.host.log, firstIndex, slots)
-		e.enqueueTask(func(r *replica) {
+		entries, err := raftlog.LoadEntries(e.host.log, firstIndex, slots)
+		e.enqueueTask(func(r *core.Replica) {
 			if err != nil && !errors.Is(err, wal.ErrSegmentFreed) {
-				r.abort(err)
+				r.Abort(err)
 			}
-			r.finishFetch(entries)
+			r.FinishFetch(entries)
 		})
 	})
 }
 
-func (e groupEnvironment) startSnapshot(recipient wire.ReplicaID, term uint64) {
+func (e groupEnvironment) StartSnapshot(recipient wire.ReplicaID, term uint64) {
 	e.background.Go(func() { e.runSnapshotTransfer(recipient, term) })
 }
 
-func (e groupEnvironment) publishStatus(status Status) {
+func (e groupEnvironment) PublishStatus(status Status) {
 	e.statusMutex.Lock()
 	wasLeader, previousLastIndex := e.status.IsLeader, e.status.LastIndex
 	e.status = status

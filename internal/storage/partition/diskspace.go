@@ -118,7 +118,7 @@ func (s *Server) checkFreeDisk(reservedBytes int64) error {
 	return nil
 }
 
-// ShouldDeferCampaign implements multiraft.CampaignGate.
+// ShouldDeferCampaign implements statemachine.CampaignGate.
 func (r *replica) ShouldDeferCampaign() bool {
 	return r.server.GetDiskState() == peerhealth.DiskUnusable
 }

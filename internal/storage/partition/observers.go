@@ -26,7 +26,7 @@ type observerState struct {
 	observed atomic.Pointer[storageapi.CommittedEntry]
 }
 
-// GetObservedEntry implements multiraft.ObservedMachine.
+// GetObservedEntry implements statemachine.ObservedMachine.
 func (r *replica) GetObservedEntry() (term, index uint64, isKnown bool) {
 	s := r.server
 	if s.config.Observers == nil || s.config.Endpoint.GetClusterVersion() < wire.ClusterVersion5 {
@@ -39,7 +39,7 @@ func (r *replica) GetObservedEntry() (term, index uint64, isKnown bool) {
 	return 0, 0, false
 }
 
-// IsNodeRemoved implements multiraft.ObservedMachine.
+// IsNodeRemoved implements statemachine.ObservedMachine.
 func (r *replica) IsNodeRemoved(node wire.NodeID) bool {
 	return r.server.config.Endpoint.IsDenied(node)
 }

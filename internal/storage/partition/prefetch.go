@@ -2,12 +2,12 @@ package partition
 
 import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/storage/partition/state"
 )
 
-var _ multiraft.Prefetcher = (*replica)(nil)
+var _ statemachine.Prefetcher = (*replica)(nil)
 
 // PrefetchEntry starts the index reads that applying data will need. They then overlap with each other
 // and with the log's sync, instead of delaying every user of the partition one after another.

@@ -18,7 +18,7 @@ import (
 )
 
 // replica connects a partition of the engine to its Raft group. It implements
-// multiraft.StateMachine, multiraft.PromotionGate and multiraft.ObservedMachine.
+// multiraft.StateMachine, statemachine.PromotionGate and statemachine.ObservedMachine.
 type replica struct {
 	server    *Server
 	id        wire.ReplicaID
@@ -111,7 +111,7 @@ func (r *replica) GetDurableIndex() uint64 { return r.partition.GetDurableIndex(
 
 func (r *replica) RequestFlush() { r.server.engine.RequestFlush() }
 
-// FlushForSnapshot implements multiraft.SnapshotFlusher.
+// FlushForSnapshot implements statemachine.SnapshotFlusher.
 func (r *replica) FlushForSnapshot(index uint64) error {
 	if r.partition.GetDurableIndex() >= index {
 		return nil

@@ -138,7 +138,7 @@ func (s *Server) ListSplitReplicas() (replicas []placement.StoredReplica) {
 	return replicas
 }
 
-// CheckSnapshot implements multiraft.SnapshotGate.
+// CheckSnapshot implements statemachine.SnapshotGate.
 func (r *replica) CheckSnapshot(users *wire.Range) error {
 	if users == nil {
 		users = new(r.server.engine.GetInitialDescriptor(r.partition.ID()).Range)
@@ -154,7 +154,7 @@ func (r *replica) CheckSnapshot(users *wire.Range) error {
 	return nil
 }
 
-// ListSplits implements multiraft.RangeSnapshot.
+// ListSplits implements statemachine.RangeSnapshot.
 func (s snapshot) ListSplits() iter.Seq2[uint64, uint64] {
 	return func(yield func(term, index uint64) bool) {
 		for _, split := range s.View.ListSplits() {

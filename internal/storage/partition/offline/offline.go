@@ -12,7 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
@@ -53,7 +53,7 @@ func visitStoredPath(path string, entry fs.DirEntry, visitor StoredDataVisitor) 
 	case !entry.Type().IsRegular():
 		return nil
 	case wal.IsSegmentFile(path):
-		return multiraft.ReadEntries(path, func(entry multiraft.LoggedEntry) error { return visitLoggedEntry(entry, visitor) })
+		return raftlog.ReadEntries(path, func(entry raftlog.LoggedEntry) error { return visitLoggedEntry(entry, visitor) })
 	case strings.HasSuffix(path, export.ReplicaFileSuffix):
 		return visitReturnedReplica(path, visitor)
 	case engine.IsChunkFile(path):
@@ -80,7 +80,7 @@ func visitReturnedReplica(path string, visitor StoredDataVisitor) error {
 	return export.VisitItems(reader, func(item *export.Item) error { return visitor.VisitRecord(item.User, item.Record) })
 }
 
-func visitLoggedEntry(entry multiraft.LoggedEntry, visitor StoredDataVisitor) (err error) {
+func visitLoggedEntry(entry raftlog.LoggedEntry, visitor StoredDataVisitor) (err error) {
 	if _, isPartition := entry.Group.Partition(); !isPartition {
 		return nil
 	}

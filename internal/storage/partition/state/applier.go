@@ -10,14 +10,14 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/multiraft"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
 // Applier is the partition state machine. It is not safe for concurrent use.
 type Applier struct {
 	transaction engine.Transaction
-	entry       *multiraft.Entry
+	entry       *statemachine.Entry
 	decoder     storageapi.BatchDecoder
 	statuses    []byte
 	// timeMillis is the time of the current batch, or zero if its header has none.
@@ -40,7 +40,7 @@ type UserBlob struct {
 }
 
 // ApplyEntries sets the Result of each local entry to the reply of MethodWrite.
-func (a *Applier) ApplyEntries(transaction engine.Transaction, entries []multiraft.Entry) error {
+func (a *Applier) ApplyEntries(transaction engine.Transaction, entries []statemachine.Entry) error {
 	a.transaction, a.CommandCount, a.CommittedBlobs = transaction, 0, a.CommittedBlobs[:0]
 	for index := range entries {
 		if a.entry = &entries[index]; len(a.entry.Data) == 0 {

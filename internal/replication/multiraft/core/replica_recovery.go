@@ -1,0 +1,219 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
+)
+
+const (
+	// comparisonTimeoutTicks is how long a restarted replica waits for the
+	// reports of all voters before it makes do with those it has.
+	comparisonTimeoutTicks = 10
+	// silentVoterTimeoutTicks replaces that timeout after a crash, for a partition's voter that may still run: its node
+	// is paused, cut off or booting. The key nodes' groups do without it, because the gateways' leases would expire.
+	silentVoterTimeoutTicks = int(30 * time.Second / TickInterval)
+	// longerLogTimeoutTicks is how long it reserves its vote for a peer with a
+	// longer log, which may be unable to win.
+	longerLogTimeoutTicks = 100
+	// damagedTailTimeout replaces both timeouts while Log.mayLackEntries is set. It is
+	// finite, because a torn write looks the same, and a majority must resume after a power loss.
+	// It does not count ticks, which congestion stretches.
+	damagedTailTimeout = 10 * time.Minute
+	// skippedTermCount exceeds the number of elections that an undetected rollback can undo.
+	skippedTermCount = 256
+)
+
+// recoveryState restricts a replica from its start until it has caught up with
+// a leader. Its disk may have gone back in time, and then its own log does not
+// show which candidates lack committed entries; the logs of its peers do.
+type recoveryState struct {
+	reports map[wire.ReplicaID]peerReport
+	// absentVoters run no replica, but their nodes have answered, or they are GroupConfig.SilentVoters.
+	absentVoters []wire.ReplicaID
+	// committed is the newest entry that any peer has reported as committed.
+	committed raftlog.EntryID
+	// catchUpIndex is the first commit index that a leader has sent.
+	catchUpIndex uint64
+	// elapsedTicks counts the ticks without a leader.
+	elapsedTicks int
+	// startedAt is the environment's uptime at the replica's start.
+	startedAt time.Duration
+	// hasTailTimedOut means that damagedTailTimeout has passed.
+	hasTailTimedOut bool
+	isFirstStart    bool
+	followsCrash    bool
+	// hasSkippedTerms means that skipUnknownTerms has raised the term.
+	hasSkippedTerms     bool
+	hasWarnedOfObserver bool
+}
+
+type peerReport struct {
+	// last is zero if the peer cannot lead.
+	last       raftlog.EntryID
+	expiryTick int
+	// mayLackEntries is also set for a replica that its node has replaced.
+	mayLackEntries bool
+}
+
+func (s *recoveryState) recordReport(m *Message) {
+	if m.Kind == kindAbsent && !m.HasFlag(FlagReplaced) {
+		if !slices.Contains(s.absentVoters, m.getSender()) {
+			s.absentVoters = append(s.absentVoters, m.getSender())
+		}
+		return
+	}
+	if committed := m.getCommitPosition(); s.committed.IsBehind(committed) {
+		s.committed = committed
+	}
+	report := peerReport{expiryTick: s.elapsedTicks + longerLogTimeoutTicks, mayLackEntries: m.Kind == kindAbsent || m.HasFlag(flagMayLackEntries)}
+	if m.HasFlag(flagCanLead) {
+		report.last = m.getLogPosition()
+	}
+	if s.reports == nil {
+		s.reports = map[wire.ReplicaID]peerReport{}
+	}
+	if previous, exists := s.reports[m.getSender()]; !exists || previous.last != report.last || m.HasFlag(FlagFirstProbe) {
+		s.reports[m.getSender()] = report
+	}
+}
+
+func (s *recoveryState) observeLeaderCommit(index uint64) {
+	s.catchUpIndex = cmp.Or(s.catchUpIndex, index)
+}
+
+// canVoteFor reports whether a candidate whose log ends at position may get this
+// replica's vote, if Raft's own rules allow it.
+func (r *Replica) canVoteFor(position raftlog.EntryID) bool {
+	// A voter of a partition is empty if it has missed the split that created the
+	// group. It has acknowledged nothing, and the group may need its vote.
+	if r.log.IsEmpty() && !IsPartition(r.log.Group) || position.IsBehind(r.log.VoteFloor) {
+		return false
+	}
+	state := r.recovery
+	if state == nil {
+		return true
+	}
+	if position.IsBehind(state.committed) || position.Index < state.catchUpIndex || r.mayHideCommittedEntries(position) {
+		return false
+	}
+	needsAllReports := state.elapsedTicks < comparisonTimeoutTicks && state.catchUpIndex == 0
+	if needsAllReports && state.isFirstStart {
+		needsAllReports = !r.membership.HasMajority(func(voter wire.ReplicaID) bool {
+			_, exists := state.reports[voter]
+			return exists || voter == r.id
+		})
+	}
+	for _, voter := range r.membership.Voters {
+		report, exists := state.reports[voter]
+		if !exists && voter.Node() != r.id.Node() && (needsAllReports || r.awaitsSilentVoter(voter)) {
+			return false
+		}
+		if position.IsBehind(report.last) && state.elapsedTicks < report.expiryTick && r.isReachable(voter) {
+			return false
+		}
+	}
+	return !r.mayLackObservedEntry(position)
+}
+
+// skipUnknownTerms ends the first election in which a restarted replica would vote without every
+// voter's report, and reports whether it did. The replica may have lost a vote in term, and the
+// entries of two leaders of one term could not be told apart.
+func (r *Replica) skipUnknownTerms(term uint64) bool {
+	state := r.recovery
+	if state == nil || state.isFirstStart || state.hasSkippedTerms || state.catchUpIndex > 0 || !slices.ContainsFunc(r.membership.Voters, func(voter wire.ReplicaID) bool {
+		_, exists := state.reports[voter]
+		return !exists && voter.Node() != r.id.Node()
+	}) {
+		return false
+	}
+	state.hasSkippedTerms = true
+	// A rollback can also undo an earlier skip, but not the passing of time.
+	term = max(max(term, r.raftStatus.Term)+skippedTermCount, uint64(max(r.environment.GetWallTime().UnixMilli(), 0)))
+	r.step(raftpb.Message{Type: raftpb.MsgVoteResp, From: uint64(r.id), To: uint64(r.id), Term: term, Reject: true})
+	r.election.campaignDelayTicks = 0
+	return true
+}
+
+// RecordCleanStop spares the next start the wait for silent voters, unless an earlier crash is still unresolved.
+func (r *Replica) RecordCleanStop() {
+	if !r.log.MayLackEntries && (r.recovery == nil || !r.recovery.followsCrash) {
+		r.log.WriteTailStatus(raftlog.TailClosed)
+	}
+}
+
+func (r *Replica) awaitsSilentVoter(voter wire.ReplicaID) bool {
+	state := r.recovery
+	return IsPartition(r.log.Group) && state.followsCrash && state.catchUpIndex == 0 &&
+		state.elapsedTicks < silentVoterTimeoutTicks && !slices.Contains(state.absentVoters, voter) && !r.environment.IsStopped(voter.Node())
+}
+
+// listSilentVoters implements Entry.SilentVoters.
+func (r *Replica) listSilentVoters() []wire.ReplicaID {
+	state := r.recovery
+	if state == nil || state.elapsedTicks < silentVoterTimeoutTicks {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.membership.Voters), func(voter wire.ReplicaID) bool {
+		_, hasReported := state.reports[voter]
+		return hasReported || voter == r.id || voter == r.getLeader()
+	})
+}
+
+// mayHideCommittedEntries reports whether a candidate whose log ends at position may lack
+// an entry that a damaged batch of this replica helped to commit.
+func (r *Replica) mayHideCommittedEntries(position raftlog.EntryID) bool {
+	state := r.recovery
+	if !r.log.MayLackEntries || state.hasTailTimedOut {
+		return false
+	}
+	hasAllReports := true
+	for _, voter := range r.membership.Voters {
+		report, exists := state.reports[voter]
+		if position.IsBehind(report.last) {
+			return true
+		}
+		hasAllReports = hasAllReports && (exists || voter.Node() == r.id.Node())
+	}
+	return !hasAllReports && r.membership.HasMajority(func(voter wire.ReplicaID) bool {
+		report, exists := state.reports[voter]
+		return !exists || report.mayLackEntries
+	})
+}
+
+func (r *Replica) tickRecovery() {
+	r.recovery.elapsedTicks++
+	if r.recovery.elapsedTicks == comparisonTimeoutTicks {
+		// This starts the query of the observers, so that its timeout overlaps the wait for silent voters.
+		r.mayLackObservedEntry(r.log.GetLastPosition())
+	}
+	if !r.log.MayLackEntries {
+		return
+	}
+	switch state := r.recovery; {
+	case state.elapsedTicks == longerLogTimeoutTicks:
+		r.logger.Logger.Warn("the log's last batch was torn or damaged, so the replica votes only after it has compared logs with the other voters",
+			"timeout", damagedTailTimeout)
+	case !state.hasTailTimedOut && r.environment.GetUptime()-state.startedAt >= damagedTailTimeout:
+		state.hasTailTimedOut = true
+		r.logger.Logger.Warn("the comparison of logs has timed out, so the replica treats its unreadable last batch as a torn write")
+	}
+}
+
+// checkRecovery ends the recovery once the replica has applied what the leader
+// had committed at first contact, and an entry of the leader's term.
+func (r *Replica) checkRecovery() {
+	if r.recovery != nil && r.getLeader() != 0 && !r.needsRestore() && (r.leading != nil || r.recovery.catchUpIndex > 0) &&
+		r.appliedIndex >= r.recovery.catchUpIndex && !r.log.GetPosition(r.appliedIndex).IsBehind(r.recovery.committed) &&
+		r.log.GetPosition(r.appliedIndex).Term == r.raftStatus.Term {
+		r.recovery = nil
+		if r.log.MayLackEntries {
+			r.log.WriteTailStatus(raftlog.TailComplete)
+		}
+	}
+}
