@@ -156,7 +156,8 @@ func describeDamage(r *userdata.Request, userID string, stored storageapi.Record
 	stored.Key = storageapi.GetOriginalKey(stored.Key)
 	object := adminapi.DamagedObject{User: userID, ObjectID: hex.EncodeToString(stored.Key[:storageapi.ObjectIDBytes]), IsHeld: isRetained}
 	if summary, err := r.DecryptSummary(&stored); err == nil {
-		if object.Key = strings.Clone(summary.Name); summary.VersionID != (envelope.ID{}) {
+		object.Key = strings.Clone(summary.Name)
+		if summary.VersionID != (envelope.ID{}) {
 			object.VersionID = objects.FormatID(summary.VersionID)
 		}
 	}

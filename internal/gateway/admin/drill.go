@@ -149,7 +149,8 @@ func (d *backupDecryptionCheck) decryptItem(ctx context.Context, readChunk func(
 	} else if item.User != d.previousUser {
 		d.keylessUsers = append(d.keylessUsers, item.User)
 	}
-	if d.previousUser = item.User; !isLive {
+	d.previousUser = item.User
+	if !isLive {
 		return nil
 	}
 	err := d.backend.RunForUser(ctx, userID, func(r *userdata.Request) error { return d.decryptRecord(r, readChunk, &item.Record) })

@@ -161,12 +161,14 @@ func describeHeldRecords(r *userdata.Request, records []storageapi.Record, isLiv
 		if isLive && scope.toleratesWrites {
 			id += fingerprintSeparator + computeFingerprint(&version)
 		}
-		if versions[index] = describeHeldVersion(id, isLive, &version); isLive || scope.isClosed {
+		versions[index] = describeHeldVersion(id, isLive, &version)
+		if isLive || scope.isClosed {
 			continue
 		}
 		checks.Go(func() error {
 			isVisible, err := userdata.Serve(r.Context, r.Store, r.Bucket, func(check *userdata.Request) (bool, error) { return isStillVisible(check, &version) })
-			if versions[index].IsLive = isVisible; isVisible && !scope.toleratesWrites {
+			versions[index].IsLive = isVisible
+			if isVisible && !scope.toleratesWrites {
 				versions[index].ID = ""
 			}
 			return err

@@ -124,7 +124,8 @@ func (h *handlers) findRestoredObjects(r *userdata.Request, backupID, prefix str
 		for _, listed := range page.Records {
 			summary, err := r.DecryptSummary(&storageapi.Record{Key: storageapi.GetOriginalKey(listed.Key), Meta: listed.Meta})
 			isSelected := strings.HasPrefix(summary.Name, prefix)
-			if clear(listed.Meta); err != nil {
+			clear(listed.Meta)
+			if err != nil {
 				return nil, err
 			}
 			if id := listed.Key[:storageapi.ObjectIDBytes]; isSelected && !bytes.HasSuffix(objectIDs, id) {

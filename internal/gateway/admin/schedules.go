@@ -26,7 +26,8 @@ func (h *handlers) listScheduleRoutes() []model.AdminRoute {
 			}
 			for index := range page.Schedules {
 				redactReferences(&page.Schedules[index].Schedule, request.AccessKey)
-				if response.Users[index] = page.Schedules[index].Schedule; len(userIDs) > 0 {
+				response.Users[index] = page.Schedules[index].Schedule
+				if len(userIDs) > 0 {
 					response.Users[index].User = userIDs[index]
 				}
 			}

@@ -85,7 +85,8 @@ func buildTokenRecord(request adminapi.CreateTokenRequest, now time.Time) (recor
 		return record, fmt.Errorf("lifetime of %d s is negative or above 100 years, or the description exceeds %d bytes: %w",
 			lifetimeSeconds, maxDescriptionBytes, wire.ErrInvalid)
 	}
-	if record.Description = request.Description; lifetimeSeconds > 0 {
+	record.Description = request.Description
+	if lifetimeSeconds > 0 {
 		record.ExpiresAt = now.UTC().Add(time.Duration(lifetimeSeconds) * time.Second).Truncate(time.Millisecond)
 	}
 	return record, nil

@@ -32,7 +32,8 @@ func (s *Service) UpdateBucketConfig(ctx context.Context, bucket string, change 
 			return err
 		}
 		next := current.BucketConfig
-		if change.Update(&next); lifecycle.ChangesExpiry(current.BucketConfig, next) {
+		change.Update(&next)
+		if lifecycle.ChangesExpiry(current.BucketConfig, next) {
 			lifecycle.ExpireBeforeRuleChange(r)
 		}
 		return r.TransactConfig(storageapi.Commit{}, func(config *userdata.BucketConfig) error {

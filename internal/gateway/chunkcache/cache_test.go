@@ -4,7 +4,8 @@ import "testing"
 
 func TestChunkIsCopiedAtItsSecondOffer(t *testing.T) {
 	cache, chunk := New(1<<20), []byte("chunk")
-	if cache.Offer(Key{}, chunk); cache.Get(Key{}) != nil {
+	cache.Offer(Key{}, chunk)
+	if cache.Get(Key{}) != nil {
 		t.Fatal("the first offer stored the chunk")
 	}
 	cache.Offer(Key{}, chunk)

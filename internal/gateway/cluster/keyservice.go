@@ -41,7 +41,8 @@ func (c *Clients) SubmitErasures(ctx context.Context, submission keyapi.ErasureS
 	erasures, err = c.KeyService.SubmitErasures(ctx, submission)
 	var started []string
 	for index := range erasures {
-		if erasures[index].User = submission.Users[index]; erasures[index].State.HasStarted() {
+		erasures[index].User = submission.Users[index]
+		if erasures[index].State.HasStarted() {
 			started = append(started, erasures[index].User)
 		}
 	}

@@ -44,7 +44,8 @@ func TestKeyStaysCachedAcrossRenewals(t *testing.T) {
 			_, err := f.cache.GetAccessKey(id)
 			f.expectError("GetAccessKey", err, expected)
 		}
-		if f.stop(); !f.getState().isReleased || !isDestroyed(second.key) {
+		f.stop()
+		if !f.getState().isReleased || !isDestroyed(second.key) {
 			f.t.Error("Run returned without wiping the key and releasing the lease")
 		}
 	})
@@ -131,7 +132,8 @@ func TestOtherUsersRevocationKeepsKeyReply(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
 		f.updateState(func(s *serviceState) { s.lookupDelay = time.Second })
 		time.AfterFunc(time.Millisecond, func() { f.eraseUser("other") })
-		if f.openHandle("halina", nil); f.getState().lookupCount != 1 {
+		f.openHandle("halina", nil)
+		if f.getState().lookupCount != 1 {
 			f.t.Errorf("lookupCount = %d, expected 1", f.getState().lookupCount)
 		}
 	})
@@ -234,7 +236,8 @@ func (f *fixture) useRandomUser(userCount int) {
 	runtime.Gosched()
 	wasConfirmed := f.isConfirmed(userID)
 	err := handle.UseKey(func(key keymem.UserKey) error {
-		if runtime.Gosched(); !key.Equal(expected.Key) || f.isConfirmed(userID) {
+		runtime.Gosched()
+		if !key.Equal(expected.Key) || f.isConfirmed(userID) {
 			f.t.Errorf("user %s: the key is wrong, or its revocation was confirmed while it was in use", userID)
 		}
 		return nil

@@ -9,7 +9,8 @@ import (
 
 // limitLegacyDeadline makes the request's transaction fail once another gateway may have hidden a record that it has read.
 func limitLegacyDeadline(r *userdata.Request, stored *storageapi.Expiry, schedule *expiry.Schedule, now int64) {
-	if commit := &r.Transaction.Commit; !stored.IsHint && r.GetClusterVersion() < wire.ClusterVersion5 {
+	if !stored.IsHint && r.GetClusterVersion() < wire.ClusterVersion5 {
+		commit := &r.Transaction.Commit
 		commit.Deadline = storageapi.FindNextTime(now, commit.Deadline, schedule.At, schedule.MarkerAt, schedule.ValueAt)
 	}
 }

@@ -117,7 +117,8 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 		}
 	}()
 	ctx = progress.WithReporter(ctx, func() {
-		if x.lock.recordProgress(); hasBuildSlot.Load() {
+		x.lock.recordProgress()
+		if hasBuildSlot.Load() {
 			x.cache.builds.recordProgress()
 		}
 	})

@@ -43,7 +43,8 @@ func (s *modelStore) setRecord(recordKey string, entry *Entry) {
 	defer s.mutex.Unlock()
 	s.index++
 	s.changedAt[recordKey] = s.index
-	if delete(s.entries, recordKey); entry != nil {
+	delete(s.entries, recordKey)
+	if entry != nil {
 		entry.RecordKey = recordKey
 		s.entries[recordKey] = entry
 	}

@@ -166,7 +166,8 @@ func (w *window) isDue(index int, now int64) bool {
 		return false
 	}
 	var entry Entry
-	if w.arena.decodeEntry(at, &entry); !entry.DeleteMarker || entry.SupersededAt != 0 {
+	w.arena.decodeEntry(at, &entry)
+	if !entry.DeleteMarker || entry.SupersededAt != 0 {
 		return true
 	}
 	if index+1 < len(w.byName) {

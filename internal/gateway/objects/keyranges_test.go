@@ -44,7 +44,8 @@ func TestKeyRangesVisitEachRecordOnceInFewCalls(t *testing.T) {
 			visited = append(visited, records...)
 			return nil
 		})
-		if slices.SortFunc(visited, compareKeys); err != nil || slices.CompareFunc(visited, storage.records, compareKeys) != 0 {
+		slices.SortFunc(visited, compareKeys)
+		if err != nil || slices.CompareFunc(visited, storage.records, compareKeys) != 0 {
 			t.Errorf("visited %d records, expected each of %d once; error = %v", len(visited), recordCount, err)
 		}
 		if callCount, limit := int(storage.callCount.Load()), recordCount/recordsPerPage+maxKeyRanges; callCount > limit {

@@ -160,7 +160,8 @@ func expireListedRecords(r *userdata.Request, keys []string) (expiredCount int64
 		workers.Go(func() error {
 			return storageclient.RetryOverload(ctx, func() error {
 				isExpired, err := userdata.Serve(ctx, r.Store, r.Bucket, func(worker *userdata.Request) (bool, error) { return expireListedRecord(worker, key) })
-				if progress.Report(ctx); isExpired {
+				progress.Report(ctx)
+				if isExpired {
 					count.Add(1)
 				}
 				return err
@@ -174,7 +175,8 @@ func expireListedRecords(r *userdata.Request, keys []string) (expiredCount int64
 // expireListedRecord reports whether the record at key has expired, also by another request.
 func expireListedRecord(r *userdata.Request, key envelope.RecordKey) (isExpired bool, _ error) {
 	stored, err := r.ReadRecord(key)
-	if isExpired = err == nil && !stored.Exists(); err == nil && stored.Exists() {
+	isExpired = err == nil && !stored.Exists()
+	if err == nil && stored.Exists() {
 		isExpired, err = lifecycle.EvaluateAndExpire(r, &stored)
 	}
 	if errors.Is(err, wire.ErrConflict) || errors.Is(err, wire.ErrCorrupt) {

@@ -139,7 +139,8 @@ func findCompletedVersion(r *userdata.Request, object envelope.ObjectID, uploadI
 		}
 		version, err := r.DecryptScannedRecord(stored)
 		if err != nil || version.UploadID == uploadID {
-			if r.Plaintext.Adopt(stored.Meta); err == nil {
+			r.Plaintext.Adopt(stored.Meta)
+			if err == nil {
 				err = addExpiration(r, &version)
 			}
 			return version, err

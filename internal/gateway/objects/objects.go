@@ -78,7 +78,8 @@ func (s *Service) GetObject(ctx context.Context, ref model.ObjectRef, arena *wip
 // DeleteObject implements model.ObjectBackend.
 func (s *Service) DeleteObject(ctx context.Context, ref model.ObjectRef, condition model.Condition) (model.WriteResult, error) {
 	return s.modifyObject(ctx, ref, func(r *userdata.Request, object envelope.ObjectID) (userdata.Record, error) {
-		if r.Transaction.Commit.IsDeletion = true; ref.VersionID != "" {
+		r.Transaction.Commit.IsDeletion = true
+		if ref.VersionID != "" {
 			return planVersionDeletion(r, object, ref.VersionID, condition)
 		}
 		marker := userdata.Record{Key: envelope.RecordKey{Object: object}}

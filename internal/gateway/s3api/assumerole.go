@@ -96,7 +96,8 @@ func (x *exchange) readSTSParameters() (map[string]string, error) {
 	for _, field := range fields {
 		switch _, isRepeated := parameters[field.Name]; field.Name {
 		case "Action", "Version", "RoleArn", "RoleSessionName", "Policy", "DurationSeconds", "ExternalId", "SourceIdentity":
-			if parameters[field.Name] = field.Value; isRepeated {
+			parameters[field.Name] = field.Value
+			if isRepeated {
 				return nil, errValidation.WithMessage("The parameter %s is repeated.", field.Name)
 			}
 		default:
@@ -128,7 +129,8 @@ func parseRequestedScope(role, policy string) (scope temporary.Scope, err error)
 				err = errors.New("the policy allows nothing within RoleArn")
 			}
 		}
-		if scope = allowed; err != nil {
+		scope = allowed
+		if err != nil {
 			return scope, errMalformedPolicy.WithMessage("Policy: %v.", err)
 		}
 	}

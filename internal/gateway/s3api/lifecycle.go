@@ -88,7 +88,8 @@ func addLifecycleFilter(w *s3xml.Writer, rule *model.LifecycleRule) {
 		return
 	}
 	predicateCount := len(rule.Tags) + validation.CountTrue(rule.Prefix != "", rule.SizeGreaterThan != nil, rule.SizeLessThan != nil)
-	if w.OpenElement("Filter"); predicateCount > 1 {
+	w.OpenElement("Filter")
+	if predicateCount > 1 {
 		w.OpenElement("And")
 	}
 	if rule.Prefix != "" || predicateCount == 0 {

@@ -116,7 +116,8 @@ func runSweepPass(ctx context.Context, store *userdata.Store, state adminapi.Buc
 		state, isOwner, err = store.SwapDefaults(ctx, next)
 		// A page that outlived its claim still counts, or no gateway might ever finish it.
 		started.Revision, started.Sweep.ClaimedUntil = state.Revision, state.Sweep.ClaimedUntil
-		if next.Revision = state.Revision; err == nil && !isOwner && state == started {
+		next.Revision = state.Revision
+		if err == nil && !isOwner && state == started {
 			state, isOwner, err = store.SwapDefaults(ctx, next)
 		}
 	}

@@ -131,7 +131,8 @@ func (f *chunkFetch) decryptPiece(buffer []byte) ([]byte, error) {
 // release waits for the fetch and frees its buffer. Only a chunk that has been
 // authenticated to its end is offered to the cache.
 func (f *chunkFetch) release() {
-	if f.pending.Wait(); f.isCacheable && f.length == 0 {
+	f.pending.Wait()
+	if f.isCacheable && f.length == 0 {
 		f.request.ChunkCache.Offer(f.getKey(), f.ciphertext.Bytes)
 	}
 	if f.isCached {

@@ -104,7 +104,8 @@ func (r *blobReader) WriteTo(destination io.Writer) (written int64, err error) {
 			return written, err
 		}
 		count, err := destination.Write(piece)
-		if written += int64(count); err != nil {
+		written += int64(count)
+		if err != nil {
 			return written, err
 		}
 		r.unread = r.unread[count:]

@@ -124,7 +124,8 @@ func interpretHeaders(request *Request, isVersion10 bool) (options connectionOpt
 				return options, errMalformed
 			}
 		case "transfer-encoding":
-			if codingCount++; isVersion10 || len(header.Value) != len("chunked") || !strings.EqualFold(header.Value, "chunked") {
+			codingCount++
+			if isVersion10 || len(header.Value) != len("chunked") || !strings.EqualFold(header.Value, "chunked") {
 				return options, errMalformed
 			}
 		case "connection":
@@ -136,7 +137,8 @@ func interpretHeaders(request *Request, isVersion10 bool) (options connectionOpt
 	if max(hostCount, lengthCount+codingCount) > 1 || hostCount == 0 && !isVersion10 {
 		return options, errMalformed
 	}
-	if request.ContentLength = int64(length); codingCount > 0 {
+	request.ContentLength = int64(length)
+	if codingCount > 0 {
 		request.ContentLength = -1
 	}
 	// Such a client may send a body all the same, which must not be parsed as a request.

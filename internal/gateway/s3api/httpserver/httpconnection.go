@@ -46,7 +46,8 @@ func (s *Server) newHTTPConnection(socket net.Conn) *httpConnection {
 	created := &httpConnection{server: s}
 	created.socket.Initialize(socket)
 	created.socket.startPhase(false)
-	if created.stream = &created.socket; s.config.TLS != nil {
+	created.stream = &created.socket
+	if s.config.TLS != nil {
 		created.tlsInput.connection = &created.socket
 		created.stream = tls.Server(&created.tlsInput, s.config.TLS)
 	}
@@ -89,7 +90,8 @@ func (s *httpConnection) serveRequests() {
 func (s *httpConnection) wipeInput() {
 	receivedBytes := s.socket.receivedBytes
 	clear(s.readBuffer[:min(receivedBytes, readBufferBytes)])
-	if s.socket.receivedBytes = 0; s.server.config.TLS != nil {
+	s.socket.receivedBytes = 0
+	if s.server.config.TLS != nil {
 		clear(s.readBuffer) // A TLS record may have been received during an earlier request.
 		s.tlsInput.staleBytes += receivedBytes
 	}

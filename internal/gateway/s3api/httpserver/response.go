@@ -59,7 +59,8 @@ func (p *bufferPool) takeBuffer() *[]byte {
 
 // returnBuffer zeroes and keeps grown, which was appended to *buffer.
 func (p *bufferPool) returnBuffer(buffer *[]byte, grown []byte) {
-	if clear(grown); cap(grown) <= p.maxKeptBytes {
+	clear(grown)
+	if cap(grown) <= p.maxKeptBytes {
 		*buffer = grown[:0]
 	} else {
 		bufferpool.Put(grown)

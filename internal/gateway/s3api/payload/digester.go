@@ -37,7 +37,8 @@ type Digester struct {
 
 // NewDigester always computes MD5. algorithm may be nil.
 func (c *HashCache) NewDigester(hasSHA256 bool, algorithm *checksum.Algorithm) Digester {
-	if c.WipeStates(); c.md5 == nil {
+	c.WipeStates()
+	if c.md5 == nil {
 		c.md5, c.sha256 = md5.New(), sha256.New()
 	}
 	c.isUsed = true
@@ -56,7 +57,8 @@ func (c *HashCache) WipeStates() {
 	}
 	wipe.Hash(c.md5)
 	wipe.Hash(c.sha256)
-	if c.isUsed = false; c.checksum != nil {
+	c.isUsed = false
+	if c.checksum != nil {
 		wipe.Hash(c.checksum)
 	}
 }

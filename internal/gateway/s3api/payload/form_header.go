@@ -35,7 +35,8 @@ func cutFormValue(text string) (value, rest string) {
 	for index := 1; index < len(text) && text[0] == '"'; index++ {
 		if text[index] == '"' {
 			if suffix := strings.TrimSpace(text[index+1:]); suffix == "" || suffix[0] == ';' {
-				if closingIndex, rest = index, strings.TrimPrefix(suffix, ";"); !isEscaped {
+				closingIndex, rest = index, strings.TrimPrefix(suffix, ";")
+				if !isEscaped {
 					break
 				}
 			}

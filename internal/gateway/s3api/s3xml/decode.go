@@ -38,7 +38,8 @@ func CountNodes(document []byte) int {
 // Decode unmarshals body into document, or returns model.ErrMalformedXML.
 func Decode(body []byte, document any) (err error) {
 	// The decoder's copies of names are then zeroed by the next garbage collection.
-	if keymem.Protect(func() { err = xml.Unmarshal(body, document) }); err != nil {
+	keymem.Protect(func() { err = xml.Unmarshal(body, document) })
+	if err != nil {
 		return model.ErrMalformedXML.WithMessage("The XML is invalid: %q.", err)
 	}
 	return nil

@@ -183,7 +183,8 @@ func (w *Writer) AddDigest(digest model.Digest) {
 
 // AddObjectDigest also adds the type of any checksum.
 func (w *Writer) AddObjectDigest(digest model.Digest) {
-	if w.AddDigest(digest); digest.Checksum != "" {
+	w.AddDigest(digest)
+	if digest.Checksum != "" {
 		w.AddText("ChecksumType", digest.GetChecksumType())
 	}
 }

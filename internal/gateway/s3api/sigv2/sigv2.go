@@ -156,7 +156,8 @@ func (a *Authorization) formatStringToSign(message sigv4.Message) (text []byte) 
 	text = sigv4.AppendEscapedPath(wipe.Grow(text, sigv4.MaxEscapedBytes*len(message.Path)), message.Path)
 	separator := "?"
 	for _, parameter := range sigv4.SortFields(nil, message.Query) {
-		if addPieces(separator, parameter.Name); parameter.Value != "" {
+		addPieces(separator, parameter.Name)
+		if parameter.Value != "" {
 			addPieces("=", parameter.Value)
 		}
 		separator = "&"
