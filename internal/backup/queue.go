@@ -256,5 +256,13 @@ func (q *Queue) GetLastFinished(operation adminapi.BackupOperation) Job {
 // HasDamage reports whether the newest backup may depend on a damaged file.
 func (q *Queue) HasDamage() bool { return q.NeedsFullBackup || len(q.Damage) > 0 }
 
+// HasRestoredSince reports whether a restore after the job jobID may have changed a partition.
+func (q *Queue) HasRestoredSince(jobID string) bool {
+	return slices.ContainsFunc(q.Jobs, func(job Job) bool {
+		hasChanges := job.Request.FromReturned || job.Result.RecreatedPartitions > 0 || job.Result.RestoredObjects > 0
+		return job.ID > jobID && !job.Request.DryRun && hasChanges
+	})
+}
+
 // GetLastBackupTime returns when the newest complete backup started, or zero.
 func (q *Queue) GetLastBackupTime() time.Time { return cmp.Or(q.LastBackupAt, parseID(q.LastBackupID)) }

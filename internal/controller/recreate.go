@@ -104,6 +104,23 @@ func (l *leader) getMinReplicaCount() int {
 	return min(topology.ReplicaCount, l.config.Settings.InitialStorageNodes)
 }
 
+// isUnchangedSinceBackup reports whether backupID is the last complete backup, and this leader has
+// seen no write since it began. Heartbeats report a write up to one interval late.
+func (l *leader) isUnchangedSinceBackup(backupID string) bool {
+	var startedAt time.Time
+	l.machine.read(func() {
+		if jobs := &l.machine.jobs; jobs.LastBackupID == backupID && !jobs.HasRestoredSince(backupID) {
+			startedAt = jobs.GetLastBackupTime()
+		}
+	})
+	clusterTime := l.getClusterTime()
+	if startedAt.IsZero() || clusterTime.IsZero() {
+		return false
+	}
+	localStart := time.Now().Add(startedAt.Sub(clusterTime))
+	return l.contacts.createdAt.Before(localStart) && !l.usage.hasWritesSince(localStart)
+}
+
 // checkRecreation refuses to replace a partition of which any replica may hold data,
 // unless request says to delete such replicas.
 func (l *leader) checkRecreation(ctx context.Context, records *topology.Records, damage topology.Damage, request adminapi.BackupRequest) error {
@@ -114,7 +131,7 @@ func (l *leader) checkRecreation(ctx context.Context, records *topology.Records,
 	if request.DiscardMinority {
 		return nil
 	}
-	if names := records.ListDisplacingNodes(damage.Lost); len(names) > 0 {
+	if names := records.ListDisplacingNodes(damage.Lost); len(names) > 0 && !l.isUnchangedSinceBackup(request.BackupID) {
 		return fmt.Errorf("nodes %q run on data directories from before the last restore or recovery, and only the directories that they used since have the later writes; "+
 			"start them on those again, and return the old ones one node at a time; --discard-minority restores without the later writes: %w", names, wire.ErrConflict)
 	}

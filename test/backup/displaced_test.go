@@ -43,3 +43,37 @@ func TestDisksThatReturnTogetherCostNoWriteSinceTheRestore(t *testing.T) {
 	}
 	d.recoverAndDiscardReturned()
 }
+
+func TestDisksThatReturnTogetherAfterABackup(t *testing.T) {
+	t.Parallel()
+	for name, hasLaterWrites := range map[string]bool{"no later write": false, "later writes": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := startReturningDataset(t, 1)
+			userID, nodes, first := d.userIDs[0], d.ListNodes(wire.RoleStorage), d.createBackup()
+			d.putObject(userID, "before-the-loss", noteBytes)
+			d.unmountDataDirectories(nodes...)
+			d.restoreLostPartitions(first)
+			d.putObject(userID, "after-the-restore", noteBytes)
+			// The command waits for a heartbeat of each node, so no report of that write follows the backup.
+			waitForHeartbeats := func() { d.TryCLI("node", "safe-to-stop", "--check-only", nodes[0].Name) }
+			waitForHeartbeats()
+			last := d.createBackup()
+			if hasLaterWrites {
+				waitForHeartbeats()
+				d.putObject(userID, "after-the-backup", noteBytes)
+				waitForHeartbeats()
+			}
+			harness.KillNodes(nodes)
+			swapDataDirectories(t, nodes...)
+			d.StartNodes(nodes...)
+			d.waitForReturnedNodes(len(nodes))
+			if hasLaterWrites {
+				d.expectFailure("have the later writes", "restore", last.ID, "--all", "--lost-only", "--yes")
+				return
+			}
+			d.restoreLostPartitions(last)
+			d.recoverAndDiscardReturned()
+		})
+	}
+}

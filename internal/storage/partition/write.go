@@ -99,7 +99,9 @@ func (s *Server) admitWrite(request transport.Request, batch *batchSummary, rese
 	if !r.isLeader.Load() {
 		return r, nil
 	}
-	r.usage.recordBatch(&r.usage.writeCount, batch.commandCount, batch.lastUser)
+	if !batch.hasOnlyPins {
+		r.usage.recordBatch(&r.usage.writeCount, batch.commandCount, batch.lastUser)
+	}
 	if appliedIndex := r.partition.GetAppliedIndex(); appliedIndex < batch.SeenIndex {
 		return nil, fmt.Errorf("partition %d is at index %d, behind index %d that the client has seen: %w",
 			batch.Partition, appliedIndex, batch.SeenIndex, wire.ErrNotLeader)
