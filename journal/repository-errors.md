@@ -22,7 +22,7 @@ The codes come from Amazon's error list and its page on request routing, and fro
 | Continuing a listing | `start-after` needs sorted pages and repeats a run of delete markers | The continuation token. The library exposes it only in a call without a context, so a transport supplies one. |
 | 307 | Following `Location` sends signed requests to any host | It is retried, and a region that the response names is adopted if the location has none |
 | A path in `endpoint=` | The library signs the path, and has no option for a prefix | Refused for new locations. A stored one is ignored as before: it cannot be corrected, and holds the key archive. |
-| A backup that lacks an object | A failed job would be repeated hourly, and would keep repaired files reported | The job succeeds; the command exits with 1, and `backup list` and `status` say so |
+| A backup that lacks an object | A failed job would be repeated hourly, and would keep repaired files reported | The job succeeds; `backup list` and `status` say so. The command exits with 1 only for a new omission: failing every time would hide the next one. Comparing counts would miss a loss beside a deletion, so the writer compares key and revision with the previous backup's lost records. |
 | A former repository | Pruning it would delete backups that the operator may have left on purpose | It is listed and reported until it is empty or forgotten |
 
 The first change deleted 230 lines of product code and added 736, of which most are the resumed downloads and listings. The tests run the real timeouts in virtual time against `s3mock`.

@@ -179,6 +179,10 @@ func (c *creation) copyUsers(ctx context.Context) error {
 				c.hasUnavailableObjects = true
 				result.Entry.CarriedFrom = c.findOldestCopy(layers.ClipEntries(c.base.Entries, result.Entry.Range)...)
 			}
+			// No command has reported what only a progress manifest omits.
+			if !c.base.IsUnfinished && c.Cluster.GetClusterVersion() >= wire.ClusterVersion5 {
+				c.state.Result.PreviouslyOmittedObjects += result.PreviouslyOmittedObjects
+			}
 			c.entries[result.Entry.Range.Start] = result.Entry
 		},
 	})

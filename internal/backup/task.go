@@ -142,6 +142,8 @@ type TaskResult struct {
 	export.ImportSummary
 	DamagedObjects   uint64       `json:"damaged_objects,omitempty"`
 	IncompleteRanges []wire.Range `json:"incomplete_ranges,omitempty"`
+	// PreviouslyOmittedObjects counts the DamagedObjects of a copy that its base lacks too.
+	PreviouslyOmittedObjects uint64 `json:"previously_omitted_objects,omitempty"`
 	// PartialRanges covers the users of a fill of whom the backup has left out an object, or has an older copy.
 	PartialRanges []wire.Range `json:"partial_ranges,omitempty"`
 	// LeftSpans is as in returned.Summary.
@@ -223,6 +225,7 @@ func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, tas
 		result = TaskResult{
 			Covered: &wire.Range{Start: task.Range.Start, End: written.Entry.Range.End}, Entry: written.Entry,
 			WrittenBytes: written.WrittenBytes, DamagedObjects: uint64(written.LostRecordCount), Damage: written.Damage,
+			PreviouslyOmittedObjects: uint64(written.PreviouslyLostCount),
 		}
 		return err
 	})

@@ -52,7 +52,7 @@ func runBackupJob(command *cobra.Command, cluster *client.Client, request client
 		progress.Clear()
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: backup %s is partial: %s\n", request.BackupID, partial)
 	}
-	if count := job.Result.DamagedObjects; err == nil && count > 0 && request.Operation != client.BackupCreate {
+	if count := job.Result.DamagedObjects; err == nil && count > 0 && !hasNewOmissions(job) {
 		progress.Clear()
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: %d objects were left out, because no replica has an intact copy\n", count)
 	}
@@ -89,10 +89,16 @@ func newBackupCreateCommand() *cobra.Command {
 	}.attachTo(command)
 }
 
-// checkOmittedObjects fails for a backup that lacks an object. Its job succeeds, because an earlier retry could not do better.
+// hasNewOmissions reports whether job is the first backup that lacks some object.
+func hasNewOmissions(job client.BackupJob) bool {
+	return job.Request.Operation == client.BackupCreate && job.Result.DamagedObjects > job.Result.PreviouslyOmittedObjects
+}
+
+// checkOmittedObjects fails for the first backup that lacks an object. Its job succeeds, because an earlier retry could not do better.
 func checkOmittedObjects(job client.BackupJob) error {
-	if count := job.Result.DamagedObjects; count > 0 {
-		return fmt.Errorf("backup %s lacks %d objects of which no replica has an intact copy, and holds all others; `shredstore damage list` names them", job.ID, count)
+	if hasNewOmissions(job) {
+		return fmt.Errorf("backup %s lacks %d objects of which no replica has an intact copy, and holds all others; `shredstore damage list` names them",
+			job.ID, job.Result.DamagedObjects)
 	}
 	return nil
 }

@@ -126,22 +126,31 @@ func TestBlobThatNoBackupHasIsReportedByBackupsAndRestores(t *testing.T) {
 	d.createBackup()
 	d.putPhotos(d.userIDs[3:])
 	d.wipeBlobDisks()
-	backup := d.createIncompleteBackup(1)
+	backup := d.createIncompleteBackup(1, 1)
+	d.createIncompleteBackup(1, 0)
 	d.expectFailure("repaired 3 versions, but 1 still", "restore", backup.ID, "--all", "--lost-only", "--yes")
 
 	d.RunCLI("hold", "set", d.userIDs[3])
 	d.deleteObject(objectPath{d.userIDs[3], "photo"})
 	d.checkObjects()
-	d.createIncompleteBackup(1) // The held version is the damaged object.
+	d.createIncompleteBackup(1, 1) // The held version is the damaged object.
 }
 
 // createIncompleteBackup expects a backup that is written, but lacks omittedCount objects and says so.
-func (d *dataset) createIncompleteBackup(omittedCount uint64) (job client.BackupJob) {
+// The previous backup lacks all but newlyOmittedCount of them.
+func (d *dataset) createIncompleteBackup(omittedCount, newlyOmittedCount uint64) (job client.BackupJob) {
 	d.t.Helper()
 	result, message := d.TryCLI("backup", "create", "--json"), fmt.Sprintf("lacks %d ", omittedCount)
 	harness.RequireNoError(d.t, json.Unmarshal([]byte(result.Stdout), &job))
-	if result.ExitCode != 1 || !strings.Contains(result.Stderr, message) || job.Error != "" || job.Result.DamagedObjects != omittedCount {
-		d.t.Fatalf("backup create = %+v, expected exit code 1 and %d damaged objects", result, omittedCount)
+	if job.Error != "" || job.Result.DamagedObjects != omittedCount || job.Result.PreviouslyOmittedObjects != omittedCount-newlyOmittedCount {
+		d.t.Fatalf("backup create = %+v, expected %d damaged objects, %d of them new", result, omittedCount, newlyOmittedCount)
+	}
+	expectedExitCode, expectedStderr := 1, message
+	if newlyOmittedCount == 0 {
+		expectedExitCode, expectedStderr = 0, fmt.Sprintf("Warning: %d objects were left out", omittedCount)
+	}
+	if result.ExitCode != expectedExitCode || !strings.Contains(result.Stderr, expectedStderr) {
+		d.t.Fatalf("backup create = %+v, expected exit code %d and %q", result, expectedExitCode, expectedStderr)
 	}
 	for _, output := range []string{d.RunCLI("backup", "list"), d.TryCLI("status").Stdout} {
 		if !strings.Contains(output, message) {

@@ -88,7 +88,7 @@ func TestLostNoncurrentVersionCostsABackupNoOtherVersion(t *testing.T) {
 	d.putPhotos(d.userIDs)
 	d.wipeBlobDisks()
 	d.putPhotos(d.userIDs)
-	backup := d.createIncompleteBackup(1)
+	backup := d.createIncompleteBackup(1, 1)
 	d.wipeStorageNodes(3)
 	d.expectFailure("damaged for some users", "restore", backup.ID, "--all", "--lost-only", "--yes")
 	d.checkObjects()

@@ -125,7 +125,7 @@ func TestLostSpansSurviveBackupsSplitsAndRecoveriesUntilTheyAreDeleted(t *testin
 		d.putObject(userID, "note-0", noteBytes)
 		d.listVersions(userID)
 	}
-	d.fillFromDamagedBackup(d.createIncompleteBackup(uint64(len(lostIDs))).ID)
+	d.fillFromDamagedBackup(d.createIncompleteBackup(uint64(len(lostIDs)), uint64(len(lostIDs))).ID)
 	d.splitPartitionsOnceMigrated()
 	d.waitForPartitionStates(client.PartitionHealthy)
 	harness.WaitUntil(t, "every node serves", d.CheckRepaired)
@@ -138,7 +138,7 @@ func TestLostSpansSurviveBackupsSplitsAndRecoveriesUntilTheyAreDeleted(t *testin
 	if result := d.TryCLI("damage", "list"); result.ExitCode != 1 || strings.Count(result.Stdout, lostSpansObjectID) != len(lostIDs) {
 		t.Fatalf("damage list = %+v, expected exit code 1 and %d users", result, len(lostIDs))
 	}
-	d.createIncompleteBackup(uint64(len(lostIDs)))
+	d.createIncompleteBackup(uint64(len(lostIDs)), 0)
 	d.eraseUsers(lostIDs[4:]...)
 	for _, userID := range lostIDs[:4] {
 		d.RunCLI("damage", "delete", userID, lostSpansObjectID, "--yes")

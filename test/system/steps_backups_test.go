@@ -83,7 +83,7 @@ func (r *run) createBackup(command string, isUnavailable func(version) bool) {
 	}
 	newest := listed[len(listed)-1]
 	created.id, created.isPartial = newest.ID, newest.Partial != nil
-	r.requireExitCode(command, result, getExitCode(created.isPartial || newest.DamagedObjects > 0))
+	r.requireOutcome(command, result, r.getBackupOutcome(created, listed))
 	if expected != mayFail && created.isPartial != (expected == mustFail) {
 		r.t.Fatalf("%s = %+v, expected a partial backup: %t", command, result, expected == mustFail)
 	}
@@ -93,6 +93,27 @@ func (r *run) createBackup(command string, isUnavailable func(version) bool) {
 	r.logf("created %s", created.id)
 	r.backups = append(r.backups, created)
 	r.compareBackupList(listed)
+}
+
+// getBackupOutcome returns the outcome of the command that has created the last of listed.
+// It fails for a partial backup, and for the first one that omits an object.
+func (r *run) getBackupOutcome(created backup, listed []client.Backup) outcome {
+	omittedCount := listed[len(listed)-1].DamagedObjects
+	switch {
+	case created.isPartial:
+		return mustFail
+	case omittedCount == 0:
+		return mustSucceed
+	case len(listed) == 1 || len(r.backups) == 0 || omittedCount > listed[len(listed)-2].DamagedObjects:
+		return mustFail
+	}
+	previous := r.backups[len(r.backups)-1]
+	for userID, omission := range created.omissions {
+		if omission == mustFail && previous.omissions[userID] == mustSucceed {
+			return mustFail
+		}
+	}
+	return mayFail
 }
 
 // createPartialBackup takes over two minutes if a photo is in no backup yet.

@@ -76,6 +76,9 @@ type BackupResult struct {
 	// DamagedObjects counts the objects that a backup left out because no replica had an
 	// intact copy, or that a restore left out because the backup has none.
 	DamagedObjects uint64 `json:"damaged_objects,omitempty"`
+	// PreviouslyOmittedObjects counts the DamagedObjects of a backup that the previous backup lacks too.
+	// It is zero below cluster version 5.
+	PreviouslyOmittedObjects uint64 `json:"previously_omitted_objects,omitempty"`
 	// DamagedFiles names the first damaged or missing files that the job found.
 	DamagedFiles []string `json:"damaged_files,omitempty"`
 	// IncompleteRanges covers the storage IDs of the users whom a restore could not

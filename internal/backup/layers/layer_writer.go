@@ -39,8 +39,10 @@ type layerWriter struct {
 	userBytes        map[wire.StorageID]int64
 	incompleteUsers  []ObjectAddress
 	lostRecordCount  int
-	unavailableCount int64
-	object           pendingObject
+	// previouslyLostCount counts the lost records that the parents lack too.
+	previouslyLostCount int
+	unavailableCount    int64
+	object              pendingObject
 	// previous reads the records of the parents.
 	previous *itemCursor
 }
@@ -185,6 +187,9 @@ func (w *layerWriter) writeItem(ctx context.Context, queued *queuedItem) error {
 	if queued.isLost && !queued.isErased {
 		w.lostRecordCount++
 		w.markIncomplete(queued.User)
+		if err := w.countPreviousLoss(&queued.item); err != nil {
+			return err
+		}
 	}
 	if queued.isLost {
 		queued.blobs, queued.Record = nil, storageapi.Record{Key: queued.Record.Key, Revision: queued.Record.Revision, Deleted: queued.isErased}

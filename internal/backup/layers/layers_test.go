@@ -257,8 +257,11 @@ func TestObjectWithoutIntactReplicaFailsNothingElse(t *testing.T) {
 	m.damagedRecords[backedUp], m.damagedRecords[newNote] = true, true
 	m.damagedBlobs[m.items[newPhoto].Record.Blobs[0].ID] = true
 	m.damagedBlobs[m.items[recordName{m.users[0], formatKey(50, 0)}].Record.Blobs[0].ID] = true
-	for _, isFull := range []bool{false, false, true} {
+	for index, isFull := range []bool{false, false, true} {
 		backup := m.createBackup(Request{IsFull: isFull})
+		if expected := 2 * min(index, 1); backup.result.PreviouslyLostCount != expected {
+			t.Errorf("backup %d: PreviouslyLostCount = %d, expected %d", index, backup.result.PreviouslyLostCount, expected)
+		}
 		// The other version of the note is left out too, or it would appear to be current.
 		for _, name := range []recordName{newNote, {newNote.user, formatKey(1, 1)}, newPhoto} {
 			delete(backup.contents, name)
@@ -267,6 +270,10 @@ func TestObjectWithoutIntactReplicaFailsNothingElse(t *testing.T) {
 		if backup.result.LostRecordCount != 2 || result.DamagedObjects != 2 || !maps.Equal(restored, backup.contents) {
 			t.Fatalf("backup = %+v, restore = %+v with %d records, expected 2 lost and %d restored", backup.result, result, len(restored), len(backup.contents))
 		}
+	}
+	m.putRecord(newNote, 10) // Its new revision is damaged too, so the number of lost records stays the same.
+	if result := m.createBackup(Request{}).result; result.LostRecordCount != 2 || result.PreviouslyLostCount != 1 {
+		t.Errorf("result = %+v after an overwrite, expected 2 lost records, of which 1 was lost before", result)
 	}
 	m.damagedRecords, m.damagedBlobs = nil, nil
 	m.checkBackup(m.createBackup(Request{}))

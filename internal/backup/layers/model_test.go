@@ -272,6 +272,7 @@ func (m *model) createBackup(template Request) modelBackup {
 			result, err := Write(m.t.Context(), m.files, modelView{m, users}, request)
 			testutil.RequireNoError(m.t, err)
 			backup.result.LostRecordCount += result.LostRecordCount
+			backup.result.PreviouslyLostCount += result.PreviouslyLostCount
 			request.Range.Start, request.Preceding = result.Entry.Range.End, &result.Entry
 		}
 		backup.entries = append(backup.entries, *request.Preceding)

@@ -71,6 +71,8 @@ type pendingObject struct {
 	isUnavailable bool
 	// isStreamed means that the object exceeded maxPendingObjectBytes, and some items are written.
 	isStreamed bool
+	// previousLosses maps the keys of the object's lost records in the parents to their revisions. It is nil until they are read.
+	previousLosses map[string]storageapi.Revision
 }
 
 func (w *layerWriter) addToObject(ctx context.Context, queued *queuedItem) error {
@@ -118,7 +120,32 @@ func (w *layerWriter) finishObject(ctx context.Context) error {
 	if w.object.isStreamed || !containsUser(w.plan.rewritten, address.User) {
 		return nil
 	}
-	return w.previous.visitSpan(address, address, func(stored *item) error { return w.writeItem(ctx, &queuedItem{item: *stored}) })
+	return w.visitPreviousCopy(func(stored *item) error { return w.writeItem(ctx, &queuedItem{item: *stored}) })
+}
+
+// visitPreviousCopy visits the parents' records of the pending object, which can be read only once.
+func (w *layerWriter) visitPreviousCopy(visit func(*item) error) error {
+	object := &w.object
+	object.previousLosses = map[string]storageapi.Revision{}
+	return w.previous.visitSpan(object.address, object.address, func(stored *item) error {
+		if stored.isLost {
+			object.previousLosses[string(stored.Record.Key)] = stored.Record.Revision
+		}
+		return visit(stored)
+	})
+}
+
+// countPreviousLoss counts lost, a record of the pending object, if the parents lack the same revision.
+func (w *layerWriter) countPreviousLoss(lost *item) error {
+	if w.object.previousLosses == nil && len(w.plan.base.IncompleteUsers) > 0 {
+		if err := w.visitPreviousCopy(func(*item) error { return nil }); err != nil {
+			return err
+		}
+	}
+	if revision, wasLost := w.object.previousLosses[string(lost.Record.Key)]; wasLost && revision == lost.Record.Revision {
+		w.previouslyLostCount++
+	}
+	return nil
 }
 
 // markIncomplete makes the next backup write all records of user again.

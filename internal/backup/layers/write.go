@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
@@ -44,6 +45,8 @@ type Result struct {
 	WrittenBytes int64
 	// LostRecordCount counts the records of which no replica had an intact copy.
 	LostRecordCount int
+	// PreviouslyLostCount counts those of them that Request.Parents lack too.
+	PreviouslyLostCount int
 	// Damage lists the files that were found damaged and are still needed.
 	Damage DamageList
 }
@@ -67,6 +70,12 @@ func Write(ctx context.Context, files repository.Repository, view export.View, r
 	result := Result{WrittenBytes: w.records.writtenBytes + w.catalog.writtenBytes + w.copier.writtenBytes.Load(), LostRecordCount: w.lostRecordCount}
 	index, parents := w.buildIndex(covered), request.Parents
 	result.LostRecordCount += len(index.LostSpans)
+	result.PreviouslyLostCount = w.previouslyLostCount
+	for _, span := range index.LostSpans {
+		if added := (storageapi.SpanSet{span}).Subtract(p.base.LostSpans); len(added) == 0 {
+			result.PreviouslyLostCount++
+		}
+	}
 	// A merge of returned replicas may have changed only the coverage.
 	if slices.Equal(index.LostSpans, p.base.LostSpans) && !p.keepsTombstones &&
 		len(w.records.segments)+len(p.rewritten)+len(w.incompleteUsers) == 0 && request.Preceding == nil && len(parents) == 1 && len(p.base.Positions) > 0 &&
