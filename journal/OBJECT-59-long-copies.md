@@ -2,7 +2,7 @@
 
 - **Found by** a copy of 50 MiB over a link of 200 Mbit/s, with a read timeout of 6 s. Every attempt timed out, and one recreated its destination after an acknowledged DELETE.
 - **Cause:** the gateway committed before it sent a byte, and only admin polls noticed a closed connection.
-- **Fix:** `s3api.LongWrite` supervises CopyObject, UploadPartCopy and CompleteMultipartUpload. It sends 200 and whitespace, cancels the request when the connection closes, and polls the socket once more before each commit. The same copy then succeeded after 14 s.
+- **Fix:** `longwrite.Supervisor` supervises CopyObject, UploadPartCopy and CompleteMultipartUpload. It sends 200 and whitespace, cancels the request when the connection closes, and polls the socket once more before each commit. The same copy then succeeded after 14 s.
 - **Tests:** `TestLongWrite*` and `TestWhitespaceDoesNotCountAsProgress` in s3api; `TestSlowCopyNamesItsVersionBeforeItCommits` and `TestAbandonedCopyDoesNotUndoADeletion` in test/simulation.
 
 | Question | Option | Result |
@@ -15,6 +15,8 @@
 | | After 3 s if large, otherwise after two stall timeouts | Chosen |
 
 The connection counts written bytes as progress, so whitespace would have kept a stalled copy alive for ever. A long write therefore has a stall timeout of its own. A stored chunk now counts as progress too.
+
+The first version reserved the ID from the clock alone. After a gateway that was 5 minutes ahead had written the destination, every slow copy failed as overtaken, without a concurrent write. The reservation now reads the current version and follows its sequence, at one more read for each large copy or completion (`TestSlowCopyFollowsAVersionFromAClockThatIsAhead`).
 
 **Remains:** a commit that was sent before the client left can still take effect, as for any write without an answer. An early response has no `x-amz-expiration`.
 With a delay of 700 ms between a gateway and all storage nodes, the simulated copy got 503 after 10 s: each attempt of the storage client to reach the partition timed out. That is independent of this change, and the scenario uses 300 ms.

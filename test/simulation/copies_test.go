@@ -43,6 +43,21 @@ func TestSlowCopyNamesItsVersionBeforeItCommits(t *testing.T) {
 	})
 }
 
+func TestSlowCopyFollowsAVersionFromAClockThatIsAhead(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		ctx, input, other := c.t.Context(), c.prepareSlowCopy(), c.newS3Client(1)
+		otherClock := c.listMachines(wire.RoleGateway)[1].clock
+		otherClock.SetWallOffset(5 * time.Minute)
+		testutil.RequireNoError(c.t, other.Put(ctx, *input.Bucket, *input.Key, []byte("earlier")))
+		otherClock.SetWallOffset(0)
+		copied := testutil.RequireValue(c.newS3Client(0).CopyObject(ctx, input))
+		listed := testutil.RequireValue(other.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: input.Bucket, Prefix: input.Key}))
+		if len(listed.Versions) != 2 || *listed.Versions[0].VersionId != *copied.VersionId || !*listed.Versions[0].IsLatest {
+			c.t.Errorf("versions = %+v, expected the copy %s before one earlier version", listed.Versions, *copied.VersionId)
+		}
+	})
+}
+
 func TestAbandonedCopyDoesNotUndoADeletion(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
 		input, other := c.prepareSlowCopy(), c.newS3Client(1)

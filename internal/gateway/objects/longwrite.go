@@ -4,14 +4,16 @@ import (
 	"encoding/binary"
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/longwrite"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
 )
 
 // reserveVersionID chooses the version ID of a large copy or completion, whose response headers may precede its commit.
-// It returns zero for any other write, and unless versioning is enabled.
-func reserveVersionID(r *userdata.Request, write *longwrite.Supervisor) (id envelope.ID, err error) {
+// It returns zero for any other write, and unless versioning is enabled. The ID is newer than that of the current
+// version of object, even if a gateway whose clock was ahead wrote that version.
+func reserveVersionID(r *userdata.Request, object envelope.ObjectID, write *longwrite.Supervisor) (id envelope.ID, err error) {
 	if !write.IsLarge() {
 		return id, nil
 	}
@@ -20,7 +22,11 @@ func reserveVersionID(r *userdata.Request, write *longwrite.Supervisor) (id enve
 		return id, err
 	}
 	if config.Versioning == model.VersioningEnabled {
-		id = generateID(^uint64(r.GetWriteTime().UnixMicro()))
+		current, err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object})
+		if err != nil {
+			return id, err
+		}
+		id = generateID(^max(current.Sequence+1, uint64(r.GetWriteTime().UnixMicro())))
 	}
 	return id, confirmLongWrite(write, id)
 }

@@ -99,7 +99,7 @@ func completeUpload(r *userdata.Request, input model.CompleteInput) (version use
 		return userdata.Record{}, err
 	}
 	longWrite := longwrite.FromContext(r.Context)
-	reservedID, err := reserveVersionID(r, longWrite)
+	reservedID, err := reserveVersionID(r, upload.Key.Object, longWrite)
 	if err != nil {
 		return userdata.Record{}, err
 	}

@@ -36,7 +36,7 @@ func putObject(r *userdata.Request, input *model.PutInput) (result model.WriteRe
 		return result, err
 	}
 	longWrite := longwrite.FromContext(r.Context)
-	if version.ReservedID, err = reserveVersionID(r, longWrite); err != nil {
+	if version.ReservedID, err = reserveVersionID(r, version.Key.Object, longWrite); err != nil {
 		return result, err
 	}
 	if input.Body.Size() <= envelope.MaxInlineBytes {
