@@ -57,7 +57,8 @@ func (h *handlers) listClusterRoutes() []model.AdminRoute {
 	}
 }
 
-// buildRemoval makes the client fail over, because a gateway that removed itself could neither log nor confirm that.
+// buildRemoval refuses the removal of this gateway with wire.ErrUnavailable, so that the client repeats it at another
+// one. A gateway that had removed itself could neither log the event nor answer.
 func (h *handlers) buildRemoval(ctx context.Context, request *model.AdminRequest) (any, error) {
 	var body adminapi.RemoveRequest
 	if err := request.DecodeJSON(&body); err != nil || wire.NewNodeID(body.Node) != h.Endpoint.ID() {
@@ -71,7 +72,8 @@ func (h *handlers) buildRemoval(ctx context.Context, request *model.AdminRequest
 	return nil, fmt.Errorf("gateway %q cannot remove itself, and changed nothing; send the request to another gateway: %w", body.Node, wire.ErrUnavailable)
 }
 
-// buildStopQuery keeps an auditor from leasing approvals, with which it could block every restart.
+// buildStopQuery makes the request of a key without the admin permission a mere check. Otherwise an auditor could
+// lease every approval to stop a node, and so block all restarts.
 func buildStopQuery(_ context.Context, request *model.AdminRequest) (any, error) {
 	body := new(adminapi.SafeToStopRequest)
 	err := request.DecodeJSON(body)
@@ -79,7 +81,8 @@ func buildStopQuery(_ context.Context, request *model.AdminRequest) (any, error)
 	return body, err
 }
 
-// isChange reports whether a POST route that forwards payload can change the cluster.
+// isChange reports whether the controller RPC with this payload can change the cluster. Some POST routes only ask for
+// a plan.
 func isChange(payload any) bool {
 	switch body := payload.(type) {
 	case *adminapi.SafeToStopRequest:

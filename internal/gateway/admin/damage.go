@@ -34,8 +34,8 @@ func (h *handlers) listDamageRoutes() []model.AdminRoute {
 	}
 }
 
-// handleDamageDeletion needs no name, and decrypts nothing, so it also deletes the
-// records that no S3 request can.
+// handleDamageDeletion deletes the damaged records of one object. It takes the object ID and decrypts nothing, so it
+// also reaches records whose name is unreadable, which no S3 request can delete.
 func (h *handlers) handleDamageDeletion(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var deletion adminapi.DamageDeletion
 	if err := request.DecodeJSON(&deletion); err != nil {

@@ -138,8 +138,9 @@ func computeFingerprint(version *userdata.Record) string {
 	return hex.EncodeToString(digest[:16])
 }
 
-// describeHeldRecords returns those of records that have content. It omits a retained version that clients can still
-// read or, if scope.toleratesWrites, lists it as live: it may have moved to a record that the live pages have passed.
+// describeHeldRecords describes those of records that have content. A retained version that clients can still read is
+// omitted, because the live pages list it. With scope.toleratesWrites it is listed as live instead, because a write
+// may have moved it to a record that the live pages have already passed.
 func describeHeldRecords(r *userdata.Request, records []storageapi.Record, isLive bool, scope heldScope) ([]adminapi.HeldVersion, error) {
 	versions := make([]adminapi.HeldVersion, len(records))
 	var checks errgroup.Group

@@ -23,8 +23,8 @@ func (s *Service) PeekBucketConfig(ctx context.Context, bucket string) (_ model.
 	return s.AddDefaults(config.BucketConfig), true, request.KeyHandle.Check()
 }
 
-// FetchBucketConfig looks the key up twice, because no revocation reaches a key
-// outside the cache, so it must not be held while storage answers.
+// FetchBucketConfig implements model.BucketBackend. It looks the key up again after storage has answered, and does
+// not hold it meanwhile, because a revocation cannot destroy a key that is outside the cache.
 func (s *Service) FetchBucketConfig(ctx context.Context, bucket string) (model.BucketConfig, error) {
 	info, err := s.KeyService.LookupKey(ctx, bucket)
 	if errors.Is(err, wire.ErrNotFound) {

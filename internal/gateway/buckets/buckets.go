@@ -42,7 +42,7 @@ func (s *Service) CreateBucket(ctx context.Context, bucket string) error {
 
 // HeadBucket implements model.BucketBackend.
 func (s *Service) HeadBucket(ctx context.Context, bucket string) error {
-	// Reading the configuration takes the request through the user's fence.
+	// The read reaches the user's partition, which refuses an erased user even if this gateway still has the key.
 	_, err := s.GetBucketConfig(ctx, bucket)
 	return err
 }

@@ -11,8 +11,8 @@ func (c *Clients) EstimateClusterTime() time.Time {
 	return now.Add(-offset)
 }
 
-// GetWriteTime returns the time from which an age counts. It is the later of the local and the
-// cluster time, so nothing expires early unless both are behind.
+// GetWriteTime returns the time to store with a write, from which lifecycle rules count its age. It is the later of
+// the local and the cluster time, so the write expires early only if both are behind.
 func (c *Clients) GetWriteTime() time.Time {
 	now := c.Clock.Now()
 	offset, _ := c.Storage.GetClockOffset(now) // It is zero after an error.

@@ -17,7 +17,8 @@ func StartBucketGeneration(r *userdata.Request, config *userdata.BucketConfig, p
 	if !history.CanChange(previous.Lifecycle, config.Lifecycle, version) {
 		return model.ErrTooManyRuleChanges
 	}
-	// A generation from a clock that is ahead would let times of earlier releases stand that have not passed.
+	// The generation is a timestamp, and expiry times of earlier releases that precede it stay in force. It
+	// therefore needs the cluster time: a clock that is ahead would keep times that have not yet passed.
 	if _, err := r.Storage.GetClockOffset(r.Clock.Now()); err != nil {
 		return err
 	}
@@ -32,7 +33,8 @@ func StartBucketGeneration(r *userdata.Request, config *userdata.BucketConfig, p
 	return nil
 }
 
-// FinishRuleChange expires what is due, stores the hints of the bucket's current generation, and then records that.
+// FinishRuleChange expires the due records of bucket and stores the hints of its current generation. It then clears
+// RuleChange in the config, unless the rules have changed again.
 func FinishRuleChange(ctx context.Context, store *userdata.Store, bucket string, beginLargeScan func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, userdata.FullScanTimeout)
 	defer cancel()

@@ -155,7 +155,7 @@ func planExpirationMarker(r *userdata.Request, current *userdata.Record, markerA
 	marker := userdata.Record{Key: current.Key}
 	marker.Name, marker.DeleteMarker, marker.ModifiedMillis = current.Name, true, expiredAt.UnixMilli()
 	marker.Sequence = max(current.Sequence+1, uint64(expiredAt.UnixMicro()))
-	// With versioning suspended the marker takes the place of the null version.
+	// With versioning suspended, the marker replaces the null version and so has the null ID.
 	if replacesNullVersion := valueAt == markerAt && current.VersionID == (envelope.ID{}); !replacesNullVersion {
 		marker.VersionID = userdata.GetSortPrefix(^marker.Sequence)
 	}
@@ -218,8 +218,9 @@ func commitUnderRules(r *userdata.Request) error {
 	return err
 }
 
-// PlanMarkerRetention adds to a transaction that changes or deletes version, if that is noncurrent, what keeps
-// its delete marker for as long as the rules do. Without it, the marker of an expiration would go with the last version.
+// PlanMarkerRetention extends a transaction that changes or deletes version. If version is noncurrent and the current
+// record is the delete marker of an expiration, it replaces that marker's expiry with the one that the rules give.
+// Otherwise the marker would be removed together with the last older version.
 func PlanMarkerRetention(r *userdata.Request, version *userdata.Record) error {
 	if version.Key.Kind != envelope.KindNoncurrent {
 		return nil

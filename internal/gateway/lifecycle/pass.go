@@ -291,8 +291,8 @@ func commitHints(r *userdata.Request, rules *userdata.ExpiryRules, batch []sched
 	return commitUnderRules(r)
 }
 
-// ExpireBeforeRuleChange expires the versions whose announced time has passed, so that the change does not spare them.
-// A failure only lets them survive, so it does not keep a wrong rule from being removed.
+// ExpireBeforeRuleChange expires the versions whose announced expiration time has passed, so that a change of the
+// rules cannot keep them alive. It only logs a failure, which must not prevent the removal of a wrong rule.
 func ExpireBeforeRuleChange(r *userdata.Request) {
 	const timeout = 5 * time.Second
 	rules, err := r.LoadExpiryRules()

@@ -102,7 +102,8 @@ func describeExpiration(version *userdata.Record, schedule *expiry.Schedule) mod
 	return model.Expiration{Date: time.Unix(expiresAt, 0), RuleID: schedule.RuleID}
 }
 
-// PutScheduledRecord is PutRecord for a version, which gets its hint first.
+// PutScheduledRecord computes the expiry hint of version, and then encrypts it and adds it to the request's
+// transaction.
 func PutScheduledRecord(r *userdata.Request, version *userdata.Record) error {
 	if err := scheduleRecord(r, version); err != nil {
 		return err

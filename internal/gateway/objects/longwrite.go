@@ -40,7 +40,8 @@ func chooseVersionID(version *userdata.Record, previousSequence uint64) {
 	version.VersionID = generateID(^version.Sequence)
 }
 
-// planSupervisedVersion is planNewVersion for a write that may be a copy or completion.
+// planSupervisedVersion is planNewVersion, followed by the confirmation that a copy or completion needs. write is nil
+// for any other request.
 func planSupervisedVersion(r *userdata.Request, version *userdata.Record, condition model.Condition, write *longwrite.Supervisor) error {
 	if err := planNewVersion(r, version, condition); err != nil {
 		return err

@@ -30,6 +30,7 @@ func (s *Service) PutObject(ctx context.Context, input model.PutInput) (model.Wr
 	return userdata.Serve(ctx, &s.Store, input.Bucket, func(r *userdata.Request) (model.WriteResult, error) { return putObject(r, &input) })
 }
 
+// putObject stores the body, and then commits the record that makes it visible.
 func putObject(r *userdata.Request, input *model.PutInput) (result model.WriteResult, err error) {
 	var version userdata.Record
 	if version.Key.Object, err = r.DeriveObjectID(input.Key); err != nil {

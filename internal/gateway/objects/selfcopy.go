@@ -9,8 +9,9 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
 )
 
-// requireNullVersion makes the transaction conditional on the null version of object, which must still
-// be expected, unless that is nil. It compares no revisions, because a new hint or an expiry's demotion changes them.
+// requireNullVersion fails with model.ErrCopySourceChanged unless the null version of object is still expected, and
+// makes the transaction conditional on it. It does nothing if expected is nil. It compares contents and not
+// revisions, because a new expiry hint or a move to the noncurrent record changes only the revision.
 func requireNullVersion(r *userdata.Request, object envelope.ObjectID, expected *model.ObjectInfo) error {
 	if expected == nil {
 		return nil

@@ -128,7 +128,7 @@ func planVersionDeletion(r *userdata.Request, object envelope.ObjectID, versionI
 	r.Transaction.RequireRevision(successor.Key, successor.Revision)
 	r.Transaction.DeleteRecord(successor.Key)
 	successor.Key, successor.SupersededAt = version.Key, 0
-	// A version that is overdue gets a day, or restoring it would have no effect.
+	// The successor stays for at least a day. If it were already due, making it current would only expire it.
 	if !successor.DeleteMarker {
 		successor.Expiry.NotBefore = max(successor.Expiry.NotBefore, r.GetWriteTime().Unix()+expiry.SecondsPerDay)
 	}

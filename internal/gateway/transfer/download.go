@@ -184,8 +184,8 @@ func (r *blobReader) fillWindow() error {
 		chunks = append(chunks, chunk)
 		freeBytes -= int64(chunk.length)
 	}
-	// A read that fits in one window has just passed the fence with its record. A
-	// longer one passes it again with each chunk.
+	// The partition checked the user's erasure fence when it returned the record. That suffices for a read that
+	// fits in one window. A longer one reads each chunk through the partition, which checks the fence again.
 	hasPassedFence := !r.hasFetched && r.cursor.remaining == 0
 	for _, chunk := range chunks {
 		fetch := &chunkFetch{chunkRange: chunk, request: r.request, hasPassedFence: hasPassedFence, isFirst: !r.hasFetched, isSmallRead: r.isSmall()}

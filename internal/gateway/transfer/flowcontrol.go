@@ -38,8 +38,8 @@ func computeWindowBytes(sentBytes int64, elapsed time.Duration) int64 {
 	return min(max(int64(factor*float64(receivedBytes)), minBytes), maxWindowBytes)
 }
 
-// transferChunk runs the storage call for one chunk. Overload refuses a transfer
-// at its first chunk and only delays the others, so that no finished work is lost.
+// transferChunk runs the storage call for one chunk. Overload fails a transfer only at its first chunk. Later chunks
+// are retried for overloadRetryTimeout, so that the chunks that were already transferred are not wasted.
 func transferChunk(ctx context.Context, isFirst bool, call func() error) error {
 	if isFirst {
 		return call()

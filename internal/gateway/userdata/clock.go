@@ -37,8 +37,9 @@ func (r *Request) refreshClusterTime() {
 	_, _ = r.Storage.FetchDefaultRuleHistory(ctx, time.Now()) // The update that carries the history also reports the time.
 }
 
-// RefreshTimeAfterClockStep fetches the cluster time again if the offset from it has just changed, since
-// the last reading may have been delayed or may precede a step.
+// RefreshTimeAfterClockStep fetches the cluster time again if the local clock's offset from it has changed within
+// clockSettlingTime. Such an offset may only mean that the last reading was delayed, or preceded a step of all
+// clocks.
 func (r *Request) RefreshTimeAfterClockStep() {
 	now := time.Now()
 	offset, _ := r.Storage.GetClockOffset(r.Clock.ToWallTime(now)) // It is zero after an error.

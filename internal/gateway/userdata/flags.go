@@ -23,7 +23,7 @@ const (
 	FlagHasRuleHistory
 	flagClosed
 	flagMigrating
-	// FlagApplyingRules stands for RuleChange.IsApplyingRules.
+	// FlagApplyingRules mirrors RuleChange.IsApplyingRules.
 	FlagApplyingRules
 
 	bucketFlagCount = iota
@@ -92,7 +92,8 @@ func (r *Request) CacheBucketFlags(bucketFlags CachedBucketFlags) {
 	r.KeyHandle.SetHint(bucketFlags.ConfigRevision<<bucketFlagCount | bucketFlags.Bits)
 }
 
-// getFlagsForWrite is GetBucketFlags for a bucket that must accept writes.
+// getFlagsForWrite returns the cached flags, or an error if a DeleteBucket or a migration forbids the request's
+// write.
 func (r *Request) getFlagsForWrite() (CachedBucketFlags, error) {
 	if err := r.checkWritable(); err != nil {
 		return CachedBucketFlags{}, err

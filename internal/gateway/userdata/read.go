@@ -7,7 +7,8 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
-// ReadRecord reads and decrypts the record at key, which need not exist, and may be due.
+// ReadRecord reads and decrypts the record at key. If there is none, the result's Exists is false. It does not expire
+// a due record; lifecycle.LoadRecord does.
 func (r *Request) ReadRecord(key envelope.RecordKey) (Record, error) {
 	var result storageapi.GetResult
 	err := r.RepeatForNewerRules(func() (_ storageapi.Revision, err error) {

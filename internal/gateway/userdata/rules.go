@@ -16,8 +16,8 @@ import (
 // maxCachedRuleCount bounds the memory of one slot of the rule cache.
 const maxCachedRuleCount = 8
 
-// ruleCache spares the requests for a bucket with rules of its own a read of its config.
-// It is direct-mapped.
+// ruleCache holds the lifecycle rules of buckets that have rules of their own, so that their requests need not read
+// the config. It is direct-mapped by the first two bytes of the storage ID.
 type ruleCache [1 << 16]atomic.Pointer[bucketRules]
 
 type bucketRules struct {
@@ -37,7 +37,8 @@ type ExpiryRules struct {
 	Legacy     legacy.State
 }
 
-// LoadDefaults waits for the first placement update, which carries the defaults, and which the key lease can precede.
+// LoadDefaults returns the bucket defaults. They arrive with the first placement update, which it waits for, because
+// a starting gateway can get its key lease earlier.
 func (r *Request) LoadDefaults() (*cluster.ParsedDefaults, error) {
 	if r.Placement.GetMap().Version == (placement.Version{}) {
 		if _, err := r.Storage.FetchDefaultRuleHistory(r.Context, time.Time{}); err != nil {
@@ -104,10 +105,12 @@ func (r *Request) LoadRulesAsOf(configRevision storageapi.Revision) (ExpiryRules
 	return r.LoadExpiryRules()
 }
 
-// RuleChangeTimeout is how long a change of a bucket's rules is left to the gateway that began it.
+// RuleChangeTimeout is how long other gateways wait before they finish a change of a bucket's rules that one gateway
+// has begun.
 const RuleChangeTimeout = 30 * time.Second
 
-// resumeRuleChange passes the bucket to FinishRuleChanges if its change is overdue. If that is busy, a later request does.
+// resumeRuleChange reports the bucket on Store.GetUnfinishedBuckets if its change of rules is older than
+// RuleChangeTimeout. It does not block: if the channel is full, a later request reports the bucket again.
 func (r *Request) resumeRuleChange(own *bucketRules) {
 	changedAt := time.UnixMilli(own.history.Generations.GetGeneration())
 	if own.bucketFlags.HasFlag(FlagApplyingRules) && r.EstimateClusterTime().Sub(changedAt).Abs() > RuleChangeTimeout {

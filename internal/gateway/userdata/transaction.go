@@ -66,9 +66,9 @@ func (t *Transaction) DeleteRecord(key envelope.RecordKey) {
 	t.AddMutation(storageapi.Mutation{Operation: storageapi.OperationDelete, Key: t.EncodeKey(key)})
 }
 
-// Transact calls plan to fill the request's transaction, and commits it. It
-// starts again if one of the transaction's conditions fails or the bucket's
-// configuration has changed. After wire.ErrUnavailable the outcome is unknown.
+// Transact calls plan to fill the request's transaction, and commits it. It calls plan again if a condition of the
+// commit fails or the bucket's config has changed, so plan must be repeatable. A plan without mutations commits
+// nothing. After wire.ErrUnavailable the outcome is unknown.
 func (r *Request) Transact(object envelope.ObjectID, plan func(*Transaction) error) error {
 	err := r.attemptCommit(plan)
 	if !errors.Is(err, wire.ErrConflict) {
@@ -89,6 +89,8 @@ func (r *Request) Transact(object envelope.ObjectID, plan func(*Transaction) err
 	return r.Context.Err()
 }
 
+// attemptCommit plans and commits under the cached flags. If storage has another config revision, it caches the new
+// flags and starts again.
 func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 	t := &r.Transaction
 	for {
