@@ -78,6 +78,7 @@ linters:
             - github.com/harbornote/shredstore/internal/api/wire$
             - github.com/harbornote/shredstore/internal/replication/multiraft/statemachine$
             - github.com/harbornote/shredstore/internal/storage/engine$
+            - github.com/harbornote/shredstore/internal/storage/engine/values$
         raft-core:
           files: ["**/internal/replication/multiraft/core/**", "!$test"]
           deny:

@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 )
 
 const (
@@ -120,7 +121,7 @@ func (s *engineStore) apply(writes []write) error {
 		for position := range writes {
 			next := &writes[position]
 			user, key := next.name.split()
-			pointer := engine.NewPointer(engine.NewAddress(next.address.Segment, next.address.Offset), nil, next.value)
+			pointer := values.NewPointer(values.NewAddress(next.address.Segment, next.address.Offset), nil, next.value)
 			transaction.Put(user, key, &engine.Entry{Revision: storageapi.NewRevision(index, position), Pointer: pointer})
 		}
 		return nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -36,7 +37,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 	defer e.Close()
 	partition, recordCount := e.OpenPartition(0), *benchmarkUserCount*objectCount
 	testutil.RequireNoError(b, partition.Bootstrap(placement.Descriptor{}))
-	entry := Entry{Meta: make([]byte, metaBytes), Pointer: Pointer{Address: NewAddress(1000, 1<<25), MetaLength: metaBytes, ValueLength: 1700}}
+	entry := Entry{Meta: make([]byte, metaBytes), Pointer: values.Pointer{Address: values.NewAddress(1000, 1<<25), MetaLength: metaBytes, ValueLength: 1700}}
 	for index := 1; index <= recordCount/batchSize; index++ {
 		entry.Revision = storageapi.NewRevision(uint64(index), 0)
 		testutil.RequireNoError(b, partition.Update(uint64(index), func(transaction Transaction) error {

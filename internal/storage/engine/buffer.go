@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -42,7 +43,7 @@ type keyValue struct{ key, value []byte }
 func newWriteBuffer(changeCount int) *writeBuffer {
 	const typicalChangeBytes = 160
 	return &writeBuffer{
-		oldestSegment: importedSegmentBit,
+		oldestSegment: values.ImportedSegmentBit,
 		arena:         make([]byte, 0, changeCount*typicalChangeBytes),
 		changes:       make([]change, 0, changeCount),
 		byKey:         make(map[uint64]uint32, changeCount),

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -97,13 +98,13 @@ func (t *tableWriter) recordChange(key []byte) {
 
 // writeTable creates a synced table from the keys that fill adds in order.
 func (e *Engine) writeTable(class iosched.Class, fill func(*tableWriter) error) (*tableWriter, error) {
-	table := &tableWriter{path: e.newTemporaryPath()}
+	table := &tableWriter{path: e.temporary.NewPath()}
 	file, err := e.config.FS.Create(table.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	// Writing back early keeps the final sync from delaying the log's syncs.
-	file = scheduleWrites(file, e.config.Scheduler, class)
+	file = fileio.ScheduleWrites(file, e.config.Scheduler, class)
 	table.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
 	if err := errors.Join(fill(table), table.writer.Close()); err != nil {
 		return nil, errors.Join(err, e.config.FS.Remove(table.path))

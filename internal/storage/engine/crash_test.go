@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -39,7 +40,7 @@ func newSnapshot(t *testing.T, partition wire.PartitionID, sinceIndex, index uin
 // runCrashWorkload flushes, compacts, restores and repairs. It returns the
 // payload of each key at each applied index.
 func runCrashWorkload(f *fixture) map[uint64][crashKeyCount][]byte {
-	f.engine.config.MemoryBytes = 10 * referenceBytes * referenceMemoryDivisor // References then go to the disk too.
+	f.engine.config.MemoryBytes = 10 * values.ReferenceBytes * values.ReferenceMemoryDivisor // References then go to the disk too.
 	var payloads [crashKeyCount][]byte
 	history := map[uint64][crashKeyCount][]byte{0: payloads}
 	for round := range 4 {

@@ -1,17 +1,18 @@
 // Package engine stores the replicas of one storage node.
 //
-// A value is written once, by the Raft log. The index, a Pebble database, holds
-// its address and checksums, and a copy of its meta. Applied changes collect in a write buffer per
-// partition, and a flush ingests all buffers as one sorted table, so the
-// database is always durable and consistent with a Raft index. Reclamation reads
-// the entries of changed users, copies the live values of sparse segments to packs, in key order and under unchanged
-// addresses, and deletes chunk files that nothing refers to.
+// A value is written once, by the Raft log. The index, a Pebble database, holds its address and
+// checksums, and a copy of its meta. Applied changes collect in a write buffer per partition, and a
+// flush ingests all buffers as one sorted table, so the database is always durable and consistent
+// with a Raft index.
+//
+// This package holds the index, its buffers and its views. Package values reads and compacts the
+// payloads, and package chunkfiles holds the blobs of earlier releases. Reclamation (reclaim.go)
+// reads the entries of changed users, and tells both packages what is still referenced.
 package engine
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,7 +20,6 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,10 +27,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/storage/engine/chunkfiles"
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/storage/ringcache"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
@@ -45,28 +46,16 @@ const (
 )
 
 const (
-	temporarySuffix = ".tmp"
-
 	defaultIndexCacheBytes  = 128 << 20
 	defaultWriteBufferBytes = 48 << 20
 	defaultMinReclaimBytes  = 128 << 20
 )
 
-// Log is the part of the Raft log that holds values.
-type Log interface {
-	ReadAt(id wal.SegmentID, offset int64, buffer []byte) error
-	StartRead(id wal.SegmentID, offset int64, length int)
-	OpenSegment(id wal.SegmentID) (vfs.File, error)
-	ListSegments() []wal.Segment
-	Free(id wal.SegmentID) error
-	SetRecycleLimit(sizeBytes int64) error
-}
-
 // Config configures an Engine. Sizes have defaults.
 type Config struct {
 	Directory string
 	FS        vfs.FS
-	Log       Log
+	Log       values.Log
 	Logger    *slog.Logger
 	// Exit replaces os.Exit unless it is nil. It must not return.
 	Exit func(status int)
@@ -93,14 +82,12 @@ type Config struct {
 
 // Engine is safe for concurrent use.
 type Engine struct {
-	config      Config
-	options     *pebble.Options
-	database    *pebble.DB
-	values      *valueStore
-	chunkWrites *semaphore.Weighted
-	// runID distinguishes the temporary files of this run from abandoned ones.
-	runID          string
-	temporaryCount atomic.Uint64
+	config     Config
+	options    *pebble.Options
+	database   *pebble.DB
+	values     *values.Store
+	chunkFiles *chunkfiles.Root
+	temporary  *fileio.TemporaryFiles
 
 	// entryCache holds the current values of index keys that were read recently. A
 	// partition's lock orders the changes to its part.
@@ -141,16 +128,18 @@ func Open(config Config) (*Engine, error) {
 	e := &Engine{
 		config:        config,
 		options:       newIndexOptions(config),
-		chunkWrites:   semaphore.NewWeighted(maxChunkBytesInFlight),
 		entryCache:    newEntryCache(config),
-		runID:         rand.Text(),
+		temporary:     fileio.NewTemporaryFiles(filepath.Join(config.Directory, temporaryDirectory)),
 		flushRequests: make(chan struct{}, 1),
 		partitions:    make(map[wire.PartitionID]*Partition),
 		views:         make(map[*View]struct{}),
 	}
 	e.indexPrefetches.SetLimit(maxIndexPrefetches)
 	e.nextIngestion.Store(new(ingestion))
-	e.reclaimer.live.references = referenceTable{engine: e, logs: make(map[fileID]*referenceLog)}
+	e.chunkFiles = chunkfiles.NewRoot(chunkfiles.Config{
+		FS: config.FS, Directory: e.getPath(chunkDirectory), Logger: config.Logger, Temporary: e.temporary,
+		Background: &e.background, AddedBytes: &e.reclaimer.addedChunkBytes,
+	})
 	e.reclaimer.requestPass()
 	err := e.createDirectories()
 	if err == nil {
@@ -173,9 +162,10 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, errors.Join(classifyOpenError(err), e.database.Close())
 	}
-	if e.values, err = openValueStore(config); err != nil {
+	if e.values, err = openValues(config, e.temporary); err != nil {
 		return nil, errors.Join(err, e.database.Close())
 	}
+	e.reclaimer.live.references = values.NewReferenceTable(e.values)
 	var ctx context.Context
 	ctx, e.stopFlushes = context.WithCancel(context.Background())
 	e.background.Go(func() { e.runFlushes(ctx) })
@@ -187,28 +177,16 @@ func (e *Engine) Close() error {
 	e.stopFlushes()
 	e.background.Wait()
 	e.reclaimer.live.reset()
-	return errors.Join(e.indexPrefetches.Wait(), e.Flush(), e.values.close(), e.database.Close())
+	return errors.Join(e.indexPrefetches.Wait(), e.Flush(), e.values.Close(), e.database.Close())
 }
 
 func (e *Engine) getPath(elements ...string) string {
 	return filepath.Join(e.config.Directory, filepath.Join(elements...))
 }
 
-func (e *Engine) newTemporaryName() string {
-	return fmt.Sprintf("%s-%d%s", e.runID, e.temporaryCount.Add(1), temporarySuffix)
-}
-
-func (e *Engine) newTemporaryPath() string {
-	return e.getPath(temporaryDirectory, e.newTemporaryName())
-}
-
-func (e *Engine) isAbandonedTemporaryName(name string) bool {
-	return strings.HasSuffix(name, temporarySuffix) && !strings.HasPrefix(name, e.runID)
-}
-
 func (e *Engine) createDirectories() error {
 	for _, name := range []string{indexDirectory, packDirectory, chunkDirectory, temporaryDirectory} {
-		if err := e.config.FS.MkdirAll(e.getPath(name), directoryMode); err != nil {
+		if err := e.config.FS.MkdirAll(e.getPath(name), fileio.DirectoryMode); err != nil {
 			return err
 		}
 	}
@@ -260,7 +238,7 @@ func (e *Engine) RemovePartition(id wire.PartitionID) error {
 	partition := e.OpenPartition(id)
 	partition.markRemoved()
 	// The index goes last, so that an interrupted removal can be found and repeated.
-	if err := partition.Chunks.destroy(); err != nil {
+	if err := partition.Chunks.Destroy(); err != nil {
 		return fmt.Errorf("remove chunks of partition %d: %w", id, err)
 	}
 	if descriptor, exists := partition.GetDescriptor(); exists && (partition.GetDurableIndex() > 0 || descriptor.Generation > 0) {

@@ -3,11 +3,10 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 )
 
 // The flags of an encoded Entry.
@@ -36,10 +35,6 @@ const (
 
 func (k EntryKind) getSection() section { return sectionRecords + section(k) }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
-
 // decodeRevision returns the revision with which every index value starts.
 func decodeRevision(value []byte) uint64 {
 	revision, _ := binary.Uvarint(value)
@@ -55,42 +50,6 @@ func getMinRevision(sinceIndex uint64) uint64 {
 	return storageapi.NewRevision(sinceIndex+1, 0)
 }
 
-// Address is where a payload was first written on this node: a segment and an
-// offset. It stays valid when the payload moves to a pack.
-type Address uint64
-
-// NewAddress returns the address of offset in segment.
-func NewAddress(segment wal.SegmentID, offset uint32) Address {
-	return Address(segment)<<32 | Address(offset)
-}
-
-func (a Address) getSegment() wal.SegmentID { return wal.SegmentID(a >> 32) }
-func (a Address) getOffset() int64          { return int64(uint32(a)) }
-
-// Pointer locates and verifies a payload: a record's meta followed by its value.
-type Pointer struct {
-	Address                     Address
-	MetaLength, ValueLength     uint32
-	MetaChecksum, ValueChecksum uint32
-}
-
-// NewPointer returns the pointer to meta and value, which are stored at address.
-func NewPointer(address Address, meta, value []byte) Pointer {
-	return Pointer{
-		Address:    address,
-		MetaLength: uint32(len(meta)), MetaChecksum: computeChecksum(meta),
-		ValueLength: uint32(len(value)), ValueChecksum: computeChecksum(value),
-	}
-}
-
-// GetLength returns the length of the meta, plus that of the value if included.
-func (p Pointer) GetLength(includeValue bool) int {
-	if includeValue {
-		return int(p.MetaLength) + int(p.ValueLength)
-	}
-	return int(p.MetaLength)
-}
-
 // Entry is what the index holds about a record.
 type Entry struct {
 	Revision uint64
@@ -99,7 +58,7 @@ type Entry struct {
 	Deleted    bool
 	Expiry     storageapi.Expiry
 	Attributes storageapi.WriteAttributes
-	Pointer    Pointer
+	Pointer    values.Pointer
 	Blobs      []storageapi.BlobRef
 	// Meta is a copy of the payload's meta, so that a listing reads only the index. An entry
 	// of an earlier release lacks it until it has been migrated.
@@ -165,8 +124,8 @@ func (e *Entry) decode(value []byte) error {
 		e.Inline = decoder.Next(decoder.Remaining())
 		return finishDecoding(decoder, "inline entry")
 	}
-	e.Pointer = Pointer{
-		Address:    Address(decoder.Uvarint()),
+	e.Pointer = values.Pointer{
+		Address:    values.Address(decoder.Uvarint()),
 		MetaLength: uint32(decoder.Uvarint()), ValueLength: uint32(decoder.Uvarint()),
 		MetaChecksum: decoder.Uint32(), ValueChecksum: decoder.Uint32(),
 	}

@@ -18,6 +18,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -28,12 +30,12 @@ type memoryLog struct {
 	activeID wal.SegmentID
 }
 
-func (l *memoryLog) appendPayload(payload []byte) Address {
+func (l *memoryLog) appendPayload(payload []byte) values.Address {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	offset := len(l.segments[l.activeID])
 	l.segments[l.activeID] = append(l.segments[l.activeID], payload...)
-	return NewAddress(l.activeID, uint32(offset))
+	return values.NewAddress(l.activeID, uint32(offset))
 }
 
 func (l *memoryLog) retireSegment() {
@@ -54,7 +56,7 @@ func (l *memoryLog) ReadAt(id wal.SegmentID, offset int64, buffer []byte) error 
 	if l.segments[id] == nil {
 		return wal.ErrSegmentFreed
 	}
-	return readFullAt(bytes.NewReader(l.segments[id]), offset, buffer)
+	return fileio.ReadFullAt(bytes.NewReader(l.segments[id]), offset, buffer)
 }
 
 func (*memoryLog) StartRead(wal.SegmentID, int64, int) {}
@@ -138,7 +140,7 @@ func (f *fixture) put(user wire.StorageID, key, payload []byte) {
 	f.update(func(transaction Transaction, revision uint64) {
 		entry := Entry{Revision: revision, Deleted: len(payload) == 0}
 		if !entry.Deleted {
-			entry.Pointer = NewPointer(f.log.appendPayload(payload), payload[:1], payload[1:])
+			entry.Pointer = values.NewPointer(f.log.appendPayload(payload), payload[:1], payload[1:])
 			entry.Meta = payload[:1]
 		}
 		transaction.Put(user, key, &entry)

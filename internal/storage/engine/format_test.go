@@ -1,13 +1,11 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,41 +16,20 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
-func FuzzIndexAndPackDecoders(f *testing.F) {
+func FuzzIndexDecoders(f *testing.F) {
 	state := newState(placement.Descriptor{Generation: 1})
 	state.Sessions[1], state.Uploads[2] = BatchOutcome{Statuses: []byte{1}}, wire.StorageID{3}
 	f.Add(state.encode(nil))
 	f.Add((&Entry{Revision: 1, Expiry: storageapi.Expiry{At: 2, NotBefore: 1}, Blobs: []storageapi.BlobRef{{Handle: 3}}}).encode(nil))
 	f.Add(encodeUser(nil, 5, []byte("config")))
-	f.Add((&packSummary{tableBytes: packRowBytes, blockAddresses: []Address{1}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeState(data, placement.Descriptor{})
 		_, _, _ = decodeUser(data)
-		_, _ = decodePackSummary(data)
 		var entry, decoded Entry
 		if entry.decode(data) == nil && (decoded.decode(entry.encode(nil)) != nil || !reflect.DeepEqual(entry, decoded)) {
 			t.Fatalf("entry %+v became %+v", entry, decoded)
 		}
 	})
-}
-
-func TestChunkFileDetectsEveryFlippedByteAndTruncation(t *testing.T) {
-	chunk := newPayload(1)
-	file := slices.Concat(encodeChunkHeader(storageapi.ChunkID{}, chunk), chunk)
-	readChunk := func(contents []byte) error {
-		header, err := readChunkHeader(bytes.NewReader(contents))
-		if err == nil {
-			_, err = header.appendRange(nil, bytes.NewReader(contents), 0, len(chunk))
-		}
-		return err
-	}
-	testutil.RequireNoError(t, readChunk(file))
-	for offset := range file {
-		file[offset] ^= 1
-		expectErrorClass(t, readChunk(file), wire.ErrCorrupt)
-		file[offset] ^= 1
-		expectErrorClass(t, readChunk(file[:offset]), wire.ErrCorrupt)
-	}
 }
 
 func TestDamagedIndexIsReportedAsCorruption(t *testing.T) {

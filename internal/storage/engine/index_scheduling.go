@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -27,7 +28,7 @@ func (f schedulingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil || category != compactionCategory {
 		return file, err
 	}
-	return scheduleWrites(file, f.scheduler, iosched.IndexCompaction), nil
+	return fileio.ScheduleWrites(file, f.scheduler, iosched.IndexCompaction), nil
 }
 
 // Open recognizes the input of a compaction by its request for the kernel's readahead, and replaces

@@ -38,7 +38,7 @@ func (f *reservingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 // checkManifestSpace fails with syscall.ENOSPC unless the manifest that Pebble writes
 // when it opens the index fits on the disk, together with its reserve.
 func (e *Engine) checkManifestSpace() error {
-	filesystem, path := e.config.FS, e.newTemporaryPath()
+	filesystem, path := e.config.FS, e.temporary.NewPath()
 	names, err := filesystem.List(e.getPath(indexDirectory))
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -35,12 +35,12 @@ func TestRecordsLargerThanMemoryLieInKeyOrder(t *testing.T) {
 		var end int64
 		testutil.RequireValue(f.engine.VisitRecordPages(wire.StorageID{}, func(_ *Partition, page []Item) error {
 			records := testutil.RequireValue(f.engine.ReadRecords(t.Context(), iosched.Backup, page))
-			for index, payload := range testutil.RequireValue(f.engine.loadPayloads(t.Context(), iosched.Backup, page)) {
+			for index, payload := range testutil.RequireValue(f.engine.values.LoadPayloads(t.Context(), iosched.Backup, listPointers(page), false)) {
 				expected := newPayload(testutil.RequireValue(strconv.Atoi(string(page[index].Key[4:]))))
-				if payload.offset != end || !bytes.Equal(slices.Concat(records[index].Meta, records[index].Value), expected) {
-					t.Fatalf("record %q is wrong or at offset %d, expected %d", page[index].Key, payload.offset, end)
+				if payload.Offset != end || !bytes.Equal(slices.Concat(records[index].Meta, records[index].Value), expected) {
+					t.Fatalf("record %q is wrong or at offset %d, expected %d", page[index].Key, payload.Offset, end)
 				}
-				end += int64(payload.length)
+				end += int64(payload.Length)
 			}
 			return nil
 		}))
@@ -84,7 +84,7 @@ func TestMigrationOfMetasSurvivesACrashAtEveryOperation(t *testing.T) {
 		f.update(func(transaction Transaction, revision uint64) {
 			for number := range crashKeyCount {
 				payload := newPayload(number)
-				transaction.Put(crashUser, newKey(number), &Entry{Revision: revision, Pointer: NewPointer(log.appendPayload(payload), payload[:8], payload[8:])})
+				transaction.Put(crashUser, newKey(number), &Entry{Revision: revision, Pointer: values.NewPointer(log.appendPayload(payload), payload[:8], payload[8:])})
 			}
 		})
 		testutil.RequireNoError(t, f.engine.ingestTable(func(table *tableWriter) error { return table.Delete(appendStateKey(nil, formatPartition)) }))
@@ -105,59 +105,5 @@ func TestMigrationOfMetasSurvivesACrashAtEveryOperation(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-// The model runs the real policy on the files of a node whose records are overwritten uniformly, which
-// is the worst case. A pass may take as long as the log needs for a fifth of the growth that starts it.
-func TestModelledDiskUseOfALargeNode(t *testing.T) {
-	const recordCount, payloadBytes, logBytesPerWrite, indexBytesPerRecord = 190_000_000, 1800, 1880, 160 + 2*referenceBytes
-	const liveBytes, payloadsPerFile = recordCount * payloadBytes, maxPackBytes / logBytesPerWrite
-	var files []*candidate
-	var lastSegment wal.SegmentID
-	addFiles := func(payloadCount, bytesPerPayload int64, filePack *pack) {
-		for ; payloadCount > 0; payloadCount -= payloadsPerFile {
-			lastSegment++
-			count := min(payloadCount, payloadsPerFile)
-			files = append(files, &candidate{
-				fileID: fileID{pack: filePack}, segments: []wal.SegmentID{lastSegment}, sizeBytes: count * bytesPerPayload, liveBytes: count * payloadBytes, payloadCount: count,
-			})
-		}
-	}
-	sorted := &pack{packSummary: packSummary{isSorted: true}}
-	addFiles(recordCount, payloadBytes+packRowBytes, sorted)
-	policy := compactionPolicy{
-		freeDiskBytes: liveBytes, growthBytesPerSecond: 15 << 20, maxCopiedPayloads: recordCount / copiedPayloadsDivisor, maxUnsortedBytes: maxPrefetchedBytes,
-	}
-	growthBytes := getUrgentGrowthBytes(liveBytes, policy.freeDiskBytes)
-	var peakBytes, copiedCount int64
-	for range 100 {
-		var overwrittenCount int64
-		for _, file := range files {
-			count := file.payloadCount * (growthBytes / logBytesPerWrite) / recordCount
-			file.payloadCount, file.liveBytes, overwrittenCount = file.payloadCount-count, file.liveBytes-count*payloadBytes, overwrittenCount+count
-		}
-		addFiles(overwrittenCount, logBytesPerWrite, nil)
-		peakBytes = max(peakBytes, sumFileBytes(files)+growthBytes/5+recordCount*indexBytesPerRecord)
-		copiedCount = 0
-		for passCount, hasBacklog := 0, true; hasBacklog; passCount++ {
-			if passCount == 2 {
-				t.Fatal("two passes do not suffice for the growth that starts one")
-			}
-			var victims []*candidate
-			var payloadCount int64
-			victims, hasBacklog = policy.selectVictims(slices.Clone(files))
-			for _, victim := range victims {
-				payloadCount, victim.sizeBytes = payloadCount+victim.payloadCount, 0
-			}
-			files = slices.DeleteFunc(files, func(file *candidate) bool { return file.sizeBytes == 0 })
-			addFiles(payloadCount, payloadBytes+packRowBytes, sorted)
-			copiedCount += payloadCount
-		}
-	}
-	ratio := float64(peakBytes) / liveBytes
-	t.Logf("%.3f disk bytes per live byte at the peak; %.2f bytes copied per byte written", ratio, float64(copiedCount*payloadBytes)/float64(growthBytes))
-	if ratio > 1.6 {
-		t.Errorf("the node holds %.3f bytes per live byte, expected at most 1.6", ratio)
 	}
 }

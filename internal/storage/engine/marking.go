@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 )
 
 // liveness describes one snapshot of the index. Each pass moves it to a newer snapshot by
@@ -19,7 +21,7 @@ type liveness struct {
 	// snapshot is nil before the first pass, which therefore reads the whole index.
 	snapshot      *pebble.Snapshot
 	nextIngestion *ingestion
-	references    referenceTable
+	references    *values.ReferenceTable
 	totals        map[*Partition]*partitionTotals
 }
 
@@ -33,9 +35,7 @@ func (l *liveness) replaceSnapshot(snapshot *pebble.Snapshot, nextIngestion *ing
 
 func (l *liveness) reset() {
 	l.replaceSnapshot(nil, nil)
-	for file := range l.references.logs {
-		l.references.removeLog(file)
-	}
+	l.references.Reset()
 	l.totals = nil
 }
 
@@ -47,16 +47,15 @@ type marking struct {
 	// partitions are the replicas as of the pass's snapshot. Those that have entries are
 	// also in ordered, by range.
 	partitions, ordered []*partitionMarking
-	// exportViews are the views that others hold, and exported the payloads that they add to each file.
+	// exportViews are the views that others hold. compaction keeps their payloads too.
 	exportViews  []*View
-	exported     map[fileID][]reference
+	compaction   *values.Compaction
 	scannedCount entryCounter
 	// lastPartition caches findPartition(lastUser).
 	lastUser      wire.StorageID
 	lastPartition *partitionMarking
 
-	addedFileBytes int64
-	report         ReclaimReport
+	report ReclaimReport
 }
 
 func (m *marking) closeViews() {
@@ -103,7 +102,7 @@ func (m *marking) markLiveData(ctx context.Context) error {
 		m.reset() // The references describe neither snapshot.
 		return err
 	}
-	m.report.Partitions, m.exported = make(map[wire.PartitionID]PartitionSize), make(map[fileID][]reference)
+	m.report.Partitions = make(map[wire.PartitionID]PartitionSize)
 	for _, partition := range m.partitions {
 		err = errors.Join(err, partition.finishMarking(ctx))
 	}
@@ -161,7 +160,7 @@ func (m *marking) markEntry(older, newer *snapshotCursor) error {
 		if err != nil {
 			return err
 		}
-		if m.references.addReference(newReference(item, -1)); partition != nil && !isUncounted {
+		if m.references.AddReference(newReference(item, -1)); partition != nil && !isUncounted {
 			partition.totals.addEntry(item, -1)
 		}
 	}
@@ -173,7 +172,7 @@ func (m *marking) markEntry(older, newer *snapshotCursor) error {
 		return err
 	}
 	if hasChanged && !newer.isFenced {
-		m.references.addReference(newReference(item, 1))
+		m.references.AddReference(newReference(item, 1))
 	}
 	if partition != nil && newer.isFenced {
 		partition.purge.add(item)
@@ -198,23 +197,19 @@ func (m *marking) markExport(ctx context.Context, view *View) error {
 			if err != nil {
 				return err
 			}
-			if kept := newReference(item, 1); kept.length > 0 {
-				file := m.engine.values.findFile(kept.address)
-				m.exported[file] = append(m.exported[file], kept)
-			}
+			m.compaction.Keep(newReference(item, 1))
 		}
 		return m.scannedCount.countEntry(ctx)
 	}}.visitKinds(KindRetained)
 }
 
-// measureFiles sets the live part of each of files.
-func (m *marking) measureFiles(files []*candidate) {
-	for _, file := range files {
-		if log := m.references.logs[file.fileID]; log != nil {
-			file.liveBytes, file.payloadCount = log.liveBytes, log.liveCount
-		}
-		for _, kept := range m.exported[file.fileID] {
-			file.liveBytes, file.payloadCount = file.liveBytes+int64(kept.length), file.payloadCount+1
-		}
+// newReference returns the reference of item. sign is 1 for an added entry and -1 for a removed one.
+func newReference(item *Item, sign int64) values.Reference {
+	var prefix [8]byte
+	copy(prefix[:4], item.User[:])
+	copy(prefix[4:], item.Key)
+	return values.Reference{
+		Address: item.Pointer.Address, Rank: uint64(item.Kind)<<63 | binary.BigEndian.Uint64(prefix[:])>>1,
+		Length: int32(sign) * int32(item.Pointer.GetLength(true)),
 	}
 }

@@ -59,7 +59,7 @@ func (p *partitionMarking) finishMarking(ctx context.Context) error {
 // until they have moved to volumes.
 func (p *partitionMarking) markChunkFiles(ctx context.Context) (liveBytes int64, _ error) {
 	chunks := p.view.partition.Chunks
-	if names, err := chunks.listChunks(); err != nil || len(names) == 0 {
+	if names, err := chunks.ListChunks(); err != nil || len(names) == 0 {
 		return 0, err
 	}
 	referenced := make(map[uint64]struct{})
@@ -79,5 +79,5 @@ func (p *partitionMarking) markChunkFiles(ctx context.Context) (liveBytes int64,
 			return 0, err
 		}
 	}
-	return chunks.markGarbage(p.pass.now, p.view, referenced)
+	return chunks.MarkGarbage(p.pass.now, p.view.GetIndex(), p.view.state.Uploads, referenced)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -23,7 +24,7 @@ func writeVersion1Index(t *testing.T, disk vfs.FS, log *memoryLog, users map[wir
 				table.Set(slices.Concat(prefix, []byte{1}, user[:]), encodeUser(nil, 5, []byte("config"))))
 			for number := range crashKeyCount {
 				payload := newPayload(int(id) + number)
-				entry := Entry{Revision: 6, Pointer: NewPointer(log.appendPayload(payload), nil, payload)}
+				entry := Entry{Revision: 6, Pointer: values.NewPointer(log.appendPayload(payload), nil, payload)}
 				err = errors.Join(err, table.Set(slices.Concat(prefix, []byte{2}, user[:], newKey(number)), entry.encode(nil)))
 			}
 			return err

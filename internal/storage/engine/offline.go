@@ -13,39 +13,13 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 )
-
-// IsChunkFile reports whether the file at path starts like a chunk file. An
-// unfinished upload's temporary file does too.
-func IsChunkFile(path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	magic := make([]byte, len(chunkMagic))
-	return readFullAt(file, 0, magic) == nil && string(magic) == chunkMagic
-}
-
-// ReadChunkFile returns the chunk in a file. Its blob has only an ID.
-func ReadChunkFile(path string) (storageapi.ChunkID, []byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return storageapi.ChunkID{}, nil, err
-	}
-	defer file.Close()
-	header, err := readChunkHeader(file)
-	if err != nil {
-		return storageapi.ChunkID{}, nil, err
-	}
-	chunk, err := header.appendRange(nil, file, 0, header.length)
-	return storageapi.ChunkID{User: header.user, Blob: storageapi.BlobRef{ID: header.blob}, Index: header.index}, chunk, err
-}
 
 // HasPacks reports whether directory is an engine's and holds at least one pack.
 func HasPacks(directory string) bool {
 	packs, _ := os.ReadDir(filepath.Join(directory, packDirectory))
-	return len(packs) > 0 && filepath.Ext(packs[0].Name()) == packSuffix
+	return len(packs) > 0 && filepath.Ext(packs[0].Name()) == values.PackSuffix
 }
 
 // lockFreeFS opens a database without writing its lock file.
@@ -65,11 +39,11 @@ func VisitPackedRecords(directory string, visit func(wire.StorageID, storageapi.
 		return classifyOpenError(err)
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	values, err := openValueStore(config)
+	store, err := openValues(config, nil)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, values.close()) }()
+	defer func() { err = errors.Join(err, store.Close()) }()
 	iterator, err := database.NewIter(nil)
 	if err != nil {
 		return err
@@ -80,10 +54,10 @@ func VisitPackedRecords(directory string, visit func(wire.StorageID, storageapi.
 			continue
 		}
 		item := Item{User: decodeKeyUser(key), Key: key[userKeyBytes:]}
-		if item.decode(iterator.Value()) != nil || values.findSource(item.Pointer.Address.getSegment()).pack == nil {
+		if item.decode(iterator.Value()) != nil || !store.IsPacked(item.Pointer.Address) {
 			continue
 		}
-		if record, readErr := values.readRecord(&item, true, new([]byte)); readErr == nil {
+		if record, readErr := readRecord(store, &item, true, new([]byte)); readErr == nil {
 			err = visit(item.User, record)
 		}
 	}

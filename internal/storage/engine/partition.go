@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/chunkfiles"
 )
 
 var errRemoved = fmt.Errorf("the replica was removed: %w", wire.ErrNotLeader)
@@ -19,7 +20,7 @@ type Partition struct {
 	requestedUsersOnce sync.Once
 
 	// Chunks holds the chunks of the partition's blobs.
-	Chunks *ChunkStore
+	Chunks *chunkfiles.Store
 
 	engine       *Engine
 	id           wire.PartitionID
@@ -56,7 +57,7 @@ type Partition struct {
 
 func newPartition(engine *Engine, id wire.PartitionID) *Partition {
 	return &Partition{
-		Chunks: newChunkStore(engine, id), cacheScope: engine.lastCacheScope.Add(1),
+		Chunks: engine.chunkFiles.OpenStore(id), cacheScope: engine.lastCacheScope.Add(1),
 		engine: engine, id: id, state: newState(engine.GetInitialDescriptor(id)), users: make(map[wire.StorageID]UserState),
 	}
 }

@@ -11,16 +11,12 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/heap"
 )
 
 const (
-	// A pass is urgent once the data has grown by 1/growthDivisor of the live bytes, which bounds
-	// both the garbage and the index entries scanned per write. A small node waits for up to
-	// twice that, if it is within smallGrowthBytes.
-	growthDivisor    = 8
-	smallGrowthBytes = 1 << 30
-	// Other passes wait intervalPerEntry for each entry that they expect to read, which keeps
+	// Passes that are not urgent wait intervalPerEntry for each entry that they expect to read, which keeps
 	// that near 2% of a core, and lets the changes of a busy node share index blocks. A measured
 	// duration would turn one stall into a long pause.
 	intervalPerEntry = 10 * time.Microsecond
@@ -61,7 +57,7 @@ func (r *reclaimer) getPassInterval(isPressing bool) time.Duration {
 }
 
 func (r *reclaimer) getMaxUnsortedBytes() int64 {
-	return min(r.memoryBytes/unsortedMemoryDivisor, maxPrefetchedBytes)
+	return min(r.memoryBytes/values.UnsortedMemoryDivisor, values.MaxPrefetchedBytes)
 }
 
 // PartitionSize is the size of a partition's records.
@@ -92,21 +88,16 @@ func (e *Engine) IsReclaimDue(now time.Time, minInterval time.Duration, freeDisk
 	r := &e.reclaimer
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	growthBytes := sumFileBytes(e.values.listCandidates()) - r.fileBytes + r.addedChunkBytes.Load()
-	urgentBytes := max(e.config.MinReclaimBytes, getUrgentGrowthBytes(r.liveBytes, freeDiskBytes))
+	growthBytes := values.SumFileBytes(e.values.ListCandidates()) - r.fileBytes + r.addedChunkBytes.Load()
+	urgentBytes := max(e.config.MinReclaimBytes, values.GetUrgentGrowthBytes(r.liveBytes, freeDiskBytes))
 	if growthBytes >= urgentBytes || r.hasBacklog {
 		return true
 	}
 	isDiskFull := freeDiskBytes < e.config.MinReclaimBytes
 	hasWork := growthBytes > 0 || isDiskFull && !r.wasDiskFull || r.hasChanges.Load()
 	needsSorting := r.unsortedLiveBytes+growthBytes > r.getMaxUnsortedBytes()+urgentBytes/2
-	isIdle := float64(growthBytes) < idleBytesPerSecond*now.Sub(r.startedAt).Seconds()
+	isIdle := float64(growthBytes) < values.IdleBytesPerSecond*now.Sub(r.startedAt).Seconds()
 	return hasWork && now.Sub(r.finishedAt) >= max(minInterval, r.getPassInterval(isDiskFull || needsSorting && isIdle))
-}
-
-func getUrgentGrowthBytes(liveBytes, freeDiskBytes int64) int64 {
-	const freeDiskDivisor = 4
-	return min(max(liveBytes/growthDivisor, min(2*liveBytes/growthDivisor, smallGrowthBytes)), freeDiskBytes/freeDiskDivisor)
 }
 
 // Reclaim reads the entries of the users that have changed since the last pass, or of all
@@ -120,9 +111,9 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	started := time.Now()
 	// No new pointer into a candidate is ever created, so the order below makes the
 	// views hold all of them.
-	candidates := e.values.listCandidates()
+	candidates := e.values.ListCandidates()
 	policy := e.beginPass(now, candidates, freeDiskBytes)
-	marks := &marking{engine: e, now: now, liveness: &r.live}
+	marks := &marking{engine: e, now: now, liveness: &r.live, compaction: values.NewCompaction(r.live.references, now)}
 	defer marks.closeViews()
 	var err error
 	if e.hasRecentFlush() && !e.hasBufferedPointers(candidates) {
@@ -143,50 +134,56 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 		err = errors.Join(e.compactFiles(ctx, marks, candidates, policy), ctx.Err())
 	}
 	// Another pass may free more once exports and growth have ended.
-	if err != nil || len(marks.exportViews) > 0 || policy.growthBytesPerSecond > 0 {
+	if err != nil || len(marks.exportViews) > 0 || policy.GrowthBytesPerSecond > 0 {
 		r.requestPass()
 	}
-	r.fileBytes += marks.addedFileBytes - marks.report.FreedBytes
+	r.fileBytes += marks.compaction.AddedFileBytes - marks.report.FreedBytes
 	r.finishedAt, r.hasBacklog = now.Add(time.Since(started)), r.hasBacklog && err == nil
 	return marks.report, err
 }
 
 // beginPass requires the reclaimer's mutex.
-func (e *Engine) beginPass(now time.Time, candidates []*candidate, freeDiskBytes int64) compactionPolicy {
+func (e *Engine) beginPass(now time.Time, candidates []*values.Candidate, freeDiskBytes int64) values.Policy {
 	r := &e.reclaimer
 	r.hasChanges.Store(false)
 	r.addedChunkBytes.Store(0)
 	r.memoryBytes = cmp.Or(e.config.MemoryBytes, heap.ReadMemoryLimit())
-	r.live.references.maxBufferedBytes, r.live.references.hasWriteFailed = r.memoryBytes/referenceMemoryDivisor, false
-	policy := compactionPolicy{
-		freeDiskBytes: freeDiskBytes, isDiskFull: freeDiskBytes < e.config.MinReclaimBytes,
-		maxCopiedPayloads: max(minCopiedPayloads, r.recordCount/copiedPayloadsDivisor), maxUnsortedBytes: r.getMaxUnsortedBytes(),
+	r.live.references.BeginPass(r.memoryBytes)
+	policy := values.Policy{
+		FreeDiskBytes: freeDiskBytes, IsDiskFull: freeDiskBytes < e.config.MinReclaimBytes,
+		MaxCopiedPayloads: max(values.MinCopiedPayloads, r.recordCount/values.CopiedPayloadsDivisor), MaxUnsortedBytes: r.getMaxUnsortedBytes(),
 	}
-	if growthBytes := sumFileBytes(candidates) - r.fileBytes; !r.startedAt.IsZero() {
-		policy.growthBytesPerSecond = int64(float64(growthBytes) / max(now.Sub(r.startedAt), time.Second).Seconds())
+	if growthBytes := values.SumFileBytes(candidates) - r.fileBytes; !r.startedAt.IsZero() {
+		policy.GrowthBytesPerSecond = int64(float64(growthBytes) / max(now.Sub(r.startedAt), time.Second).Seconds())
 	}
-	r.startedAt, r.wasDiskFull, r.fileBytes = now, policy.isDiskFull, sumFileBytes(candidates)
+	r.startedAt, r.wasDiskFull, r.fileBytes = now, policy.IsDiskFull, values.SumFileBytes(candidates)
 	return policy
 }
 
 // compactFiles requires the reclaimer's mutex.
-func (e *Engine) compactFiles(ctx context.Context, marks *marking, candidates []*candidate, policy compactionPolicy) error {
+func (e *Engine) compactFiles(ctx context.Context, marks *marking, candidates []*values.Candidate, policy values.Policy) (err error) {
 	r := &e.reclaimer
 	measureUnsorted := func() {
-		unsorted := slices.DeleteFunc(e.values.listCandidates(), (*candidate).isSorted)
-		r.exceedsPageCache.Store(sumFileBytes(unsorted) > min(r.memoryBytes/2, maxPrefetchedBytes))
-		marks.measureFiles(unsorted)
+		unsorted := slices.DeleteFunc(e.values.ListCandidates(), (*values.Candidate).IsSorted)
+		r.exceedsPageCache.Store(values.SumFileBytes(unsorted) > min(r.memoryBytes/2, values.MaxPrefetchedBytes))
+		marks.compaction.MeasureFiles(unsorted)
 		r.unsortedLiveBytes = 0
 		for _, file := range unsorted {
-			r.unsortedLiveBytes += file.liveBytes
+			r.unsortedLiveBytes += file.LiveBytes
 		}
 	}
 	measureUnsorted()
 	defer measureUnsorted()
-	marks.measureFiles(candidates)
-	var victims []*candidate
-	victims, r.hasBacklog = policy.selectVictims(e.values.unreadable.omitPostponed(candidates, marks.now))
-	return marks.compact(ctx, victims, policy)
+	pass := marks.compaction
+	r.hasBacklog, err = pass.Run(ctx, candidates, policy)
+	if errors.Is(err, values.ErrInvalidReferences) {
+		marks.reset()
+	}
+	if pass.HasSkippedFile {
+		r.requestPass()
+	}
+	marks.report.FreedBytes, marks.report.CopiedBytes, marks.report.HasLostValues = pass.FreedBytes, pass.CopiedBytes, pass.HasLostValues
+	return err
 }
 
 func (e *Engine) hasUnsavedUpdates() bool {
@@ -194,10 +191,10 @@ func (e *Engine) hasUnsavedUpdates() bool {
 }
 
 // hasBufferedPointers reports whether a write buffer may point into a candidate.
-func (e *Engine) hasBufferedPointers(candidates []*candidate) bool {
+func (e *Engine) hasBufferedPointers(candidates []*values.Candidate) bool {
 	var lastRetired wal.SegmentID
 	for _, file := range candidates {
-		lastRetired = max(lastRetired, file.segment)
+		lastRetired = max(lastRetired, file.Segment)
 	}
 	return slices.ContainsFunc(e.ListPartitions(), func(p *Partition) bool {
 		p.mutex.RLock()

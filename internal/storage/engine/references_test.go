@@ -18,6 +18,8 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -48,12 +50,12 @@ func TestFreeingASegmentReadsOnlyTheChangedUsers(t *testing.T) {
 // expectExactPass runs a pass, and compares its results with a scan that reads every payload.
 func (f *fixture) expectExactPass() {
 	f.t.Helper()
-	report, expectedBytes := f.reclaim(), make(map[fileID]int64)
+	report, expectedBytes := f.reclaim(), make(map[values.FileID]int64)
 	for _, partition := range f.engine.ListPartitions() {
 		view := testutil.RequireValue(partition.OpenView())
 		expected := PartitionSize{Generation: view.state.Generation}
 		testutil.RequireNoError(f.t, view.VisitRecords(func(item *Item) error {
-			expectedBytes[f.engine.values.findFile(item.Pointer.Address)] += int64(len(f.readPayload(item)))
+			expectedBytes[f.engine.values.FindFile(item.Pointer.Address)] += int64(len(f.readPayload(item)))
 			expected.RecordCount, expected.SizeBytes = expected.RecordCount+1, expected.SizeBytes+item.GetStoredBytes()
 			return nil
 		}))
@@ -61,13 +63,7 @@ func (f *fixture) expectExactPass() {
 			f.t.Fatalf("partition %d has size %+v, expected %+v", partition.id, report.Partitions[partition.id], expected)
 		}
 	}
-	actualBytes := make(map[fileID]int64)
-	for file, log := range f.engine.reclaimer.live.references.logs {
-		if log.liveBytes != 0 {
-			actualBytes[file] = log.liveBytes
-		}
-	}
-	if !maps.Equal(actualBytes, expectedBytes) {
+	if actualBytes := f.engine.reclaimer.live.references.GetLiveBytes(); !maps.Equal(actualBytes, expectedBytes) {
 		f.t.Fatalf("live bytes by file = %v, expected %v", actualBytes, expectedBytes)
 	}
 }
@@ -162,8 +158,8 @@ func TestDamagedReferencesDeleteNothing(t *testing.T) {
 	f.reopenEngine()
 	f.engine.config.MemoryBytes = 1
 	f.reclaim()
-	for _, log := range f.engine.reclaimer.live.references.logs {
-		file := testutil.RequireValue(f.fs.OpenReadWrite(log.path, vfs.WriteCategoryUnspecified))
+	for _, name := range testutil.RequireValue(f.fs.List(f.engine.getPath(temporaryDirectory))) {
+		file := testutil.RequireValue(f.fs.OpenReadWrite(f.engine.temporary.GetPath(name), vfs.WriteCategoryUnspecified))
 		testutil.RequireValue(file.WriteAt([]byte{0xff}, 7))
 		testutil.RequireNoError(t, file.Close())
 	}
@@ -171,7 +167,7 @@ func TestDamagedReferencesDeleteNothing(t *testing.T) {
 		f.put(crashUser, newKey(number), nil)
 	}
 	report, err := f.engine.Reclaim(t.Context(), time.Now(), math.MaxInt64)
-	if expectErrorClass(t, err, errInvalidReferences); report.FreedBytes > 0 || f.reclaim().FreedBytes == 0 {
+	if expectErrorClass(t, err, values.ErrInvalidReferences); report.FreedBytes > 0 || f.reclaim().FreedBytes == 0 {
 		t.Errorf("report = %+v, expected that only the next pass frees the pack", report)
 	}
 	f.expectPayload(crashUser, newKey(0), newPayload(0))
@@ -180,7 +176,7 @@ func TestDamagedReferencesDeleteNothing(t *testing.T) {
 func TestReferencesStayInMemoryOnAFullDisk(t *testing.T) {
 	var writeCount atomic.Int64
 	f := openFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, temporarySuffix) && writeCount.Add(1) > 3 {
+		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, fileio.TemporarySuffix) && writeCount.Add(1) > 3 {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -199,7 +195,7 @@ func TestReferencesStayInMemoryOnAFullDisk(t *testing.T) {
 
 // unreliableLog fails to free a segment whenever injectError returns an error.
 type unreliableLog struct {
-	Log
+	values.Log
 	injectError func() error
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -34,8 +35,8 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 		dropped = []wire.Range{previous.Range}
 	}
 	state.Origin = nil
-	payloads := e.values.newImporter()
-	defer payloads.release()
+	payloads := e.values.NewImporter()
+	defer payloads.Release()
 	written, err := e.writeTable(iosched.Repair, func(table *tableWriter) error {
 		if header.SinceIndex != 0 {
 			dropped = previous.Range.ListGaps([]wire.Range{state.Range})
@@ -51,7 +52,7 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 			return errors.Join(ctx.Err(), p.restoreItem(table, payloads, item))
 		})
 		if err == nil {
-			err = payloads.finish()
+			err = payloads.Finish()
 		}
 		if err != nil || header.SinceIndex == 0 {
 			return err
@@ -73,7 +74,7 @@ func (p *Partition) suspendPurging() uint64 {
 	return p.state.TombstoneHorizon
 }
 
-func (p *Partition) restoreItem(table *tableWriter, payloads *payloadImporter, item *export.Item) error {
+func (p *Partition) restoreItem(table *tableWriter, payloads *values.Importer, item *export.Item) error {
 	record := &item.Record
 	switch item.Kind {
 	case export.KindFence:
@@ -90,7 +91,7 @@ func (p *Partition) restoreItem(table *tableWriter, payloads *payloadImporter, i
 			entry.Pointer, err = decodeLostPointer(record.Meta)
 		default:
 			entry.Meta = record.Meta
-			entry.Pointer, err = payloads.add(record.Meta, record.Value)
+			entry.Pointer, err = payloads.Add(record.Meta, record.Value)
 		}
 		if err != nil {
 			return err
@@ -102,17 +103,10 @@ func (p *Partition) restoreItem(table *tableWriter, payloads *payloadImporter, i
 // ExportKinds holds the kind of the snapshot items for each EntryKind.
 var ExportKinds = [...]export.Kind{export.KindRecord, export.KindRetained, export.KindUpload, export.KindHold}
 
-// EncodeLost describes a payload that no replica can read. The snapshot's receiver
-// keeps the lengths and checksums, by which it recognizes a copy that turns up later.
-func (p Pointer) EncodeLost() []byte {
-	buffer := wire.AppendUint32(wire.AppendUint32(nil, p.MetaLength), p.ValueLength)
-	return wire.AppendUint32(wire.AppendUint32(buffer, p.MetaChecksum), p.ValueChecksum)
-}
-
 // decodeLostPointer returns a pointer to address zero, which no file holds.
-func decodeLostPointer(encoded []byte) (Pointer, error) {
+func decodeLostPointer(encoded []byte) (values.Pointer, error) {
 	decoder := wire.NewDecoder(encoded)
-	pointer := Pointer{MetaLength: decoder.Uint32(), ValueLength: decoder.Uint32(), MetaChecksum: decoder.Uint32(), ValueChecksum: decoder.Uint32()}
+	pointer := values.Pointer{MetaLength: decoder.Uint32(), ValueLength: decoder.Uint32(), MetaChecksum: decoder.Uint32(), ValueChecksum: decoder.Uint32()}
 	return pointer, finishDecoding(decoder, "damaged record")
 }
 
@@ -146,16 +140,16 @@ type Replacement struct {
 // Repair stores the payloads of replacements, and points each record that is
 // still at the same revision to its new copy.
 func (p *Partition) Repair(replacements []Replacement) error {
-	payloads := p.engine.values.newImporter()
-	defer payloads.release()
-	pointers := make([]Pointer, len(replacements))
+	payloads := p.engine.values.NewImporter()
+	defer payloads.Release()
+	pointers := make([]values.Pointer, len(replacements))
 	for index, replacement := range replacements {
 		var err error
-		if pointers[index], err = payloads.add(replacement.Record.Meta, replacement.Record.Value); err != nil {
+		if pointers[index], err = payloads.Add(replacement.Record.Meta, replacement.Record.Value); err != nil {
 			return err
 		}
 	}
-	if err := payloads.finish(); err != nil {
+	if err := payloads.Finish(); err != nil {
 		return err
 	}
 	err := p.modify(func(transaction Transaction) error {

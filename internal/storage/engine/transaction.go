@@ -104,7 +104,7 @@ func (t Transaction) PutEntry(kind EntryKind, user wire.StorageID, key []byte, e
 	if slices.ContainsFunc(entry.Blobs, storageapi.BlobRef.IsInChunkFiles) {
 		p.lastBlobIndex.Store(max(p.lastBlobIndex.Load(), storageapi.GetEntryIndex(entry.Revision)))
 	}
-	if segment := entry.Pointer.Address.getSegment(); segment != 0 {
+	if segment := entry.Pointer.Address.GetSegment(); segment != 0 {
 		p.active.oldestSegment = min(p.active.oldestSegment, segment)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -20,7 +21,7 @@ const packedKeyCount = 100
 func newPackedFixture(t *testing.T) (f *fixture, isFailing *atomic.Bool) {
 	isFailing = new(atomic.Bool)
 	f = openFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, "01"+packSuffix) {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, "01"+values.PackSuffix) {
 			return syscall.EIO
 		}
 		return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/storage/partition/state"
 )
 
@@ -99,7 +100,7 @@ func (t restoreTarget) GetConfigStamps(user wire.StorageID, revision storageapi.
 func (t restoreTarget) IsHeld(user wire.StorageID) bool { return t.partition.GetUser(user).IsHeld() }
 
 func (t restoreTarget) GetRetainedKey(record *storageapi.Record) []byte {
-	return state.NewRetainedKey(record.Key, &engine.Entry{Pointer: engine.NewPointer(0, record.Meta, record.Value)})
+	return state.NewRetainedKey(record.Key, &engine.Entry{Pointer: values.NewPointer(0, record.Meta, record.Value)})
 }
 
 func (t restoreTarget) GetFill(ctx context.Context) (storageapi.Fill, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 )
 
 const (
@@ -123,7 +124,7 @@ func (r *replica) fetchRecord(item *engine.Item) (record storageapi.Record, err 
 	err = r.queryPeers(storageapi.MethodFetchRecord, payload, true, func(reply []byte) error {
 		decoder := wire.NewDecoder(reply)
 		record = storageapi.DecodeRecord(decoder)
-		if record.Revision != item.Revision || engine.NewPointer(item.Pointer.Address, record.Meta, record.Value) != item.Pointer {
+		if record.Revision != item.Revision || values.NewPointer(item.Pointer.Address, record.Meta, record.Value) != item.Pointer {
 			return wire.ErrNotFound
 		}
 		return decoder.Finish()

@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/engine/chunkfiles"
 )
 
 // StoredDataVisitor receives what VisitStoredData finds, in no particular order
@@ -56,8 +57,8 @@ func visitStoredPath(path string, entry fs.DirEntry, visitor StoredDataVisitor) 
 		return raftlog.ReadEntries(path, func(entry raftlog.LoggedEntry) error { return visitLoggedEntry(entry, visitor) })
 	case strings.HasSuffix(path, export.ReplicaFileSuffix):
 		return visitReturnedReplica(path, visitor)
-	case engine.IsChunkFile(path):
-		id, chunk, err := engine.ReadChunkFile(path)
+	case chunkfiles.IsChunkFile(path):
+		id, chunk, err := chunkfiles.ReadChunkFile(path)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
+	"github.com/harbornote/shredstore/internal/storage/engine/values"
 )
 
 // applyCommit checks everything before it changes anything. A commit without
@@ -191,9 +192,9 @@ func (a *Applier) applyMutation(command *storageapi.Command, index int, revision
 
 func (a *Applier) applyPut(command *storageapi.Command, index int, payloadRevision int64, revision uint64) error {
 	mutation := &command.Mutations[index]
-	address := engine.NewAddress(a.entry.Location.Segment, a.entry.Location.Offset+uint32(command.PayloadOffsets[index]))
+	address := values.NewAddress(a.entry.Location.Segment, a.entry.Location.Offset+uint32(command.PayloadOffsets[index]))
 	entry := engine.Entry{
-		Revision: revision, Expiry: mutation.Expiry, Pointer: engine.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
+		Revision: revision, Expiry: mutation.Expiry, Pointer: values.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
 		Meta: mutation.Meta, Attributes: mutation.Attributes,
 	}
 	if entry.Attributes.ModifiedMillis == storageapi.CommitTime {

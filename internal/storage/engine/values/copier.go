@@ -1,4 +1,4 @@
-package engine
+package values
 
 import (
 	"cmp"
@@ -62,7 +62,7 @@ func countNearbyExtents(extents []extent) int {
 // extentCopier copies payloads to a pack. It verifies nothing: the checksums are
 // in the index, so damage is carried along until a read or scrub repairs it.
 type extentCopier struct {
-	store *valueStore
+	store *Store
 	// staged holds the payloads of the next pack, and stagedExtents lists them.
 	staged        []byte
 	stagedExtents []extent
@@ -84,7 +84,7 @@ func (c *extentCopier) resetStaged(liveBytes int) {
 }
 
 // stageFile reads payloads, which one file holds, in the order in which they lie in it. It reorders them.
-func (c *extentCopier) stageFile(ctx context.Context, payloads []reference) error {
+func (c *extentCopier) stageFile(ctx context.Context, payloads []Reference) error {
 	extents, err := c.locatePayloads(payloads)
 	if len(extents) == 0 {
 		return err
@@ -107,14 +107,14 @@ func (c *extentCopier) stageFile(ctx context.Context, payloads []reference) erro
 }
 
 // locatePayloads returns the extents of payloads in address order, without those that are lost.
-func (c *extentCopier) locatePayloads(payloads []reference) ([]extent, error) {
+func (c *extentCopier) locatePayloads(payloads []Reference) ([]extent, error) {
 	// Of the entries that share a payload, one may have dropped its value. The longest stays.
 	slices.SortFunc(payloads, comparePayloads)
-	payloads = slices.CompactFunc(payloads, func(a, b reference) bool { return a.address == b.address })
+	payloads = slices.CompactFunc(payloads, func(a, b Reference) bool { return a.Address == b.Address })
 	located := make([]extent, 0, len(payloads))
 	for _, next := range payloads {
-		c.source = c.store.findSource(next.address.getSegment())
-		offset, err := c.source.findOffset(&c.locator, next.address)
+		c.source = c.store.findSource(next.Address.GetSegment())
+		offset, err := c.source.findOffset(&c.locator, next.Address)
 		if isLoss(err) {
 			c.lostCount++
 			continue
@@ -122,7 +122,7 @@ func (c *extentCopier) locatePayloads(payloads []reference) ([]extent, error) {
 		if err != nil {
 			return nil, err
 		}
-		located = append(located, extent{address: next.address, offset: uint32(offset), length: uint32(next.length), rank: next.rank})
+		located = append(located, extent{address: next.Address, offset: uint32(offset), length: uint32(next.Length), rank: next.Rank})
 	}
 	return located, nil
 }

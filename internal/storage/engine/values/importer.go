@@ -1,22 +1,23 @@
-package engine
+package values
 
 import (
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
-// payloadImporter stores payloads that did not arrive through the log.
+// Importer stores payloads that did not arrive through the log.
 // Reclamation ignores its packs until release.
-type payloadImporter struct {
-	store  *valueStore
+type Importer struct {
+	store  *Store
 	writer *packWriter
 	packs  []*pack
 }
 
-func (s *valueStore) newImporter() *payloadImporter { return &payloadImporter{store: s} }
+// NewImporter returns an Importer, whose Release the caller must call.
+func (s *Store) NewImporter() *Importer { return &Importer{store: s} }
 
-// add returns a pointer that is valid after finish.
-func (i *payloadImporter) add(meta, value []byte) (pointer Pointer, err error) {
+// Add returns a pointer that is valid after finish.
+func (i *Importer) Add(meta, value []byte) (pointer Pointer, err error) {
 	if len(meta)+len(value) == 0 {
 		return Pointer{}, nil
 	}
@@ -25,16 +26,16 @@ func (i *payloadImporter) add(meta, value []byte) (pointer Pointer, err error) {
 			return Pointer{}, err
 		}
 	}
-	address := NewAddress(importedSegmentBit|wal.SegmentID(i.writer.number), uint32(i.writer.output.size))
+	address := NewAddress(ImportedSegmentBit|wal.SegmentID(i.writer.number), uint32(i.writer.output.Size))
 	i.writer.addRow(address, i.writer.writePayload(meta, value))
-	if i.writer.output.size >= maxPackBytes {
-		err = i.finish()
+	if i.writer.output.Size >= maxPackBytes {
+		err = i.Finish()
 	}
 	return NewPointer(address, meta, value), err
 }
 
-// finish makes the added payloads durable and readable.
-func (i *payloadImporter) finish() error {
+// Finish makes the added payloads durable and readable.
+func (i *Importer) Finish() error {
 	writer := i.writer
 	if i.writer = nil; writer == nil {
 		return nil
@@ -46,8 +47,8 @@ func (i *payloadImporter) finish() error {
 	return err
 }
 
-// release lets reclamation drop the payloads that the index does not refer to.
-func (i *payloadImporter) release() {
+// Release lets reclamation drop the payloads that the index does not refer to.
+func (i *Importer) Release() {
 	if i.writer != nil {
 		_ = i.store.discardPack(i.writer) // The next start removes temporary files.
 	}

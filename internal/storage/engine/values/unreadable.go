@@ -1,4 +1,4 @@
-package engine
+package values
 
 import (
 	"errors"
@@ -15,33 +15,16 @@ import (
 type unreadableSegments map[wal.SegmentID]time.Time
 
 // omitPostponed removes the files whose last read error is recent. Repair from peers makes them garbage in the meantime.
-func (u unreadableSegments) omitPostponed(files []*candidate, now time.Time) []*candidate {
+func (u unreadableSegments) omitPostponed(files []*Candidate, now time.Time) []*Candidate {
 	isPostponed := func(segment wal.SegmentID) bool {
 		failedAt, hasFailed := u[segment]
 		return hasFailed && now.Sub(failedAt) < durable.ReadErrorTimeout
 	}
-	return slices.DeleteFunc(files, func(file *candidate) bool { return slices.ContainsFunc(file.segments, isPostponed) })
+	return slices.DeleteFunc(files, func(file *Candidate) bool { return slices.ContainsFunc(file.segments, isPostponed) })
 }
 
 // isLoss reports whether err, from a read of a payload, justifies dropping it. An I/O error
 // never does, because the same outage may hide the peers' copies, for any duration.
 func isLoss(err error) bool {
 	return errors.Is(err, wire.ErrCorrupt) && !errors.Is(err, syscall.EIO)
-}
-
-// postponeUnreadable returns nil if err is a read error of the copier's source, which it records.
-func (m *marking) postponeUnreadable(copier *extentCopier, err error) error {
-	if !errors.Is(err, wire.ErrCorrupt) || !errors.Is(err, syscall.EIO) {
-		return err
-	}
-	m.engine.config.Logger.Error("compaction skips a file that cannot be read", "error", err)
-	copier.unreadable[copier.source.segment] = m.now
-	if pack := copier.source.pack; pack != nil {
-		for _, segment := range pack.segments {
-			copier.unreadable[segment] = m.now
-		}
-	}
-	m.report.HasLostValues = true
-	m.engine.reclaimer.requestPass()
-	return nil
 }

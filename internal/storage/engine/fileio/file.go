@@ -1,4 +1,6 @@
-package engine
+// Package fileio holds the file primitives that the engine's packages share: paced sequential
+// writes, reads that classify damage, checksums and temporary names.
+package fileio
 
 import (
 	"bufio"
@@ -16,7 +18,8 @@ import (
 )
 
 const (
-	directoryMode = 0o700
+	// DirectoryMode is the permission of every directory of the engine.
+	DirectoryMode = 0o700
 	// writebackBytes bounds a file's dirty pages, whose writeback at once would delay
 	// the log's syncs.
 	writebackBytes = 512 << 10
@@ -31,7 +34,8 @@ type scheduledFile struct {
 	writtenBytes, startedBytes int64
 }
 
-func scheduleWrites(file vfs.File, scheduler *iosched.Scheduler, class iosched.Class) vfs.File {
+// ScheduleWrites returns file with a writeback that scheduler paces as I/O of class.
+func ScheduleWrites(file vfs.File, scheduler *iosched.Scheduler, class iosched.Class) vfs.File {
 	return &scheduledFile{File: file, scheduler: scheduler, class: class}
 }
 
@@ -55,44 +59,46 @@ func (f *scheduledFile) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// fileWriter writes a file sequentially, and leaves it in the page cache. The first
+// Writer writes a file sequentially, and leaves it in the page cache. The first
 // error is kept until finish.
-type fileWriter struct {
+type Writer struct {
 	file     vfs.File
 	buffered *bufio.Writer
-	// size counts the bytes passed to write.
-	size int64
+	// Size counts the bytes passed to write.
+	Size int64
 }
 
-func newFileWriter(file vfs.File) *fileWriter {
-	return &fileWriter{file: file, buffered: bufio.NewWriterSize(file, writebackBytes)}
+// NewWriter takes ownership of file, which Finish or Close closes.
+func NewWriter(file vfs.File) *Writer {
+	return &Writer{file: file, buffered: bufio.NewWriterSize(file, writebackBytes)}
 }
 
-func (w *fileWriter) write(data []byte) {
-	w.size += int64(len(data))
+func (w *Writer) Write(data []byte) {
+	w.Size += int64(len(data))
 	_, _ = w.buffered.Write(data) // Flush returns the error.
 }
 
-// pad writes zeros until suffixBytes more would end the file at an aligned size.
-func (w *fileWriter) pad(suffixBytes int64) {
+// Pad writes zeros until suffixBytes more would end the file at an aligned size.
+func (w *Writer) Pad(suffixBytes int64) {
 	var zeros [directio.BlockBytes]byte
-	w.write(zeros[:-(w.size+suffixBytes)&(directio.BlockBytes-1)])
+	w.Write(zeros[:-(w.Size+suffixBytes)&(directio.BlockBytes-1)])
 }
 
-// finish pads, syncs and closes the file.
-func (w *fileWriter) finish() error {
-	w.pad(0)
+// Finish pads, syncs and closes the file.
+func (w *Writer) Finish() error {
+	w.Pad(0)
 	err := w.buffered.Flush()
 	if err == nil {
 		err = w.file.Sync()
 	}
-	return errors.Join(err, w.close())
+	return errors.Join(err, w.Close())
 }
 
-func (w *fileWriter) close() error { return w.file.Close() }
+// Close abandons the file without flushing or syncing it.
+func (w *Writer) Close() error { return w.file.Close() }
 
-// readFullAt fills buffer. A short file or an unreadable sector is corruption.
-func readFullAt(file io.ReaderAt, offset int64, buffer []byte) error {
+// ReadFullAt fills buffer. A short file or an unreadable sector is corruption.
+func ReadFullAt(file io.ReaderAt, offset int64, buffer []byte) error {
 	readSize, err := file.ReadAt(buffer, offset)
 	if readSize == len(buffer) {
 		return nil

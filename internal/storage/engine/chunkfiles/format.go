@@ -1,4 +1,4 @@
-package engine
+package chunkfiles
 
 import (
 	"encoding/binary"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
 )
 
 // A chunk file is a header, the chunk and padding. The header has one checksum
@@ -32,15 +33,15 @@ func encodeChunkHeader(id storageapi.ChunkID, chunk []byte) []byte {
 	header := append(append(append(make([]byte, 0, chunkHeaderBytes), chunkMagic...), id.User[:]...), id.Blob.ID[:]...)
 	header = wire.AppendUint32(wire.AppendUint32(header, id.Index), uint32(len(chunk)))
 	for block := range slices.Chunk(chunk, chunkBlockBytes) {
-		header = wire.AppendUint32(header, computeChecksum(block))
+		header = wire.AppendUint32(header, fileio.ComputeChecksum(block))
 	}
 	header = header[:chunkHeaderBytes-checksumBytes]
-	return wire.AppendUint32(header, computeChecksum(header))
+	return wire.AppendUint32(header, fileio.ComputeChecksum(header))
 }
 
 func readChunkHeader(file io.ReaderAt) (header chunkHeader, err error) {
 	encoded := make([]byte, chunkHeaderBytes)
-	if err := readFullAt(file, 0, encoded); err != nil {
+	if err := fileio.ReadFullAt(file, 0, encoded); err != nil {
 		return chunkHeader{}, err
 	}
 	decoder := wire.NewDecoder(encoded)
@@ -49,7 +50,7 @@ func readChunkHeader(file io.ReaderAt) (header chunkHeader, err error) {
 	decoder.Fill(header.blob[:])
 	header.index, header.length = decoder.Uint32(), int(decoder.Uint32())
 	header.blockChecksums = decoder.Next(maxChunkBlocks * checksumBytes)
-	isIntact := computeChecksum(encoded[:decoder.Offset()]) == decoder.Uint32()
+	isIntact := fileio.ComputeChecksum(encoded[:decoder.Offset()]) == decoder.Uint32()
 	if !isIntact || string(magic) != chunkMagic || header.length > storageapi.MaxChunkBytes {
 		return chunkHeader{}, fmt.Errorf("invalid chunk header: %w", wire.ErrCorrupt)
 	}
@@ -67,11 +68,11 @@ func (h *chunkHeader) appendRange(buffer []byte, file io.ReaderAt, offset, lengt
 	blocksEnd := min((end+chunkBlockBytes-1)/chunkBlockBytes*chunkBlockBytes, h.length)
 	buffer = slices.Grow(buffer, blocksEnd-blocksStart)
 	blocks := buffer[len(buffer):][:blocksEnd-blocksStart]
-	if err := readFullAt(file, int64(chunkHeaderBytes+blocksStart), blocks); err != nil {
+	if err := fileio.ReadFullAt(file, int64(chunkHeaderBytes+blocksStart), blocks); err != nil {
 		return nil, err
 	}
 	for block := range slices.Chunk(blocks, chunkBlockBytes) {
-		if computeChecksum(block) != binary.BigEndian.Uint32(h.blockChecksums[blockIndex*checksumBytes:]) {
+		if fileio.ComputeChecksum(block) != binary.BigEndian.Uint32(h.blockChecksums[blockIndex*checksumBytes:]) {
 			return nil, fmt.Errorf("checksum mismatch in block %d: %w", blockIndex, wire.ErrCorrupt)
 		}
 		blockIndex++

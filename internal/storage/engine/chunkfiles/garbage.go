@@ -1,4 +1,4 @@
-package engine
+package chunkfiles
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 )
 
@@ -29,7 +30,7 @@ type retention struct {
 }
 
 // RetainTogether makes a read of any of a record's blobs retain all of them.
-func (s *ChunkStore) RetainTogether(now time.Time, blobs []storageapi.BlobRef) {
+func (s *Store) RetainTogether(now time.Time, blobs []storageapi.BlobRef) {
 	first := slices.IndexFunc(blobs, storageapi.BlobRef.IsInChunkFiles)
 	if first < 0 {
 		return
@@ -45,7 +46,7 @@ func (s *ChunkStore) RetainTogether(now time.Time, blobs []storageapi.BlobRef) {
 
 // RetainAfterRead postpones the deletion of the chunks that a reader of chunk id
 // is expected to ask for next.
-func (s *ChunkStore) RetainAfterRead(now time.Time, id storageapi.ChunkID) {
+func (s *Store) RetainAfterRead(now time.Time, id storageapi.ChunkID) {
 	s.garbageMutex.Lock()
 	defer s.garbageMutex.Unlock()
 	if existing := s.retentions[id.Blob.Handle]; id.Index+1 < id.Blob.ChunkCount || (existing != nil && existing.isShared) {
@@ -53,7 +54,7 @@ func (s *ChunkStore) RetainAfterRead(now time.Time, id storageapi.ChunkID) {
 	}
 }
 
-func (s *ChunkStore) retainUntil(handle uint64, deadline time.Time) *retention {
+func (s *Store) retainUntil(handle uint64, deadline time.Time) *retention {
 	retained := s.retentions[handle]
 	if retained == nil {
 		retained = new(retention)
@@ -65,15 +66,17 @@ func (s *ChunkStore) retainUntil(handle uint64, deadline time.Time) *retention {
 	return retained
 }
 
-// markGarbage finds the chunks that no commit can refer to any more. Whether a
-// blob is garbage follows from the Raft history alone: its upload began before
-// view, is not open in view, and no record has it. It returns the size of the
-// other chunks.
-func (s *ChunkStore) markGarbage(now time.Time, view *View, referenced map[uint64]struct{}) (liveBytes int64, err error) {
+// MarkGarbage finds the chunks that no commit can refer to any more. Whether a
+// blob is garbage follows from the Raft history alone: its upload began by appliedIndex,
+// and its handle is in neither openUploads nor referenced as of that index. It returns
+// the size of the other chunks.
+func (s *Store) MarkGarbage(
+	now time.Time, appliedIndex uint64, openUploads map[uint64]wire.StorageID, referenced map[uint64]struct{},
+) (liveBytes int64, err error) {
 	s.sweepMutex.Lock()
 	defer s.sweepMutex.Unlock()
 	countedBytes := s.sizeBytes.Load()
-	names, err := s.listChunks()
+	names, err := s.ListChunks()
 	if err != nil {
 		return 0, err
 	}
@@ -81,12 +84,12 @@ func (s *ChunkStore) markGarbage(now time.Time, view *View, referenced map[uint6
 		s.isMeasured = true
 		s.sizeBytes.Add(s.sumFileSizes(names) - countedBytes)
 	}
-	garbage := make(map[uint64][]chunkName)
+	garbage := make(map[uint64][]Name)
 	liveBytes = s.sizeBytes.Load()
 	for _, name := range names {
 		_, isReferenced := referenced[name.handle]
-		_, isOpen := view.state.Uploads[name.handle]
-		if !isReferenced && !isOpen && storageapi.GetEntryIndex(name.handle) <= view.GetIndex() {
+		_, isOpen := openUploads[name.handle]
+		if !isReferenced && !isOpen && storageapi.GetEntryIndex(name.handle) <= appliedIndex {
 			garbage[name.handle] = append(garbage[name.handle], name)
 			liveBytes -= s.getFileSize(name)
 		}
@@ -102,24 +105,14 @@ func (s *ChunkStore) markGarbage(now time.Time, view *View, referenced map[uint6
 	return max(liveBytes, 0), nil
 }
 
-func (s *ChunkStore) sumFileSizes(names []chunkName) (totalBytes int64) {
+func (s *Store) sumFileSizes(names []Name) (totalBytes int64) {
 	for _, name := range names {
 		totalBytes += s.getFileSize(name)
 	}
 	return totalBytes
 }
 
-// DeleteGarbageChunks deletes the chunks that Reclaim found unreferenced and that
-// no reader retains at now. It returns their size.
-func (e *Engine) DeleteGarbageChunks(now time.Time) (deletedBytes int64, err error) {
-	for _, partition := range e.ListPartitions() {
-		partitionBytes, partitionErr := partition.Chunks.deleteGarbage(now)
-		deletedBytes, err = deletedBytes+partitionBytes, errors.Join(err, partitionErr)
-	}
-	return deletedBytes, err
-}
-
-func (s *ChunkStore) takeDeletableGarbage(now time.Time) (deletable []chunkName) {
+func (s *Store) takeDeletableGarbage(now time.Time) (deletable []Name) {
 	s.garbageMutex.Lock()
 	defer s.garbageMutex.Unlock()
 	maps.DeleteFunc(s.retentions, func(_ uint64, retained *retention) bool { return !now.Before(retained.deadline) })
@@ -132,7 +125,8 @@ func (s *ChunkStore) takeDeletableGarbage(now time.Time) (deletable []chunkName)
 	return deletable
 }
 
-func (s *ChunkStore) deleteGarbage(now time.Time) (deletedBytes int64, err error) {
+// DeleteGarbage deletes the chunks that MarkGarbage has found and that no reader retains at now. It returns their size.
+func (s *Store) DeleteGarbage(now time.Time) (deletedBytes int64, err error) {
 	s.directoryMutex.RLock()
 	defer s.directoryMutex.RUnlock()
 	if s.isDestroyed {
@@ -152,8 +146,8 @@ func (s *ChunkStore) deleteGarbage(now time.Time) (deletedBytes int64, err error
 	return deletedBytes, err
 }
 
-// destroy durably detaches the directory, and deletes it in the background.
-func (s *ChunkStore) destroy() error {
+// Destroy durably detaches the directory, and deletes it in the background.
+func (s *Store) Destroy() error {
 	s.directoryMutex.Lock()
 	defer s.directoryMutex.Unlock()
 	s.isDestroyed = true
@@ -161,13 +155,13 @@ func (s *ChunkStore) destroy() error {
 	if _, err := s.fs.Stat(s.directory); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	detachedPath := s.engine.newTemporaryPath()
+	detachedPath := s.root.config.Temporary.NewPath()
 	if err := s.fs.Rename(s.directory, detachedPath); err != nil {
 		return err
 	}
-	s.engine.background.Go(func() {
+	s.root.config.Background.Go(func() {
 		if err := s.fs.RemoveAll(detachedPath); err != nil {
-			s.engine.config.Logger.Warn("deleting the chunks of a removed replica failed", "error", err)
+			s.root.config.Logger.Warn("deleting the chunks of a removed replica failed", "error", err)
 		}
 	})
 	return durable.SyncDirectory(s.fs, filepath.Dir(s.directory))

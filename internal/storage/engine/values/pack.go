@@ -1,4 +1,4 @@
-package engine
+package values
 
 import (
 	"encoding/binary"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
 )
 
 // A pack is an immutable file of payloads in the order of their records' keys: the payloads, a table
@@ -65,7 +66,10 @@ func decodePackSummary(encoded []byte) (packSummary, error) {
 	if blockCount := (summary.tableBytes + packBlockBytes - 1) / packBlockBytes; blockCount != int64(len(summary.blockAddresses)) {
 		return packSummary{}, fmt.Errorf("pack summary lists %d of %d blocks: %w", len(summary.blockAddresses), blockCount, wire.ErrCorrupt)
 	}
-	return summary, finishDecoding(decoder, "pack summary")
+	if err := decoder.Finish(); err != nil {
+		return packSummary{}, fmt.Errorf("pack summary: %s: %w", err.Error(), wire.ErrCorrupt)
+	}
+	return summary, nil
 }
 
 type pack struct {
@@ -99,7 +103,7 @@ func (p *pack) readSummary() error {
 	}
 	p.sizeBytes = info.Size()
 	trailer := make([]byte, packTrailerBytes)
-	if err := readFullAt(p.file, max(p.sizeBytes-int64(packTrailerBytes), 0), trailer); err != nil {
+	if err := fileio.ReadFullAt(p.file, max(p.sizeBytes-int64(packTrailerBytes), 0), trailer); err != nil {
 		return err
 	}
 	decoder := wire.NewDecoder(trailer)
@@ -108,10 +112,10 @@ func (p *pack) readSummary() error {
 		return fmt.Errorf("invalid trailer: %w", wire.ErrCorrupt)
 	}
 	encoded := make([]byte, length)
-	if err := readFullAt(p.file, offset, encoded); err != nil {
+	if err := fileio.ReadFullAt(p.file, offset, encoded); err != nil {
 		return err
 	}
-	if computeChecksum(encoded) != checksum {
+	if fileio.ComputeChecksum(encoded) != checksum {
 		return fmt.Errorf("summary checksum mismatch: %w", wire.ErrCorrupt)
 	}
 	p.packSummary, err = decodePackSummary(encoded)
@@ -125,7 +129,7 @@ func (p *pack) readAt(offset int64, buffer []byte) error {
 	if p.file == nil {
 		return wal.ErrSegmentFreed
 	}
-	return readFullAt(p.file, offset, buffer)
+	return fileio.ReadFullAt(p.file, offset, buffer)
 }
 
 func (p *pack) startRead(offset int64, length int) {
@@ -186,16 +190,16 @@ func (l *packLocator) findOffset(p *pack, address Address) (int64, error) {
 type packWriter struct {
 	number  uint32
 	path    string
-	output  *fileWriter
+	output  *fileio.Writer
 	table   []byte
 	summary packSummary
 }
 
 // writePayload appends a payload, and returns its offset.
 func (w *packWriter) writePayload(parts ...[]byte) (offset uint32) {
-	offset = uint32(w.output.size)
+	offset = uint32(w.output.Size)
 	for _, part := range parts {
-		w.output.write(part)
+		w.output.Write(part)
 	}
 	return offset
 }
@@ -205,20 +209,20 @@ func (w *packWriter) addRow(address Address, offset uint32) {
 	if len(w.table)%packBlockBytes == 0 {
 		w.summary.blockAddresses = append(w.summary.blockAddresses, address)
 	}
-	if segments := w.summary.segments; len(segments) == 0 || segments[len(segments)-1] != address.getSegment() {
-		w.summary.segments = append(w.summary.segments, address.getSegment())
+	if segments := w.summary.segments; len(segments) == 0 || segments[len(segments)-1] != address.GetSegment() {
+		w.summary.segments = append(w.summary.segments, address.GetSegment())
 	}
 	w.table = wire.AppendUint32(wire.AppendUint64(w.table, uint64(address)), offset)
 }
 
 func (w *packWriter) finish() error {
-	w.summary.tableOffset, w.summary.tableBytes = w.output.size, int64(len(w.table))
+	w.summary.tableOffset, w.summary.tableBytes = w.output.Size, int64(len(w.table))
 	w.summary.isSorted = true
-	w.output.write(w.table)
+	w.output.Write(w.table)
 	summary := w.summary.encode()
-	trailer := wire.AppendUint32(wire.AppendUint32(nil, uint32(w.output.size)), uint32(len(summary)))
-	w.output.write(summary)
-	w.output.pad(int64(packTrailerBytes))
-	w.output.write(append(wire.AppendUint32(trailer, computeChecksum(summary)), packMagic...))
-	return w.output.finish()
+	trailer := wire.AppendUint32(wire.AppendUint32(nil, uint32(w.output.Size)), uint32(len(summary)))
+	w.output.Write(summary)
+	w.output.Pad(int64(packTrailerBytes))
+	w.output.Write(append(wire.AppendUint32(trailer, fileio.ComputeChecksum(summary)), packMagic...))
+	return w.output.Finish()
 }
