@@ -51,8 +51,6 @@ type Cluster interface {
 	// for good with empty ones, unless request is a dry run, and returns them in
 	// order. They serve no user until a restore of all users has succeeded.
 	RecreateLostPartitions(ctx context.Context, request adminapi.BackupRequest) ([]wire.PartitionID, error)
-	// CountVolumes returns the current health of the volumes.
-	CountVolumes() adminapi.VolumeCounts
 	// ListReturned returns the returned replicas that nodes keep.
 	ListReturned() []ReturnedReplica
 	// SaveJobState commits the Job.State from which another leader resumes.

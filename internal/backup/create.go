@@ -17,7 +17,7 @@ import (
 const lastProgressManifestTimeout = 10 * time.Second
 
 func (r *jobRun) createBackup(ctx context.Context) error {
-	c := &creation{jobRun: r, damage: r.job.Damage, isVersion3: r.Cluster.GetClusterVersion() >= wire.ClusterVersion3}
+	c := &creation{jobRun: r, damage: r.job.Damage}
 	if err := c.loadBase(ctx); err != nil {
 		return err
 	}
@@ -88,8 +88,6 @@ type creation struct {
 	baseCopyID string
 	// written is the manifest, if an earlier attempt has written it.
 	written *Manifest
-	// isVersion3 means that the backup may use the formats of wire.ClusterVersion3.
-	isVersion3 bool
 	// damage lists the files that this backup replaces.
 	damage layers.DamageList
 	// entries holds the results so far by the start of their range. The mutex guards it.
@@ -163,7 +161,7 @@ func (c *creation) copyUsers(ctx context.Context) error {
 			if preceding != nil {
 				task.Preceding = &preceding.Entry
 			}
-			task.OutageTimeout, task.StoresLocations, task.BackupTime = c.getOutageTimeout(), c.isVersion3, c.job.SubmittedAt
+			task.OutageTimeout, task.StoresLocations, task.BackupTime = c.getOutageTimeout(), true, c.job.SubmittedAt
 			task.Lineage, err = c.waitForLineage(ctx, task)
 			return err
 		},

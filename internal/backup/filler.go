@@ -68,12 +68,10 @@ func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task 
 	f := &filler{worker: w, task: task, files: files, requestedUsers: map[wire.StorageID]bool{}, sweptUsers: map[wire.StorageID]waitSignal{}}
 	files.getWaitSignal = f.getWaitSignal
 	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) (err error) {
-		if f.target = target; w.config.Storage.TracksChanges() {
-			f.task.target = target
-			f.task.locateBlobs = sync.OnceValue(func() storageclient.BlobLocations {
-				return w.config.Storage.LocateBlobs(ctx, task.Range, func() { files.requestCount.Add(1) })
-			})
-		}
+		f.target, f.task.target = target, target
+		f.task.locateBlobs = sync.OnceValue(func() storageclient.BlobLocations {
+			return w.config.Storage.LocateBlobs(ctx, task.Range, func() { files.requestCount.Add(1) })
+		})
 		if f.fill, err = target.GetFill(ctx); err != nil || !f.fill.IsActive {
 			return err
 		}
@@ -124,8 +122,8 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 	return err
 }
 
-// listFillSources gives the users of index their exact positions if index has them and the
-// cluster version can store them, and otherwise its lower bound.
+// listFillSources gives the users of index their exact positions if index has them,
+// and otherwise its lower bound.
 func listFillSources(index *layers.Index, version wire.ClusterVersion) (sources []storageapi.FillSource) {
 	addSource := func(users wire.Range, position layers.CopyPosition) {
 		source := storageapi.FillSource{Range: users, Term: position.Term}
@@ -137,7 +135,7 @@ func listFillSources(index *layers.Index, version wire.ClusterVersion) (sources 
 	}
 	var covered []wire.Range
 	for _, position := range index.Positions {
-		if version >= wire.ClusterVersion4 && position.Range.Overlaps(index.Range) {
+		if position.Range.Overlaps(index.Range) {
 			covered = append(covered, position.Range)
 			addSource(position.Range.Intersect(index.Range), position)
 		}
@@ -277,9 +275,8 @@ func (f *filler) addCompleted(users wire.Range, result *TaskResult, lostSpans st
 		skipped = listUserRanges(maps.Keys(f.requestedUsers))
 	}
 	completed := users.ListGaps(skipped)
-	if f.completed = append(f.completed, completed...); f.worker.config.Storage.TracksChanges() {
-		f.lostSpans = append(f.lostSpans, lostSpans.SelectUsers(completed...)...)
-	}
+	f.completed = append(f.completed, completed...)
+	f.lostSpans = append(f.lostSpans, lostSpans.SelectUsers(completed...)...)
 
 	// An object of an awaited user exists only if an interrupted filler has restored it.
 	result.RestoredObjects, result.ExistingObjects = result.RestoredObjects+result.ExistingObjects, 0

@@ -39,7 +39,7 @@ func (w *Worker) readFill(ctx context.Context, task Task) (result TaskResult, _ 
 // fetchFill returns the result of a TaskReadFill for the partition of task, or zero if that was never re-created.
 func (r *jobRun) fetchFill(ctx context.Context, task *Task) (TaskResult, error) {
 	for _, partition := range r.Cluster.ListOverlapping(task.Range) {
-		if partition.ID == task.Partition && partition.Lineage.Incarnation != 0 && r.Cluster.GetClusterVersion() >= wire.ClusterVersion4 {
+		if partition.ID == task.Partition && partition.Lineage.Incarnation != 0 {
 			return r.runTask(ctx, &Task{Kind: TaskReadFill, Partition: task.Partition, Range: task.Range}, false)
 		}
 	}

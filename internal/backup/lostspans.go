@@ -18,7 +18,7 @@ const maxSpansPerCommand = 16384
 // may hold. They must not stay lost, or a user who is created after the backup would get 503.
 func (r *jobRun) findUnusedSpans(ctx context.Context, manifest *Manifest) (storageapi.SpanSet, error) {
 	ranges, err := parseRanges(r.state.Result.IncompleteRanges)
-	if err != nil || len(ranges) == 0 || r.Cluster.GetClusterVersion() < wire.ClusterVersion4 {
+	if err != nil || len(ranges) == 0 {
 		return nil, err
 	}
 	incomplete := storageapi.NewRangeSpans(ranges...)

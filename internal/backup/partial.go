@@ -48,25 +48,20 @@ func (c *creation) reportPartial(manifest *Manifest) error {
 	return errors.Join(fmt.Errorf("backup %s is partial: %s", manifest.ID, c.state.Result.Partial), c.failure)
 }
 
-// getOutageTimeout returns how long a task waits for an unavailable partition or blob. It
-// returns zero if the backup must then fail, because release 0.3.0 would list it as complete.
+// getOutageTimeout returns how long a task waits for an unavailable partition or blob.
 func (c *creation) getOutageTimeout() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case !c.isVersion3:
-		return 0
-	case c.hasUnavailableObjects || c.failure != nil:
+	if c.hasUnavailableObjects || c.failure != nil {
 		return repeatedOutageTimeout
-	default:
-		return stallTimeout
 	}
+	return stallTimeout
 }
 
 // skipUnavailable lets the other tasks continue if err means that the partition of task is
 // unavailable. It returns any other error.
 func (c *creation) skipUnavailable(ctx context.Context, task *Task, err error) error {
-	if !c.isVersion3 || !wire.IsTransient(err) || ctx.Err() != nil {
+	if !wire.IsTransient(err) || ctx.Err() != nil {
 		return err
 	}
 	c.addFailedRange(task.Range, err)

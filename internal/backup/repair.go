@@ -35,9 +35,6 @@ var errRepairTimeLimit = errors.New("the time limit of the task has passed")
 // repairBlobs replaces the blobs of existing versions in ranges that have an unreadable chunk
 // with their copies in the backup.
 func (r *jobRun) repairBlobs(ctx context.Context, manifest *Manifest, ranges []wire.Range) error {
-	if version := r.Cluster.GetClusterVersion(); version < wire.ClusterVersion3 {
-		return r.checkSkippedRepair(version, ranges)
-	}
 	listedUsers := slices.Compact(slices.SortedFunc(slices.Values(r.job.Users), wire.StorageID.Compare))
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseRepair, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
 		task.Kind, task.DryRun = TaskRepair, r.job.Request.DryRun
@@ -48,24 +45,6 @@ func (r *jobRun) repairBlobs(ctx context.Context, manifest *Manifest, ranges []w
 		task.RepairedUsers = slices.DeleteFunc(slices.Clone(listedUsers), func(user wire.StorageID) bool { return !task.Range.Contains(user) })
 		return nil
 	}})
-}
-
-// checkSkippedRepair fails if existing versions in ranges may need the repair that a cluster at version
-// cannot run. Such a cluster knows only which volumes are unhealthy, not whose chunks they hold.
-func (r *jobRun) checkSkippedRepair(version wire.ClusterVersion, ranges []wire.Range) error {
-	if len(ranges) == 0 || r.job.Request.Overwrite && !r.job.Request.LostOnly {
-		return nil
-	}
-	counts := r.Cluster.CountVolumes()
-	volumeCount := counts.Lost + counts.Incomplete + counts.Unavailable
-	if volumeCount == 0 && counts.DamagedChunks == 0 {
-		return nil
-	}
-	// The error must not match wire.ErrUnavailable, because repeating the job cannot help.
-	reason := version.Require(wire.ClusterVersion3, "repairing them").Error()
-	return fmt.Errorf("restored %d objects, but existing ones may be unreadable, because %d volumes are lost, incomplete or unavailable "+
-		"and %d copies of chunks are damaged; --overwrite replaces such objects, and %s",
-		r.state.Result.RestoredObjects, volumeCount, counts.DamagedChunks, reason)
 }
 
 // selectRepairedRanges returns the users whose blobs to repair after the import of imported.

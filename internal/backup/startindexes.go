@@ -107,7 +107,7 @@ func (r *jobRun) listServedPartitions(ranges []wire.Range) (served []wire.Range)
 // beginRestoreOfIntact is beginRestore for the selected partitions that the job will not re-create. It precedes
 // every read of the repository, so that the restore keeps what clients write meanwhile.
 func (r *jobRun) beginRestoreOfIntact(ctx context.Context) (err error) {
-	if !r.job.needsStart() || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
+	if !r.job.needsStart() {
 		return nil
 	}
 	selected := r.job.listSelectedRanges()
@@ -133,7 +133,7 @@ func (r *jobRun) beginRestoreOfIntact(ctx context.Context) (err error) {
 // beginRestore commits JobState.StartIndexes for those of ranges that have none.
 func (r *jobRun) beginRestore(ctx context.Context, ranges []wire.Range) error {
 	ranges = listUnstarted(ranges, r.state.StartIndexes)
-	if len(ranges) == 0 || r.job.Request.DryRun || r.Endpoint.GetClusterVersion() < wire.ClusterVersion4 {
+	if len(ranges) == 0 || r.job.Request.DryRun {
 		return nil
 	}
 	filling, begun := map[wire.Range]uint64{}, slices.Collect(maps.Keys(r.state.StartIndexes))

@@ -304,9 +304,7 @@ func (w *Worker) restoreUsers(ctx context.Context, files *taskRepository, task T
 
 func (w *Worker) newRestoreReader(files *taskRepository) *layers.Reader {
 	reader := layers.NewReader(files)
-	if w.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion3 {
-		reader.CopyPart = files.delegatePartCopy
-	}
+	reader.CopyPart = files.delegatePartCopy
 	return reader
 }
 

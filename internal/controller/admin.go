@@ -70,7 +70,7 @@ func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest)
 	removal := topology.Command{Remove: request.Node}
 	if err == nil && !isRegistered {
 		removal.UnregisteredNode = &node.Node
-		if !request.Force || l.getClusterVersion() < wire.ClusterVersion4 {
+		if !request.Force {
 			err = newUnregisteredError(node.Name)
 		}
 	}

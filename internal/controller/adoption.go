@@ -37,7 +37,7 @@ func (l *leader) hasAdoptableReplicas(ctx context.Context, report placement.Repl
 	if len(report.Replicas) == 0 || !l.isRebuilding() {
 		return false, nil
 	}
-	known, err := l.getKnownIncarnations(ctx)
+	known, err := l.getMinIncarnations(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -102,7 +102,7 @@ func (l *leader) adoptReplicas(ctx context.Context, request adminapi.AdoptionReq
 	if !l.isRebuilding() {
 		return plan, nil
 	}
-	known, err := l.getKnownIncarnations(ctx)
+	known, err := l.getMinIncarnations(ctx)
 	if err != nil {
 		return plan, err
 	}
@@ -147,9 +147,6 @@ func (l *leader) adoptReplicas(ctx context.Context, request adminapi.AdoptionReq
 func (l *leader) startAdoptedReplicas(ctx context.Context, found []placement.RangeIncarnation, reports []placement.ReplicaReport) error {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	if err := l.requireVersionForUnusedIDs(wire.WithRequestStep(ctx, "version"), false); err != nil {
-		return err
-	}
 	l.config.Logger.Warn("adopting stopped replicas on an administrator's request", "node_count", len(reports))
 	// The key service refuses both calls until it has followed the cluster version.
 	for err := l.saveAdoption(ctx, found); err != nil; err = l.saveAdoption(ctx, found) {

@@ -3,11 +3,10 @@ package controller
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -41,7 +40,8 @@ func TestArchiveRefusesFilesOfOtherWriters(t *testing.T) {
 		ctx, settings := t.Context(), wire.ClusterSettings{BackupRepository: t.TempDir()}
 		writer, reader := testutil.RequireValue(openArchive(settings, testTagger{"other"})), testutil.RequireValue(openArchive(settings, testTagger{}))
 		testutil.RequireNoError(t, repository.WriteMarker(ctx, writer.files, settings.ClusterID))
-		testutil.RequireNoError(t, writer.saveChanges(ctx, test.writerVersion, adminapi.Policy{BackupRetentionSeconds: 1}, nil))
+		writer.version = test.writerVersion
+		writeArchivedDocument(t, writer, policyFileName, adminapi.Policy{BackupRetentionSeconds: 1})
 		reader.version = test.readerVersion
 		if _, _, err := reader.loadState(ctx); !errors.Is(err, test.expectedErr) {
 			t.Errorf("%+v: error = %v", test, err)
@@ -49,23 +49,26 @@ func TestArchiveRefusesFilesOfOtherWriters(t *testing.T) {
 	}
 }
 
-// A recovery with an earlier, shorter retention would delete backups.
-func TestArchiveRepairsOutdatedAndDamagedFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, settings := t.Context(), wire.ClusterSettings{BackupRepository: t.TempDir()}
-		current, deposed := testutil.RequireValue(openArchive(settings, testTagger{})), testutil.RequireValue(openArchive(settings, testTagger{}))
-		testutil.RequireNoError(t, repository.WriteMarker(ctx, current.files, settings.ClusterID))
-		policy, removedNodes := adminapi.Policy{BackupRetentionSeconds: 2}, []placement.Node{{Name: "storage-1", Role: wire.RoleStorage}}
-		testutil.RequireNoError(t, current.saveChanges(ctx, wire.ClusterVersion2, policy, removedNodes))
-		for _, file := range testutil.RequireValue(current.files.List(ctx, current.prefix)) {
-			testutil.RequireNoError(t, current.files.Put(ctx, file.Name, []byte("damaged")))
-		}
-		testutil.RequireNoError(t, deposed.saveChanges(ctx, wire.ClusterVersion2, adminapi.Policy{BackupRetentionSeconds: 1}, nil))
-		time.Sleep(archiveVerifyInterval)
-		testutil.RequireNoError(t, current.saveChanges(ctx, wire.ClusterVersion2, policy, removedNodes))
-		loadedPolicy, loadedNodes, err := current.loadState(ctx)
-		if err != nil || *loadedPolicy != policy || !slices.Equal(loadedNodes, removedNodes) {
-			t.Fatalf("loaded %+v and %v with error %v, expected %+v and %v", loadedPolicy, loadedNodes, err, policy, removedNodes)
-		}
-	})
+// writeArchivedDocument writes a file as the releases at the version of target did.
+func writeArchivedDocument(t *testing.T, target *archive, name string, value any) {
+	name = target.prefix + name
+	if target.version >= wire.ClusterVersion2 {
+		content := testutil.RequireValue(json.Marshal(value))
+		value = taggedDocument{Value: content, Tag: testutil.RequireValue(target.tagger.ComputeTag(t.Context(), name, content))}
+	}
+	testutil.RequireNoError(t, target.files.Put(t.Context(), name, testutil.RequireValue(repository.EncodeDocument(value))))
+}
+
+func TestArchiveLoadsThePolicyAndTheRemovedNodes(t *testing.T) {
+	settings := wire.ClusterSettings{BackupRepository: t.TempDir()}
+	stored := testutil.RequireValue(openArchive(settings, testTagger{}))
+	stored.version = wire.ClusterVersion2
+	testutil.RequireNoError(t, repository.WriteMarker(t.Context(), stored.files, settings.ClusterID))
+	policy, removedNode := adminapi.Policy{BackupRetentionSeconds: 2}, placement.Node{Name: "storage-1", Role: wire.RoleStorage}
+	writeArchivedDocument(t, stored, policyFileName, policy)
+	writeArchivedDocument(t, stored, removedNodePrefix+removedNode.ID().String()+".json", removedNode)
+	loadedPolicy, loadedNodes, err := stored.loadState(t.Context())
+	if err != nil || *loadedPolicy != policy || !slices.Equal(loadedNodes, []placement.Node{removedNode}) {
+		t.Fatalf("loaded %+v and %v with error %v, expected %+v and %v", loadedPolicy, loadedNodes, err, policy, removedNode)
+	}
 }

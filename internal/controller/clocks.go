@@ -20,7 +20,7 @@ func (c *Controller) followClusterTime(ctx context.Context) {
 			continue
 		}
 		c.moveLeadersOffWrongClock(status.Members)
-		if !c.clusterClock.GetInterval().IsZero() || status.RootOpen && status.ClusterVersion < wire.ClusterVersion3 {
+		if !c.clusterClock.GetInterval().IsZero() {
 			interval = keyLeaderCheckInterval
 		}
 	}
@@ -38,14 +38,8 @@ func (c *Controller) fetchClusterTime(ctx context.Context) (keyapi.Status, error
 	return status, err
 }
 
-// getClusterTime returns zero while the time is unknown. Key leaders of release 0.3.0 report none,
-// so it uses the local clock while they may run.
-func (l *leader) getClusterTime() time.Time {
-	if now := l.clusterClock.GetTime(); !now.IsZero() || l.getClusterVersion() >= wire.ClusterVersion3 {
-		return now.UTC()
-	}
-	return l.clock.Now().UTC()
-}
+// getClusterTime returns zero while the time is unknown.
+func (l *leader) getClusterTime() time.Time { return l.clusterClock.GetTime().UTC() }
 
 // limitPruningTime returns now, unless that is well after the lower bound of the cluster time. No
 // backup may be deleted early because of the clocks that chose the estimate.

@@ -68,7 +68,7 @@ func (l *leader) describeVoters(ctx context.Context, partitions []*topology.Part
 
 // fetchReplicaStates returns states that node has read during the call, or none if it fails.
 func (l *leader) fetchReplicaStates(ctx context.Context, node wire.NodeID, partitions []wire.PartitionID) []placement.ReplicaState {
-	if l.reachability.getEntry(node).controllerFailureCount > 0 && l.contacts.getContact(node).Build.Supports(wire.ClusterVersion4) {
+	if l.reachability.getEntry(node).controllerFailureCount > 0 {
 		return l.contacts.stateQueries.queryNode(ctx, node, partitions)
 	}
 	states, _ := transport.CallJSON[[]placement.ReplicaState](ctx, l.config.Endpoint.To(node), transport.LaneControl, placement.MethodDescribeReplicas, partitions)

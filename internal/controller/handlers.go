@@ -24,7 +24,6 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodHeartbeat, wire.RoleStorage, (*leader).receiveHeartbeat)
 	handleOnLeader(c, placement.MethodCheckReleased, wire.RoleStorage, (*leader).checkReleased)
 	handleOnLeader(c, placement.MethodReportReplicas, wire.RoleStorage, (*leader).recordReplicas)
-	handleOnLeader(c, placement.MethodCheckSuperseded, wire.RoleStorage, (*leader).checkSuperseded)
 	handleOnLeader(c, placement.MethodAssessCopies, wire.RoleStorage, (*leader).assessCopies)
 	handleOnLeader(c, placement.MethodAssessStores, wire.RoleStorage, (*leader).assessStores)
 	handleOnLeader(c, placement.MethodListGateways, wire.RoleStorage, (*leader).listGateways)
@@ -164,7 +163,7 @@ func (l *leader) registerStore(ctx context.Context, peer transport.Peer, registr
 	maps.DeleteFunc(registration.Replicas, func(id wire.PartitionID, _ wire.ReplicaID) bool { return unpermitted[id] })
 	latestWatermark := l.contacts.getContact(peer.ID).getWatermark(peer.ID)
 	err = l.changeTopology(ctx, topology.Command{
-		Watermarks: []topology.Watermark{latestWatermark}, Register: &registration, AcceptsUnseenStore: l.getClusterVersion() >= wire.ClusterVersion4,
+		Watermarks: []topology.Watermark{latestWatermark}, Register: &registration, AcceptsUnseenStore: true,
 	})
 	l.machine.read(func() { version = l.machine.topology.GetViewVersion(peer.ID) })
 	return version, err

@@ -28,16 +28,6 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 	if err := submission.Validate(); err != nil {
 		return adminapi.BackupJob{}, err
 	}
-	if submission.Request.FromReturned {
-		if err := l.getClusterVersion().Require(wire.ClusterVersion4, "the recovery or comparison of returned replicas"); err != nil {
-			return adminapi.BackupJob{}, err
-		}
-	}
-	if len(submission.Users)+len(submission.ObjectIDs) > 0 {
-		if err := l.getClusterVersion().Require(wire.ClusterVersion3, "a restore of a list or a prefix"); err != nil {
-			return adminapi.BackupJob{}, err
-		}
-	}
 	submission.Start = l.readStart(ctx, &submission)
 	_, _ = l.fetchClusterTime(ctx) // The last reading stays valid, unless the clocks have stepped since.
 	now := l.getClusterTime()
@@ -46,9 +36,8 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 	}
 	if now.IsZero() {
 		return adminapi.BackupJob{}, fmt.Errorf("the time of a majority of the key nodes is unknown: %w", wire.ErrUnavailable)
-	} else if l.getClusterVersion() >= wire.ClusterVersion4 {
-		submission.SubmittedAt = now.Truncate(time.Millisecond)
 	}
+	submission.SubmittedAt = now.Truncate(time.Millisecond)
 	result, err := l.propose(ctx, command{Time: now, SubmitJob: &submission})
 	job, _ := result.(backup.Job)
 	return l.describeJob(job), err

@@ -47,7 +47,6 @@ type leader struct {
 	adminMutex        sync.Mutex
 	activities        sync.WaitGroup
 	watermarksSavedAt time.Time
-	archive           *archive
 	// adoptionMutex keeps assessCopies from permitting a deletion during adoptReplicas.
 	adoptionMutex sync.RWMutex
 	// recoveryStateLock guards savedRecoveryState, which the key service is known to have.
@@ -113,7 +112,7 @@ func (l *leader) run(ctx context.Context) {
 		l.startJobs,
 		l.probeRepository,
 		l.probeFormerRepositories,
-		l.followRecoveryState,
+		l.saveRecoveryState,
 		l.followRemovals,
 		l.expireStopApprovals,
 	}
@@ -172,7 +171,7 @@ func (l *leader) propose(ctx context.Context, c command) (any, error) {
 }
 
 func (l *leader) changeTopology(ctx context.Context, change topology.Command) error {
-	if (change.Splits != nil || change.FillGaps) && l.getClusterVersion() >= wire.ClusterVersion4 {
+	if change.Splits != nil || change.FillGaps {
 		change.MinNewPartition = topology.GetMinNewPartition(l.config.KeyIncarnation)
 	}
 	_, err := l.propose(ctx, command{Command: change})
@@ -207,11 +206,7 @@ func (l *leader) mirrorKeyGroup(context.Context) error {
 // watermarkInterval, the positions of all storage nodes in one entry.
 func (l *leader) commitReports(ctx context.Context) error {
 	change := topology.Command{Memberships: l.contacts.takeMemberships()}
-	if l.getClusterVersion() < wire.ClusterVersion4 {
-		for index := range change.Memberships {
-			change.Memberships[index].Members = nil
-		}
-	} else if len(change.Memberships) > 0 {
+	if len(change.Memberships) > 0 {
 		change.KeyIncarnation = l.config.KeyIncarnation
 	}
 	if time.Since(l.watermarksSavedAt) >= watermarkInterval {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/volumes"
@@ -22,9 +21,6 @@ const (
 	maxUnknownVolumeDelay = 10 * time.Minute
 )
 
-// CountVolumes implements backup.Cluster.
-func (l *leader) CountVolumes() adminapi.VolumeCounts { return l.volumes.Assess(time.Time{}).Counts }
-
 // isRelearningVolumes reports whether the controller was rebuilt, and has only the volumes that disks have reported.
 func (m *machine) isRelearningVolumes() bool {
 	return m.topology.IsRebuilt && !m.volumes.AreReferencesKnown
@@ -33,13 +29,13 @@ func (m *machine) isRelearningVolumes() bool {
 // mayLackLostVolumes reports whether the search for the volumes that no disk has reported is pending.
 func (l *leader) mayLackLostVolumes() (mayLack bool) {
 	l.machine.read(func() { mayLack = l.machine.isRelearningVolumes() })
-	return mayLack && l.getClusterVersion() >= wire.ClusterVersion3
+	return mayLack
 }
 
 // checkLostVolumes makes the lost volumes those that no disk holds and some object refers to. The
 // partitions own the second fact, so it asks them while any volume is lost, or
 // possibly incomplete and empty, and once after a recovery.
-func (l *leader) checkLostVolumes(ctx context.Context) (err error) {
+func (l *leader) checkLostVolumes(ctx context.Context) error {
 	startedAt, cluster := time.Now(), l.DescribeCluster()
 	retirements := map[blobapi.VolumeID]volumes.Record{}
 	assessment := l.volumes.GetRecentAssessment()
@@ -49,10 +45,7 @@ func (l *leader) checkLostVolumes(ctx context.Context) (err error) {
 		}
 	}
 	isSearchDue := l.mayLackLostVolumes() && startedAt.Sub(cluster.ListeningSince) > downTimeout+min(cluster.RepairDelay, maxUnknownVolumeDelay)
-	var readDuration time.Duration
-	if cluster.ClusterVersion >= wire.ClusterVersion3 {
-		readDuration, err = l.scanReferences(ctx, retirements, isSearchDue)
-	}
+	readDuration, err := l.scanReferences(ctx, retirements, isSearchDue)
 	_ = wait.Sleep(ctx, min(max(minReferencePause, referencePauseFactor*readDuration), maxReferencePause))
 	return err
 }

@@ -64,11 +64,10 @@ func (p nodeProbes[Result]) startProbe(ctx context.Context, calls *sync.WaitGrou
 }
 
 // collectResults waits for the nodes that are up. One that does not answer gets the zero Result.
-// A node of release 0.4.0 or earlier serves no probes, and gets no entry.
 func (p nodeProbes[Result]) collectResults(o *observation) map[wire.NodeID]Result {
 	collected := map[wire.NodeID]Result{}
 	for node, results := range p {
-		if o.contacts[node].Build.Supports(wire.ClusterVersion4) {
+		if _, isUp := o.contacts[node]; isUp {
 			collected[node] = <-results
 		}
 	}

@@ -91,7 +91,7 @@ func (l *leader) measureReachability(ctx context.Context, nodes []placement.Node
 
 func (l *leader) isIneligibleWitness(node placement.Node) bool {
 	entry, latest := l.reachability.getEntry(node.ID()), l.contacts.getContact(node.ID())
-	return !latest.isUp(time.Now()) || !latest.Build.Supports(wire.ClusterVersion4) || entry.controllerFailureCount > 0 || entry.isUnreachableFromPeers()
+	return !latest.isUp(time.Now()) || entry.controllerFailureCount > 0 || entry.isUnreachableFromPeers()
 }
 
 // chooseWitnesses takes the zones of candidates in turn, so that an isolated zone cannot outvote the others.

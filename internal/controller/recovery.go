@@ -115,11 +115,8 @@ func (l *leader) recoverPartitions(ctx context.Context, request adminapi.Recover
 		return plan, fmt.Errorf("a recovered partition serves once it has %d replicas, and the cluster has %d storage nodes for them; add nodes first: %w",
 			l.getMinReplicaCount(), records.CountUsableNodes(), wire.ErrConflict)
 	}
-	if err := l.requireVersionForUnusedIDs(ctx, false); err != nil {
-		return plan, err
-	}
 	l.config.Logger.Warn("recovering partitions from surviving replicas", "partition_count", len(plan.Survivors))
-	recovery.Incarnation, recovery.UsesGenerationRange = l.allocateIncarnation(), l.getClusterVersion() >= wire.ClusterVersion4
+	recovery.Incarnation, recovery.UsesGenerationRange = l.allocateIncarnation(), true
 	return plan, l.changeTopology(ctx, topology.Command{Recover: &recovery})
 }
 

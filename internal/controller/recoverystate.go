@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -14,9 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
-	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/controller/topology"
-	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const archiveRetryDelay = 10 * time.Second
@@ -66,26 +63,19 @@ type indexedRecoveryState struct {
 }
 
 func (l *leader) getRecoveryState() (current *indexedRecoveryState) {
-	version := l.getClusterVersion()
 	l.machine.read(func() {
 		current = &indexedRecoveryState{
 			recoveryState: recoveryState{Policy: new(l.machine.policy), RemovedNodes: l.machine.topology.ListRemovedNodes()},
 			logIndex:      l.machine.appliedIndex,
 		}
 		current.StorageNodes = l.listCurrentStorageNodes(&l.machine.topology.Records)
-		if version >= wire.ClusterVersion4 {
-			current.BackupDamage = l.machine.jobs.Damage
-		}
+		current.BackupDamage = l.machine.jobs.Damage
 	})
 	return current
 }
 
 // saveRecoveryState returns nil once the key service has committed the current recoveryState.
-// Below wire.ClusterVersion3 it does nothing.
 func (l *leader) saveRecoveryState(ctx context.Context) error {
-	if l.getClusterVersion() < wire.ClusterVersion3 {
-		return nil
-	}
 	select {
 	case l.recoveryStateLock <- struct{}{}:
 		defer func() { <-l.recoveryStateLock }()
@@ -113,33 +103,7 @@ func (l *leader) saveRecoveryState(ctx context.Context) error {
 	return nil
 }
 
-// followRecoveryState saves the changes since its last call.
-func (l *leader) followRecoveryState(ctx context.Context) (err error) {
-	version := l.getClusterVersion()
-	if version >= wire.ClusterVersion3 {
-		return l.saveRecoveryState(ctx)
-	}
-	if l.config.Settings.BackupRepository == "" {
-		return nil
-	}
-	if l.archive == nil {
-		l.archive, err = openArchive(l.config.Settings, l.keys)
-	}
-	if err == nil {
-		current := l.getRecoveryState()
-		err = l.archive.saveChanges(ctx, version, *current.Policy, current.RemovedNodes)
-	}
-	if errors.Is(err, repository.ErrNotMounted) && time.Since(l.contacts.createdAt) < archiveRetryDelay {
-		return nil // The key leader of a new cluster is about to mark the repository.
-	}
-	if err != nil && ctx.Err() == nil {
-		l.config.Logger.Warn("archiving the policy and the removed nodes failed; retrying", "error", err)
-		return wait.Sleep(ctx, archiveRetryDelay)
-	}
-	return nil
-}
-
-// fetchRecoveryState returns what the key service has stored. It needs wire.ClusterVersion3.
+// fetchRecoveryState returns what the key service has stored. It fails until that has reached wire.ClusterVersion3.
 func (l *leader) fetchRecoveryState(ctx context.Context) (fetched recoveryState, exists bool, _ error) {
 	saved, err := l.keys.GetControllerState(ctx)
 	if saved.Document != nil {
@@ -149,6 +113,7 @@ func (l *leader) fetchRecoveryState(ctx context.Context) (fetched recoveryState,
 	return fetched, saved.Document != nil, err
 }
 
+// loadRecoveryState precedes the raise to wire.MinClusterVersion, so it finds the version of the recovered key archive.
 func (l *leader) loadRecoveryState(ctx context.Context) (loaded recoveryState, _ error) {
 	if l.getClusterVersion() >= wire.ClusterVersion3 {
 		if saved, exists, err := l.fetchRecoveryState(ctx); err != nil || exists {

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -39,9 +38,6 @@ func (l *leader) replaceLostPartitions(ctx context.Context, request adminapi.Bac
 	if err := l.checkRecreation(ctx, records, damage, request); err != nil {
 		return nil, err
 	}
-	if err := l.requireVersionForUnusedIDs(ctx, request.DryRun); err != nil {
-		return nil, err
-	}
 	if len(damage.Gaps) > 0 && !request.DryRun {
 		if err := l.changeTopology(ctx, topology.Command{FillGaps: true}); err != nil {
 			return nil, err
@@ -64,18 +60,12 @@ func (l *leader) replaceLostPartitions(ctx context.Context, request adminapi.Bac
 		return ids, nil
 	}
 	l.config.Logger.Warn("re-creating lost partitions for a restore", "partition_count", len(ids))
-	creation := &topology.Creation{Incarnation: l.allocateIncarnation(), Partitions: moves}
-	if l.getClusterVersion() >= wire.ClusterVersion4 {
-		creation.OriginIndex = placement.NewOriginIndex(l.clock.Now())
-	}
+	creation := &topology.Creation{Incarnation: l.allocateIncarnation(), Partitions: moves, OriginIndex: placement.NewOriginIndex(l.clock.Now())}
 	return ids, l.changeTopology(ctx, topology.Command{Create: creation})
 }
 
 // allocateIncarnation returns the incarnation of the partitions that are re-created or recovered next.
 func (l *leader) allocateIncarnation() (incarnation uint64) {
-	if l.getClusterVersion() < wire.ClusterVersion3 {
-		return rand.Uint64() | 1
-	}
 	l.machine.read(func() { incarnation = placement.NewIncarnation(l.config.KeyIncarnation, l.machine.appliedIndex) })
 	return incarnation
 }
@@ -143,11 +133,7 @@ func (l *leader) checkRecreation(ctx context.Context, records *topology.Records,
 		if err != nil {
 			return err
 		}
-		// A node of release 0.3.0 describes a replica that it has not started yet as empty.
-		isUncertain := l.getClusterVersion() < wire.ClusterVersion3 && slices.ContainsFunc(damage.Lost, func(partition *topology.Partition) bool {
-			return !partition.IsPlaced() && len(partition.Outgoing) > 0
-		})
-		damage.MayHoldData = len(states) > 0 || isUncertain
+		damage.MayHoldData = len(states) > 0
 	}
 	if damage.MayHoldData {
 		return fmt.Errorf("%d partitions have no majority, but a replica with newer data than the backup may survive; "+

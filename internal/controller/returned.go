@@ -18,26 +18,12 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-// checkSuperseded serves storage nodes of release 0.4.0 during an upgrade. It confirms leadership, because the node deletes the replica on the answer.
-func (l *leader) checkSuperseded(ctx context.Context, _ transport.Peer, replica placement.ReturnedReplica) (isSuperseded bool, err error) {
-	if _, err = l.group.ReadIndexAndWait(ctx); err == nil {
-		isSuperseded = slices.ContainsFunc(l.machine.takeSnapshot().Records.ListOverlapping(replica.Range), func(partition *topology.Partition) bool {
-			return partition.Supersedes(placement.ReplicaCopy{ReturnedReplica: replica})
-		})
-	}
-	return isSuperseded, err
-}
-
 // recordReturned commits the Returned and KeptCopyCount of a node's heartbeat if they differ from its record.
 func (l *leader) recordReturned(ctx context.Context, node wire.NodeID, heartbeat *placement.Heartbeat) error {
 	var recorded topology.Node
 	l.machine.read(func() { recorded = l.machine.topology.Nodes[node] })
-	report := topology.ReturnedReport{Node: node, Replicas: heartbeat.Returned, KeptCopyCount: recorded.KeptCopyCount}
-	version := l.getClusterVersion()
-	if version >= wire.ClusterVersion4 {
-		report.KeptCopyCount = heartbeat.KeptCopyCount
-	}
-	if version < wire.ClusterVersion3 || slices.Equal(recorded.Returned, report.Replicas) && recorded.KeptCopyCount == report.KeptCopyCount {
+	report := topology.ReturnedReport{Node: node, Replicas: heartbeat.Returned, KeptCopyCount: heartbeat.KeptCopyCount}
+	if slices.Equal(recorded.Returned, report.Replicas) && recorded.KeptCopyCount == report.KeptCopyCount {
 		return nil
 	}
 	return l.changeTopology(ctx, topology.Command{Returned: &report})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/volumes"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -46,9 +45,7 @@ func (l *leader) sweepVolumes(ctx context.Context) error {
 		return ids
 	}
 	s.saveProgress = func(progress volumes.SweepProgress) {
-		if l.getClusterVersion() >= wire.ClusterVersion3 {
-			_ = l.ProposeVolumeCommand(ctx, &volumes.Command{Sweep: &progress}) // Without it, the next leader repeats some volumes.
-		}
+		_ = l.ProposeVolumeCommand(ctx, &volumes.Command{Sweep: &progress}) // Without it, the next leader repeats some volumes.
 	}
 	s.runSweeps(ctx)
 	return nil

@@ -53,7 +53,7 @@ func (l *leader) findKnownNode(ctx context.Context, name string) (node topology.
 	if node, err = l.findNode(name); err == nil {
 		return node, true, nil
 	}
-	if l.machine.takeSnapshot().Records.IsRebuilt && l.getClusterVersion() >= wire.ClusterVersion3 {
+	if l.machine.takeSnapshot().Records.IsRebuilt {
 		if _, err := l.getMinIncarnations(ctx); err != nil { // It fetches savedStorageNodes.
 			return node, false, err
 		}
@@ -81,5 +81,5 @@ func describeUnlistedNode(request adminapi.RemoveRequest) (topology.Node, error)
 // newUnregisteredError refuses a change of the unregistered node called name.
 func newUnregisteredError(name string) error {
 	return fmt.Errorf("node %q has not registered since the key service was recovered, so nothing shows which copies it keeps; "+
-		"start it or, if it is lost, run `node remove --force`, which needs cluster version %d: %w", name, wire.ClusterVersion4, wire.ErrConflict)
+		"start it or, if it is lost, run `node remove --force`: %w", name, wire.ErrConflict)
 }

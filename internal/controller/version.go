@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -42,30 +41,6 @@ func (l *leader) raiseClusterVersion(ctx context.Context) error {
 		}
 	}
 	return l.commitClusterVersion(ctx, version)
-}
-
-// requireVersionForUnusedIDs raises the cluster version before a partition is replaced whose group rebuilt records have not found.
-// They lack the IDs of its replicas, and only commands of wire.ClusterVersion4 skip those. Nodes that are down do not
-// prevent it, since they may be lost; they are refused until they are upgraded. If isDryRun, it only checks the nodes.
-func (l *leader) requireVersionForUnusedIDs(ctx context.Context, isDryRun bool) error {
-	if !l.isRebuilding() || l.getClusterVersion() >= wire.ClusterVersion4 {
-		return nil
-	}
-	o, err := l.observeRecent(ctx)
-	if err != nil {
-		return err
-	}
-	for id, latest := range o.contacts {
-		if !latest.Build.Supports(wire.ClusterVersion4) {
-			return fmt.Errorf("after `key-service recover`, replacing or adopting a partition needs cluster version %d; upgrade node %q first: %w",
-				wire.ClusterVersion4, o.Records.Nodes[id].Name, wire.ErrConflict)
-		}
-	}
-	if !isDryRun {
-		err = l.commitClusterVersion(ctx, wire.ClusterVersion4)
-		l.config.Endpoint.RaiseClusterVersion(l.getClusterVersion())
-	}
-	return err
 }
 
 func (l *leader) commitClusterVersion(ctx context.Context, version wire.ClusterVersion) error {

@@ -139,8 +139,7 @@ func (r *replica) startGroups(host *multiraft.Host, directory string) (stopContr
 		return group != nil && slices.Contains(group.GetStatus().Membership.Voters, record.Replica)
 	}
 	r.machine.isReadyToVote = func() bool {
-		// The controller of release 0.4.0 waits for the key group's promotion.
-		if r.StartController == nil || r.machine.getView().Version < wire.ClusterVersion4 {
+		if r.StartController == nil {
 			return true
 		}
 		// A removal needs a ready majority, which may include a voter that the controller's group has removed.

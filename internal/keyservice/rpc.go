@@ -17,8 +17,7 @@ const (
 	methodReport
 	methodJoin
 	methodConfirmTerm
-	// methodJoinWithUnusedStore is methodJoin. Only release 0.3.0 calls it.
-	methodJoinWithUnusedStore
+	_ // Release 0.3.0 called this method.
 	methodRecordDestruction
 	methodGetReachability
 	// methodMarkSealStore needs wire.ClusterVersion5.
@@ -84,7 +83,6 @@ func (n *node) registerPeerHandlers(owner *storeOwner) {
 	transport.HandleJSON(n.Endpoint, methodGetReachability, wire.RoleKey, n.reportReachability)
 	transport.HandleJSON(n.Endpoint, methodReport, withCandidates, onLeader(n, withoutRoot, leaderCall.acceptReport))
 	transport.HandleJSON(n.Endpoint, methodJoin, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
-	transport.HandleJSON(n.Endpoint, methodJoinWithUnusedStore, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
 	handleJSON(n, methodRecordDestruction, withCandidates, leaderCall.recordDestruction)
 	handleJSON(n, keyapi.MethodSaveControllerState, wire.RoleKey, leaderCall.saveControllerState)
 	handleJSON(n, keyapi.MethodGetControllerState, wire.RoleKey, leaderCall.getControllerState)
@@ -96,7 +94,6 @@ func (n *node) registerClientHandlers() {
 	n.Endpoint.Handle(keyapi.MethodLookupKeys, gateways, onLeader(n, withRoot, leaderCall.lookupKeys))
 	n.Endpoint.Handle(keyapi.MethodLookupKeysUnderLease, gateways, onLeader(n, withRootUnderLease, leaderCall.lookupKeys))
 	n.Endpoint.Handle(keyapi.MethodCreateUsers, gateways, onLeader(n, withRoot, leaderCall.acceptCreations))
-	n.Endpoint.Handle(keyapi.MethodRequestErasures, gateways, gateCalls(maxErasureCallCount, onLeader(n, withRootUnderLease, leaderCall.acceptErasures)))
 	n.Endpoint.Handle(keyapi.MethodGetCompressedErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getCompressedErasures)))
 	n.Endpoint.Handle(keyapi.MethodGetErasureStates, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasureStates)))
 	handleJSON(n, keyapi.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)

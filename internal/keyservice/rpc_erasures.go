@@ -30,22 +30,6 @@ func (c leaderCall) describeErasure(subject wire.Subject) (keyapi.Erasure, state
 	return erasure, tombstone, err
 }
 
-// acceptErasures is submitErasures for a gateway of release 0.3.0 that has not fetched the cluster version yet.
-func (c leaderCall) acceptErasures(payload []byte) (reply []byte, err error) {
-	decoder := wire.NewDecoder(payload)
-	accessKeyID := decoder.Text()
-	userIDs, err := keyapi.DecodeUserIDs(decoder)
-	if err != nil {
-		return nil, err
-	}
-	submission := keyapi.ErasureSubmission{UsersChange: keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: accessKeyID}, Users: userIDs}}
-	erasures, err := c.logic.Requests.SubmitErasures(c.ctx, submission)
-	for _, erasure := range erasures {
-		reply = keyapi.Erasure{State: keyapi.ParseErasureState(erasure.State), Existed: erasure.Existed, DueAt: erasure.DueAt}.AppendTo(reply)
-	}
-	return reply, err
-}
-
 func (c leaderCall) listErased(after keyapi.FeedPosition) (keyapi.ErasedPage, error) {
 	return leases.ReadFeed(c.state, c.state.View(), after)
 }

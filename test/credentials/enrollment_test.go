@@ -117,10 +117,8 @@ func TestCandidateCannotJoinAfterItsTokenEnds(t *testing.T) {
 		return nil
 	})
 	for _, c := range []*caller{revoked, expired} {
-		for _, method := range []wire.Method{methodJoinWithUnusedStore, methodJoin} {
-			if err := requestReplacement(t, c, method, "key-3"); !errors.Is(err, wire.ErrDenied) {
-				t.Errorf("method %#x after the token was %s: error = %v, expected %v", method, c.self.Name, err, wire.ErrDenied)
-			}
+		if err := requestReplacement(t, c, methodJoin, "key-3"); !errors.Is(err, wire.ErrDenied) {
+			t.Errorf("joining after the token was %s: error = %v, expected %v", c.self.Name, err, wire.ErrDenied)
 		}
 	}
 }
@@ -135,7 +133,7 @@ func TestCertificateOfMemberEndsWithReplacementUnderSameName(t *testing.T) {
 	harness.RequireNoError(t, errors.Join(os.RemoveAll(replaced.DataDirectory), os.RemoveAll(replaced.SealDirectory)))
 	cluster.StartNodes(replaced)
 	waitUntilOutcome(t, outgoing.endpoint, wire.RoleKey, methodGetShare, outcomeRefused)
-	if err := requestReplacement(t, outgoing, methodJoinWithUnusedStore, ""); !errors.Is(err, wire.ErrDenied) {
+	if err := requestReplacement(t, outgoing, methodJoin, ""); !errors.Is(err, wire.ErrDenied) {
 		t.Errorf("replacement with the old certificate and a new seal store: error = %v, expected %v", err, wire.ErrDenied)
 	}
 	waitUntilOutcome(t, outgoing.endpoint, wire.RoleKey, methodOfferSnapshot, outcomeRefused)

@@ -41,7 +41,7 @@ const (
 	methodReport
 	methodJoin
 	methodConfirmTerm
-	methodJoinWithUnusedStore
+	_
 	methodRecordDestruction
 	methodGetReachability
 	methodMarkSealStore
@@ -68,7 +68,7 @@ var methodGroups = []methodGroup{
 		methodListKeyNodes, methodGetAuthorities, methodCountRevokedKeys, keyapi.MethodEnroll,
 	}},
 	{"joining the key service", wire.RoleKey, wire.RoleKey | wire.RoleCandidate, []wire.Method{
-		methodProbe, methodReport, methodJoin, methodJoinWithUnusedStore, methodRecordDestruction,
+		methodProbe, methodReport, methodJoin, methodRecordDestruction,
 	}},
 	{"Raft of key nodes", wire.RoleKey, wire.RoleKey, raftMethods},
 	{"shares, removals, approvals and backup tags", wire.RoleKey, wire.RoleKey, []wire.Method{
@@ -80,7 +80,7 @@ var methodGroups = []methodGroup{
 		keyapi.MethodLookupKeys, keyapi.MethodLookupKeysUnderLease, keyapi.MethodRenewLease, keyapi.MethodReleaseLease,
 	}},
 	{"users, erasures, receipts and events", wire.RoleKey, wire.RoleGateway, []wire.Method{
-		keyapi.MethodCreateUsers, keyapi.MethodRequestErasures, keyapi.MethodSubmitErasures,
+		keyapi.MethodCreateUsers, keyapi.MethodSubmitErasures,
 		keyapi.MethodCancelErasures, keyapi.MethodGetErasureStates, keyapi.MethodGetCompressedErasures, keyapi.MethodChangeHolds,
 		keyapi.MethodGetSchedules, keyapi.MethodListSchedules, keyapi.MethodUpdateErasurePolicy, keyapi.MethodGetSalts, keyapi.MethodAbortClosure,
 		keyapi.MethodListCheckpoints, keyapi.MethodReadLog, keyapi.MethodGetPublication, keyapi.MethodListEvents, keyapi.MethodFindOutcome, keyapi.MethodCommitOutcome,
@@ -107,7 +107,7 @@ var methodGroups = []methodGroup{
 	{"registration and heartbeats", wire.RoleKey, wire.RoleStorage, []wire.Method{
 		placement.MethodRegisterStore, placement.MethodHeartbeat, placement.MethodCheckReleased, placement.MethodReportReplicas,
 		placement.MethodAssessCopies, placement.MethodAssessStores, placement.MethodListGateways,
-		placement.MethodCheckSuperseded, placement.MethodGetRepositoryAccess, blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
+		placement.MethodGetRepositoryAccess, blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
 	}},
 
 	{"records", wire.RoleStorage, wire.AllRoles, []wire.Method{
@@ -118,7 +118,7 @@ var methodGroups = []methodGroup{
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{
 		storageapi.MethodFetchChunk, storageapi.MethodFetchRecord, blobapi.MethodCopyChunk, blobapi.MethodDeleteUploads, blobapi.MethodAdoptUpload,
-		blobapi.MethodListDifferences, methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, methodGetLatency, blobapi.MethodListExtents,
+		methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, methodGetLatency, blobapi.MethodListExtents,
 		methodRecordDeletions,
 	}},
 	{"takeovers and pings", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodRequestTakeover, storageapi.MethodPing}},

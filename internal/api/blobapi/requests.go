@@ -15,14 +15,13 @@ const (
 	MethodFindChunks
 	// MethodDeleteUploads takes the output of AppendDeletions.
 	MethodDeleteUploads
-	// MethodListDifferences takes the digests of the caller's replica, and lists the entries of the buckets that differ.
-	MethodListDifferences
+	_ // Release 0.3.0 called this method.
 	// MethodListUploads takes an UploadID, and returns the user and the ID of some uploads that follow it.
 	MethodListUploads
 	// MethodAdoptUpload takes an AdoptionRequest. It needs wire.ClusterVersion3.
 	MethodAdoptUpload
-	// MethodListDifferencesPage is like MethodListDifferences. The request and the reply start with the
-	// first bucket of this page and of the next one. It needs wire.ClusterVersion3.
+	// MethodListDifferencesPage takes the digests of the caller's replica, and lists the entries of the buckets that
+	// differ. The request and the reply start with the first bucket of this page and of the next one.
 	MethodListDifferencesPage
 	// MethodProbeDisks returns, in JSON, the DiskID of each disk that completes a write which begins after the call.
 	MethodProbeDisks

@@ -64,24 +64,19 @@ func (im *importer) getSourceRuleHistory() (history storageapi.RuleHistory, err 
 	return history, err
 }
 
-// getClusterTime uses the local clock only while key leaders of release 0.3.0, which report no time, may run.
 func (im *importer) getClusterTime(ctx context.Context) (clustertime.Interval, error) {
 	// The last reading can be a minute old. The update that carries the history also reports the time.
 	if _, err := im.client.FetchDefaultRuleHistory(ctx, im.options.StartTime); err != nil {
 		return clustertime.Interval{}, err
 	}
-	now, err := im.client.GetClusterInterval()
-	if err != nil && !im.client.StoresRuleGenerations() {
-		return clustertime.NewPoint(im.client.GetClock().Now()), nil
-	}
-	return now, err
+	return im.client.GetClusterInterval()
 }
 
 // restoreExpiry keeps the times of record that had passed under their rules when the backup was taken,
 // and leaves the others to the current rules. It reports whether the record was due for deletion then.
 func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, record *storageapi.Record) (wasExpired bool, _ error) {
 	expiry := &record.Expiry
-	expiry.ChangedAtMillis = 0 // NotBefore takes its place, and the cluster may be below wire.ClusterVersion4.
+	expiry.ChangedAtMillis = 0 // NotBefore takes its place.
 	now, err := im.getClusterTime(ctx)
 	if err != nil || storageapi.IsRetainedKey(record.Key) {
 		return false, err
@@ -102,17 +97,13 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 	case storageapi.HasPassed(expiry.At, supersededAt) && !expiry.IsMarker:
 		return true, nil
 	case expiry.Source == storageapi.SourceFixed:
-	case im.client.StoresRuleGenerations():
+	default:
 		if expiry.IsMarker {
 			expiry.At, expiry.IsMarker = 0, false // It depends on the older versions, so a gateway decides.
 		}
 		expiry.ClearTimesAfter(supersededAt)
 		expiry.BucketGeneration, expiry.DefaultsGeneration = 0, 0
 		expiry.SupersededAt, expiry.NotBefore = supersededAt, graceEnd
-	case len(record.Key) == storageapi.ObjectIDBytes:
-		expiry.At = 0
-	case expiry.At != 0:
-		expiry.At = max(expiry.At, graceEnd)
 	}
 	return false, nil
 }

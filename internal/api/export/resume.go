@@ -27,7 +27,7 @@ type storedRecords struct {
 func (im *importer) newStoredRecords(object *importedObject) *storedRecords {
 	return &storedRecords{client: im.client, isSelected: object.dependsOn, scan: storageapi.Scan{
 		User: object.commit.User, Prefix: object.id, Limit: comparisonPageRecords, IsRetained: object.isRetained,
-		IsForRestore: im.options.FillRevision != 0 || im.client.TracksChanges(),
+		IsForRestore: true,
 	}}
 }
 

@@ -12,7 +12,7 @@ const (
 	MethodCreateUsers
 	MethodCheckUsers
 	MethodListUsers
-	MethodRequestErasures
+	_ // Release 0.3.0 called this method.
 	_ // Release 0.1.0 fetched uncompressed receipts with this number.
 	MethodListErased
 	MethodCheckErased

@@ -37,17 +37,13 @@ func (w *Watcher) GetClusterTime() (time.Time, error) {
 	return interval.Estimate, err
 }
 
-// GetClockOffset returns how far now is ahead of GetClusterTime. Leaders of release 0.3.0
-// report no time, so it returns 0 while they may run and none is known.
+// GetClockOffset returns how far now is ahead of GetClusterTime.
 func (w *Watcher) GetClockOffset(now time.Time) (time.Duration, error) {
 	clusterTime, err := w.GetClusterTime()
-	switch {
-	case err == nil:
-		return now.Sub(clusterTime), nil
-	case w.GetClusterVersion() < wire.ClusterVersion3:
-		return 0, nil
+	if err != nil {
+		return 0, err
 	}
-	return 0, err
+	return now.Sub(clusterTime), nil
 }
 
 // CheckClock returns an error unless this node's wall clock is close to GetClusterTime.

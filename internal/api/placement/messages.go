@@ -36,7 +36,7 @@ const (
 	MethodRecoverPartitions
 	MethodSwapBucketDefaults
 	MethodSetPreferredZone
-	MethodCheckSuperseded
+	_ // Release 0.4.0 called this method.
 	MethodListReturned
 	MethodDiscardReturned
 	MethodListBackupRecords

@@ -135,9 +135,6 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (_ stora
 	c.pacer.pendingCount.Add(1)
 	defer c.pacer.pendingCount.Add(-1)
 	command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
-	if !c.TracksChanges() {
-		command.IsInternal, command.Deadline = false, 0
-	}
 	if !c.storesAttributes() {
 		command.Mutations = removeAttributes(command.Mutations)
 	}

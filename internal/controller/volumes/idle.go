@@ -23,7 +23,6 @@ type diskCondition struct {
 type clusterLayout struct {
 	// replicaCount is the number of members that the cluster's nodes allow. They should span zoneCount zones and hostCount hosts.
 	replicaCount, zoneCount, hostCount int
-	isVersion3                         bool
 }
 
 func (m *model) isIdle(v *volumeModel) bool {

@@ -73,9 +73,6 @@ func (l *Leader) RegisterDisk(ctx context.Context, node wire.NodeID, request blo
 		return placement.Version{}, fmt.Errorf("a disk needs an ID, a session and a directory of at most %d bytes: %w", maxDirectoryBytes, wire.ErrInvalid)
 	}
 	cluster := l.host.DescribeCluster()
-	if cluster.ClusterVersion < wire.ClusterVersion4 {
-		request.MountPoint = ""
-	}
 	if request.PreviousNode != 0 {
 		if err := cluster.checkTakeover(request); err != nil {
 			return placement.Version{}, err

@@ -140,7 +140,6 @@ func (m *model) measureLayout() {
 		}
 	}
 	m.replicaCount = min(max(m.replicaCount, m.InitialNodeCount), blobapi.ReplicaCount)
-	m.isVersion3 = m.ClusterVersion >= wire.ClusterVersion3
 	staying := m.listStayingDisks()
 	m.zoneCount, m.hostCount = countDomains(staying, (*diskModel).sharesZoneWith), countDomains(staying, (*diskModel).sharesHostWith)
 	isUp := map[wire.NodeID]bool{}

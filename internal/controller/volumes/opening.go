@@ -223,9 +223,6 @@ func (p *planner) openVolume() bool {
 // findSparseVolume returns a volume of the first of proposed that can replace a new one, or nil. Reusing
 // volumes makes their number follow the live bytes, however many were deleted and however often nodes restart.
 func (p *planner) findSparseVolume(proposed []*diskModel) (best *volumeTrack) {
-	if !p.isVersion3 {
-		return nil
-	}
 	search := newMemberSearch(proposed)
 	for _, track := range proposed[0].track.idleVolumes {
 		if track.bytes >= p.volumeBytes/sparseDivisor || track.chunkCount >= maxVolumeChunks/sparseDivisor {

@@ -71,8 +71,7 @@ func (v *volumeModel) getSlotsWithChunks() blobapi.MemberSet {
 	return v.selectSlots(func(_ *diskModel, replica *holder) bool { return replica.hasChunks() })
 }
 
-// canRetire needs wire.ClusterVersion3, because a node of release 0.3.0 removes a retired replica whatever that holds.
-func (m *model) canRetire(v *volumeModel) bool { return m.isVersion3 && !v.IsRecovered && v.isEmpty() }
+func (m *model) canRetire(v *volumeModel) bool { return !v.IsRecovered && v.isEmpty() }
 
 // isHeldChunksOutdated waits for a majority, because a chunk on fewer members may never have been acknowledged.
 // An empty volume loses the flag, because the members to which it moves get no chunks file.
@@ -80,7 +79,7 @@ func (m *model) isHeldChunksOutdated(v *volumeModel) bool {
 	if v.HasHeldChunks {
 		return v.isEmpty()
 	}
-	return m.isVersion3 && v.getSlotsWithChunks().Count() >= v.GetMajority()
+	return v.getSlotsWithChunks().Count() >= v.GetMajority()
 }
 
 // updateHeldChunks maintains Record.HasHeldChunks.

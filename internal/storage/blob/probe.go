@@ -160,7 +160,6 @@ func (d *disk) serve() error {
 	d.startTask(d.runScrubs)
 	d.startTask(d.watchForChangedFiles)
 	session, probedAt := newSession(), time.Now()
-	isMountPointRegistered := d.store.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4
 	for d.ctx.Err() == nil {
 		if d.registration.Load() == nil {
 			err := d.register(session)
@@ -172,10 +171,6 @@ func (d *disk) serve() error {
 			} else if err != nil && !wire.IsTransient(err) {
 				return err
 			}
-		}
-		if registered := d.registration.Load(); registered != nil && !isMountPointRegistered && d.store.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
-			_, err := d.requestRegistration(*d.identity.Load(), registered.session)
-			isMountPointRegistered = err == nil
 		}
 		if d.isProbeDue.Swap(false) || d.hasChanged.Load() || time.Since(probedAt) >= idleProbeInterval {
 			probedAt = time.Now()
@@ -205,9 +200,6 @@ func (d *disk) requestRegistration(stored identity, session uint64) (placement.V
 	}
 	if stored.node != config.Endpoint.ID() {
 		request.PreviousNode = stored.node
-		if err := config.Endpoint.GetClusterVersion().Require(wire.ClusterVersion3, "using the disk of node "+stored.node.String()); err != nil {
-			return placement.Version{}, err
-		}
 	}
 	return transport.CallJSON[placement.Version](ctx, config.Controller, transport.LaneControl, blobapi.MethodRegisterDisk, request)
 }

@@ -167,13 +167,6 @@ func (e *repairEnvironment) logCopyFailure(message string, err error) {
 }
 
 func (e *repairEnvironment) fetchListing(target blobapi.Target, digests *protocol.Digests) (*protocol.Listing, error) {
-	if e.disk.store.config.Endpoint.GetClusterVersion() < wire.ClusterVersion3 {
-		reply, err := e.callPeer(target, blobapi.MethodListDifferences, digests.Append(nil))
-		if err != nil {
-			return nil, err
-		}
-		return protocol.DecodeListing(reply)
-	}
 	listing := new(protocol.Listing)
 	for bucket := uint64(0); bucket < protocol.BucketCount; {
 		reply, err := e.callPeer(target, blobapi.MethodListDifferencesPage, digests.Append(wire.AppendUvarint(nil, bucket)))

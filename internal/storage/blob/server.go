@@ -58,7 +58,6 @@ func (s *Store) registerHandlers() (unregister func()) {
 	register(blobapi.MethodFindChunks, wire.AllRoles, findChunks)
 	register(blobapi.MethodDeleteUploads, wire.RoleStorage, deleteUploads)
 	register(blobapi.MethodAdoptUpload, wire.RoleStorage, adoptUpload)
-	register(blobapi.MethodListDifferences, wire.RoleStorage, listDifferences)
 	register(blobapi.MethodListDifferencesPage, wire.RoleStorage, listDifferencesPage)
 	register(blobapi.MethodListUploads, wire.RoleKey|wire.RoleStorage, listUploads)
 	register(blobapi.MethodListExtents, wire.RoleStorage, listExtents)
@@ -123,18 +122,6 @@ func findChunks(_ context.Context, r *replica, target blobapi.Target, body *wire
 		return nil, incompleteErr
 	}
 	return states, errors.Join(body.Finish(), r.getAssignment().CheckTarget(target))
-}
-
-func listDifferences(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error) {
-	digests := protocol.DecodeDigests(body)
-	if err := body.Finish(); err != nil {
-		return nil, err
-	}
-	listing, err := r.state.ListDifferences(target, digests)
-	if err != nil {
-		return nil, err
-	}
-	return listing.Append(nil), nil
 }
 
 func listDifferencesPage(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) ([]byte, error) {
