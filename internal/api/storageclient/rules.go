@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // FetchDefaultRuleHistory returns the history of the default lifecycle rules, with every
@@ -26,9 +25,4 @@ func (c *Client) GetClusterTime() (time.Time, error) { return c.placement.GetClu
 // GetClockOffset is placement.Watcher.GetClockOffset.
 func (c *Client) GetClockOffset(now time.Time) (time.Duration, error) {
 	return c.placement.GetClockOffset(now)
-}
-
-// StoresRuleGenerations reports whether a storageapi.Expiry may have other fields than At.
-func (c *Client) StoresRuleGenerations() bool {
-	return c.placement.GetClusterVersion() >= wire.ClusterVersion3
 }

@@ -250,6 +250,3 @@ func (c *Client) getBatchTime() int64 {
 	}
 	return clusterTime.UnixMilli()
 }
-
-// TracksChanges reports whether partitions tell a client's change from an internal one, and can stage records.
-func (c *Client) TracksChanges() bool { return c.placement.GetClusterVersion() >= wire.ClusterVersion4 }

@@ -82,12 +82,6 @@ func ConvertHint(hint storageapi.Expiry, version wire.ClusterVersion) storageapi
 		hint.At = 0
 	}
 	hint.IsHint, hint.IsMarker = false, false
-	if version < wire.ClusterVersion4 {
-		hint.ChangedAtMillis = 0
-	}
-	if version < wire.ClusterVersion3 {
-		return storageapi.Expiry{At: hint.At}
-	}
 	return hint
 }
 

@@ -69,7 +69,7 @@ func (h History) AddGeneration(now time.Time, unapplied *Settings, version wire.
 	}
 	kept = append(kept, generation)
 	h.Generations = kept
-	if unapplied != nil && version >= wire.ClusterVersion4 {
+	if unapplied != nil {
 		replaced := ReplacedSettings{previous: *unapplied}
 		maps.Copy(replaced, h.Replaced)
 		maps.DeleteFunc(replaced, func(generation int64, _ Settings) bool { return generation < kept[0] })

@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/cluster"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
@@ -20,7 +19,7 @@ func (h *handlers) handleStartMigration(ctx context.Context, request *model.Admi
 	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err
 	}
-	if err := errors.Join(adminapi.ValidateUserID(request.PathValues["user"]), h.GetClusterVersion().Require(wire.ClusterVersion4, "a migration")); err != nil {
+	if err := adminapi.ValidateUserID(request.PathValues["user"]); err != nil {
 		return 0, nil, model.ErrInvalidArgument.WithMessage("%v", err)
 	}
 	if max(len(body.Origin), len(body.Run)) > maxOriginBytes {

@@ -56,7 +56,7 @@ func (h *handlers) buildSubmission(ctx context.Context, adminRequest *model.Admi
 		return nil, err
 	}
 	if !request.Overwrite && !request.LostOnly && !request.FromReturned {
-		submission.HasUnsweptUsers = !sweeper.ExpireHiddenVersions(ctx, h.Store, userIDs, request.DryRun) && h.GetClusterVersion() >= wire.ClusterVersion4
+		submission.HasUnsweptUsers = !sweeper.ExpireHiddenVersions(ctx, h.Store, userIDs, request.DryRun)
 	}
 	if request.DryRun {
 		return submission, nil

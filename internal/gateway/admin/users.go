@@ -87,10 +87,6 @@ func (h *handlers) handleRequestErasures(ctx context.Context, request *model.Adm
 	if (body.Suspend || body.Delay != 0) && body.NotBefore.IsZero() {
 		return 0, nil, fmt.Errorf("a delay or suspend needs not_before; without it the erasure starts at once and cannot be undone: %w", wire.ErrInvalid)
 	}
-	// An older key node would ignore the field.
-	if err := h.GetClusterVersion().Require(wire.ClusterVersion3, "a suspension"); err != nil && body.Suspend {
-		return 0, nil, err
-	}
 	change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
 	erasures, err := h.SubmitErasures(ctx, keyapi.ErasureSubmission{UsersChange: change, NotBefore: body.NotBefore, Delay: body.Delay, Suspends: body.Suspend})
 	return http.StatusAccepted, adminapi.ErasuresResponse{Erasures: erasures}, err

@@ -41,8 +41,7 @@ func (s *Service) UpdateBucketConfig(ctx context.Context, bucket string, change 
 			if err := applySettingChange(config, change, s.Clock.Now(), clockOffset); err != nil {
 				return err
 			}
-			hasHistory := len(config.RuleHistory) > 0 || s.Storage.StoresRuleGenerations()
-			if hasHistory && lifecycle.ChangesExpiry(previous, config.BucketConfig) {
+			if lifecycle.ChangesExpiry(previous, config.BucketConfig) {
 				return lifecycle.StartBucketGeneration(r, config, previous)
 			}
 			return nil

@@ -48,7 +48,7 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket string, request *mode
 		_ = s.RunForUser(ctx, bucket, func(r *userdata.Request) error { return abortAllUploads(r, closure) })
 	case errors.Is(err, wire.ErrQuota), errors.Is(err, wire.ErrDenied):
 		return cmp.Or(s.RunForUser(ctx, bucket, func(r *userdata.Request) error { return removeClosure(r, closure) }), err)
-	case errors.Is(err, wire.ErrStale) && s.GetClusterVersion() >= wire.ClusterVersion4:
+	case errors.Is(err, wire.ErrStale):
 		// A superseded attempt must not block writes. If this call fails, a write repeats it after closureTimeout.
 		_ = s.KeyService.AbortClosure(ctx, keyapi.AbandonedClosure{User: bucket, Closure: closure})
 	}

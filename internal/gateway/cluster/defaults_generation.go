@@ -29,9 +29,7 @@ func (c *Clients) StartDefaultsGeneration(state *adminapi.BucketDefaultsState, p
 		return model.ErrTooManyRuleChanges
 	}
 	history := previous.History.AddGeneration(now, &legacy.Settings{Lifecycle: previous.Lifecycle}, version)
-	if len(previous.History.Generations) > 0 || c.Storage.StoresRuleGenerations() {
-		state.RuleHistory, state.FrozenGenerationCount = history.Generations.String(), history.FrozenCount
-	}
+	state.RuleHistory, state.FrozenGenerationCount = history.Generations.String(), history.FrozenCount
 	if version >= wire.ClusterVersion5 && expiry.MayPostponeExpiry(previous.Lifecycle, next, c.Settings.NoncurrentVersionDays, now) {
 		state.IsStoppingRules = true
 	}

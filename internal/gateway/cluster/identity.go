@@ -12,9 +12,6 @@ import (
 
 // AddRequestIdentity returns a context in which the key service and the controller apply request at most once.
 func (c *Clients) AddRequestIdentity(ctx context.Context, request *model.AdminRequest) context.Context {
-	if c.GetClusterVersion() < wire.ClusterVersion4 {
-		return ctx
-	}
 	// The offset is zero while the cluster's time is unknown. A positive one is ignored, because
 	// the gateway's copy of that time lags when all clocks step forward.
 	clockOffset, _ := c.Placement.GetClockOffset(c.Clock.Now())

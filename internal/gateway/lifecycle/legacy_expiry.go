@@ -18,7 +18,7 @@ func limitLegacyDeadline(r *userdata.Request, stored *storageapi.Expiry, schedul
 // clearLegacyMarkerTime removes from stored, the expiry of current, a marker's time that depends on those
 // of the older versions. It reports whether stored must be committed.
 func clearLegacyMarkerTime(r *userdata.Request, current *userdata.Record, stored *storageapi.Expiry) bool {
-	if stored.IsHint || current.HasSummaryExpiration || !r.Storage.StoresRuleGenerations() {
+	if stored.IsHint || current.HasSummaryExpiration {
 		return false
 	}
 	hasMarkerTime := stored.At != 0 && (current.DeleteMarker || stored.MarkerAt != 0)

@@ -203,7 +203,7 @@ func hasValidTimes(e *userdata.ExpiryRules, stored *storageapi.Expiry) bool {
 }
 
 func (p *bucketPass) needsHint(r *userdata.Request, rules *userdata.ExpiryRules, next *scheduledRecord) bool {
-	return p.scope == scopeHints && r.Storage.StoresRuleGenerations() && getStoredHint(r, rules, &next.Record, &next.schedule) != next.Expiry
+	return p.scope == scopeHints && getStoredHint(r, rules, &next.Record, &next.schedule) != next.Expiry
 }
 
 // startBatch runs commit for the records of batch. If one of them or the rules have changed, it reads each again.

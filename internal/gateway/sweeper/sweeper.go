@@ -57,9 +57,6 @@ func RunSweeps(ctx context.Context, store *userdata.Store) {
 // ScheduleRestoreSweep makes a sweep due before the objects of a restore that begins now may first expire, since
 // storage nodes free only what has a hint. Restores within that time share two sweeps.
 func ScheduleRestoreSweep(ctx context.Context, store *userdata.Store) error {
-	if !store.Storage.StoresRuleGenerations() {
-		return nil
-	}
 	state, err := store.CallDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	for isSwapped := false; err == nil && !isSwapped; {
 		state.LastRestoreSweepAt = store.EstimateClusterTime().Add(restoreSweepDelay).Unix()

@@ -82,7 +82,7 @@ func (r *Request) fetchCancelledClosure() (uint64, error) {
 // removeEndedClosures removes those of closures that were cancelled or have timed out, and those of release 0.2.0.
 func (r *Request) removeEndedClosures(closures []uint64) error {
 	cancelled, err := r.fetchCancelledClosure()
-	if abandoned := r.findAbandonedClosure(closures); err == nil && abandoned > cancelled && r.GetClusterVersion() >= wire.ClusterVersion4 {
+	if abandoned := r.findAbandonedClosure(closures); err == nil && abandoned > cancelled {
 		if err = r.KeyService.AbortClosure(r.Context, keyapi.AbandonedClosure{User: r.Bucket, Closure: abandoned}); err == nil {
 			cancelled, err = r.fetchCancelledClosure()
 		}

@@ -100,7 +100,7 @@ func (r *Request) TransactConfig(commit storageapi.Commit, update func(*BucketCo
 			wasMigrating := config.isMigrating()
 			err = update(config)
 			// Only its tag shows a migration of an earlier release, and a client's write must still end it.
-			if wasMigrating && config.Migration == migrationNotStarted && !config.isMigrating() && r.GetClusterVersion() >= wire.ClusterVersion4 {
+			if wasMigrating && config.Migration == migrationNotStarted && !config.isMigrating() {
 				config.Migration = migrationAdditive
 			}
 		}

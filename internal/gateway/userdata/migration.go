@@ -9,7 +9,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
@@ -66,7 +65,7 @@ func (r *Request) guardMigration(bucketFlags CachedBucketFlags) error {
 	case err != nil:
 		return err
 	case !isMigration:
-		return r.endMigration(config)
+		return r.endMigration()
 	case r.Storage.HasEarlierReplicas(r.KeyHandle.StorageID()):
 		return errReplicasMayReturn
 	case config.Migration == migrationNotStarted:
@@ -85,11 +84,7 @@ func (r *Request) guardMigration(bucketFlags CachedBucketFlags) error {
 var errNotMigrating = errors.New("the config has no migration to end")
 
 // endMigration makes the caller's policy outdated, so that its commit is refused and planned again.
-func (r *Request) endMigration(config *BucketConfig) error {
-	// During an upgrade the write may come from the command of an earlier release, which does not mark its requests.
-	if config.Migration == migrationNotStarted && r.GetClusterVersion() < wire.ClusterVersion4 {
-		return nil
-	}
+func (r *Request) endMigration() error {
 	// The write may be a deletion, which full disks must accept.
 	err := r.TransactConfig(storageapi.Commit{IsDeletion: true}, func(config *BucketConfig) error {
 		if !config.isMigrating() {

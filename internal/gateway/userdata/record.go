@@ -86,7 +86,7 @@ func (r *Request) PutRecord(written *Record) error {
 	return r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
 		key := t.EncodeKey(written.Key)
 		metaStart := len(t.buffer)
-		if written.IsVersion() && r.Storage.TracksChanges() {
+		if written.IsVersion() {
 			t.buffer = written.newLabel(t.BucketFlags).Append(t.buffer)
 		}
 		ciphertext, valueLength := envelope.EncryptRecord(t.buffer, userKey, key, &written.Record)

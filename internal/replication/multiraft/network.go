@@ -17,7 +17,6 @@ const (
 	methodPong
 	methodOfferSnapshot
 	methodSnapshotChunk
-	// The next two need wire.ClusterVersion3.
 	methodConfirmationQuery
 	methodConfirmationAnswer
 	methodEnd

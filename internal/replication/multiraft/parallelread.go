@@ -26,9 +26,6 @@ type pendingRead struct {
 // with the reads of all other groups. What read finds is linearizable if both of its
 // methods get true. Otherwise, or if the result is false, the caller must use ReadIndex.
 func (g *Group) StartParallelRead(read ParallelRead) (isStarted bool) {
-	if g.host.config.Endpoint.GetClusterVersion() < wire.ClusterVersion3 {
-		return false
-	}
 	g.statusMutex.Lock()
 	state := g.termState
 	pending := pendingRead{read, state.Term, state.CommitIndex}

@@ -24,18 +24,12 @@ func startRead(group *Group) (isValid func() bool) {
 	return func() bool { return isStarted && <-read && <-read }
 }
 
-func TestParallelReadNeedsClusterVersionAndMajority(t *testing.T) {
+func TestParallelReadNeedsAMajority(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 3, Config{})
 		cluster.commitCommands(1, cluster.nodes...)
 		leader, followers := cluster.waitForLeader(cluster.nodes...)
 		isLeaderReadValid := func() bool { return startRead(leader.getGroup())() }
-		if isLeaderReadValid() {
-			t.Fatal("a read used confirmations below cluster version 3")
-		}
-		for _, node := range cluster.nodes {
-			node.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
-		}
 		cluster.network.Isolate(followers[0].replica.Node())
 		testutil.WaitUntil(t, testTimeout, "a bare majority confirms a read", isLeaderReadValid)
 		if startRead(followers[1].getGroup())() {
@@ -53,7 +47,6 @@ func TestGroupsShareOneConfirmationForEachPeer(t *testing.T) {
 		const groupCount = 8
 		cluster := newTestCluster(t, 3, Config{})
 		leader, follower := cluster.nodes[0], cluster.nodes[1]
-		leader.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
 		cluster.network.Isolate(cluster.nodes[2].replica.Node())
 		outcomes, reads := make(recordedRead, groupCount), map[*Group][]pendingRead{}
 		for id := testGroup + 1; id <= testGroup+groupCount; id++ {
@@ -95,7 +88,6 @@ func TestParallelReadWaitsForCommittedEntries(t *testing.T) {
 		cluster := newTestCluster(t, 3, Config{})
 		cluster.commitCommands(1, cluster.nodes...)
 		leader, _ := cluster.waitForLeader(cluster.nodes...)
-		leader.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
 		group, read, started := leader.getGroup(), appliedRead{make(recordedRead, 1)}, make(chan bool)
 		group.enqueueTask(func(*core.Replica) {
 			state := group.getTermState()

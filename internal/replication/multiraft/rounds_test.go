@@ -33,7 +33,6 @@ func TestBatchingHostAnswersEveryRequest(t *testing.T) {
 		var confirmedCount atomic.Int32
 		for index := range 24 {
 			node := cluster.nodes[index%len(cluster.nodes)]
-			node.config.Endpoint.RaiseClusterVersion(wire.ClusterVersion3)
 			clients.Go(func() {
 				for group := node.getGroup(); group.ctx.Err() == nil; {
 					node.host.rounds.intervalNanos.Store(int64(time.Millisecond))

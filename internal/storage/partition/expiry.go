@@ -59,7 +59,7 @@ func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) 
 
 // planExpiry returns a commit without mutations if item must stay.
 func (r *replica) planExpiry(item *engine.Item, histories storageapi.RuleHistories, now int64) (storageapi.Commit, error) {
-	commit := storageapi.Commit{User: item.User, IgnoreConfig: true, IsInternal: r.server.tracksChanges()}
+	commit := storageapi.Commit{User: item.User, IgnoreConfig: true, IsInternal: true}
 	if r.isNeededByRestore(item) {
 		return commit, nil
 	}
@@ -76,7 +76,7 @@ func (r *replica) planExpiry(item *engine.Item, histories storageapi.RuleHistori
 		return commit, err
 	}
 	commit = storageapi.NewExpiryCommit(item.User, &storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry}, operation, configRevision)
-	commit.IsInternal = r.server.tracksChanges()
+	commit.IsInternal = true
 	return commit, nil
 }
 

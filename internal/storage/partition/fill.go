@@ -26,11 +26,6 @@ func (r *replica) isIncomplete() bool {
 	return r.isRestoring.Load() || r.isRecovering.Load() || r.partition.GetGroupState().IsFilling
 }
 
-// tracksChanges is as storageclient.Client.TracksChanges.
-func (s *Server) tracksChanges() bool {
-	return s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4
-}
-
 // hasEarlierReplicas reports whether replicas of an earlier incarnation have returned, or still may.
 func (r *replica) hasEarlierReplicas() bool {
 	return r.hasReturnedReplicas.Load() || r.partition.GetGroupState().HasMissingReplicas

@@ -80,7 +80,7 @@ func (s *Server) rebaseSurvivor(partition *engine.Partition, config ReplicaConfi
 	stored := s.host.DescribeStoredGroup(source.ID().Group())
 	last := engine.EntryID{Term: stored.Term, Index: source.GetAppliedIndex()}
 	var appliedTerm uint64
-	if s.tracksChanges() && stored.LastIndex == last.Index {
+	if stored.LastIndex == last.Index {
 		appliedTerm = stored.LastTerm
 	}
 	if source != partition {
