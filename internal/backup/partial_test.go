@@ -10,7 +10,7 @@ import (
 )
 
 func TestUnavailablePartitionMakesBackupPartial(t *testing.T) {
-	c := startTestCluster(t, wire.ClusterVersion3)
+	c := startTestCluster(t, wire.MinClusterVersion)
 	c.partitions = []Partition{{ID: 0, Range: wire.GetInitialRange(0, 2)}, {ID: 1, Range: wire.GetInitialRange(1, 2)}}
 	createPartial := func(expectedCopyID string) *Manifest {
 		t.Helper()
@@ -59,7 +59,7 @@ func (c *placingCluster) GetLineage(partition wire.PartitionID) (Lineage, error)
 }
 
 func TestBackupWaitsUntilThePartitionIsPlaced(t *testing.T) {
-	c := startTestCluster(t, wire.ClusterVersion3)
+	c := startTestCluster(t, wire.MinClusterVersion)
 	c.coordinator.Cluster = &placingCluster{testCluster: c}
 	c.createBackups(1)
 }

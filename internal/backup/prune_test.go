@@ -28,7 +28,7 @@ func (r omittingRepository) List(ctx context.Context, prefix string) ([]reposito
 
 func TestPruneKeepsBackupThatListingOmits(t *testing.T) {
 	for omittedIndex, expectedError := range []string{"", "", "the listing omitted"} {
-		c := startTestCluster(t, wire.ClusterVersion3)
+		c := startTestCluster(t, wire.MinClusterVersion)
 		ids := []string{c.createBackups(3), c.createBackups(1), c.createBackups(1)}
 		c.coordinator.Files = omittingRepository{c.coordinator.Files, ids[omittedIndex]}
 		outcome := c.runJob(time.Hour, newJob(adminapi.BackupPrune))
@@ -60,7 +60,7 @@ func TestPruneKeepsTheLastIntactBackup(t *testing.T) {
 
 // checkPruneAfterDamage calls damageFile for each file under records/ of the newer of two backups.
 func checkPruneAfterDamage(t *testing.T, damageFile func(files repository.Repository, name string) error) {
-	c := startTestCluster(t, wire.ClusterVersion3)
+	c := startTestCluster(t, wire.MinClusterVersion)
 	c.item.Store(&export.Item{Kind: export.KindRecord, Record: storageapi.Record{Key: make([]byte, storageapi.ObjectIDBytes), Revision: 1, Value: []byte("note")}})
 	intactID := c.createBackups(1)
 	c.incarnation.Add(1) // The next backup reuses no index.
@@ -96,7 +96,7 @@ func (c *testCluster) listFileNames(prefix, backupID string) (names []string) {
 }
 
 func TestPruneKeepsAnUnreadableBackupThatMayBeTheLastCompleteOne(t *testing.T) {
-	c := startTestCluster(t, wire.ClusterVersion3)
+	c := startTestCluster(t, wire.MinClusterVersion)
 	c.partitions = []Partition{{ID: 0, Range: wire.GetInitialRange(0, 2)}, {ID: 1, Range: wire.GetInitialRange(1, 2)}}
 	completeID := c.createBackups(1)
 	c.isUnavailable = map[wire.PartitionID]bool{1: true}
@@ -124,7 +124,7 @@ func (c *testCluster) pruneByAge() Outcome {
 }
 
 func TestPruneByAgeKeepsABackupThatLacksOtherFiles(t *testing.T) {
-	c := startTestCluster(t, wire.ClusterVersion3)
+	c := startTestCluster(t, wire.MinClusterVersion)
 	earlierID := c.createBackups(1)
 	c.incarnation.Add(1) // The next backup reuses no index.
 	damagedID := c.createBackups(1)
@@ -138,7 +138,7 @@ func TestPruneByAgeKeepsABackupThatLacksOtherFiles(t *testing.T) {
 }
 
 func TestKeepLastKeepsTheOnlyCopyOfLostObjects(t *testing.T) {
-	c := startTestCluster(t, wire.ClusterVersion3)
+	c := startTestCluster(t, wire.MinClusterVersion)
 	manifest := testutil.RequireValue(c.coordinator.LocateBackup(t.Context(), c.createBackups(2))).Manifest
 	manifest.LostObjects = 1
 	for _, name := range c.listFileNames(manifestPrefix, manifest.ID) {
@@ -155,7 +155,7 @@ func TestKeepLastKeepsTheOnlyCopyOfLostObjects(t *testing.T) {
 }
 
 func TestPruneByAgeContinuesAfterSharedDamage(t *testing.T) {
-	c := startTestCluster(t, wire.ClusterVersion3)
+	c := startTestCluster(t, wire.MinClusterVersion)
 	manifest := testutil.RequireValue(c.coordinator.LocateBackup(t.Context(), c.createBackups(1))).Manifest
 	manifest.ID = c.now.Add(time.Minute).Format(idLayout)
 	testutil.RequireNoError(t, c.coordinator.Files.Put(t.Context(), formatManifestName(manifest.ID), testutil.RequireValue(c.coordinator.encodeManifest(t.Context(), manifest))))

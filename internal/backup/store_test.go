@@ -21,7 +21,7 @@ func (c *testCluster) writeManifestFiles(id string, content any) {
 }
 
 func TestAlteredAndPlantedManifestsAreRefused(t *testing.T) {
-	c := startTestCluster(t, wire.ClusterVersion2)
+	c := startTestCluster(t, wire.MinClusterVersion)
 	id := c.createBackups(2)
 	encoded, err := c.coordinator.Files.Get(t.Context(), formatManifestName(id))
 	testutil.RequireNoError(t, err)
@@ -49,7 +49,7 @@ func TestAlteredAndPlantedManifestsAreRefused(t *testing.T) {
 }
 
 func TestPruneAfterClockJumpKeepsOneRetentionPeriod(t *testing.T) {
-	c := startTestCluster(t, wire.ClusterVersion2)
+	c := startTestCluster(t, wire.MinClusterVersion)
 	c.createBackups(5)
 	c.expectError(c.runJob(365*24*time.Hour, newJob(adminapi.BackupPrune)), "")
 	c.listBackups(3)
@@ -67,7 +67,7 @@ func TestPruneNeedsPositiveEvidence(t *testing.T) {
 			prune.Request.KeepLast, prune.Damage = 1, layers.DamageList{{File: "file"}}
 		},
 	} {
-		c, prune := startTestCluster(t, wire.ClusterVersion2), newJob(adminapi.BackupPrune)
+		c, prune := startTestCluster(t, wire.MinClusterVersion), newJob(adminapi.BackupPrune)
 		oldestID := c.createBackups(1)
 		c.createBackups(4)
 		disturb(c, &prune)

@@ -39,7 +39,6 @@ func (l *leader) GetVolumeState() (state *volumes.State, version placement.Versi
 // DescribeCluster implements volumes.Host.
 func (l *leader) DescribeCluster() *volumes.Cluster {
 	cluster := &volumes.Cluster{InitialNodeCount: l.config.Settings.InitialStorageNodes, ListeningSince: l.contacts.getListeningSince(time.Now())}
-	cluster.ClusterVersion = l.getClusterVersion()
 	l.machine.read(func() {
 		m := l.machine
 		cluster.MayLackDisks = m.isRelearningVolumes()

@@ -58,8 +58,7 @@ func StartWithOptions(t testing.TB, network *transporttest.Network, options Opti
 	options.NodeCount, options.DisksPerNode = cmp.Or(options.NodeCount, blobapi.ReplicaCount), cmp.Or(options.DisksPerNode, 1)
 	c := &Cluster{t: t, network: network, options: options, controller: &controller{cluster: volumes.Cluster{
 		Nodes: map[wire.NodeID]volumes.Node{}, InitialNodeCount: options.NodeCount, MaxMovesPerDisk: 4,
-		ClusterVersion: wire.MaxClusterVersion,
-		RepairDelay:    cmp.Or(options.RepairDelay, time.Hour), MinVolumeBytes: options.MinVolumeBytes,
+		RepairDelay: cmp.Or(options.RepairDelay, time.Hour), MinVolumeBytes: options.MinVolumeBytes,
 	}}}
 	c.controller.reset()
 	// As a key node, it would be asked for the leader of the test's key service.

@@ -62,7 +62,6 @@ func newTestCluster(t testing.TB, nodeCount, disksPerNode int) *testCluster {
 	c.disks, c.stepDuration = map[blobapi.DiskID]*testDisk{}, time.Second
 	c.Cluster = Cluster{
 		State: new(State), Version: placement.Version{HistoryID: 1}, Nodes: map[wire.NodeID]Node{},
-		ClusterVersion:   wire.MaxClusterVersion,
 		InitialNodeCount: nodeCount, RepairDelay: time.Minute, MaxMovesPerDisk: 4, ListeningSince: c.now,
 	}
 	c.addNodes(nodeCount, disksPerNode)

@@ -25,8 +25,7 @@ const (
 type Cluster struct {
 	State *State
 	// Version covers State and Nodes.
-	Version        placement.Version
-	ClusterVersion wire.ClusterVersion
+	Version placement.Version
 	// Nodes holds the storage nodes.
 	Nodes map[wire.NodeID]Node
 	// InitialNodeCount is the number of storage nodes that the cluster was created for.

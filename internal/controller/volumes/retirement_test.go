@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func newClusterWithSealedVolume(t *testing.T) (*testCluster, *Record) {
@@ -21,22 +20,18 @@ func TestVolumeIsRetiredOnlyIfEveryMemberShowsItsChunksDeleted(t *testing.T) {
 	damaged := blobapi.ReplicaReport{HasChunkFile: true, Digest: 1, DamagedCount: 1}
 	absent, onlyDeletions, loading := blobapi.ReplicaReport{IsRemoved: true}, blobapi.ReplicaReport{Digest: 1}, blobapi.ReplicaReport{IsLoading: true}
 	for name, test := range map[string]struct {
-		reports                       []blobapi.ReplicaReport
-		isVersion2, isRetired, isLost bool
+		reports           []blobapi.ReplicaReport
+		isRetired, isLost bool
 	}{
-		"all chunks deleted":      {reports: []blobapi.ReplicaReport{deleted, deleted, deleted}, isRetired: true},
-		"copied after deletion":   {reports: []blobapi.ReplicaReport{deleted, deleted, onlyDeletions}, isRetired: true},
-		"nodes of an old release": {reports: []blobapi.ReplicaReport{deleted, deleted, deleted}, isVersion2: true},
-		"a damaged chunk":         {reports: []blobapi.ReplicaReport{deleted, deleted, damaged}},
-		"a loading member":        {reports: []blobapi.ReplicaReport{deleted, deleted, loading}},
-		"no files":                {reports: []blobapi.ReplicaReport{absent, absent, absent}, isLost: true},
-		"no chunk files":          {reports: []blobapi.ReplicaReport{onlyDeletions, onlyDeletions, onlyDeletions}, isLost: true},
+		"all chunks deleted":    {reports: []blobapi.ReplicaReport{deleted, deleted, deleted}, isRetired: true},
+		"copied after deletion": {reports: []blobapi.ReplicaReport{deleted, deleted, onlyDeletions}, isRetired: true},
+		"a damaged chunk":       {reports: []blobapi.ReplicaReport{deleted, deleted, damaged}},
+		"a loading member":      {reports: []blobapi.ReplicaReport{deleted, deleted, loading}},
+		"no files":              {reports: []blobapi.ReplicaReport{absent, absent, absent}, isLost: true},
+		"no chunk files":        {reports: []blobapi.ReplicaReport{onlyDeletions, onlyDeletions, onlyDeletions}, isLost: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, record := newClusterWithSealedVolume(t)
-			if test.isVersion2 {
-				c.ClusterVersion = wire.ClusterVersion2
-			}
 			for slot, report := range test.reports {
 				report.Volume = record.ID
 				c.disks[record.Members[slot]].setReplica(report)

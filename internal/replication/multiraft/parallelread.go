@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
 )
 

@@ -232,8 +232,7 @@ func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), statistics: map[string]int{}}
 	w.cluster = volumes.Cluster{
 		State: new(volumes.State), Version: placement.Version{HistoryID: 1}, Nodes: map[wire.NodeID]volumes.Node{}, InitialNodeCount: blobapi.ReplicaCount,
-		ClusterVersion: wire.MaxClusterVersion,
-		RepairDelay:    time.Second + w.drawDuration(8*time.Second), MaxMovesPerDisk: 1 + w.random.IntN(4), MinVolumeBytes: uint64(1+w.random.IntN(6)) * chunkBytes,
+		RepairDelay: time.Second + w.drawDuration(8*time.Second), MaxMovesPerDisk: 1 + w.random.IntN(4), MinVolumeBytes: uint64(1+w.random.IntN(6)) * chunkBytes,
 	}
 	w.electLeader()
 	for index := range 3 + w.random.IntN(4) {
