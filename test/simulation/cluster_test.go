@@ -46,6 +46,8 @@ var clientIP = netip.AddrFrom4([4]byte{127, 2, 0, 1})
 // layout describes a cluster. Zero fields select 5 key nodes, 3 storage nodes, 2 gateways and 4 partitions.
 type layout struct {
 	keyNodeCount, storageNodeCount, gatewayCount, partitionCount int
+	// retainedKeyLogBytes, if small, makes a returning key node need a snapshot.
+	retainedKeyLogBytes int64
 	// startDelay is the time after midnight UTC of 1 January 2000 at which the cluster is created.
 	startDelay time.Duration
 }
@@ -120,7 +122,7 @@ func (c *cluster) createMachines(layout layout) {
 	testutil.RequireNoError(c.t, os.WriteFile(c.getAccessKeyPath(), accessKey, 0o600))
 	for _, role := range []wire.Role{wire.RoleKey, wire.RoleStorage, wire.RoleGateway} {
 		for range counts[role] {
-			c.addMachine(role)
+			c.addMachine(role).config.Key.RetainedLogBytes = layout.retainedKeyLogBytes
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 // changeMachine begins or ends a fault of one machine. It loses no disk, so any combination may cost only time.
 func (c *cluster) changeMachine() {
 	m := c.shuffleMachines(wire.AllRoles)[0]
-	switch peers, delay := c.shuffleMachines(wire.AllRoles)[:1+c.random.IntN(4)], c.drawDuration(time.Millisecond<<c.random.IntN(14)); c.random.IntN(9) {
+	switch peers, delay := c.shuffleMachines(wire.AllRoles)[:1+c.random.IntN(4)], c.drawDuration(time.Millisecond<<c.random.IntN(14)); c.random.IntN(11) {
 	case 0:
 		c.logEvent("killing %s", m)
 		m.kill()
@@ -32,6 +32,12 @@ func (c *cluster) changeMachine() {
 		c.logEvent("delaying the syncs of %s by %s", m, delay)
 		m.setSyncDelay(delay)
 	case 5:
+		c.logEvent("limiting the segments from %s to %v", m, peers)
+		c.setLinks([]*machine{m}, peers, simnet.Link{MaxSegmentBytes: 1200})
+	case 6:
+		c.logEvent("stopping %s", m)
+		m.beginStop()
+	case 7:
 		c.logEvent("ending every fault")
 		c.endFaults()
 		fallthrough
@@ -67,6 +73,9 @@ func TestOverlappingFaultsWhileReplicasMoveAndSplit(t *testing.T) {
 		defer cancel()
 		for step := range 60 {
 			c.changeMachine()
+			if step%5 == 0 {
+				c.shuffleMachines(wire.AllRoles)[0].clock.SetWallOffset(c.drawDuration(2*maxSmallOffset) - maxSmallOffset)
+			}
 			if step%4 == 0 {
 				operation := c.drawOperation()
 				operations.Go(func() { operation(ctx) })
@@ -77,7 +86,7 @@ func TestOverlappingFaultsWhileReplicasMoveAndSplit(t *testing.T) {
 }
 
 func TestCancellationsAndHoldsRaceDueErasuresDuringFaults(t *testing.T) {
-	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+	simulate(t, layout{keyNodeCount: 3, retainedKeyLogBytes: 512 << 10}, func(c *cluster) {
 		c.load.StartRaces()
 		for range 16 {
 			c.changeMachine()
