@@ -8,7 +8,7 @@ Killing a process also keeps the page cache, so no test of a whole cluster check
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Wall clock of a node | `clock.Clock`, read at about 50 places whose time is stored or sent. `time.Now` stays for durations. | Threading a clock through all 230 calls: synctest already virtualizes durations. A patched `time.Now` with an offset for each goroutine: it cannot be forgotten, but rebuilds the standard library and serves no package test. |
+| Wall clock of a node | `clock.Clock`, read only where a time is stored or sent. `time.Now` stays for durations. | Threading a clock through all 230 calls: synctest already virtualizes durations. A patched `time.Now` with an offset for each goroutine: it cannot be forgotten, but rebuilds the standard library and serves no package test. |
 | Filesystem | Real files, with an undo log of unsynced writes and creations. | Pebble's `MemFS`: blobs, seal stores and pinned paths need descriptors, and `audit` and `key-service recover` read real files. |
 | Crash | The process's file calls block forever, its sockets close, and its descriptors are replaced by `/dev/null`. The last also stops direct writes through pinned paths. | Failing its calls with EIO: the dying node would react, by retiring its store. |
 | A mutex that is held across a wait | One table of the runtime marks mutex waits as durable. That needs `-checklinkname=0`, and one process for each test. | A rule against such mutexes: `crypto/tls` breaks it, a slow disk makes every sync such a wait, and each violation would be a rare hang. |

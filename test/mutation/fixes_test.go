@@ -16,10 +16,11 @@ import (
 const maxSeedCount = 5
 
 func TestRevertingAFixFailsTheSimulation(t *testing.T) {
+	fixes := readChecks(t, "fixes.txt") // A short run checks only that the list matches the code.
 	if os.Getenv("SHREDSTORE_LONG_TESTS") == "" {
 		t.Skip("make simulate-long runs it")
 	}
-	fixes, binary := readChecks(t, "fixes.txt"), filepath.Join(t.TempDir(), "simulation.test")
+	binary := filepath.Join(t.TempDir(), "simulation.test")
 	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", writeOverlay(t, fixes), "-o", binary)
 	build.Args = append(append(build.Args, virtualtime.ListBuildFlags()...), "../simulation")
 	if output, err := build.CombinedOutput(); err != nil {
