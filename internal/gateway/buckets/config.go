@@ -59,7 +59,7 @@ func applySettingChange(c *userdata.BucketConfig, change model.SettingChange, no
 	requestTime := wire.RequestTime{ReceivedAtMillis: change.ReceivedAt.UnixMilli(), SignedAtMillis: change.SignedAt.UnixMilli()}
 	previous, latest := c.BucketConfig, c.SettingTimes[change.Setting]
 	change.Update(&c.BucketConfig)
-	// The check takes the later clock, because a resumed gateway may hold an outdated reading of the cluster time.
+	// CheckOrder gets the later of the local and the cluster time, because a resumed gateway may hold an outdated reading of the cluster time.
 	if err := requestTime.CheckOrder(latest, now.Add(-min(clockOffset, 0)).UnixMilli()); err != nil && !reflect.DeepEqual(previous, c.BucketConfig) {
 		return err
 	}

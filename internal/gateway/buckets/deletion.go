@@ -55,8 +55,9 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket string, request *mode
 	return err // After another error the erasure may have been accepted, so the bucket stays closed.
 }
 
-// waitUntilDeletionArchived fails if a recovery of the key service may lose an earlier DeleteBucket
-// of bucket. A client that repeats one after a 503 takes NoSuchBucket for its acknowledgement.
+// waitUntilDeletionArchived fails if the key archive lacks an earlier DeleteBucket of bucket, which a recovery of the
+// key service could then lose. A client that repeats DeleteBucket after a 503 treats NoSuchBucket as success, so that
+// answer must be durable too.
 func (s *Service) waitUntilDeletionArchived(ctx context.Context, bucket string) error {
 	page, err := s.KeyService.GetSchedules(ctx, []string{bucket})
 	if err != nil || !page.Schedules[0].IsClosed {
@@ -70,7 +71,8 @@ func (s *Service) waitUntilDeletionArchived(ctx context.Context, bucket string) 
 	return nil
 }
 
-// removeClosure requires that step 2 of closure can no longer take effect.
+// removeClosure removes closure from the config. The caller must know that the key service can no longer schedule an
+// erasure for it.
 func removeClosure(r *userdata.Request, closure uint64) error {
 	return r.UpdateConfig(func(config *userdata.BucketConfig) {
 		config.Closures = slices.DeleteFunc(config.Closures, func(other uint64) bool { return other == closure })
@@ -93,8 +95,9 @@ func closeEmptyBucket(r *userdata.Request) (closure uint64, err error) {
 	if err := r.UpdateConfig(addClosure, storageapi.Condition{Prefix: true}); !errors.Is(err, storageapi.ErrConditionFailed) {
 		return closure, err
 	}
-	// No condition tells versions from uploads, so the bucket is checked again once it refuses writes.
-	// The check before that spares the writers of a bucket that has just got a version.
+	// The bucket has records. They may all be uploads, which no commit condition can distinguish from versions. So the
+	// closure is added unconditionally, and the bucket is checked again once it refuses writes. The first check below
+	// avoids refusing the writes to a bucket that has just received a version.
 	if err = requireNoVersions(r); err == nil {
 		err = r.UpdateConfig(addClosure)
 	}
@@ -117,7 +120,7 @@ func requireNoVersions(r *userdata.Request) error {
 		case hasRunPass:
 			return model.ErrBucketNotEmpty
 		}
-		// One version that stays spares a large bucket the pass.
+		// If the first version is not due, the bucket is not empty, and no pass over all records is needed.
 		key, err := envelope.ParseRecordKey(first.Key)
 		if err != nil {
 			return err

@@ -52,9 +52,9 @@ var errMigrationRefused = &model.Error{
 var errReplicasMayReturn = errMigrationRefused.WithMessage("This user's partition was restored or recovered, and its earlier replicas may hold the app's writes. " +
 	"Run 'shredstore partition returned recover' if any have returned, and then 'shredstore partition returned discard --missing'.")
 
-// guardMigration refuses a migration's write that could undo a client's or a later run's, and ends the
-// migration at a client's write. For a client it performs no I/O unless the cached flags has a migration.
-// The commit must be conditional on BucketFlags.
+// guardMigration refuses a write of a migration that could undo a write of a client or of a later run. At a client's
+// first write it ends the migration. For a client it performs no I/O unless bucketFlags has flagMigrating. The
+// caller's commit must be conditional on bucketFlags.
 func (r *Request) guardMigration(bucketFlags CachedBucketFlags) error {
 	write, isMigration := model.GetMigrationWrite(r.Context)
 	if !isMigration && !bucketFlags.HasFlag(flagMigrating) {
@@ -80,10 +80,11 @@ func (r *Request) guardMigration(bucketFlags CachedBucketFlags) error {
 	return nil
 }
 
-// errNotMigrating means that the config has changed since the caller's policy, and needs no further commit.
+// errNotMigrating means that another request has ended the migration since the caller read the config.
 var errNotMigrating = errors.New("the config has no migration to end")
 
-// endMigration makes the caller's policy outdated, so that its commit is refused and planned again.
+// endMigration records that a client has written. That changes the config's revision, so storage refuses the caller's
+// commit, which is then planned again.
 func (r *Request) endMigration() error {
 	// The write may be a deletion, which full disks must accept.
 	err := r.TransactConfig(storageapi.Commit{IsDeletion: true}, func(config *BucketConfig) error {
