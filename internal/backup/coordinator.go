@@ -69,7 +69,7 @@ type KeyService interface {
 type Fencer interface {
 	Fence(ctx context.Context, users []wire.StorageID) []error
 	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
-	LiftGuard(ctx context.Context, kind storageapi.CommandKind, partition placement.Assignment) error
+	CommitRecoveryStep(ctx context.Context, kind storageapi.CommandKind, partition placement.Assignment) error
 }
 
 // Coordinator runs jobs on a key node.

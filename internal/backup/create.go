@@ -17,7 +17,7 @@ import (
 const lastProgressManifestTimeout = 10 * time.Second
 
 func (r *jobRun) createBackup(ctx context.Context) error {
-	c := &creation{jobRun: r, damage: r.job.Damage}
+	c := &backupWriter{jobRun: r, damage: r.job.Damage}
 	if err := c.loadBase(ctx); err != nil {
 		return err
 	}
@@ -78,8 +78,8 @@ func newReadBackError(err error) error {
 	return fmt.Errorf("read back what a storage node wrote (all key and storage nodes must share the repository): %s: %w", err.Error(), wire.ErrConflict)
 }
 
-// creation writes a backup of format 2.
-type creation struct {
+// backupWriter writes a backup of format 2.
+type backupWriter struct {
 	*jobRun
 	// base is the newest manifest or progress manifest. It has no entries in a new repository.
 	base                   *Manifest
@@ -96,7 +96,7 @@ type creation struct {
 	hasUnavailableObjects bool
 }
 
-func (c *creation) loadBase(ctx context.Context) error {
+func (c *backupWriter) loadBase(ctx context.Context) error {
 	backups, err := c.readAllBackups(ctx, c.job.CreateIDs...)
 	if err != nil {
 		return err
@@ -123,7 +123,7 @@ func (c *creation) loadBase(ctx context.Context) error {
 
 // checkBase finds the missing files of the base, so that the new backup depends on none.
 // It then continues from the progress manifest, if that is this job's.
-func (c *creation) checkBase(ctx context.Context) error {
+func (c *backupWriter) checkBase(ctx context.Context) error {
 	if manifests := []*Manifest{c.base}; len(c.base.Entries) > 0 {
 		tasks := newInspections(TaskCheckFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
 		if err := errors.Join(c.runRepositoryPhase(ctx, phaseCheck, tasks), c.failure); err != nil {
@@ -141,7 +141,7 @@ func (c *creation) checkBase(ctx context.Context) error {
 	return c.repairDuplicates(ctx)
 }
 
-func (c *creation) repairDuplicates(ctx context.Context) error {
+func (c *backupWriter) repairDuplicates(ctx context.Context) error {
 	for _, damage := range c.damage {
 		if damage.IsDuplicated() {
 			if err := layers.RepairDuplicate(ctx, c.Files, damage.File); err != nil {
@@ -152,7 +152,7 @@ func (c *creation) repairDuplicates(ctx context.Context) error {
 	return nil
 }
 
-func (c *creation) copyUsers(ctx context.Context) error {
+func (c *backupWriter) copyUsers(ctx context.Context) error {
 	return c.runPartitionPhase(ctx, partitionPhase{
 		name: phaseExport, ranges: []wire.Range{{}},
 		completeTask: func(task *Task, preceding *TaskResult) (err error) {
@@ -188,7 +188,7 @@ func (c *creation) copyUsers(ctx context.Context) error {
 
 // waitForLineage waits for the outage timeout while the partition of task is not placed, as after
 // the controller was rebuilt.
-func (c *creation) waitForLineage(ctx context.Context, task *Task) (Lineage, error) {
+func (c *backupWriter) waitForLineage(ctx context.Context, task *Task) (Lineage, error) {
 	for deadline := time.Now().Add(cmp.Or(task.OutageTimeout, stallTimeout)); ; {
 		lineage, err := c.Cluster.GetLineage(task.Partition)
 		if err == nil {
@@ -200,7 +200,7 @@ func (c *creation) waitForLineage(ctx context.Context, task *Task) (Lineage, err
 }
 
 // buildManifest describes the users that are done, and in a progress manifest all others as in the base.
-func (c *creation) buildManifest(isUnfinished bool) *Manifest {
+func (c *backupWriter) buildManifest(isUnfinished bool) *Manifest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	manifest := &Manifest{
@@ -219,7 +219,7 @@ func (c *creation) buildManifest(isUnfinished bool) *Manifest {
 	return manifest
 }
 
-func (c *creation) saveProgressManifest(ctx context.Context) error {
+func (c *backupWriter) saveProgressManifest(ctx context.Context) error {
 	if progressManifest := c.buildManifest(true); len(progressManifest.Done) > 0 {
 		return c.writeManifest(ctx, progressManifest)
 	}

@@ -40,7 +40,7 @@ func (m *Manifest) describePartial(ranges ...wire.Range) *adminapi.PartialBackup
 }
 
 // reportPartial fails if manifest, which has been written, is that of a partial backup.
-func (c *creation) reportPartial(manifest *Manifest) error {
+func (c *backupWriter) reportPartial(manifest *Manifest) error {
 	c.state.Result.Partial = manifest.describePartial(wire.Range{})
 	if c.state.Result.Partial == nil {
 		return nil
@@ -49,7 +49,7 @@ func (c *creation) reportPartial(manifest *Manifest) error {
 }
 
 // getOutageTimeout returns how long a task waits for an unavailable partition or blob.
-func (c *creation) getOutageTimeout() time.Duration {
+func (c *backupWriter) getOutageTimeout() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hasUnavailableObjects || c.failure != nil {
@@ -60,7 +60,7 @@ func (c *creation) getOutageTimeout() time.Duration {
 
 // skipUnavailable lets the other tasks continue if err means that the partition of task is
 // unavailable. It returns any other error.
-func (c *creation) skipUnavailable(ctx context.Context, task *Task, err error) error {
+func (c *backupWriter) skipUnavailable(ctx context.Context, task *Task, err error) error {
 	if !wire.IsTransient(err) || ctx.Err() != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (c *creation) skipUnavailable(ctx context.Context, task *Task, err error) e
 }
 
 // findOldestCopy returns the ID of the oldest backup from which one of parents has data, or "".
-func (c *creation) findOldestCopy(parents ...layers.Entry) (oldestID string) {
+func (c *backupWriter) findOldestCopy(parents ...layers.Entry) (oldestID string) {
 	for index := range parents {
 		id := parents[index].CarriedFrom
 		if id == "" && !parents[index].IsUnavailable {
@@ -83,7 +83,7 @@ func (c *creation) findOldestCopy(parents ...layers.Entry) (oldestID string) {
 }
 
 // carryOver completes manifest with the base's entries for the users that were not copied.
-func (c *creation) carryOver(ctx context.Context, manifest *Manifest) error {
+func (c *backupWriter) carryOver(ctx context.Context, manifest *Manifest) error {
 	if len(manifest.Entries) == 0 {
 		return fmt.Errorf("no partition could be copied: %w", c.failure)
 	}

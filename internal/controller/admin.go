@@ -151,7 +151,7 @@ func (l *leader) listStopObstacles(ctx context.Context, o *observation, stopping
 }
 
 func (o *observation) isStayingUp(node wire.NodeID, stopping []wire.NodeID) bool {
-	_, isUp := o.contacts[node]
+	_, isUp := o.heartbeats[node]
 	return isUp && !slices.Contains(stopping, node)
 }
 
@@ -251,7 +251,7 @@ func (l *leader) checkControllerQuorum(o *observation, stopping []wire.NodeID) s
 
 func (o *observation) checkGateways(stopping []wire.NodeID) string {
 	for id, node := range o.Records.Nodes {
-		if node.Role == wire.RoleGateway && o.isStayingUp(id, stopping) && !o.contacts[id].IsUnready {
+		if node.Role == wire.RoleGateway && o.isStayingUp(id, stopping) && !o.heartbeats[id].IsUnready {
 			return ""
 		}
 	}

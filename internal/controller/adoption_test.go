@@ -91,7 +91,7 @@ func TestAdoptionStartsTheLatestIncarnation(t *testing.T) {
 		}
 		expected := c.recreatePartitions(func(err error) bool { return err == nil })[0].Incarnation
 		c.waitUntilLeaderSatisfies("the re-created replicas run", func(l *leader) bool {
-			return l.observe(l.contacts.createdAt).countPartitions().UnderReplicated == 0
+			return l.observe(l.heartbeats.createdAt).countPartitions().UnderReplicated == 0
 		})
 
 		c.wipeNodes(storageNodeNames[0])

@@ -50,9 +50,9 @@ func (l *leader) limitPruningTime(now time.Time) time.Time {
 	return now
 }
 
-// listGatewayContacts returns the latest contact of each gateway that is up.
-func (l *leader) listGatewayContacts() (gateways []contact) {
-	contacts, now := l.contacts.copyContacts(), time.Now()
+// listGatewayHeartbeats returns the latest contact of each gateway that is up.
+func (l *leader) listGatewayHeartbeats() (gateways []lastHeartbeat) {
+	contacts, now := l.heartbeats.copyHeartbeats(), time.Now()
 	l.machine.read(func() {
 		for id, node := range l.machine.topology.Nodes {
 			if node.Role == wire.RoleGateway && !node.IsRemoved && contacts[id].isUp(now) {
@@ -64,7 +64,7 @@ func (l *leader) listGatewayContacts() (gateways []contact) {
 }
 
 // confirmsClusterTime reports whether at least half of gateways, and at least one, are ready and have the cluster time.
-func confirmsClusterTime(gateways []contact) bool {
+func confirmsClusterTime(gateways []lastHeartbeat) bool {
 	var agreeingCount int
 	for _, gateway := range gateways {
 		if gateway.ClockOffsetSeconds == 0 && !gateway.IsUnready {

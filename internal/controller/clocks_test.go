@@ -9,17 +9,17 @@ import (
 )
 
 func TestHalfOfTheGatewaysConfirmTheClusterTime(t *testing.T) {
-	agreeing, skewed := contact{}, contact{Heartbeat: placement.Heartbeat{ClockOffsetSeconds: -1200}}
-	unready := contact{Heartbeat: placement.Heartbeat{IsUnready: true}}
+	agreeing, skewed := lastHeartbeat{}, lastHeartbeat{Heartbeat: placement.Heartbeat{ClockOffsetSeconds: -1200}}
+	unready := lastHeartbeat{Heartbeat: placement.Heartbeat{IsUnready: true}}
 	for name, test := range map[string]struct {
-		gateways []contact
+		gateways []lastHeartbeat
 		expected bool
 	}{
 		"no gateway":           {nil, false},
-		"the only one differs": {[]contact{skewed}, false},
-		"one of two differs":   {[]contact{skewed, agreeing}, true},
-		"two of three differ":  {[]contact{skewed, skewed, agreeing}, false},
-		"the other is unready": {[]contact{skewed, unready}, false},
+		"the only one differs": {[]lastHeartbeat{skewed}, false},
+		"one of two differs":   {[]lastHeartbeat{skewed, agreeing}, true},
+		"two of three differ":  {[]lastHeartbeat{skewed, skewed, agreeing}, false},
+		"the other is unready": {[]lastHeartbeat{skewed, unready}, false},
 	} {
 		if actual := confirmsClusterTime(test.gateways); actual != test.expected {
 			t.Errorf("%s: confirmsClusterTime = %t, expected %t", name, actual, test.expected)

@@ -45,7 +45,7 @@ func (l *leader) describeVoters(ctx context.Context, partitions []*topology.Part
 	requests := map[wire.NodeID][]wire.PartitionID{}
 	for _, partition := range partitions {
 		for _, voter := range partition.Voters {
-			if node := voter.Node(); partition.FindReplica(node) == voter && l.contacts.isUp(node) && !slices.Contains(requests[node], partition.Partition) {
+			if node := voter.Node(); partition.FindReplica(node) == voter && l.heartbeats.isUp(node) && !slices.Contains(requests[node], partition.Partition) {
 				requests[node] = append(requests[node], partition.Partition)
 			}
 		}
@@ -69,7 +69,7 @@ func (l *leader) describeVoters(ctx context.Context, partitions []*topology.Part
 // fetchReplicaStates returns states that node has read during the call, or none if it fails.
 func (l *leader) fetchReplicaStates(ctx context.Context, node wire.NodeID, partitions []wire.PartitionID) []placement.ReplicaState {
 	if l.reachability.getEntry(node).controllerFailureCount > 0 {
-		return l.contacts.stateQueries.queryNode(ctx, node, partitions)
+		return l.heartbeats.stateQueries.queryNode(ctx, node, partitions)
 	}
 	states, _ := transport.CallJSON[[]placement.ReplicaState](ctx, l.config.Endpoint.To(node), transport.LaneControl, placement.MethodDescribeReplicas, partitions)
 	return states
@@ -150,7 +150,7 @@ func canResume(partition *topology.Partition, node wire.NodeID, query placement.
 
 // getKeptCopyCount also counts the latest heartbeat, because the record of node has no count below wire.ClusterVersion4.
 func (l *leader) getKeptCopyCount(node topology.Node) int {
-	return max(node.KeptCopyCount, l.contacts.getContact(node.ID()).KeptCopyCount)
+	return max(node.KeptCopyCount, l.heartbeats.getLastHeartbeat(node.ID()).KeptCopyCount)
 }
 
 // describeKeptCopies returns what node holds besides its assigned replicas, or "".

@@ -17,8 +17,8 @@ func (l *leader) listGateways(ctx context.Context, _ transport.Peer, _ struct{})
 	if _, err := l.group.ReadIndexAndWait(ctx); err != nil {
 		return nil, err
 	}
-	contacts, now := l.contacts.copyContacts(), time.Now()
-	listeningDuration := now.Sub(l.contacts.getListeningSince(now))
+	contacts, now := l.heartbeats.copyHeartbeats(), time.Now()
+	listeningDuration := now.Sub(l.heartbeats.getListeningSince(now))
 	l.machine.read(func() {
 		for id, node := range l.machine.topology.Nodes {
 			if node.Role == wire.RoleGateway && !node.IsRemoved {

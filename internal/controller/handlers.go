@@ -127,7 +127,7 @@ func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request pla
 	if peer.Role != wire.RoleStorage {
 		heartbeat := placement.Heartbeat{Build: request.Build, Disk: request.Disk, IsUnready: request.IsUnready, ClockOffsetSeconds: request.ClockOffsetSeconds}
 		heartbeat.ProcessID = request.ProcessID
-		l.contacts.recordContact(peer.ID, heartbeat, time.Now())
+		l.heartbeats.recordContact(peer.ID, heartbeat, time.Now())
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })
 	update.ClusterVersion, update.ClusterTime = l.getClusterVersion(), l.clusterClock.GetTime()
@@ -135,7 +135,7 @@ func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request pla
 		update.ClusterInterval = l.clusterClock.GetInterval()
 	}
 	if peer.Role == wire.RoleGateway && request.ClockOffsetSeconds != 0 {
-		update.IsClockOutlier = confirmsClusterTime(l.listGatewayContacts())
+		update.IsClockOutlier = confirmsClusterTime(l.listGatewayHeartbeats())
 	}
 	update.BucketDefaults = l.findChangedBucketDefaults(peer.Role, request.BucketDefaultsRevision)
 	l.machine.read(func() { update.DefaultRuleHistory = l.machine.policy.BucketDefaults.RuleHistory })
@@ -161,7 +161,7 @@ func (l *leader) registerStore(ctx context.Context, peer transport.Peer, registr
 	}
 	registration.Incarnations = nil
 	maps.DeleteFunc(registration.Replicas, func(id wire.PartitionID, _ wire.ReplicaID) bool { return unpermitted[id] })
-	latestWatermark := l.contacts.getContact(peer.ID).getWatermark(peer.ID)
+	latestWatermark := l.heartbeats.getLastHeartbeat(peer.ID).getWatermark(peer.ID)
 	err = l.changeTopology(ctx, topology.Command{
 		Watermarks: []topology.Watermark{latestWatermark}, Register: &registration, AcceptsUnseenStore: true,
 	})
@@ -178,10 +178,10 @@ func (l *leader) receiveHeartbeat(ctx context.Context, peer transport.Peer, hear
 		}
 		return l.answerHeartbeat(peer.ID, &heartbeat)
 	}
-	reply.StateQueries = l.contacts.stateQueries.exchangeQueries(peer.ID, heartbeat.StateAnswers)
+	reply.StateQueries = l.heartbeats.stateQueries.exchangeQueries(peer.ID, heartbeat.StateAnswers)
 	slices.Sort(heartbeat.Recovering)
 	l.usage.recordUsage(heartbeat.Usage, time.Now())
-	l.contacts.recordContact(peer.ID, heartbeat, time.Now())
+	l.heartbeats.recordContact(peer.ID, heartbeat, time.Now())
 	return reply, l.recordReturned(ctx, peer.ID, &heartbeat)
 }
 

@@ -101,7 +101,7 @@ func (l *leader) cancelWaitingJob(ctx context.Context, id string) error {
 
 // startJobs starts the runnable jobs and submits the scheduled ones.
 func (l *leader) startJobs(ctx context.Context) error {
-	if time.Since(l.contacts.createdAt) < contactWindow {
+	if time.Since(l.heartbeats.createdAt) < contactWindow {
 		return nil
 	}
 	var due *backup.Submission
@@ -154,7 +154,7 @@ func (l *leader) runJob(ctx context.Context, job backup.Job, policy adminapi.Pol
 	}
 	if err == nil && job.Request.Operation == adminapi.BackupRestore && job.ID <= l.lastInheritedJobID {
 		// The previous leader's imports must end before this restore can, even if it is canceled.
-		expiry := l.contacts.createdAt.Add(backup.TaskExpiry)
+		expiry := l.heartbeats.createdAt.Add(backup.TaskExpiry)
 		if err = wait.Sleep(ctx, time.Until(expiry)); errors.Is(context.Cause(ctx), backup.ErrCanceled) {
 			time.Sleep(time.Until(expiry))
 			err = backup.ErrCanceled

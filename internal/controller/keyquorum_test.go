@@ -9,9 +9,9 @@ import (
 )
 
 func TestKeyNodeIsNotSafeToStopWhileAnotherCatchesUp(t *testing.T) {
-	observed, status := &observation{contacts: map[wire.NodeID]contact{}}, keyapi.Status{ShareThreshold: 2}
+	observed, status := &observation{heartbeats: map[wire.NodeID]lastHeartbeat{}}, keyapi.Status{ShareThreshold: 2}
 	for node := wire.NodeID(1); node <= 3; node++ {
-		observed.contacts[node] = contact{}
+		observed.heartbeats[node] = lastHeartbeat{}
 		status.Members = append(status.Members, keyapi.MemberStatus{Node: node, Reachable: true, Voter: true, HasShare: true})
 	}
 	status.Members[0].IsCatchingUp = true

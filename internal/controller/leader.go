@@ -29,10 +29,10 @@ const (
 // leader is the controller's activity during one term.
 type leader struct {
 	*Controller
-	contacts *contactTable
-	volumes  *volumes.Leader
-	usage    usageTable
-	splits   splitState
+	heartbeats *heartbeatTable
+	volumes    *volumes.Leader
+	usage      usageTable
+	splits     splitState
 	// reachability holds the results of checkReachability.
 	reachability reachabilityTable
 	// runningJobs maps the ID of each job in progress to its client.BackupProgress.
@@ -77,7 +77,7 @@ type planningInput struct {
 }
 
 func newLeader(c *Controller) *leader {
-	l := &leader{Controller: c, contacts: newContactTable(time.Now()), splits: splitState{retryAt: map[wire.PartitionID]time.Time{}}}
+	l := &leader{Controller: c, heartbeats: newContactTable(time.Now()), splits: splitState{retryAt: map[wire.PartitionID]time.Time{}}}
 	l.stopLeases.grantedAt = map[string]time.Time{}
 	l.recoveryStateLock = make(chan struct{}, 1)
 	l.splits.demand.Store(&topology.Demand{})
@@ -205,13 +205,13 @@ func (l *leader) mirrorKeyGroup(context.Context) error {
 // commitReports logs the memberships that heartbeats reported and, once per
 // watermarkInterval, the positions of all storage nodes in one entry.
 func (l *leader) commitReports(ctx context.Context) error {
-	change := topology.Command{Memberships: l.contacts.takeMemberships()}
+	change := topology.Command{Memberships: l.heartbeats.takeMemberships()}
 	if len(change.Memberships) > 0 {
 		change.KeyIncarnation = l.config.KeyIncarnation
 	}
 	if time.Since(l.watermarksSavedAt) >= watermarkInterval {
 		l.watermarksSavedAt = time.Now()
-		contacts := l.contacts.copyContacts()
+		contacts := l.heartbeats.copyHeartbeats()
 		l.machine.read(func() {
 			for node, contact := range contacts {
 				if watermark := contact.getWatermark(node); l.machine.topology.IsWatermarkNew(watermark) {
@@ -263,7 +263,7 @@ func (l *leader) assessHealth() map[wire.NodeID]topology.Health {
 	l.machine.read(func() {
 		nodes, repairDelay = l.machine.topology.ListStorageNodes(), time.Duration(l.machine.policy.RepairDelaySeconds)*time.Second
 	})
-	health := l.contacts.assessHealth(nodes, repairDelay, time.Now())
+	health := l.heartbeats.assessHealth(nodes, repairDelay, time.Now())
 	for id, node := range health {
 		node.IsUnreachable = node.IsUp && l.reachability.getEntry(id).isUnreachableFromPeers()
 		health[id] = node

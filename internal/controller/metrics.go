@@ -54,7 +54,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	indicator := map[bool]float64{true: 1}
 	l := c.controller.leader.Load()
 	emit(leaderGauge, indicator[l != nil])
-	if l == nil || time.Since(l.contacts.createdAt) < contactWindow {
+	if l == nil || time.Since(l.heartbeats.createdAt) < contactWindow {
 		return
 	}
 	o := l.observe(time.Now().Add(-downTimeout))

@@ -67,7 +67,7 @@ func (p nodeProbes[Result]) startProbe(ctx context.Context, calls *sync.WaitGrou
 func (p nodeProbes[Result]) collectResults(o *observation) map[wire.NodeID]Result {
 	collected := map[wire.NodeID]Result{}
 	for node, results := range p {
-		if _, isUp := o.contacts[node]; isUp {
+		if _, isUp := o.heartbeats[node]; isUp {
 			collected[node] = <-results
 		}
 	}

@@ -20,19 +20,19 @@ const (
 	reachabilityInterval = 10 * time.Second
 	// A failure counts once minFailedCheckCount successive checks have seen it.
 	minFailedCheckCount = 2
-	// A witness is a storage node that dials another for the controller. A check calls up to
-	// maxWitnessCount of them, and fails if the dials of minFailedWitnessCount do.
-	maxWitnessCount       = 3
-	minFailedWitnessCount = 2
+	// A prober is a storage node that dials another for the controller. A check calls up to
+	// maxProberCount of them, and fails if the dials of minFailedProberCount do.
+	maxProberCount       = 3
+	minFailedProberCount = 2
 )
 
 // reachability counts the successive checks in which a node that sends heartbeats
-// accepted no connection from the controller, and from the witnesses.
-type reachability struct{ controllerFailureCount, witnessFailureCount int }
+// accepted no connection from the controller, and from the probers.
+type reachability struct{ controllerFailureCount, proberFailureCount int }
 
 // isUnreachableFromPeers is the input of the planners. A fault of the controller's own links never sets it.
 func (r reachability) isUnreachableFromPeers() bool {
-	return r.witnessFailureCount >= minFailedCheckCount
+	return r.proberFailureCount >= minFailedCheckCount
 }
 
 func (r reachability) isUnreachableFromController() bool {
@@ -68,53 +68,53 @@ func (l *leader) checkReachability(ctx context.Context) error {
 	return nil
 }
 
-// measureReachability returns the next entry of nodes[index]. It calls witnesses only if the controller's dial
-// fails, the node reports stale replicas, or the witnesses failed in the previous check.
+// measureReachability returns the next entry of nodes[index]. It calls probers only if the controller's dial
+// fails, the node reports stale replicas, or the probers failed in the previous check.
 func (l *leader) measureReachability(ctx context.Context, nodes []placement.Node, index int) (next reachability) {
 	node := nodes[index]
-	previous, latest := l.reachability.getEntry(node.ID()), l.contacts.getContact(node.ID())
+	previous, latest := l.reachability.getEntry(node.ID()), l.heartbeats.getLastHeartbeat(node.ID())
 	if !latest.isUp(time.Now()) {
 		return next
 	}
 	if !placement.DialStorageNode(ctx, l.config.Endpoint, node) {
 		next.controllerFailureCount = previous.controllerFailureCount + 1
 	}
-	isSuspected := next.controllerFailureCount > 0 || len(latest.StaleReplicas) > 0 || previous.witnessFailureCount > 0
+	isSuspected := next.controllerFailureCount > 0 || len(latest.StaleReplicas) > 0 || previous.proberFailureCount > 0
 	if isSuspected {
-		witnesses := chooseWitnesses(slices.DeleteFunc(slices.Concat(nodes[index+1:], nodes[:index]), l.isIneligibleWitness))
-		if l.countFailedWitnesses(ctx, witnesses, node) >= minFailedWitnessCount {
-			next.witnessFailureCount = previous.witnessFailureCount + 1
+		probers := chooseProbers(slices.DeleteFunc(slices.Concat(nodes[index+1:], nodes[:index]), l.isIneligibleProber))
+		if l.countFailedProbers(ctx, probers, node) >= minFailedProberCount {
+			next.proberFailureCount = previous.proberFailureCount + 1
 		}
 	}
 	return next
 }
 
-func (l *leader) isIneligibleWitness(node placement.Node) bool {
-	entry, latest := l.reachability.getEntry(node.ID()), l.contacts.getContact(node.ID())
+func (l *leader) isIneligibleProber(node placement.Node) bool {
+	entry, latest := l.reachability.getEntry(node.ID()), l.heartbeats.getLastHeartbeat(node.ID())
 	return !latest.isUp(time.Now()) || entry.controllerFailureCount > 0 || entry.isUnreachableFromPeers()
 }
 
-// chooseWitnesses takes the zones of candidates in turn, so that an isolated zone cannot outvote the others.
-func chooseWitnesses(candidates []placement.Node) (witnesses []placement.Node) {
+// chooseProbers takes the zones of candidates in turn, so that an isolated zone cannot outvote the others.
+func chooseProbers(candidates []placement.Node) (probers []placement.Node) {
 	zoneCounts := map[string]int{}
-	for range min(maxWitnessCount, len(candidates)) {
+	for range min(maxProberCount, len(candidates)) {
 		chosen := slices.MinFunc(candidates, func(a, b placement.Node) int { return cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]) })
 		zoneCounts[chosen.Zone]++
-		witnesses = append(witnesses, chosen)
+		probers = append(probers, chosen)
 		candidates = slices.DeleteFunc(candidates, func(node placement.Node) bool { return node.Name == chosen.Name })
 	}
-	return witnesses
+	return probers
 }
 
-// countFailedWitnesses returns how many of witnesses answer that their dial of node failed.
-func (l *leader) countFailedWitnesses(ctx context.Context, witnesses []placement.Node, node placement.Node) int {
+// countFailedProbers returns how many of probers answer that their dial of node failed.
+func (l *leader) countFailedProbers(ctx context.Context, probers []placement.Node, node placement.Node) int {
 	ctx, cancel := context.WithTimeout(ctx, 2*placement.DialTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	var failedCount atomic.Int32
-	for _, witness := range witnesses {
+	for _, prober := range probers {
 		calls.Go(func() {
-			isReachable, err := transport.CallJSON[bool](ctx, l.config.Endpoint.To(witness.ID()), transport.LaneControl, placement.MethodDialNode, node)
+			isReachable, err := transport.CallJSON[bool](ctx, l.config.Endpoint.To(prober.ID()), transport.LaneControl, placement.MethodDialNode, node)
 			if err == nil && !isReachable {
 				failedCount.Add(1)
 			}

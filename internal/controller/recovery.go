@@ -158,7 +158,7 @@ func (l *leader) liftGuards(ctx context.Context, kind storageapi.CommandKind, pa
 	var commands errgroup.Group
 	for _, partition := range partitions {
 		if partition.GetIncarnationOrder() != 0 {
-			commands.Go(func() error { return l.config.Storage.LiftGuard(ctx, kind, partition.Assignment) })
+			commands.Go(func() error { return l.config.Storage.CommitRecoveryStep(ctx, kind, partition.Assignment) })
 		}
 	}
 	return commands.Wait()

@@ -108,7 +108,7 @@ func (l *leader) isUnchangedSinceBackup(backupID string) bool {
 		return false
 	}
 	localStart := time.Now().Add(startedAt.Sub(clusterTime))
-	return l.contacts.createdAt.Before(localStart) && !l.usage.hasWritesSince(localStart)
+	return l.heartbeats.createdAt.Before(localStart) && !l.usage.hasWritesSince(localStart)
 }
 
 // checkRecreation refuses to replace a partition of which any replica may hold data,

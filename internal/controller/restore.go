@@ -13,7 +13,7 @@ func (l *leader) ListTaskNodes(id wire.PartitionID) (nodes []wire.NodeID) {
 	l.machine.read(func() {
 		state := l.machine.topology
 		addIfUp := func(node wire.NodeID) {
-			if record := state.Nodes[node]; record.Session != 0 && !record.IsRemoved && l.contacts.isUp(node) && !slices.Contains(nodes, node) {
+			if record := state.Nodes[node]; record.Session != 0 && !record.IsRemoved && l.heartbeats.isUp(node) && !slices.Contains(nodes, node) {
 				nodes = append(nodes, node)
 			}
 		}

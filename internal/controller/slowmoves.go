@@ -20,7 +20,7 @@ type moveView struct {
 // listSlowMoves explains each move that a storage node has reported as slow.
 func (o *observation) listSlowMoves() (moves []adminapi.SlowMove) {
 	views := map[wire.PartitionID]moveView{}
-	for node, latest := range o.contacts {
+	for node, latest := range o.heartbeats {
 		for _, report := range latest.SlowMoves {
 			best, exists := views[report.Partition]
 			isBetterInformed := report.Leader == node || !best.isFromLeader && len(report.Voters) > 0
@@ -49,7 +49,7 @@ func (o *observation) explainMove(partition *topology.Partition, view moveView) 
 		return fmt.Sprintf("its leader on %s does not report the move to the controller", getName(view.Leader))
 	}
 	for _, replica := range partition.Target {
-		_, isUp := o.contacts[replica.Node()]
+		_, isUp := o.heartbeats[replica.Node()]
 		switch name := getName(replica.Node()); {
 		case !isUp:
 			return fmt.Sprintf("the replica on %s is down", name)

@@ -58,12 +58,12 @@ func (o *observation) getLimits() topology.Limits {
 		NodeDiskBytes: math.Inf(1), NodeRequestsPerSecond: float64(policy.PartitionRequestsPerSecond),
 	}
 	for id, node := range o.Records.Nodes {
-		if _, isUp := o.contacts[id]; node.CanHoldReplicas() && !isUp {
+		if _, isUp := o.heartbeats[id]; node.CanHoldReplicas() && !isUp {
 			limits.DownNodeCount++
 		}
 	}
 	var diskSizes, cpuCounts []float64
-	for node, latest := range o.contacts {
+	for node, latest := range o.heartbeats {
 		if o.replicaCounts[node] > 0 && latest.DiskBytes > 0 && latest.CPUCount > 0 {
 			diskSizes, cpuCounts = append(diskSizes, float64(latest.DiskBytes)), append(cpuCounts, float64(latest.CPUCount))
 		}

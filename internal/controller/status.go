@@ -26,8 +26,8 @@ const keyStatusTimeout = 3 * time.Second
 // observation joins the replicated state with the nodes' latest reports.
 type observation struct {
 	*snapshot
-	// contacts holds the nodes that are up.
-	contacts      map[wire.NodeID]contact
+	// heartbeats holds the nodes that are up.
+	heartbeats    map[wire.NodeID]lastHeartbeat
 	replicaCounts map[wire.NodeID]int
 	diskProblems  map[wire.NodeID]string
 	staleReplicas map[placement.PartitionReplica]bool
@@ -44,19 +44,19 @@ type observation struct {
 
 // observe counts a node as up if it made contact after since.
 func (l *leader) observe(since time.Time) *observation {
-	o := &observation{snapshot: l.machine.takeSnapshot(), contacts: l.contacts.copyContacts(), replicaCounts: map[wire.NodeID]int{}}
+	o := &observation{snapshot: l.machine.takeSnapshot(), heartbeats: l.heartbeats.copyHeartbeats(), replicaCounts: map[wire.NodeID]int{}}
 	o.diskProblems, o.volumeLeader = map[wire.NodeID]string{}, l.volumes
 	o.unregisteredNodes = l.listUnregisteredNodes(o.Records)
-	for id, latest := range o.contacts {
+	for id, latest := range o.heartbeats {
 		if latest.Disk.Problem != "" {
 			o.diskProblems[id] = latest.Disk.Problem
 		}
 		if node := o.Records.Nodes[id]; latest.receivedAt.Before(since) || latest.Disk.Problem != "" || node.IsRemoved || node.Session != latest.Session {
-			delete(o.contacts, id)
+			delete(o.heartbeats, id)
 		}
 	}
 	o.staleReplicas = map[placement.PartitionReplica]bool{}
-	for _, latest := range o.contacts {
+	for _, latest := range o.heartbeats {
 		o.markStale(latest.StaleReplicas)
 	}
 	for _, partition := range o.Records.Partitions {
@@ -76,7 +76,7 @@ func (o *observation) markStale(replicas []placement.PartitionReplica) {
 // observeRecent first gives the nodes time to find a leader that is new, or was
 // itself unresponsive. Their silence until then says nothing about them.
 func (l *leader) observeRecent(ctx context.Context) (*observation, error) {
-	deadline := l.contacts.getListeningSince(time.Now()).Add(downTimeout)
+	deadline := l.heartbeats.getListeningSince(time.Now()).Add(downTimeout)
 	for time.Now().Before(deadline) && !l.areAllNodesUp() {
 		if err := wait.Sleep(ctx, tickInterval); err != nil {
 			return nil, err
@@ -94,21 +94,21 @@ func (l *leader) areAllNodesUp() bool {
 			}
 		}
 	})
-	return !slices.ContainsFunc(nodes, func(node wire.NodeID) bool { return !l.contacts.isUp(node) })
+	return !slices.ContainsFunc(nodes, func(node wire.NodeID) bool { return !l.heartbeats.isUp(node) })
 }
 
 // observeFresh counts only the nodes that make contact and write to their disk
 // after the call, so that a node or disk that has just stopped is not relied on.
 func (l *leader) observeFresh(ctx context.Context) (*observation, error) {
 	since := time.Now()
-	isUnverified := func(_ wire.NodeID, latest contact) bool { return !latest.isVerifiedSince(since) }
+	isUnverified := func(_ wire.NodeID, latest lastHeartbeat) bool { return !latest.isVerifiedSince(since) }
 	for delay := contactWindow; ; delay = contactWindow / 6 {
 		err := wait.Sleep(ctx, delay)
 		o := l.observe(since)
 		o.freshSince = since
-		contactCount := len(o.contacts)
-		maps.DeleteFunc(o.contacts, isUnverified)
-		if err != nil || len(o.contacts) == contactCount || time.Since(since) > diskprobe.Timeout {
+		contactCount := len(o.heartbeats)
+		maps.DeleteFunc(o.heartbeats, isUnverified)
+		if err != nil || len(o.heartbeats) == contactCount || time.Since(since) > diskprobe.Timeout {
 			return o, err
 		}
 	}
@@ -122,7 +122,7 @@ func (o *observation) countHealthyVoters(partition *topology.Partition, excluded
 
 func (o *observation) listHealthyVoterNodes(partition *topology.Partition, excluded []wire.NodeID) (nodes []wire.NodeID) {
 	for replica := range partition.Replicas() {
-		latest, isUp := o.contacts[replica.Node()]
+		latest, isUp := o.heartbeats[replica.Node()]
 		_, isRecovering := slices.BinarySearch(latest.Recovering, partition.Partition)
 		isStarted := latest.Placement.Index >= partition.CreatedIndex && latest.Placement.Index > 0
 		isStale := o.staleReplicas[placement.PartitionReplica{Partition: partition.Partition, Replica: replica}]
@@ -134,7 +134,7 @@ func (o *observation) listHealthyVoterNodes(partition *topology.Partition, exclu
 }
 
 func (o *observation) hasFullDisk(node wire.NodeID) bool {
-	latest := o.contacts[node]
+	latest := o.heartbeats[node]
 	return latest.DiskBytes > 0 && latest.FreeBytes < minFreeBytes
 }
 
@@ -161,7 +161,7 @@ func (o *observation) describeNode(id wire.NodeID) adminapi.NodeStatus {
 }
 
 func (o *observation) describeRecord(id wire.NodeID, node topology.Node) adminapi.NodeStatus {
-	latest, isUp := o.contacts[id]
+	latest, isUp := o.heartbeats[id]
 	status := adminapi.NodeStatus{
 		Name: node.Name, Role: node.Role.String(), Address: node.Address, Zone: node.Zone, Host: node.Host,
 		State: adminapi.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,

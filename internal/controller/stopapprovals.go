@@ -34,7 +34,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request adminapi.SafeToSto
 	if err != nil {
 		return response, err
 	}
-	earlierContacts := l.contacts.copyContacts()
+	earlierContacts := l.heartbeats.copyHeartbeats()
 	o, err := l.observeWithProbes(ctx)
 	if err != nil {
 		return response, err
@@ -65,7 +65,7 @@ func (l *leader) resolveNodes(ctx context.Context, names []string) (ids []wire.N
 
 // leaseStopApproval approves the nodes called names, which o shows to be safe to stop alone. Otherwise it returns why they
 // cannot stop together with the nodes of earlier approvals. earlierContacts precedes o.
-func (l *leader) leaseStopApproval(ctx context.Context, o *observation, earlierContacts map[wire.NodeID]contact, names []string) ([]string, error) {
+func (l *leader) leaseStopApproval(ctx context.Context, o *observation, earlierContacts map[wire.NodeID]lastHeartbeat, names []string) ([]string, error) {
 	stopping, roles, err := l.resolveNodes(ctx, names)
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (l *leader) leaseStopApproval(ctx context.Context, o *observation, earlierC
 	for name, processID := range approvals {
 		id := wire.NewNodeID(name)
 		// A restart ends a lease only if it preceded o, which otherwise describes the stopped process.
-		hasRestarted := earlierContacts[id].isOtherProcess(processID) && l.contacts.getContact(id).isOtherProcess(processID)
+		hasRestarted := earlierContacts[id].isOtherProcess(processID) && l.heartbeats.getLastHeartbeat(id).isOtherProcess(processID)
 		if !hasRestarted && !slices.Contains(names, name) && o.Records.Nodes[id].Role&roles != 0 {
 			stopping, approvedNames = append(stopping, id), append(approvedNames, name)
 		}
@@ -90,7 +90,7 @@ func (l *leader) leaseStopApproval(ctx context.Context, o *observation, earlierC
 		}
 	}
 	for _, name := range names {
-		approvals[name] = l.contacts.getContact(wire.NewNodeID(name)).getProcessID()
+		approvals[name] = l.heartbeats.getLastHeartbeat(wire.NewNodeID(name)).getProcessID()
 	}
 	_, err = l.propose(ctx, command{SetStopApprovals: &approvals})
 	for _, name := range names {
@@ -107,7 +107,7 @@ func (l *leader) listLeasedStops() (leased stopApprovals, hasExpired bool) {
 	maps.DeleteFunc(leased, func(name string, _ uint64) bool {
 		grantedAt, isOwn := l.stopLeases.grantedAt[name]
 		if !isOwn {
-			grantedAt = l.contacts.createdAt
+			grantedAt = l.heartbeats.createdAt
 		}
 		return time.Since(grantedAt) > stopApprovalLease
 	})

@@ -22,7 +22,7 @@ func TestNodeThatIsDownDuringARebuildIsListedAndRemovable(t *testing.T) {
 		// Like a node with --blobs-only, it is admitted and registers no store.
 		c.startNode(name, wire.RoleStorage, func(context.Context, *transport.Endpoint, *placement.Watcher) error { return nil })
 		isListed := func(l *leader, state adminapi.NodeState) bool {
-			return slices.ContainsFunc(l.observe(l.contacts.createdAt).describeNodes(), func(node adminapi.NodeStatus) bool {
+			return slices.ContainsFunc(l.observe(l.heartbeats.createdAt).describeNodes(), func(node adminapi.NodeStatus) bool {
 				return node.Name == name && node.Address != "" && node.State == state && !node.IsUp
 			})
 		}

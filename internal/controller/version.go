@@ -60,11 +60,11 @@ func (o *observation) isSupportedByAll(version wire.ClusterVersion, keyReplicas 
 		required = append(required, replica.Node())
 	}
 	for id, node := range o.Records.Nodes {
-		if _, isUp := o.contacts[id]; isUp || (node.Role == wire.RoleStorage && !node.IsRemoved) {
+		if _, isUp := o.heartbeats[id]; isUp || (node.Role == wire.RoleStorage && !node.IsRemoved) {
 			required = append(required, id)
 		}
 	}
 	isUnplaced := func(partition *topology.Partition) bool { return !partition.IsPlaced() }
-	isUnsupported := func(id wire.NodeID) bool { return !o.contacts[id].Build.Supports(version) }
+	isUnsupported := func(id wire.NodeID) bool { return !o.heartbeats[id].Build.Supports(version) }
 	return !slices.ContainsFunc(o.Records.Partitions, isUnplaced) && !slices.ContainsFunc(required, isUnsupported)
 }

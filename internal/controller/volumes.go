@@ -38,7 +38,7 @@ func (l *leader) GetVolumeState() (state *volumes.State, version placement.Versi
 
 // DescribeCluster implements volumes.Host.
 func (l *leader) DescribeCluster() *volumes.Cluster {
-	cluster := &volumes.Cluster{InitialNodeCount: l.config.Settings.InitialStorageNodes, ListeningSince: l.contacts.getListeningSince(time.Now())}
+	cluster := &volumes.Cluster{InitialNodeCount: l.config.Settings.InitialStorageNodes, ListeningSince: l.heartbeats.getListeningSince(time.Now())}
 	l.machine.read(func() {
 		m := l.machine
 		cluster.MayLackDisks = m.isRelearningVolumes()
@@ -99,7 +99,7 @@ func (l *leader) receiveBlobHeartbeat(ctx context.Context, peer transport.Peer, 
 			return blobapi.HeartbeatReply{}, fmt.Errorf("node %q has held partitions; start it without --blobs-only, or drain it and join under another name: %w",
 				node.Name, wire.ErrConflict)
 		}
-		l.contacts.recordContact(peer.ID, placement.Heartbeat{Build: heartbeat.Build, ProcessID: heartbeat.ProcessID}, time.Now())
+		l.heartbeats.recordContact(peer.ID, placement.Heartbeat{Build: heartbeat.Build, ProcessID: heartbeat.ProcessID}, time.Now())
 	}
 	return l.volumes.ReceiveHeartbeat(peer.ID, &heartbeat)
 }
@@ -122,7 +122,7 @@ func (l *leader) checkAddress(ctx context.Context, id wire.NodeID, address strin
 func (l *leader) countInitialRecordNodes(health map[wire.NodeID]topology.Health) int {
 	count := l.config.Settings.InitialStorageNodes
 	for id, node := range health {
-		if node.IsUp && (node.IsUnreachable || l.contacts.getContact(id).Session == 0) && count > topology.ReplicaCount {
+		if node.IsUp && (node.IsUnreachable || l.heartbeats.getLastHeartbeat(id).Session == 0) && count > topology.ReplicaCount {
 			count--
 		}
 	}

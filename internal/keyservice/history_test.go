@@ -76,12 +76,12 @@ func TestLeaderAcceptsOnlyAVerifiedMarkOfItsOwnHistory(t *testing.T) {
 		leader := logic.GetTerm()
 		member, mark := leader.State.View().Members[0], leader.State.View().Mark
 		testutil.RequireValue(leader.Propose(c.ctx, &state.RecordEvent{}))
-		reportMark := func(mark state.Mark) error {
+		reportMark := func(mark state.HistoryPosition) error {
 			report := erasure.Report{Replica: member.Replica, SigningKey: member.Signer.PublicKey, VerifiedMark: mark, IsHistoryRestricted: mark.Sequence == 0}
 			testutil.RequireValue(leader.AcceptReport(c.ctx, report))
 			return leader.CheckHistory()
 		}
-		for _, foreign := range []state.Mark{{}, {Sequence: mark.Sequence, Checksum: mark.Checksum + 1}, {Sequence: mark.Sequence + 1000}} {
+		for _, foreign := range []state.HistoryPosition{{}, {Sequence: mark.Sequence, Checksum: mark.Checksum + 1}, {Sequence: mark.Sequence + 1000}} {
 			requireErrorClass(t, reportMark(foreign), wire.ErrUnavailable)
 		}
 		testutil.RequireNoError(t, reportMark(mark))

@@ -104,7 +104,7 @@ func (m *machine) Apply(entries []multiraft.Entry) error {
 	if hasNewRequests || after.AccessKeyVersion != before.AccessKeyVersion {
 		m.requestsChanged.Broadcast()
 	}
-	if after.SealedSize != before.SealedSize {
+	if after.CosignedLogSize != before.CosignedLogSize {
 		m.receiptsIssued.Broadcast()
 	}
 	return nil

@@ -19,7 +19,7 @@ func (c leaderCall) getPublication(oldSize uint64) (publication adminapi.Publica
 	view := c.state.View()
 	if err := checkWitnessedSize(oldSize, view); err != nil {
 		return publication, err
-	} else if size := view.SealedSize; size > 0 {
+	} else if size := view.CosignedLogSize; size > 0 {
 		if publication.Checkpoint, publication.Proof, err = c.state.ProveCheckpoint(oldSize, size); err != nil {
 			return publication, err
 		}
@@ -42,8 +42,8 @@ func checkWitnessedSize(size uint64, view *state.View) error {
 	switch {
 	case size > view.LogSize:
 		return fmt.Errorf("a witness has seen %d entries, but the log has %d: %w", size, view.LogSize, wire.ErrConflict)
-	case size > view.SealedSize:
-		return fmt.Errorf("a witness has seen %d entries, of which %d are signed so far: %w", size, view.SealedSize, wire.ErrUnavailable)
+	case size > view.CosignedLogSize:
+		return fmt.Errorf("a witness has seen %d entries, of which %d are signed so far: %w", size, view.CosignedLogSize, wire.ErrUnavailable)
 	}
 	return nil
 }

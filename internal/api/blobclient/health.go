@@ -9,8 +9,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// failureMemory is how long a disk is avoided after a failed call.
-const failureMemory = 2 * time.Second
+// failureCooldown is how long a disk is avoided after a failed call.
+const failureCooldown = 2 * time.Second
 
 // healthTable holds what this client has observed of disks. Package peerhealth covers their nodes.
 type healthTable struct {
@@ -40,7 +40,7 @@ func (t *healthTable) recordFailure(disk blobapi.DiskID, method wire.Method) {
 }
 
 func isRecentFailure(failedAt *time.Time, now time.Time) bool {
-	return failedAt != nil && now.Sub(*failedAt) < failureMemory
+	return failedAt != nil && now.Sub(*failedAt) < failureCooldown
 }
 
 func (h *diskHealth) hasFailedWrite(now time.Time) bool {

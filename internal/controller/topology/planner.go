@@ -42,7 +42,7 @@ func (l *Layout) PlanMoves(records *Records, health map[wire.NodeID]Health, dema
 	p.planEachGroup(p.cancelMove)
 	p.planEachGroup(p.repairGroup)
 	p.planEachGroup(p.drainGroup)
-	p.planEachGroup(p.relieveExhaustedDisk)
+	p.planEachGroup(p.evacuateExhaustedDisk)
 	available := countDomains(p.usable)
 	p.planEachGroup(func(g *group) { p.spreadGroup(g, available) })
 	if records.RecordNodeCount != UnknownRecordNodes {
@@ -131,8 +131,8 @@ func (p *planner) drainGroup(g *group) {
 	}
 }
 
-// relieveExhaustedDisk moves one replica at a time off a node without free space.
-func (p *planner) relieveExhaustedDisk(g *group) {
+// evacuateExhaustedDisk moves one replica at a time off a node without free space.
+func (p *planner) evacuateExhaustedDisk(g *group) {
 	index := slices.IndexFunc(g.members, func(member *candidate) bool { return member.IsDiskExhausted && member.outgoingCount == 0 })
 	if index < 0 || !g.isStable() {
 		return

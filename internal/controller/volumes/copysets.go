@@ -138,9 +138,9 @@ func (p *planner) mayAddCopyset(source, destination *diskModel) bool {
 	return destination.incomingCount == 0 && computeNodeUtilization(source) > computeNodeUtilization(destination)*nodeBalanceTolerance
 }
 
-// dissolveCopysets moves volumes from small copysets to larger ones that differ in one node. Each
+// mergeCopysets moves volumes from small copysets to larger ones that differ in one node. Each
 // move goes to an emptier disk, so rebalancing has no reason to undo it.
-func (p *planner) dissolveCopysets(maxMoveCount int) {
+func (p *planner) mergeCopysets(maxMoveCount int) {
 	for _, source := range p.writable[:min(len(p.writable), maxSourcesPerPass)] {
 		if !p.hasTooManyCopysets() {
 			return

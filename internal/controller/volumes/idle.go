@@ -34,14 +34,14 @@ func (m *model) isIdle(v *volumeModel) bool {
 	if !isReplicated || v.getDamagedSlots() != 0 || v.isLost() || m.canRetire(v) || m.isHeldChunksOutdated(v) {
 		return false
 	}
-	return m.isWellPlaced(v) && v.selectSlots(func(member *diskModel, _ *holder) bool { return member.node.IsDraining }) == 0
+	return m.isWellPlaced(v) && v.selectSlots(func(member *diskModel, _ *reportedReplica) bool { return member.node.IsDraining }) == 0
 }
 
 func (t *Tracker) deactivateVolume(v *volumeModel) {
 	track := v.track
 	delete(t.active, v.ID)
 	track.isIdle, track.bytes, track.chunkCount = true, v.bytes, v.chunkCount
-	for _, replica := range track.holders {
+	for _, replica := range track.reportedReplicas {
 		disk := t.disks[replica.Disk]
 		disk.idleVolumes = append(disk.idleVolumes, track)
 	}
@@ -54,7 +54,7 @@ func (t *Tracker) activateVolume(track *volumeTrack) {
 		return
 	}
 	track.isIdle, t.active[track.id] = false, track
-	for _, replica := range track.holders {
+	for _, replica := range track.reportedReplicas {
 		disk := t.disks[replica.Disk]
 		index := slices.Index(disk.idleVolumes, track)
 		disk.idleVolumes = slices.Delete(disk.idleVolumes, index, index+1)

@@ -165,12 +165,12 @@ func (m *model) markUnreachableDisks() {
 
 func (m *model) addVolume(track *volumeTrack) {
 	t, record := m.tracker, track.record
-	if len(track.holders) > 0 && (record == nil || record.GetOccupiedSlots() == 0) {
+	if len(track.reportedReplicas) > 0 && (record == nil || record.GetOccupiedSlots() == 0) {
 		m.unassigned = append(m.unassigned, track)
 	}
 	if record == nil || record.State == blobapi.VolumeRetired {
 		t.copysets.removeVolume(track)
-		if len(track.holders) == 0 {
+		if len(track.reportedReplicas) == 0 {
 			delete(t.volumes, track.id)
 			delete(t.active, track.id)
 		} else {

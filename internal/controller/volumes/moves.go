@@ -181,7 +181,7 @@ func (p *planner) startMove(v *volumeModel, slot int, destination *diskModel, ma
 }
 
 func (v *volumeModel) areSourcesBusy(maxMoveCount int) bool {
-	idle := v.selectSlots(func(member *diskModel, _ *holder) bool { return member.outgoingCount < 2*maxMoveCount })
+	idle := v.selectSlots(func(member *diskModel, _ *reportedReplica) bool { return member.outgoingCount < 2*maxMoveCount })
 	return v.live != 0 && v.live&idle == 0
 }
 

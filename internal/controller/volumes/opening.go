@@ -117,7 +117,7 @@ func (m *model) listWorkingDisks() []*diskModel {
 
 // isFinished reports whether the volume must be sealed, because it is full or a replica must move.
 func (p *planner) isFinished(v *volumeModel) bool {
-	isLeaving := v.selectSlots(func(member *diskModel, _ *holder) bool {
+	isLeaving := v.selectSlots(func(member *diskModel, _ *reportedReplica) bool {
 		// While no volume could do better, this one stays, and its member catches up later.
 		isReplaceable := p.canOpenVolume && p.writableNodeCount >= blobapi.ReplicaCount && (member.isDead || member.isFull())
 		return isReplaceable || member.node.IsDraining || (member.isDead && member.isGone(member.node))

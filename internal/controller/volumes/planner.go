@@ -64,7 +64,7 @@ func (t *Tracker) Plan(cluster *Cluster, now time.Time) *Command {
 	if !p.planRepairs() {
 		p.planRebalancing()
 	}
-	p.relearnVolumes()
+	p.rebuildVolumeMembership()
 	p.updateHeldChunks()
 	p.updateDisks()
 	p.planOrders()
@@ -122,7 +122,7 @@ func (p *planner) needsSynchronization(v *volumeModel, slot int) bool {
 	replica := v.replicas[slot]
 	return (!v.isAgreed && (!v.current.Has(slot) || p.now.Sub(replica.confirmedAt) > syncDelay)) ||
 		(v.State == blobapi.VolumeSealed && !v.Complete.Has(slot) && !v.hasSyncedWithLive(replica)) ||
-		slices.ContainsFunc(v.unassignedReplicas, func(unassignedReplica *holder) bool { return unassignedReplica.HasUnmergedEntries })
+		slices.ContainsFunc(v.unassignedReplicas, func(unassignedReplica *reportedReplica) bool { return unassignedReplica.HasUnmergedEntries })
 }
 
 // updateDisks commits the disks' sequences, and forgets the disks that are gone and hold no volume.

@@ -28,7 +28,7 @@ func (p *planner) planRebalancing() {
 		}
 	}
 	p.balanceBytes(maxMoveCount)
-	p.dissolveCopysets(maxMoveCount)
+	p.mergeCopysets(maxMoveCount)
 	if len(p.command.Changes) == changeCount {
 		p.tracker.balancedAt = p.now
 	}

@@ -19,14 +19,14 @@ func NewLostRecord(id blobapi.VolumeID, now time.Time) Record {
 	return Record{Volume: blobapi.Volume{ID: id, Generation: uint64(now.UnixNano()), State: blobapi.VolumeSealed}, IsRecovered: true}
 }
 
-// relearnVolumes gives members to each volume that has none although disks hold it: after the controller was
+// rebuildVolumeMembership gives members to each volume that has none although disks hold it: after the controller was
 // rebuilt, or when chunks of a lost or retired volume return. The members merge what the other holders have before those go.
-func (p *planner) relearnVolumes() {
+func (p *planner) rebuildVolumeMembership() {
 	for _, track := range p.unassigned {
-		holders := p.pruneHolders(track, blobapi.Volume{})
+		holders := p.pruneReportedReplicas(track, blobapi.Volume{})
 		record := NewLostRecord(track.id, p.now)
 		if previous := track.record; previous != nil {
-			if previous.State == blobapi.VolumeRetired && !slices.ContainsFunc(holders, (*holder).hasChunks) {
+			if previous.State == blobapi.VolumeRetired && !slices.ContainsFunc(holders, (*reportedReplica).hasChunks) {
 				holders = nil
 			}
 			record.Generation, record.Revision = previous.Generation+1, previous.Revision
@@ -37,7 +37,7 @@ func (p *planner) relearnVolumes() {
 		} else if track.foundAt.IsZero() {
 			track.foundAt = p.now
 		}
-		slices.SortStableFunc(holders, func(a, b *holder) int { return cmp.Compare(b.ChunkCount, a.ChunkCount) })
+		slices.SortStableFunc(holders, func(a, b *reportedReplica) int { return cmp.Compare(b.ChunkCount, a.ChunkCount) })
 		var nodes []wire.NodeID
 		for _, replica := range holders {
 			if node := p.disks[replica.Disk].Node; len(nodes) < blobapi.ReplicaCount && !slices.Contains(nodes, node) {

@@ -24,7 +24,7 @@ func (m *model) isRepairDeferred(v *volumeModel) bool {
 	if m.downNodeCount < max(minLargeOutageNodeCount, m.nodeCount/largeOutageDivisor) || v.live.Count() < blobapi.ReplicaCount-1 {
 		return false
 	}
-	return v.selectSlots(func(member *diskModel, _ *holder) bool {
+	return v.selectSlots(func(member *diskModel, _ *reportedReplica) bool {
 		return member.isDead && member.isStaying() && member.downTime/largeOutageDelayFactor < m.RepairDelay
 	}) != 0
 }

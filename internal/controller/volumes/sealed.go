@@ -42,8 +42,8 @@ func (v *volumeModel) coversAcknowledgedChunks(sources blobapi.MemberSet) bool {
 }
 
 // matchesUnreachableMember reports whether replica has the contents of a complete member that it cannot list.
-func (v *volumeModel) matchesUnreachableMember(replica *holder) bool {
-	return v.Complete&v.live&v.selectSlots(func(member *diskModel, other *holder) bool {
+func (v *volumeModel) matchesUnreachableMember(replica *reportedReplica) bool {
+	return v.Complete&v.live&v.selectSlots(func(member *diskModel, other *reportedReplica) bool {
 		return member.isUnreachable && other.DamagedCount == 0 && other.Digest == replica.Digest
 	}) != 0
 }
@@ -55,20 +55,20 @@ func (v *volumeModel) getAbsentSlots(sources blobapi.MemberSet) blobapi.MemberSe
 	if sources == 0 || !dead.Has(int(v.IncomingSlot)) {
 		return dead
 	}
-	return dead | v.selectSlots(func(member *diskModel, _ *holder) bool { return member.isUnreachable })
+	return dead | v.selectSlots(func(member *diskModel, _ *reportedReplica) bool { return member.isUnreachable })
 }
 
 // isEmpty reports whether every chunk that the members have held is known to be deleted.
 func (v *volumeModel) isEmpty() bool {
 	occupied := v.GetOccupiedSlots()
-	if v.Complete != occupied || v.live != occupied || slices.ContainsFunc(v.unassignedReplicas, (*holder).mayHaveChunks) {
+	if v.Complete != occupied || v.live != occupied || slices.ContainsFunc(v.unassignedReplicas, (*reportedReplica).mayHaveChunks) {
 		return false
 	}
 	return v.getSlotsWithChunks() == 0 && !v.isLost()
 }
 
 func (v *volumeModel) getSlotsWithChunks() blobapi.MemberSet {
-	return v.selectSlots(func(_ *diskModel, replica *holder) bool { return replica.hasChunks() })
+	return v.selectSlots(func(_ *diskModel, replica *reportedReplica) bool { return replica.hasChunks() })
 }
 
 func (m *model) canRetire(v *volumeModel) bool { return !v.IsRecovered && v.isEmpty() }
@@ -98,14 +98,14 @@ func (p *planner) isMerged(v *volumeModel, disk blobapi.DiskID) bool {
 	if slot := v.FindSlot(disk); slot >= 0 {
 		return v.live.Has(slot) && v.isAgreed && v.live.Count() > 1
 	}
-	return p.getDisk(disk).isLive && !slices.ContainsFunc(v.track.holders, func(replica *holder) bool { return replica.Disk == disk })
+	return p.getDisk(disk).isLive && !slices.ContainsFunc(v.track.reportedReplicas, func(replica *reportedReplica) bool { return replica.Disk == disk })
 }
 
 // advanceMove makes the incoming replica a member once it holds every acknowledged chunk or, if the
 // members that it could not copy are all absent, as much as there is. It cancels a move that cannot finish
 // or is no longer needed.
 func (p *planner) advanceMove(v *volumeModel, next *Record) {
-	disk, replica := p.disks[v.Incoming], v.track.getHolder(v.Incoming)
+	disk, replica := p.disks[v.Incoming], v.track.getReportedReplica(v.Incoming)
 	sources := replica.SyncedMembers
 	isComplete, unlisted := v.coversAcknowledgedChunks(sources) || v.matchesUnreachableMember(replica), v.GetOccupiedSlots()&^sources
 	if disk.isLive && replica.SyncedGeneration == v.Generation && (isComplete || unlisted&^v.getAbsentSlots(sources) == 0) {

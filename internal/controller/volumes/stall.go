@@ -21,7 +21,7 @@ type moveProgress struct {
 }
 
 // detectStall reports whether the move of v to replica, on destination, has stopped, and then records why.
-func (p *planner) detectStall(v *volumeModel, destination *diskModel, replica *holder) bool {
+func (p *planner) detectStall(v *volumeModel, destination *diskModel, replica *reportedReplica) bool {
 	progress := &v.track.move
 	// No other destination could do more than wait for the members that are down.
 	isWaitingForMembers := v.hasSyncedWithLive(replica) || (v.live == 0 && len(v.unassignedReplicas) == 0)

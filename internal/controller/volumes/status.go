@@ -42,7 +42,7 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 	}
 	for _, track := range m.unassigned {
 		// Until the volume has members again, nothing shows which of its holders can be spared.
-		for _, replica := range m.pruneHolders(track, blobapi.Volume{}) {
+		for _, replica := range m.pruneReportedReplicas(track, blobapi.Volume{}) {
 			if node := m.getDisk(replica.Disk).Node; replica.hasChunks() {
 				a.unmerged[node] = append(a.unmerged[node], track.id)
 			}
@@ -131,8 +131,8 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 func (a *Assessment) selectWaitCounter(m *model, v *volumeModel) *int {
 	hasVacancy := v.GetOccupiedSlots().Count() < m.replicaCount
 	needsMember := hasVacancy || v.getDeadSlots() != 0 || v.hasSharedNode()
-	working := v.selectSlots(func(member *diskModel, _ *holder) bool { return member.isLive })
-	hasFullMember := v.selectSlots(func(member *diskModel, _ *holder) bool { return member.isFull() })&^v.current != 0
+	working := v.selectSlots(func(member *diskModel, _ *reportedReplica) bool { return member.isLive })
+	hasFullMember := v.selectSlots(func(member *diskModel, _ *reportedReplica) bool { return member.isFull() })&^v.current != 0
 	switch {
 	case m.isRepairDeferred(v):
 		return &a.Counts.RepairDeferred

@@ -62,8 +62,8 @@ type diskTrack struct {
 }
 
 type volumeTrack struct {
-	id      blobapi.VolumeID
-	holders []*holder
+	id               blobapi.VolumeID
+	reportedReplicas []*reportedReplica
 	// record has been current since changedAt. It is nil while the state has none.
 	record    *Record
 	changedAt time.Time
@@ -80,8 +80,8 @@ type volumeTrack struct {
 	lacksDestination bool
 }
 
-// holder is a disk's replica of a volume. An assigned disk that reports none holds an empty one.
-type holder struct {
+// reportedReplica is a disk's replica of a volume. An assigned disk that reports none holds an empty one.
+type reportedReplica struct {
 	blobapi.ReplicaReport
 	// fullReportCount is zero unless the disk has reported the replica.
 	fullReportCount uint64
@@ -91,16 +91,16 @@ type holder struct {
 }
 
 // expireConfirmation makes the replica not current until it agrees with the others, or has synchronized again.
-func (h *holder) expireConfirmation(now time.Time) {
+func (h *reportedReplica) expireConfirmation(now time.Time) {
 	h.syncedAt = time.Time{}
 	if limit := now.Add(-confirmationTimeout); h.confirmedAt.After(limit) {
 		h.confirmedAt = limit
 	}
 }
 
-func (h *holder) hasChunks() bool { return h.ChunkCount+h.DamagedCount > 0 }
+func (h *reportedReplica) hasChunks() bool { return h.ChunkCount+h.DamagedCount > 0 }
 
-func (h *holder) mayHaveChunks() bool { return h.hasChunks() || h.IsLoading }
+func (h *reportedReplica) mayHaveChunks() bool { return h.hasChunks() || h.IsLoading }
 
 // NewTracker returns a tracker that has heard from no node.
 func NewTracker(random *rand.Rand) *Tracker {
@@ -124,14 +124,14 @@ func getOrCreate[Key comparable, Value any](table map[Key]*Value, key Key) *Valu
 	return value
 }
 
-func (v *volumeTrack) getHolder(disk blobapi.DiskID) *holder {
-	for _, candidate := range v.holders {
+func (v *volumeTrack) getReportedReplica(disk blobapi.DiskID) *reportedReplica {
+	for _, candidate := range v.reportedReplicas {
 		if candidate.Disk == disk {
 			return candidate
 		}
 	}
-	v.holders = append(v.holders, &holder{ReplicaReport: blobapi.ReplicaReport{Disk: disk}})
-	return v.holders[len(v.holders)-1]
+	v.reportedReplicas = append(v.reportedReplicas, &reportedReplica{ReplicaReport: blobapi.ReplicaReport{Disk: disk}})
+	return v.reportedReplicas[len(v.reportedReplicas)-1]
 }
 
 func (t *Tracker) recordReports(heartbeat queuedHeartbeat) {
@@ -162,7 +162,7 @@ func (t *Tracker) recordReports(heartbeat queuedHeartbeat) {
 		if !isRegistered {
 			continue
 		}
-		replica := t.getActiveTrack(report.Volume).getHolder(report.Disk)
+		replica := t.getActiveTrack(report.Volume).getReportedReplica(report.Disk)
 		if isFull {
 			replica.syncedAt = time.Time{}
 		} else if report.SyncCount != replica.SyncCount {

@@ -12,9 +12,9 @@ type volumeModel struct {
 	track *volumeTrack
 	// members and replicas are nil in a vacant slot.
 	members  [blobapi.ReplicaCount]*diskModel
-	replicas [blobapi.ReplicaCount]*holder
+	replicas [blobapi.ReplicaCount]*reportedReplica
 	// unassignedReplicas are the replicas on live disks to which the volume is not assigned.
-	unassignedReplicas []*holder
+	unassignedReplicas []*reportedReplica
 	// live members are on live disks and loaded. current ones also agree with the others.
 	live, current     blobapi.MemberSet
 	bytes, chunkCount int64
@@ -22,10 +22,10 @@ type volumeModel struct {
 	isPlanned         bool
 }
 
-// pruneHolders forgets the replicas that their disks no longer report, and returns those
+// pruneReportedReplicas forgets the replicas that their disks no longer report, and returns those
 // on live disks to which volume is not assigned.
-func (m *model) pruneHolders(track *volumeTrack, volume blobapi.Volume) (unassignedReplicas []*holder) {
-	track.holders = slices.DeleteFunc(track.holders, func(replica *holder) bool {
+func (m *model) pruneReportedReplicas(track *volumeTrack, volume blobapi.Volume) (unassignedReplicas []*reportedReplica) {
+	track.reportedReplicas = slices.DeleteFunc(track.reportedReplicas, func(replica *reportedReplica) bool {
 		disk := m.getDisk(replica.Disk)
 		isReported := replica.fullReportCount != 0 && replica.fullReportCount == disk.track.fullReportCount
 		if !isReported {
@@ -44,8 +44,8 @@ func (m *model) pruneHolders(track *volumeTrack, volume blobapi.Volume) (unassig
 
 // loadVolume changes no count of a disk.
 func (m *model) loadVolume(track *volumeTrack) *volumeModel {
-	v := &volumeModel{Record: track.record, track: track, unassignedReplicas: m.pruneHolders(track, track.record.Volume)}
-	for _, replica := range track.holders {
+	v := &volumeModel{Record: track.record, track: track, unassignedReplicas: m.pruneReportedReplicas(track, track.record.Volume)}
+	for _, replica := range track.reportedReplicas {
 		// The last report of an unassigned replica that is down predates the deletions since.
 		if v.IsAssignedTo(replica.Disk) || slices.Contains(v.unassignedReplicas, replica) {
 			v.bytes, v.chunkCount = max(v.bytes, int64(replica.StoredBytes)), max(v.chunkCount, int64(replica.ChunkCount))
@@ -55,7 +55,7 @@ func (m *model) loadVolume(track *volumeTrack) *volumeModel {
 		if id == 0 {
 			continue
 		}
-		v.members[slot], v.replicas[slot] = m.getDisk(id), track.getHolder(id)
+		v.members[slot], v.replicas[slot] = m.getDisk(id), track.getReportedReplica(id)
 		if v.members[slot].isLive && !v.replicas[slot].IsLoading {
 			v.live = v.live.With(slot)
 		}
@@ -109,7 +109,7 @@ func (m *model) accountMove(v *volumeModel, slot int, destination *diskModel) {
 func (v *volumeModel) isEndangered() bool { return v.live.Count() < v.GetMajority() }
 
 func (v *volumeModel) getHeldBytes(disk blobapi.DiskID) int64 {
-	for _, replica := range v.track.holders {
+	for _, replica := range v.track.reportedReplicas {
 		if replica.Disk == disk {
 			return int64(replica.StoredBytes)
 		}
@@ -118,12 +118,12 @@ func (v *volumeModel) getHeldBytes(disk blobapi.DiskID) int64 {
 }
 
 // hasSyncedWithLive reports whether replica's last synchronization covered every live member.
-func (v *volumeModel) hasSyncedWithLive(replica *holder) bool {
+func (v *volumeModel) hasSyncedWithLive(replica *reportedReplica) bool {
 	return replica.SyncedGeneration == v.Generation && v.live&^replica.SyncedMembers == 0
 }
 
 func (m *model) confirmReplicas(v *volumeModel) {
-	var first *holder
+	var first *reportedReplica
 	v.isAgreed = true
 	for slot, replica := range v.replicas {
 		if v.live.Has(slot) && first == nil {
@@ -148,7 +148,7 @@ func (m *model) confirmReplicas(v *volumeModel) {
 }
 
 // selectSlots returns the occupied slots whose member satisfies isSelected.
-func (v *volumeModel) selectSlots(isSelected func(*diskModel, *holder) bool) (slots blobapi.MemberSet) {
+func (v *volumeModel) selectSlots(isSelected func(*diskModel, *reportedReplica) bool) (slots blobapi.MemberSet) {
 	for slot, member := range v.members {
 		if member != nil && isSelected(member, v.replicas[slot]) {
 			slots = slots.With(slot)
@@ -158,11 +158,11 @@ func (v *volumeModel) selectSlots(isSelected func(*diskModel, *holder) bool) (sl
 }
 
 func (v *volumeModel) getDeadSlots() blobapi.MemberSet {
-	return v.selectSlots(func(member *diskModel, _ *holder) bool { return member.isDead })
+	return v.selectSlots(func(member *diskModel, _ *reportedReplica) bool { return member.isDead })
 }
 
 func (v *volumeModel) getDamagedSlots() blobapi.MemberSet {
-	return v.selectSlots(func(_ *diskModel, replica *holder) bool { return replica.DamagedCount > 0 })
+	return v.selectSlots(func(_ *diskModel, replica *reportedReplica) bool { return replica.DamagedCount > 0 })
 }
 
 // getSlotsWithoutFiles returns the live members that show no trace of the chunks that the volume has held.
@@ -170,11 +170,13 @@ func (v *volumeModel) getSlotsWithoutFiles() blobapi.MemberSet {
 	if !v.HasHeldChunks {
 		return 0
 	}
-	return v.live & v.selectSlots(func(_ *diskModel, replica *holder) bool { return !replica.HasChunkFile && !replica.hasChunks() })
+	return v.live & v.selectSlots(func(_ *diskModel, replica *reportedReplica) bool {
+		return !replica.HasChunkFile && !replica.hasChunks()
+	})
 }
 
 // isLost reports whether every member is gone or has lost its files, and no working disk has any of the chunks.
 func (v *volumeModel) isLost() bool {
-	remaining := v.selectSlots(func(member *diskModel, _ *holder) bool { return !member.isGone(member.node) })
-	return remaining&^v.getSlotsWithoutFiles() == 0 && !slices.ContainsFunc(v.unassignedReplicas, (*holder).mayHaveChunks)
+	remaining := v.selectSlots(func(member *diskModel, _ *reportedReplica) bool { return !member.isGone(member.node) })
+	return remaining&^v.getSlotsWithoutFiles() == 0 && !slices.ContainsFunc(v.unassignedReplicas, (*reportedReplica).mayHaveChunks)
 }

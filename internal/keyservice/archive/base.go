@@ -92,7 +92,7 @@ func (w *Writer) deleteFiles(ctx context.Context, files []file) {
 
 // writeParts returns once no part is being written. Their order does not matter, because
 // only the manifest makes them a base.
-func (w *Writer) writeParts(ctx context.Context, snapshot keytree.Store, end state.Mark, pace func(partBytes int),
+func (w *Writer) writeParts(ctx context.Context, snapshot keytree.Store, end state.HistoryPosition, pace func(partBytes int),
 ) (partCount int, baseBytes int64, _ error) {
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(maxConcurrentPartCount)

@@ -17,7 +17,7 @@ const (
 
 type bufferedCommand struct {
 	data []byte
-	end  state.Mark
+	end  state.HistoryPosition
 	// offset is the total size of the commands that were appended before this one.
 	offset int64
 }
@@ -27,7 +27,7 @@ type bufferedCommand struct {
 // concurrent use.
 type Buffer struct {
 	mutex     sync.Mutex
-	start     state.Mark
+	start     state.HistoryPosition
 	commands  []bufferedCommand
 	sizeBytes int
 	endOffset int64
@@ -38,7 +38,7 @@ type Buffer struct {
 }
 
 // Reset empties the buffer of a state that is at mark.
-func (b *Buffer) Reset(mark state.Mark) {
+func (b *Buffer) Reset(mark state.HistoryPosition) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.start, b.commands, b.sizeBytes = mark, nil, 0
@@ -46,7 +46,7 @@ func (b *Buffer) Reset(mark state.Mark) {
 
 // Append retains the command that moved the state to end. A full buffer drops
 // its oldest commands.
-func (b *Buffer) Append(data []byte, end state.Mark) {
+func (b *Buffer) Append(data []byte, end state.HistoryPosition) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.commands = append(b.commands, bufferedCommand{data: data, end: end, offset: b.endOffset})
@@ -139,14 +139,14 @@ func (b *Buffer) countBytesAfter(sequence uint64) int64 {
 }
 
 // getMark returns the buffered mark that is nearest to sequence.
-func (b *Buffer) getMark(sequence uint64) state.Mark {
+func (b *Buffer) getMark(sequence uint64) state.HistoryPosition {
 	start, _, _ := b.readSegment(sequence, 0)
 	return start
 }
 
 // readSegment encodes about limitBytes of the commands after the buffered mark
 // that is nearest to sequence.
-func (b *Buffer) readSegment(sequence uint64, limitBytes int) (start, end state.Mark, body []byte) {
+func (b *Buffer) readSegment(sequence uint64, limitBytes int) (start, end state.HistoryPosition, body []byte) {
 	b.mutex.Lock()
 	skippedCount := min(max(sequence, b.start.Sequence)-b.start.Sequence, uint64(len(b.commands)))
 	if start = b.start; skippedCount > 0 {

@@ -33,7 +33,7 @@ type chain struct {
 	// manifest is zero if the archive has no complete base.
 	manifest     file
 	segments     []file
-	end          state.Mark
+	end          state.HistoryPosition
 	baseBytes    int64
 	segmentBytes int64
 }

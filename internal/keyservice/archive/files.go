@@ -59,8 +59,8 @@ type file struct {
 	kind        FileKind
 	incarnation uint64
 	// start is the mark before a segment's first command.
-	start state.Mark
-	end   state.Mark
+	start state.HistoryPosition
+	end   state.HistoryPosition
 	// partIndex of a manifest follows that of its last part.
 	partIndex int
 }

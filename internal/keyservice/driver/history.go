@@ -33,7 +33,7 @@ func (t *Term) checkVerifiedHistory() error {
 
 // acceptVerifiedMark sets Replica.IsHistoryVerified if the state's history contains mark, a voter's
 // erasure.Report.VerifiedMark. A node that is elected right after its restart has had no leader to learn it from.
-func (t *Term) acceptVerifiedMark(mark state.Mark) {
+func (t *Term) acceptVerifiedMark(mark state.HistoryPosition) {
 	if mark.Sequence == 0 || t.replica.IsHistoryVerified.Load() {
 		return
 	}

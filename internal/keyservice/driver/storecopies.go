@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-// committedCopy is a state.StoreCopy and a Mark.Sequence at which the state has it.
+// committedCopy is a state.StoreCopy and a HistoryPosition.Sequence at which the state has it.
 type committedCopy struct {
 	state.StoreCopy
 	sequence uint64

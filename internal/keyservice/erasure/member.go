@@ -45,7 +45,7 @@ type Report struct {
 	ExpiredPosition uint64 `json:"expired_position,omitempty"`
 	// VerifiedMark is the end of the member's history, or zero unless the member knows that
 	// the key nodes were not all rolled back. Release 0.4.0 omits it.
-	VerifiedMark state.Mark `json:"verified_mark,omitzero"`
+	VerifiedMark state.HistoryPosition `json:"verified_mark,omitzero"`
 	// IsHistoryRestricted means that the member would create no user if it led. Release 0.4.0 omits it.
 	IsHistoryRestricted bool `json:"is_history_restricted,omitempty"`
 	// Problem is the failure that ended the member's step.

@@ -68,14 +68,14 @@ func NewLeader(config LeaderConfig) *Leader {
 	}
 }
 
-// SetArchivedSequence records the Mark.Sequence up to which the key archive is
+// SetArchivedSequence records the HistoryPosition.Sequence up to which the key archive is
 // complete: math.MaxUint64 if there is no archive.
 func (l *Leader) SetArchivedSequence(sequence uint64) { l.archivedSequence.Store(sequence) }
 
 // GetArchivedSequence returns the last argument of SetArchivedSequence.
 func (l *Leader) GetArchivedSequence() uint64 { return l.archivedSequence.Load() }
 
-// SetMirroredSequence records the Mark.Sequence up to which a majority of the archive's mirrors is complete.
+// SetMirroredSequence records the HistoryPosition.Sequence up to which a majority of the archive's mirrors is complete.
 func (l *Leader) SetMirroredSequence(sequence uint64) { l.mirroredSequence.Store(sequence) }
 
 func (l *Leader) getStoredSequence() uint64 {

@@ -13,8 +13,8 @@ import (
 // Origin is the archived state from which an incarnation starts. It is zero for
 // a new cluster.
 type Origin struct {
-	Incarnation uint64     `json:"incarnation"`
-	Mark        state.Mark `json:"mark"`
+	Incarnation uint64                `json:"incarnation"`
+	Mark        state.HistoryPosition `json:"mark"`
 	// MayLackChanges means that the recovery has given up changes that the archive once had, as after a gap.
 	MayLackChanges bool `json:"may_lack_changes,omitempty"`
 }

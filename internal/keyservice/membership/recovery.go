@@ -24,7 +24,7 @@ func CheckArchivedShare(view *state.View, store *seal.Store) (*state.Member, err
 	case getCheckpointSize(store) > 0 && getCheckpointSize(store) >= view.Round.Checkpoint.Size:
 		return nil, fmt.Errorf("the key archive is older than the seal store of %s: it ends at epoch %d with %d receipt log "+
 			"entries cosigned, and the store destroyed the key to that epoch in the round for %d entries; "+
-			"only the current archive opens: %w", member.Signer.Name, view.Epoch, view.SealedSize, getCheckpointSize(store), wire.ErrStale)
+			"only the current archive opens: %w", member.Signer.Name, view.Epoch, view.CosignedLogSize, getCheckpointSize(store), wire.ErrStale)
 	}
 	return nil, fmt.Errorf("open the share of %s in archived epoch %d: %w", member.Signer.Name, view.Epoch, err)
 }

@@ -76,8 +76,8 @@ func (o *oracle) observeApply(r *replica, data []byte, result state.Result) {
 	if o.bug.observeCommand != nil && result.Rejection == nil {
 		o.bug.observeCommand(command, view)
 	}
-	if view.SealedSize > previous.SealedSize {
-		o.checkNewReceipts(r.state, previous.SealedSize)
+	if view.CosignedLogSize > previous.CosignedLogSize {
+		o.checkNewReceipts(r.state, previous.CosignedLogSize)
 		o.checkFixedPoint()
 	}
 }
@@ -85,7 +85,7 @@ func (o *oracle) observeApply(r *replica, data []byte, result state.Result) {
 func (o *oracle) checkNewReceipts(current *state.State, previousSize uint64) {
 	view := current.View()
 	requireValue(o.verifier.VerifyCheckpoint(requireValue(current.ListCheckpoints(previousSize, 1))[0], view.SignerChain))
-	for _, entry := range requireValue(current.ReadLog(previousSize, int(view.SealedSize-previousSize))) {
+	for _, entry := range requireValue(current.ReadLog(previousSize, int(view.CosignedLogSize-previousSize))) {
 		if entry.Kind != receipt.KindRemoval {
 			continue
 		}

@@ -110,7 +110,7 @@ func TestSeedDeterminesTheHistory(t *testing.T) {
 	if rerunInChildProcess(t) {
 		return
 	}
-	var marks [2]state.Mark
+	var marks [2]state.HistoryPosition
 	for index := range marks {
 		err := runSimulation(t, 1, plantedBug{}, func(s *simulator) {
 			defaultMix.runScenario(s)

@@ -107,7 +107,7 @@ func (c *CreateAccessKey) apply(tx *transaction) (any, error) {
 	return nil, nil
 }
 
-func (c *CreateAccessKey) answerRepetition(tx *transaction, _ RequestOutcome) (any, error) {
+func (c *CreateAccessKey) replayOutcome(tx *transaction, _ RequestOutcome) (any, error) {
 	return nil, tx.checkCredentialWasCreated(encodeUsageKey(c.Key.ID))
 }
 

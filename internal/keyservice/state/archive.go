@@ -12,7 +12,7 @@ const maxPrunedChecksumCount = 1 << 16
 
 // ArchiveRecord is what the key service knows about its key archive.
 type ArchiveRecord struct {
-	// Sequence is a Mark.Sequence that the archive has held, or zero. A repository
+	// Sequence is a HistoryPosition.Sequence that the archive has held, or zero. A repository
 	// that ends before it was rolled back.
 	Sequence uint64 `json:"sequence,omitempty"`
 	// SignersHash, unless it is zero, is that of the oldest member set that may have
@@ -82,7 +82,7 @@ func (tx *transaction) recordChecksum() {
 
 // GetMark returns the mark that this history had at sequence. It is kept from
 // ArchiveRecord.Sequence on, except for the commands before the first RecordArchive.
-func (s *State) GetMark(sequence uint64) (mark Mark, found bool, err error) {
+func (s *State) GetMark(sequence uint64) (mark HistoryPosition, found bool, err error) {
 	mark.Sequence = sequence
 	mark.Checksum, found, err = readFixed[uint32](s.store, encodeIndexKey(checksumPrefix, sequence))
 	return mark, found, err

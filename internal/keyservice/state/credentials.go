@@ -129,7 +129,7 @@ func (c *CreateToken) apply(tx *transaction) (any, error) {
 	return nil, nil
 }
 
-func (c *CreateToken) answerRepetition(tx *transaction, _ RequestOutcome) (any, error) {
+func (c *CreateToken) replayOutcome(tx *transaction, _ RequestOutcome) (any, error) {
 	return nil, tx.checkCredentialWasCreated(encodeKey(tokenPrefix, []byte(c.Token.GetID())))
 }
 

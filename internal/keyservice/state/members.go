@@ -22,7 +22,7 @@ type Member struct {
 	SealKey   seal.PublicKey `json:"seal_key"`
 	SealKeyID seal.KeyID     `json:"seal_key_id"`
 	// ShareKeyID is the key that opens the member's share of the current epoch,
-	// and ShareSequence is the Mark.Sequence of the first epoch encrypted to it.
+	// and ShareSequence is the HistoryPosition.Sequence of the first epoch encrypted to it.
 	ShareKeyID    seal.KeyID `json:"share_key_id"`
 	ShareSequence uint64     `json:"share_sequence"`
 	// IsUnconfirmed means that the member replaced another without an administrator,
@@ -38,7 +38,7 @@ type Replacement struct {
 	Outgoing Member `json:"outgoing"`
 	// MemberIndex is the index of the incoming member in Control.Members.
 	MemberIndex int `json:"member_index"`
-	// Sequence is the Mark.Sequence of the command that added that member, or of its GrantShare.
+	// Sequence is the HistoryPosition.Sequence of the command that added that member, or of its GrantShare.
 	Sequence uint64 `json:"sequence"`
 	// AwaitsGrant means that no leader may have encrypted a share to that member, even in an
 	// epoch that never committed. It and ShareHolders need wire.ClusterVersion4.

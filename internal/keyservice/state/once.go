@@ -77,8 +77,8 @@ type ApplyOnce struct {
 
 // repeatableCommand is a Command whose repetition has a value or can be refused.
 type repeatableCommand interface {
-	// answerRepetition must change nothing.
-	answerRepetition(tx *transaction, first RequestOutcome) (any, error)
+	// replayOutcome must change nothing.
+	replayOutcome(tx *transaction, first RequestOutcome) (any, error)
 }
 
 // committedRejection is the value of a command that is rejected, but whose writes must commit.
@@ -145,7 +145,7 @@ func (c *ApplyOnce) apply(tx *transaction) (value any, _ error) {
 
 func (c *ApplyOnce) repeatOutcome(tx *transaction, first RequestOutcome) (any, error) {
 	if command, isRepeatable := c.Command.(repeatableCommand); isRepeatable && len(first.Refusal) == 0 {
-		return command.answerRepetition(tx, first)
+		return command.replayOutcome(tx, first)
 	}
 	return nil, first.Refusal.Err()
 }

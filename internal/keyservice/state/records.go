@@ -23,7 +23,7 @@ const (
 	listingPrefix                // Key: chunk index. Value: encrypted user IDs.
 	usagePrefix                  // Key: access key ID. Value: accessKeyUsage.
 
-	checksumPrefix = 0x80 // Key: Mark.Sequence. Value: Mark.Checksum. The prefixes of schedules follow.
+	checksumPrefix = 0x80 // Key: HistoryPosition.Sequence. Value: HistoryPosition.Checksum. The prefixes of schedules follow.
 
 	controlPrefix = 0xf0 // Value: Control in JSON.
 	// The progress record sorts last, so an interrupted import lacks it.

@@ -191,10 +191,10 @@ func (c *CloseRound) apply(tx *transaction) (any, error) {
 	if round.LoggedCount > control.ReceiptCount {
 		tx.appendEvents(&events.Batch{
 			Type: adminapi.EventReceiptIssued, AtMillis: getMajorityMillis(signed.Cosignatures, control.Majority()),
-			LogStart: control.SealedSize, LogEnd: c.Size,
+			LogStart: control.CosignedLogSize, LogEnd: c.Size,
 		})
 	}
-	control.SealedSize, control.ReceiptCount = c.Size, round.LoggedCount
+	control.CosignedLogSize, control.ReceiptCount = c.Size, round.LoggedCount
 	round.IsOpen, round.OldestRequestMillis, round.Cosignatures = false, 0, nil
 	return nil, nil
 }

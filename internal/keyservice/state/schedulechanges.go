@@ -91,7 +91,7 @@ func (c *ScheduleChange) changeRecords(tx *transaction, eventType string, edit r
 	return outcome, nil
 }
 
-func (c *ScheduleChange) answerRepetition(tx *transaction, _ RequestOutcome) (any, error) {
+func (c *ScheduleChange) replayOutcome(tx *transaction, _ RequestOutcome) (any, error) {
 	value, err := c.changeRecords(tx, "", func(*schedule.Record, ScheduleTarget) (bool, error) { return false, nil })
 	outcome, _ := value.(ScheduleOutcome)
 	outcome.IsRepeated = true

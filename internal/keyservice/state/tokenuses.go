@@ -17,7 +17,7 @@ type NodeProcess struct {
 // TokenUse records that a node last enrolled with a token that has a limited number of uses.
 type TokenUse struct {
 	TokenID string `json:"token_id"`
-	// Sequence is the Mark.Sequence of the node's first enrollment with that token.
+	// Sequence is the HistoryPosition.Sequence of the node's first enrollment with that token.
 	Sequence uint64 `json:"sequence"`
 	// Process is the last process that enrolled, and the only one that the use covers.
 	Process NodeProcess `json:"process"`

@@ -20,7 +20,7 @@ func (t Tombstone) Existed() bool { return t.StorageID != wire.StorageID{} }
 
 // HasReceipt reports whether the receipt of the erasure is issued as of view.
 func (t Tombstone) HasReceipt(view *View) bool {
-	return t.RemovalIndex != 0 && t.RemovalIndex < view.SealedSize
+	return t.RemovalIndex != 0 && t.RemovalIndex < view.CosignedLogSize
 }
 
 func (t Tombstone) appendTo(buffer []byte) []byte {

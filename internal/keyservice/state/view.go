@@ -12,9 +12,9 @@ import (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Mark identifies a prefix of the command history. Unlike a Raft index, it
+// HistoryPosition identifies a prefix of the command history. Unlike a Raft index, it
 // continues across incarnations.
-type Mark struct {
+type HistoryPosition struct {
 	// Sequence is the number of commands, rejected ones included.
 	Sequence uint64 `json:"sequence"`
 	// Checksum tells apart histories that diverged.
@@ -22,15 +22,15 @@ type Mark struct {
 }
 
 // Advance returns the mark after one more encoded command.
-func (m Mark) Advance(command []byte) Mark {
-	return Mark{Sequence: m.Sequence + 1, Checksum: crc32.Update(m.Checksum, castagnoliTable, command)}
+func (m HistoryPosition) Advance(command []byte) HistoryPosition {
+	return HistoryPosition{Sequence: m.Sequence + 1, Checksum: crc32.Update(m.Checksum, castagnoliTable, command)}
 }
 
 // Progress holds the counters, which are written with every entry. The order of
 // its fields is a disk format.
 type Progress struct {
 	AppliedIndex      uint64
-	Mark              Mark
+	Mark              HistoryPosition
 	UserCount         uint64
 	ListingChunkCount uint64
 	// Erasure requests are numbered from zero. Those below RemovedCount have
@@ -75,9 +75,9 @@ type Control struct {
 	LastGeneration uint32 `json:"last_generation"`
 
 	Round Round `json:"round"`
-	// SealedSize is the size of the last checkpoint that a majority cosigned.
-	SealedSize   uint64 `json:"sealed_size"`
-	ReceiptCount uint64 `json:"receipt_count"`
+	// CosignedLogSize is the size of the last checkpoint that a majority cosigned.
+	CosignedLogSize uint64 `json:"sealed_size"`
+	ReceiptCount    uint64 `json:"receipt_count"`
 
 	Leases           []Lease     `json:"leases,omitempty"`
 	AccessKeys       []AccessKey `json:"access_keys,omitempty"`

@@ -26,37 +26,37 @@ const (
 	minFreeBytes = 512 << 20
 )
 
-// contact is the latest message from a node. Other roles than storage set only Build and Disk.
-type contact struct {
+// lastHeartbeat is the latest message from a node. Other roles than storage set only Build and Disk.
+type lastHeartbeat struct {
 	placement.Heartbeat
 	// receivedAt ignores the messages that reported a disk problem.
 	receivedAt time.Time
 }
 
-func (c contact) isUp(now time.Time) bool {
+func (c lastHeartbeat) isUp(now time.Time) bool {
 	return now.Sub(c.receivedAt) < downTimeout && c.Disk.Problem == ""
 }
 
 // isVerifiedSince reports whether the node's disk completed a write that began after since.
-func (c contact) isVerifiedSince(since time.Time) bool {
+func (c lastHeartbeat) isVerifiedSince(since time.Time) bool {
 	return c.receivedAt.Add(-c.Disk.Age).After(since)
 }
 
 // getProcessID returns a value that changes when the node restarts, or zero if that is unknown.
-func (c contact) getProcessID() uint64 { return cmp.Or(c.Session, c.ProcessID) }
+func (c lastHeartbeat) getProcessID() uint64 { return cmp.Or(c.Session, c.ProcessID) }
 
-func (c contact) isOtherProcess(processID uint64) bool {
+func (c lastHeartbeat) isOtherProcess(processID uint64) bool {
 	return processID != 0 && c.getProcessID() != 0 && c.getProcessID() != processID
 }
 
-func (c contact) getWatermark(node wire.NodeID) topology.Watermark {
+func (c lastHeartbeat) getWatermark(node wire.NodeID) topology.Watermark {
 	return topology.Watermark{Node: node, Session: c.Session, Position: c.Position}
 }
 
-// contactTable is the leader's volatile knowledge of the nodes.
-type contactTable struct {
+// heartbeatTable is the leader's volatile knowledge of the nodes.
+type heartbeatTable struct {
 	mutex       sync.Mutex
-	contacts    map[wire.NodeID]contact
+	heartbeats  map[wire.NodeID]lastHeartbeat
 	memberships map[wire.PartitionID]placement.MembershipReport
 	createdAt   time.Time
 	// listeningSince is the earliest time from which a node's silence counts.
@@ -65,32 +65,32 @@ type contactTable struct {
 	stateQueries   stateQueryTable
 }
 
-func newContactTable(now time.Time) *contactTable {
-	return &contactTable{
-		contacts: map[wire.NodeID]contact{}, memberships: map[wire.PartitionID]placement.MembershipReport{},
+func newContactTable(now time.Time) *heartbeatTable {
+	return &heartbeatTable{
+		heartbeats: map[wire.NodeID]lastHeartbeat{}, memberships: map[wire.PartitionID]placement.MembershipReport{},
 		createdAt: now, listeningSince: now, lastReceivedAt: now,
 	}
 }
 
-func (t *contactTable) recordContact(node wire.NodeID, heartbeat placement.Heartbeat, now time.Time) {
+func (t *heartbeatTable) recordContact(node wire.NodeID, heartbeat placement.Heartbeat, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// If no node was heard, the leader itself was paused or cut off.
 	if now.Sub(t.lastReceivedAt) > contactWindow {
 		t.listeningSince = now
 	}
-	latest := contact{heartbeat, now}
+	latest := lastHeartbeat{heartbeat, now}
 	if heartbeat.Disk.Problem != "" {
-		latest.receivedAt = t.contacts[node].receivedAt
+		latest.receivedAt = t.heartbeats[node].receivedAt
 	}
-	t.contacts[node], t.lastReceivedAt = latest, now
+	t.heartbeats[node], t.lastReceivedAt = latest, now
 	for _, report := range heartbeat.Memberships {
 		t.memberships[report.Partition] = report
 	}
 }
 
 // getListeningSince returns the earliest time from which a node's silence counts.
-func (t *contactTable) getListeningSince(now time.Time) time.Time {
+func (t *heartbeatTable) getListeningSince(now time.Time) time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if now.Sub(t.lastReceivedAt) > contactWindow {
@@ -99,35 +99,35 @@ func (t *contactTable) getListeningSince(now time.Time) time.Time {
 	return t.listeningSince
 }
 
-func (t *contactTable) getContact(node wire.NodeID) contact {
+func (t *heartbeatTable) getLastHeartbeat(node wire.NodeID) lastHeartbeat {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.contacts[node]
+	return t.heartbeats[node]
 }
 
-func (t *contactTable) isUp(node wire.NodeID) bool {
-	return t.getContact(node).isUp(time.Now())
+func (t *heartbeatTable) isUp(node wire.NodeID) bool {
+	return t.getLastHeartbeat(node).isUp(time.Now())
 }
 
-func (t *contactTable) copyContacts() map[wire.NodeID]contact {
+func (t *heartbeatTable) copyHeartbeats() map[wire.NodeID]lastHeartbeat {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return maps.Clone(t.contacts)
+	return maps.Clone(t.heartbeats)
 }
 
-func (t *contactTable) takeMemberships() []placement.MembershipReport {
+func (t *heartbeatTable) takeMemberships() []placement.MembershipReport {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	defer clear(t.memberships)
 	return slices.Collect(maps.Values(t.memberships))
 }
 
-func (t *contactTable) assessHealth(nodes []wire.NodeID, repairDelay time.Duration, now time.Time) map[wire.NodeID]topology.Health {
+func (t *heartbeatTable) assessHealth(nodes []wire.NodeID, repairDelay time.Duration, now time.Time) map[wire.NodeID]topology.Health {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	health := make(map[wire.NodeID]topology.Health, len(nodes))
 	for _, node := range nodes {
-		latest := t.contacts[node]
+		latest := t.heartbeats[node]
 		silence := now.Sub(latest.receivedAt)
 		health[node] = topology.Health{
 			IsUp:            latest.isUp(now),
