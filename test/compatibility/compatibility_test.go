@@ -32,6 +32,8 @@ func TestReleasedClustersResume(t *testing.T) {
 
 func TestReleasedRepositoriesRestore(t *testing.T) { checkEachFixture(t, checkRestoredCluster) }
 
+func TestReleasedStoresServeAfterAKeyRecovery(t *testing.T) { checkEachFixture(t, checkAdoptedCluster) }
+
 func TestReleasedEvidenceVerifiesOffline(t *testing.T) { checkEachFixture(t, checkEvidence) }
 
 func checkEachFixture(t *testing.T, checkFixture func(*fixture)) {
@@ -97,10 +99,27 @@ func (f *fixture) listChunkFiles() []string {
 
 // checkRestoredCluster uses only the repository and the seal stores.
 func checkRestoredCluster(f *fixture) {
-	for _, node := range f.ListNodes(wire.AllRoles) {
+	for _, node := range f.ListNodes(wire.RoleStorage) {
 		harness.RequireNoError(f.t, os.RemoveAll(node.DataDirectory))
 	}
+	f.recoverKeyService()
+	f.RunCLI("backup", "restore", f.expected.LastBackup.ID, "--all", "--yes")
+	f.checkContents()
+}
+
+// checkAdoptedCluster loses only the key nodes' data directories, before the first start of the current release.
+func checkAdoptedCluster(f *fixture) {
+	f.recoverKeyService()
+	if archivesIncarnations := filepath.Base(f.t.Name()) >= "0.5"; !archivesIncarnations {
+		f.RunCLI("partition", "adopt", "--yes")
+	}
+	f.checkContents()
+}
+
+// recoverKeyService replaces the key nodes' data directories from the key archive, and starts every node.
+func (f *fixture) recoverKeyService() {
 	for _, node := range f.ListNodes(wire.RoleKey) {
+		harness.RequireNoError(f.t, os.RemoveAll(node.DataDirectory))
 		arguments := []string{
 			"key-service", "recover", "--token-file", filepath.Join(f.Directory, "tokens", "key.token"),
 			"--data-dir", node.DataDirectory, "--seal-store", "file", "--seal-dir", node.SealDirectory,
@@ -114,8 +133,6 @@ func checkRestoredCluster(f *fixture) {
 		f.RunCLI(arguments...)
 	}
 	f.StartNodes(f.ListNodes(wire.AllRoles)...)
-	f.RunCLI("backup", "restore", f.expected.LastBackup.ID, "--all", "--yes")
-	f.checkContents()
 }
 
 // checkContents reads everything in the fixture, and then continues its upload,
