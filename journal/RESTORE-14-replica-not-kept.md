@@ -26,3 +26,5 @@ until an operator frees space, and each attempt fills the disk briefly.
 **Export.** No merge of the single disk is possible: a restore below version 3 recorded no source, so an object that was deleted before the backup and one that was written after it look the same.
 `partition returned export` now saves such objects for the operator. With the tester's single disk it saved the acknowledged object; `TestExportSavesOnlyTheReturnedObjectsThatHaveNoOrder` is the test.
 The tester's script still fails, because it expects the object in the cluster.
+
+**Since only 0.5.0 may run beside this release,** no restore below version 3 can start, and the script fails in its setup, a rolling upgrade from 0.3.0. With 0.5.0 as its earlier release it passes.

@@ -44,3 +44,6 @@ repository's, with no bound on their difference in those releases. Serving the f
 Both get 503 until `damage delete`. The case ends when the last such backup expires, by default 35 days after the upgrade.
 
 **Permission.** Key nodes may now call `MethodListUsers`, which a restore uses for its lost spans.
+
+**Checked with processes.** A key node learns the cluster version from its placement map, shortly after `status` shows it. The former known issue's script signs up 16 users at once then, and all of them
+still counted as older than the upgrade. With a pause of 5 s, none did.

@@ -9,3 +9,5 @@
 - **Cost:** one new call, from cluster version 4, for each partition and volume replica. Users with blobs wait for that pass, whose duration on full disks was not measured.
 
 The script that showed the bug waits for cluster version 3, which is now 4. An independent tester checked the adapted copy: it shows the fault on 0.4.0, and passes now.
+
+**Script.** It upgrades 0.3.0 by a rolling restart, which 0.6.0 refuses. A copy that restarts all nodes at once, with the same checks, passes.
