@@ -26,10 +26,10 @@ func (s *replicaSet) removeDivergedReplicas() error {
 }
 
 // keepDivergedReplica needs no verdict of the controller: the replica has writes that its group has lost.
-func (k *copyKeeper) keepDivergedReplica(id wire.PartitionID) error {
-	replica, hasData, err := k.server.StopReturnedReplica(id)
+func (m *inactiveReplicaManager) keepDivergedReplica(id wire.PartitionID) error {
+	replica, hasData, err := m.server.StopReturnedReplica(id)
 	if err == nil && hasData {
-		err = k.returned.SaveReplica(replica, k.server.ExportReturnedReplica)
+		err = m.returned.SaveReplica(replica, m.server.ExportReturnedReplica)
 	}
 	if err != nil {
 		return describeKeepError(id, err)

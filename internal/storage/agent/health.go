@@ -40,7 +40,7 @@ func (t *staleReplicaTimers) recordSample(stale []placement.PartitionReplica, no
 
 // listStaleReplicas returns this node's assigned replicas that do not run or know no leader,
 // and the lagging members of the partitions that it leads.
-func (s *session) listStaleReplicas() (stale []placement.PartitionReplica) {
+func (s *openStore) listStaleReplicas() (stale []placement.PartitionReplica) {
 	for _, placed := range s.Placement.GetMap().ListPartitions() {
 		assigned := placed.FindReplica(s.Endpoint.ID())
 		if assigned == 0 {
@@ -61,7 +61,7 @@ func (s *session) listStaleReplicas() (stale []placement.PartitionReplica) {
 
 // probeReplicas serves placement.MethodProbeReplicas. It calls the peers because an idle
 // group takes several seconds to detect a failed link.
-func (s *session) probeReplicas(ctx context.Context, _ transport.Peer, _ struct{}) (result placement.ReplicaProbeResult, _ error) {
+func (s *openStore) probeReplicas(ctx context.Context, _ transport.Peer, _ struct{}) (result placement.ReplicaProbeResult, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, staleReplicaDelay)
 	defer cancel()
 	var mutex sync.Mutex

@@ -11,7 +11,7 @@ import (
 
 // reportSplits tells the controller of the splits that this node has applied, and
 // raises minVersion to a version that reflects them.
-func (s *session) reportSplits(ctx context.Context) error {
+func (s *openStore) reportSplits(ctx context.Context) error {
 	unreported := s.replicas.listUnreported()
 	if len(unreported) == 0 {
 		return nil
@@ -26,7 +26,7 @@ func (s *session) reportSplits(ctx context.Context) error {
 }
 
 // describeReplicas serves placement.MethodDescribeReplicas.
-func (s *session) describeReplicas(_ context.Context, _ transport.Peer, partitions []wire.PartitionID) (states []placement.ReplicaState, _ error) {
+func (s *openStore) describeReplicas(_ context.Context, _ transport.Peer, partitions []wire.PartitionID) (states []placement.ReplicaState, _ error) {
 	stored := s.server.ListReplicas()
 	for _, id := range partitions {
 		if stored[id] != 0 && s.server.GetGroup(id) == nil {
@@ -40,7 +40,7 @@ func (s *session) describeReplicas(_ context.Context, _ transport.Peer, partitio
 }
 
 // answerStateQueries returns placement.Heartbeat.StateAnswers. A query that fails gets no states.
-func (s *session) answerStateQueries(ctx context.Context) map[uint64][]placement.ReplicaState {
+func (s *openStore) answerStateQueries(ctx context.Context) map[uint64][]placement.ReplicaState {
 	answers := map[uint64][]placement.ReplicaState{}
 	for id, partitions := range s.stateQueries {
 		answers[id], _ = s.describeReplicas(ctx, transport.Peer{}, partitions)
@@ -48,6 +48,6 @@ func (s *session) answerStateQueries(ctx context.Context) map[uint64][]placement
 	return answers
 }
 
-func (s *session) chooseSplitKey(ctx context.Context, _ transport.Peer, request placement.SplitKeyRequest) (wire.StorageID, error) {
+func (s *openStore) chooseSplitKey(ctx context.Context, _ transport.Peer, request placement.SplitKeyRequest) (wire.StorageID, error) {
 	return s.server.ChooseSplitKey(ctx, request)
 }

@@ -31,9 +31,9 @@ type replicaSet struct {
 	prober   *prober
 	// reported holds what the controller has been told in this session.
 	reported map[wire.PartitionID]placement.StoredReplica
-	// releaseReplicas is copyKeeper.releaseReplicas. It precedes every deletion of an unassigned replica.
+	// releaseReplicas is inactiveReplicaManager.releaseReplicas. It precedes every deletion of an unassigned replica.
 	releaseReplicas func([]wire.PartitionID) ([]wire.PartitionID, error)
-	// keepDivergedReplica is copyKeeper.keepDivergedReplica.
+	// keepDivergedReplica is inactiveReplicaManager.keepDivergedReplica.
 	keepDivergedReplica func(wire.PartitionID) error
 	// released holds the replicas that releaseReplicas has returned, and that a later pass deletes.
 	released map[wire.PartitionID]wire.ReplicaID

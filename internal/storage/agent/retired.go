@@ -89,7 +89,7 @@ func (a *agent) shouldRetire(ctx context.Context, failure error, readErrorDurati
 
 // superviseRetiredStores deletes the retired stores once they are redundant. It returns
 // errInspectionDue if one of them must be opened first.
-func (s *session) superviseRetiredStores(ctx context.Context) error {
+func (s *openStore) superviseRetiredStores(ctx context.Context) error {
 	isLogged := false
 	for len(s.stores.retired) > 0 && wait.Sleep(ctx, minHeartbeatInterval) == nil {
 		fingerprints := s.stores.computeFingerprints()
@@ -181,7 +181,7 @@ func (a *agent) inspectStore(ctx context.Context, retired *store) (inspectionOut
 	mayResume := a.mayResume(retired) // Opening the store changes its fingerprint.
 	metrics := newScopedRegisterer(a.Metrics)
 	defer metrics.unregisterAll()
-	server, err := a.openStore(retired, metrics)
+	server, err := a.openServer(retired, metrics)
 	if err != nil {
 		return storeKept, err
 	}
@@ -200,12 +200,12 @@ func (a *agent) inspectStore(ctx context.Context, retired *store) (inspectionOut
 			return storeKept, err
 		}
 	}
-	keeper, err := a.newCopyKeeper(server)
+	manager, err := a.newInactiveReplicaManager(server)
 	// An export applies uncommitted entries.
 	if err := errors.Join(err, a.stores.disableStore(retired)); err != nil {
 		return storeKept, err
 	}
-	released, err := keeper.releaseReplicas(ctx, slices.Collect(maps.Keys(stored)))
+	released, err := manager.releaseReplicas(ctx, slices.Collect(maps.Keys(stored)))
 	if len(released) < len(stored) {
 		return storeKept, err
 	}

@@ -25,8 +25,8 @@ const minSaveRetryDelay, maxSaveRetryDelay = 5 * time.Second, 10 * time.Minute
 // errSavePostponed means that a replica stays stored until the disk has space for its export.
 var errSavePostponed = errors.New("the disk has no space for a returned replica")
 
-// copyKeeper decides about the replicas of one open store that must not run.
-type copyKeeper struct {
+// inactiveReplicaManager decides about the replicas of one open store that must not run.
+type inactiveReplicaManager struct {
 	server     *partition.Server
 	returned   *returned.Store
 	controller *placement.Client
@@ -36,19 +36,19 @@ type copyKeeper struct {
 	nextSaveTime   time.Time
 }
 
-func (a *agent) newCopyKeeper(server *partition.Server) (*copyKeeper, error) {
+func (a *agent) newInactiveReplicaManager(server *partition.Server) (*inactiveReplicaManager, error) {
 	store, err := returned.OpenStore(durable.GetPinnedPath(a.stores.root), a.Logger)
-	return &copyKeeper{server: server, returned: store, controller: a.controller, logger: a.Logger}, err
+	return &inactiveReplicaManager{server: server, returned: store, controller: a.controller, logger: a.Logger}, err
 }
 
 // releaseReplicas stops the replicas of ids, and returns those that may be deleted: they are
 // empty, a running majority holds their writes, or they have been saved as returned replicas.
 // released is also valid with errSavePostponed.
-func (k *copyKeeper) releaseReplicas(ctx context.Context, ids []wire.PartitionID) (released []wire.PartitionID, saveErr error) {
+func (m *inactiveReplicaManager) releaseReplicas(ctx context.Context, ids []wire.PartitionID) (released []wire.PartitionID, saveErr error) {
 	var copies []placement.ReplicaCopy
-	stored := k.server.ListReplicas()
+	stored := m.server.ListReplicas()
 	for _, id := range ids {
-		replica, hasData, err := k.server.StopReturnedReplica(id)
+		replica, hasData, err := m.server.StopReturnedReplica(id)
 		switch {
 		case err != nil:
 			return nil, describeKeepError(id, err)
@@ -58,10 +58,10 @@ func (k *copyKeeper) releaseReplicas(ctx context.Context, ids []wire.PartitionID
 			released = append(released, id)
 		}
 	}
-	for index, verdict := range k.assessCopies(ctx, copies) {
+	for index, verdict := range m.assessCopies(ctx, copies) {
 		replica := copies[index].ReturnedReplica
 		if verdict == placement.CopyUnique {
-			if err := k.saveReplica(replica); errors.Is(err, errSavePostponed) {
+			if err := m.saveReplica(replica); errors.Is(err, errSavePostponed) {
 				saveErr = err
 				continue
 			} else if err != nil {
@@ -76,33 +76,33 @@ func (k *copyKeeper) releaseReplicas(ctx context.Context, ids []wire.PartitionID
 }
 
 // saveReplica returns errSavePostponed after ENOSPC, and then without an attempt until nextSaveTime.
-func (k *copyKeeper) saveReplica(replica placement.ReturnedReplica) error {
-	if time.Now().Before(k.nextSaveTime) {
+func (m *inactiveReplicaManager) saveReplica(replica placement.ReturnedReplica) error {
+	if time.Now().Before(m.nextSaveTime) {
 		return errSavePostponed
 	}
-	k.logger.Warn("a replica has returned after its partition was lost or replaced; see `shredstore partition returned list`", "partition", replica.Partition)
-	err := k.returned.SaveReplica(replica, k.server.ExportReturnedReplica)
+	m.logger.Warn("a replica has returned after its partition was lost or replaced; see `shredstore partition returned list`", "partition", replica.Partition)
+	err := m.returned.SaveReplica(replica, m.server.ExportReturnedReplica)
 	if !errors.Is(err, syscall.ENOSPC) {
-		k.saveRetryDelay = 0
+		m.saveRetryDelay = 0
 		return err
 	}
-	k.saveRetryDelay = min(max(2*k.saveRetryDelay, minSaveRetryDelay), maxSaveRetryDelay)
-	k.nextSaveTime = time.Now().Add(k.saveRetryDelay)
-	k.logger.Error("postponing the export of a returned replica; free space on the node's disk",
-		"partition", replica.Partition, "retry_delay", k.saveRetryDelay, "error", err)
+	m.saveRetryDelay = min(max(2*m.saveRetryDelay, minSaveRetryDelay), maxSaveRetryDelay)
+	m.nextSaveTime = time.Now().Add(m.saveRetryDelay)
+	m.logger.Error("postponing the export of a returned replica; free space on the node's disk",
+		"partition", replica.Partition, "retry_delay", m.saveRetryDelay, "error", err)
 	return errSavePostponed
 }
 
 // assessCopies returns no verdicts if the controller does not answer.
-func (k *copyKeeper) assessCopies(ctx context.Context, copies []placement.ReplicaCopy) []placement.CopyVerdict {
+func (m *inactiveReplicaManager) assessCopies(ctx context.Context, copies []placement.ReplicaCopy) []placement.CopyVerdict {
 	if len(copies) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, copyVerdictTimeout)
 	defer cancel()
-	verdicts, err := k.controller.AssessCopies(ctx, copies)
+	verdicts, err := m.controller.AssessCopies(ctx, copies)
 	if err != nil || len(verdicts) != len(copies) {
-		k.logger.Warn("keeping replicas until the controller has compared them with their groups", "replica_count", len(copies), "error", err)
+		m.logger.Warn("keeping replicas until the controller has compared them with their groups", "replica_count", len(copies), "error", err)
 		return nil
 	}
 	return verdicts
@@ -117,7 +117,7 @@ func describeKeepError(id wire.PartitionID, err error) error {
 }
 
 // discardReturned serves placement.MethodDiscardReplicas.
-func (s *session) discardReturned(_ context.Context, _ transport.Peer, names []string) (struct{}, error) {
+func (s *openStore) discardReturned(_ context.Context, _ transport.Peer, names []string) (struct{}, error) {
 	s.Logger.Warn("discarding returned replicas", "replica_count", len(names))
 	return struct{}{}, s.returned.DeleteReplicas(names)
 }

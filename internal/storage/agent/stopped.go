@@ -10,7 +10,7 @@ import (
 )
 
 // publishStoppedReplicas replaces s.stopped. Only the goroutine that starts and removes replicas may call it.
-func (s *session) publishStoppedReplicas() {
+func (s *openStore) publishStoppedReplicas() {
 	report := &placement.ReplicaReport{Node: s.Endpoint.ID(), Session: s.id, Incarnations: s.server.ListIncarnations()}
 	stored, descriptors := s.server.ListReplicas(), map[wire.PartitionID]placement.Descriptor{}
 	for _, split := range s.server.ListSplitReplicas() {
@@ -29,6 +29,6 @@ func (s *session) publishStoppedReplicas() {
 }
 
 // listStoppedReplicas serves placement.MethodListStoppedReplicas.
-func (s *session) listStoppedReplicas(context.Context, transport.Peer, struct{}) (*placement.ReplicaReport, error) {
+func (s *openStore) listStoppedReplicas(context.Context, transport.Peer, struct{}) (*placement.ReplicaReport, error) {
 	return s.stopped.Load(), nil
 }

@@ -43,7 +43,7 @@ func readIdentities(directories []string) map[string]identity {
 	results, identities := make(chan result, len(directories)), map[string]identity{}
 	for _, directory := range directories {
 		go func() {
-			found, _ := (&disk{filesystem: &attachment{FS: vfs.Default}, directory: directory}).readIdentity() // Opening the disk reports the error.
+			found, _ := (&disk{filesystem: &detachableFS{FS: vfs.Default}, directory: directory}).readIdentity() // Opening the disk reports the error.
 			results <- result{directory, found}
 		}()
 	}

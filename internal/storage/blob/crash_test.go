@@ -48,7 +48,7 @@ func newHistory(t *testing.T, endpoint *transport.Endpoint) *history {
 
 func (h *history) open(filesystem vfs.FS) (*disk, error) {
 	store := NewStore(Config{Endpoint: h.endpoint, Volumes: blobclient.NewWatcher(h.endpoint, nil, nil), Filesystem: filesystem})
-	d, err := store.openDisk(h.t.Context(), &attachment{FS: filesystem}, testDirectory)
+	d, err := store.openDisk(h.t.Context(), &detachableFS{FS: filesystem}, testDirectory)
 	if err != nil {
 		return nil, err
 	}

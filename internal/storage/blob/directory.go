@@ -26,9 +26,9 @@ type directoryState struct {
 	lastLocation atomic.Pointer[openedLocation]
 }
 
-// attachment is the filesystem of one disk in a directory, from before it is opened until it has been closed.
+// detachableFS is the filesystem of one disk in a directory, from before it is opened until it has been closed.
 // Files are named by path, so an operation that hung on a detached disk must not continue on its replacement.
-type attachment struct {
+type detachableFS struct {
 	vfs.FS
 	// location is updated once the directory's symbolic links are resolved, which hangs with the disk.
 	location   atomic.Pointer[mountedPath]
@@ -54,52 +54,54 @@ func (l *openedLocation) isRemounted() bool {
 	return current.point == l.mount.point && (current != l.mount || readFilesystemID(current.point) != l.filesystem)
 }
 
-func (a *attachment) setLocation(path string) { a.location.Store(&mountedPath{path, findMount(path)}) }
+func (f *detachableFS) setLocation(path string) {
+	f.location.Store(&mountedPath{path, findMount(path)})
+}
 
-func (a *attachment) hasMountChanged() bool {
-	location := a.location.Load()
+func (f *detachableFS) hasMountChanged() bool {
+	location := f.location.Load()
 	current := findMount(location.path)
 	return current != location.mount && current != mount{}
 }
 
 // Open implements vfs.FS.
-func (a *attachment) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if a.isDetached.Load() {
+func (f *detachableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if f.isDetached.Load() {
 		return nil, errDiskReplaced
 	}
-	return a.FS.Open(name, options...)
+	return f.FS.Open(name, options...)
 }
 
 // OpenReadWrite implements vfs.FS.
-func (a *attachment) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	if a.isDetached.Load() {
+func (f *detachableFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if f.isDetached.Load() {
 		return nil, errDiskReplaced
 	}
-	return a.FS.OpenReadWrite(name, category, options...)
+	return f.FS.OpenReadWrite(name, category, options...)
 }
 
 // Create implements vfs.FS.
-func (a *attachment) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if a.isDetached.Load() {
+func (f *detachableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.isDetached.Load() {
 		return nil, errDiskReplaced
 	}
-	return a.FS.Create(name, category)
+	return f.FS.Create(name, category)
 }
 
 // Rename implements vfs.FS.
-func (a *attachment) Rename(oldName, newName string) error {
-	if a.isDetached.Load() {
+func (f *detachableFS) Rename(oldName, newName string) error {
+	if f.isDetached.Load() {
 		return errDiskReplaced
 	}
-	return a.FS.Rename(oldName, newName)
+	return f.FS.Rename(oldName, newName)
 }
 
 // Remove implements vfs.FS.
-func (a *attachment) Remove(name string) error {
-	if a.isDetached.Load() {
+func (f *detachableFS) Remove(name string) error {
+	if f.isDetached.Load() {
 		return errDiskReplaced
 	}
-	return a.FS.Remove(name)
+	return f.FS.Remove(name)
 }
 
 // serveDirectory serves one disk after another until ctx ends.
@@ -118,19 +120,19 @@ func (s *Store) serveDirectory(ctx context.Context, directory *directoryState) {
 func (s *Store) serveUntilDetached(ctx context.Context, directory *directoryState) error {
 	diskContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(errDiskReplaced)
-	attached, result := &attachment{FS: s.config.Filesystem}, make(chan error, 1)
-	attached.setLocation(directory.path)
-	go func() { result <- s.serveDisk(diskContext, directory, attached) }()
+	filesystem, result := &detachableFS{FS: s.config.Filesystem}, make(chan error, 1)
+	filesystem.setLocation(directory.path)
+	go func() { result <- s.serveDisk(diskContext, directory, filesystem) }()
 	for ticks := time.Tick(probeInterval); ; {
 		select {
 		case err := <-result:
 			return err
 		case <-ticks:
 		}
-		if report, _ := directory.describe(); report.Problem != "" && attached.hasMountChanged() {
+		if report, _ := directory.describe(); report.Problem != "" && filesystem.hasMountChanged() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			attached.isDetached.Store(true)
+			filesystem.isDetached.Store(true)
 			s.withdrawDisk(ctx, directory, errDiskReplaced)
 			return errDiskReplaced
 		}
@@ -138,18 +140,18 @@ func (s *Store) serveUntilDetached(ctx context.Context, directory *directoryStat
 }
 
 // serveDisk returns why the disk could not be opened, or was closed.
-func (s *Store) serveDisk(ctx context.Context, directory *directoryState, attached *attachment) (err error) {
+func (s *Store) serveDisk(ctx context.Context, directory *directoryState, filesystem *detachableFS) (err error) {
 	// A parent that has vanished, such as the data directory, must be able to come back. A new filesystem never had it.
 	if last := directory.lastLocation.Load(); last != nil && !last.isRemounted() {
-		_, err = attached.Stat(attached.PathDir(directory.path))
+		_, err = filesystem.Stat(filesystem.PathDir(directory.path))
 	}
 	var d *disk
 	if err == nil {
-		d, err = s.openDisk(ctx, attached, directory.path)
+		d, err = s.openDisk(ctx, filesystem, directory.path)
 	}
 	if err == nil {
 		defer d.close()
-		location := attached.location.Load()
+		location := filesystem.location.Load()
 		directory.lastLocation.Store(&openedLocation{*location, readFilesystemID(location.mount.point)})
 		if err = s.publishDisk(directory, d); err == nil {
 			err = d.serve()
@@ -157,7 +159,7 @@ func (s *Store) serveDisk(ctx context.Context, directory *directoryState, attach
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !attached.isDetached.Load() {
+	if !filesystem.isDetached.Load() {
 		s.withdrawDisk(ctx, directory, err)
 	}
 	return err

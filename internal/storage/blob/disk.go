@@ -28,7 +28,7 @@ const lockFileName = "lock"
 type disk struct {
 	deviceInfo
 	store      *Store
-	filesystem *attachment
+	filesystem *detachableFS
 	directory  string
 	mountPoint string
 	scheduler  *iosched.Scheduler
@@ -62,14 +62,14 @@ type disk struct {
 }
 
 // openDisk locks directory and lists its replicas. It formats a directory that has no valid identity.
-func (s *Store) openDisk(ctx context.Context, attached *attachment, directory string) (*disk, error) {
+func (s *Store) openDisk(ctx context.Context, filesystem *detachableFS, directory string) (*disk, error) {
 	d := &disk{
-		store: s, filesystem: attached, directory: directory, logger: s.config.Logger.With("directory", directory), metrics: s.metrics,
+		store: s, filesystem: filesystem, directory: directory, logger: s.config.Logger.With("directory", directory), metrics: s.metrics,
 		readSlots: make(chan struct{}, maxConcurrentReads), reclaimRequests: make(chan struct{}, 1), failureLog: rate.Sometimes{Interval: time.Minute},
 		replicas: map[blobapi.VolumeID]*replica{},
 	}
-	attached.setLocation(resolveLinks(directory))
-	d.mountPoint = attached.location.Load().mount.point
+	filesystem.setLocation(resolveLinks(directory))
+	d.mountPoint = filesystem.location.Load().mount.point
 	if err := d.checkIsMounted(); err != nil {
 		return nil, err
 	}

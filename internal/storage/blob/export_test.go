@@ -14,7 +14,7 @@ import (
 // FillDirectory writes volumes of tiny, densely packed chunks to directory, in uploads of two.
 // It leaves no identity, so any node adopts them.
 func FillDirectory(config Config, directory string, firstVolume blobapi.VolumeID, volumeCount, chunksPerVolume int) error {
-	d, err := NewStore(config).openDisk(context.Background(), &attachment{FS: vfs.Default}, directory)
+	d, err := NewStore(config).openDisk(context.Background(), &detachableFS{FS: vfs.Default}, directory)
 	if err != nil {
 		return err
 	}

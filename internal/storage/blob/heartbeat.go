@@ -169,5 +169,5 @@ func (d *disk) followReply(reply *blobapi.HeartbeatReply) {
 			d.getReplica(order.Volume).startSynchronization(order)
 		}
 	}
-	d.startHandoffs()
+	d.startRemovals()
 }

@@ -25,7 +25,7 @@ func isFirstPageCached(t *testing.T, file vfs.File) bool {
 // After a failed sync, the page cache holds clean pages that the disk lacks.
 func TestLoadReadsTheDiskInsteadOfThePageCache(t *testing.T) {
 	const attemptCount = 10 // The kernel keeps a page that is briefly in use.
-	r := &replica{volume: keptVolume, disk: &disk{filesystem: &attachment{FS: vfs.Default}, directory: t.TempDir()}}
+	r := &replica{volume: keptVolume, disk: &disk{filesystem: &detachableFS{FS: vfs.Default}, directory: t.TempDir()}}
 	canDropPages := false
 	for range attemptCount {
 		testutil.RequireNoError(t, os.WriteFile(r.getPath(chunksSuffix), make([]byte, os.Getpagesize()), 0o600))

@@ -170,7 +170,7 @@ func (r *replica) storeIndex() error {
 	return errors.Join(err, file.Close())
 }
 
-// removeFiles removes a replica that protocol.Replica.HandOff has dropped. A crash leaves a
+// removeFiles removes a replica that protocol.Replica.PrepareRemoval has dropped. A crash leaves a
 // smaller replica, which is handed off again.
 func (r *replica) removeFiles() error {
 	r.writer.close()

@@ -32,14 +32,14 @@ const (
 	maxNodeCopyingBytes = 24 * blobapi.MaxChunkBytes
 	// inFlightDelay lets the third copy of a recent chunk arrive from its gateway.
 	inFlightDelay = 500 * time.Millisecond
-	// A task is repeated at the same generation only after a delay, which for a handoff doubles each time.
+	// A task is repeated at the same generation only after a delay, which for a removal doubles each time.
 	minTaskDelay = 500 * time.Millisecond
 	maxTaskDelay = 16 * time.Second
-	// maxConcurrentHandoffs bounds the unassigned replicas of one disk that are being compared or removed.
-	maxConcurrentHandoffs = 8
+	// maxConcurrentRemovals bounds the unassigned replicas of one disk that are being compared or removed.
+	maxConcurrentRemovals = 8
 )
 
-// task is a replica's synchronization or handoff. Only the heartbeat's goroutine starts one.
+// task is a replica's synchronization or removal. Only the heartbeat's goroutine starts one.
 type task struct {
 	isRunning  atomic.Bool
 	cancel     context.CancelFunc
@@ -89,8 +89,8 @@ func (r *replica) startSynchronization(order blobapi.SyncOrder) {
 	})
 }
 
-// startHandoffs removes the unassigned replicas whose content the members hold.
-func (d *disk) startHandoffs() {
+// startRemovals removes the unassigned replicas whose content the members hold.
+func (d *disk) startRemovals() {
 	// A removal that fails reopens the disk, which would then count as working.
 	if d.health.describeProblem() != "" {
 		return
@@ -99,11 +99,11 @@ func (d *disk) startHandoffs() {
 	for _, r := range d.listReplicas() {
 		assignment := r.getAssignment()
 		// Sectors that failed to read may hold the only copy of a chunk.
-		if !assignment.IsUnassigned() || r.readErrors.isPending() || runningCount == maxConcurrentHandoffs {
+		if !assignment.IsUnassigned() || r.readErrors.isPending() || runningCount == maxConcurrentRemovals {
 			continue
 		}
 		r.startTask(assignment.Volume.Generation, func(environment *repairEnvironment) {
-			if r.task.delay = min(max(2*r.task.delay, minTaskDelay), maxTaskDelay); r.verifyDamagedChunks() != nil || r.readErrors.isPending() || !r.state.HandOff(environment) {
+			if r.task.delay = min(max(2*r.task.delay, minTaskDelay), maxTaskDelay); r.verifyDamagedChunks() != nil || r.readErrors.isPending() || !r.state.PrepareRemoval(environment) {
 				return
 			}
 			err := r.checkFilesAreLoaded()

@@ -133,7 +133,7 @@ func TestReadErrorDuringLoadLosesNoDeletion(t *testing.T) {
 func TestRemovedReplicaIsNotTakenForDamaged(t *testing.T) {
 	d := newTestDisk(t)
 	testutil.RequireNoError(t, d.removeFiles())
-	// The scrub and the read found the replica before the handoff finished.
+	// The scrub and the read found the replica before its removal finished.
 	testutil.RequireNoError(t, d.disk.scrubFrom(scrubCursor{volume: 1}))
 	testutil.RequireError(t, d.readTestChunk(0), wire.ErrUnavailable)
 	if report := d.state.GetReport(); report.DamagedCount != 0 {

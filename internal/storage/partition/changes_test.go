@@ -127,13 +127,13 @@ func TestSurvivorKeepsTheChunksThatMissingReplicasMayNeed(t *testing.T) {
 		c.startNode(survivor)
 		c.incarnation, survivor.replica = placement.NewIncarnation(1, 1), wire.NewReplicaID(survivor.replica.Node(), 2)
 		testutil.RequireNoError(t, survivor.server.RecoverReplica(ReplicaConfig{Replica: survivor.replica, IncarnationOrder: c.incarnation}))
-		liftGuard := func(kind storageapi.CommandKind) {
+		commitRecoveryStep := func(kind storageapi.CommandKind) {
 			target := restoreTarget{survivor.getReplica()}
 			testutil.WaitUntil(t, waitTimeout, "the guard is lifted", func() bool {
 				return target.runCommand(t.Context(), target.newPartitionCommand(kind, c.incarnation)) == nil
 			})
 		}
-		liftGuard(storageapi.CommandFinishRecovery)
+		commitRecoveryStep(storageapi.CommandFinishRecovery)
 
 		c.waitUntilAbsent(user, newKey(1))
 		c.waitUntilDeleted(c.uploadChunks(user, []byte("abandoned after the recovery")).Finish())
@@ -142,7 +142,7 @@ func TestSurvivorKeepsTheChunksThatMissingReplicasMayNeed(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			chunk.Release()
 		}
-		liftGuard(storageapi.CommandAbandonReplicas)
+		commitRecoveryStep(storageapi.CommandAbandonReplicas)
 		c.waitForVolumeChunks(0)
 	})
 }

@@ -282,7 +282,7 @@ type environment struct {
 }
 
 func (e *environment) handOff() {
-	if e.replica.HandOff(e) {
+	if e.replica.PrepareRemoval(e) {
 		e.task.sleep(e.task.drawDelay())
 		destroyed := e.medium.files[e.volume]
 		for upload := range destroyed {

@@ -6,7 +6,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 )
 
-// Environment performs the I/O of Synchronize and HandOff. A method that fails leaves
+// Environment performs the I/O of Synchronize and PrepareRemoval. A method that fails leaves
 // part of its work undone, which the rules see in the listings and in the replica.
 type Environment interface {
 	// ListDifferences asks each target, and returns nil for those that did not answer.
@@ -102,11 +102,11 @@ func (a Assignment) IsUnassigned() bool {
 	return a.Disk != 0 && a.Volume.ID != 0 && !a.Volume.IsAssignedTo(a.Disk)
 }
 
-// HandOff returns true if the caller must remove the replica's files, after which the replica
+// PrepareRemoval returns true if the caller must remove the replica's files, after which the replica
 // answers nothing. The controller's word does not suffice for that: each of three members
 // must confirm, at the generation that excludes this replica, that it holds all of its content.
 // A retired volume has no members, so its replica goes only if each of its chunks is deleted.
-func (r *Replica) HandOff(environment Environment) bool {
+func (r *Replica) PrepareRemoval(environment Environment) bool {
 	assignment := r.getAssignment()
 	volume := assignment.Volume
 	if !assignment.IsUnassigned() {

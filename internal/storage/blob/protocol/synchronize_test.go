@@ -55,11 +55,11 @@ func TestRetiredReplicaGoesOnlyOnceItsChunksAreDeleted(t *testing.T) {
 	for _, state := range []blobapi.ChunkState{blobapi.ChunkIntact, blobapi.ChunkDamaged} {
 		r := newReplicaWithChunk(blobapi.Volume{ID: 1, Generation: 3, State: blobapi.VolumeRetired}, 1)
 		r.SetState(testEntry, state)
-		if r.HandOff(agreeingPeers{}) || !r.GetReport().HasUnmergedEntries {
+		if r.PrepareRemoval(agreeingPeers{}) || !r.GetReport().HasUnmergedEntries {
 			t.Errorf("a replica with a chunk in state %d was dropped, or not reported", state)
 		}
 		r.AddDecision(blobapi.Decision{Upload: testEntry.Upload})
-		if !r.HandOff(agreeingPeers{}) {
+		if !r.PrepareRemoval(agreeingPeers{}) {
 			t.Error("a replica without chunks was kept")
 		}
 	}

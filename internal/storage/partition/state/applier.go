@@ -129,7 +129,7 @@ func (a *Applier) applyCommand(command *storageapi.Command, revision uint64) (st
 		storageapi.CommandRemoveLostSpans, storageapi.CommandAddCoverage:
 		return a.applyFillCommand(command, revision)
 	case storageapi.CommandFinishRecovery, storageapi.CommandAbandonReplicas:
-		return a.liftGuard(command), nil
+		return a.applyRecoveryStep(command), nil
 	case storageapi.CommandRecordDeletions:
 		a.transaction.GetState().RecordsDeletions = true
 		return storageapi.StatusOK, nil

@@ -42,7 +42,7 @@ func (a *Applier) recordDeletions(command *storageapi.Command, revision uint64) 
 	}
 }
 
-func (a *Applier) liftGuard(command *storageapi.Command) storageapi.Status {
+func (a *Applier) applyRecoveryStep(command *storageapi.Command) storageapi.Status {
 	switch state := a.transaction.GetState(); {
 	case state.Incarnation == 0 || command.Argument != state.Incarnation:
 		return storageapi.StatusConditionFailed

@@ -30,8 +30,8 @@ const (
 	maxHeartbeatInterval = time.Second
 )
 
-// session is the time from opening a store to closing it.
-type session struct {
+// openStore is the time from opening a store to closing it.
+type openStore struct {
 	*agent
 	id         uint64
 	server     *partition.Server
@@ -52,7 +52,7 @@ type session struct {
 	end context.CancelCauseFunc
 }
 
-func (a *agent) openStore(opened *store, metrics prometheus.Registerer) (*partition.Server, error) {
+func (a *agent) openServer(opened *store, metrics prometheus.Registerer) (*partition.Server, error) {
 	return partition.Open(partition.Config{
 		Directory: a.stores.getPinnedPath(opened), Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
 		Observers:             &storageclient.ObserverQuery{Endpoint: a.Endpoint, Controller: a.controller},
@@ -69,11 +69,11 @@ func (a *agent) runSession(ctx context.Context) error {
 	current.hasRun = false
 	metrics := newScopedRegisterer(a.Metrics)
 	defer metrics.unregisterAll()
-	server, err := a.openStore(current, metrics)
+	server, err := a.openServer(current, metrics)
 	if err != nil {
 		return err
 	}
-	s := &session{agent: a, id: rand.Uint64() | 1, server: server, replicas: newReplicaSet(server, a.Endpoint.ID())}
+	s := &openStore{agent: a, id: rand.Uint64() | 1, server: server, replicas: newReplicaSet(server, a.Endpoint.ID())}
 	defer s.close()
 	sessionContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -102,7 +102,7 @@ func (a *agent) runSession(ctx context.Context) error {
 	return cmp.Or(server.Err(), context.Cause(sessionContext), err)
 }
 
-func (s *session) close() {
+func (s *openStore) close() {
 	s.SetReady(false)
 	if err := s.server.Close(); err != nil {
 		s.Logger.Warn("closing the store failed", "error", err)
@@ -111,14 +111,14 @@ func (s *session) close() {
 }
 
 // registerStore has the controller compare current with its watermark.
-func (s *session) registerStore(ctx context.Context, current *store) (placement.Version, error) {
-	keeper, err := s.newCopyKeeper(s.server)
+func (s *openStore) registerStore(ctx context.Context, current *store) (placement.Version, error) {
+	manager, err := s.newInactiveReplicaManager(s.server)
 	if err != nil {
 		return placement.Version{}, err
 	}
-	s.returned = keeper.returned
-	s.replicas.releaseReplicas = func(ids []wire.PartitionID) ([]wire.PartitionID, error) { return keeper.releaseReplicas(ctx, ids) }
-	s.replicas.keepDivergedReplica = keeper.keepDivergedReplica
+	s.returned = manager.returned
+	s.replicas.releaseReplicas = func(ids []wire.PartitionID) ([]wire.PartitionID, error) { return manager.releaseReplicas(ctx, ids) }
+	s.replicas.keepDivergedReplica = manager.keepDivergedReplica
 	registered, err := s.controller.RegisterStore(ctx, placement.Registration{
 		Node: s.Placement.GetSelf(), Store: current.id, Session: s.id,
 		Position: s.server.Host().GetPositionAtOpen(), Replicas: s.server.ListReplicas(), Incarnations: s.server.ListIncarnations(),
@@ -131,7 +131,7 @@ func (s *session) registerStore(ctx context.Context, current *store) (placement.
 
 // serve starts no replica until the controller has compared the store with its
 // watermark, and afterwards acts only on a map that a heartbeat has just confirmed.
-func (s *session) serve(ctx context.Context, opened *store) error {
+func (s *openStore) serve(ctx context.Context, opened *store) error {
 	s.publishStoppedReplicas()
 	transport.HandleJSON(s.Endpoint, placement.MethodListStoppedReplicas, wire.RoleKey, s.listStoppedReplicas)
 	defer s.Endpoint.RemoveHandler(placement.MethodListStoppedReplicas)
@@ -196,7 +196,7 @@ func (s *session) serve(ctx context.Context, opened *store) error {
 
 // waitForMap returns nil if no map that covers required arrives in time, which
 // it never will if the controller's state has been rebuilt meanwhile.
-func (s *session) waitForMap(ctx context.Context, required placement.Version) *placement.Map {
+func (s *openStore) waitForMap(ctx context.Context, required placement.Version) *placement.Map {
 	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval)
 	defer cancel()
 	current, _ := s.Placement.WaitForMap(ctx, func(candidate *placement.Map) bool {
@@ -206,7 +206,7 @@ func (s *session) waitForMap(ctx context.Context, required placement.Version) *p
 }
 
 // sendHeartbeat returns the version that the node's map must cover.
-func (s *session) sendHeartbeat(ctx context.Context) (placement.Version, error) {
+func (s *openStore) sendHeartbeat(ctx context.Context) (placement.Version, error) {
 	heartbeat, usage := s.replicas.buildReport(ctx), s.server.GetUsage()
 	heartbeat.Session, heartbeat.Position = s.id, s.server.Host().GetPosition()
 	heartbeat.Usage, heartbeat.CPUCount = s.server.TakeUsage(time.Now()), runtime.GOMAXPROCS(0)
