@@ -61,7 +61,7 @@ func (p *catchUpPacer) recordCommit(duration time.Duration) {
 	p.window.commitCount++
 }
 
-// recordTransfer returns the time that SizeBytes take at the current rate.
+// recordTransfer returns the time that sizeBytes take at the current rate.
 func (p *catchUpPacer) recordTransfer(sizeBytes int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -88,7 +88,7 @@ func (g *Group) isCatchUpPaced() bool {
 	return core.IsPartition(g.id) && !g.GetStatus().LacksCurrentMajority()
 }
 
-// waitForCatchUpSlot returns when the group may send SizeBytes to a lagging member, or stops.
+// waitForCatchUpSlot returns when the group may send sizeBytes to a lagging member, or stops.
 func (g *Group) waitForCatchUpSlot(sizeBytes int) {
 	select {
 	case <-g.majorityLost:

@@ -90,7 +90,8 @@ func (h *Host) tick(elapsed time.Duration) bool {
 	batchInterval = min(batchInterval, maxBatchInterval)
 	requestRate := appendRate + float64(h.rounds.readCount.Swap(0))/elapsed.Seconds()
 	roundInterval := h.rounds.updateInterval(requestRate)
-	// A round ends the log's interval, so only a node that leads nothing waits for all of it.
+	// The end of a round starts the next write early (EndBatchInterval), so only a node that leads no group waits for
+	// the whole interval.
 	h.log.SetBatchInterval(max(batchInterval, roundInterval*3/2))
 	h.pacer.updateRate(time.Now())
 	h.requestRetention()

@@ -41,7 +41,7 @@ func (h *Host) StopGroup(id wire.GroupID) error {
 	h.mutex.Lock()
 	delete(h.groups, id)
 	h.mutex.Unlock()
-	// The next replica takes everything in its log for durable.
+	// The next replica of the group assumes that every record in its log is durable.
 	return h.log.Sync()
 }
 

@@ -178,7 +178,7 @@ func (g *Group) shutDown() {
 	close(g.stopped)
 }
 
-// groupEnvironment implements environment with the host's network and disk.
+// groupEnvironment implements core.Environment with the host's network and disk.
 type groupEnvironment struct{ *Group }
 
 func (e groupEnvironment) SendMessage(m *core.Message) { e.host.sendMessage(m) }

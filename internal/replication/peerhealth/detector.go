@@ -213,7 +213,7 @@ func (p *peerState) tickActivity(elapsed time.Duration) {
 	if p.wasAwaited.Swap(false) {
 		p.awaitedRemaining = activeDuration
 	}
-	// The activity must outlive the timeout of a ping that it has caused.
+	// The peer must stay active until the timeout of a ping that this activity has caused.
 	if p.isPinged && p.isActive() && !p.isSuspected.Load() {
 		p.awaitedRemaining = activeDuration
 	}

@@ -44,7 +44,7 @@ func (c *LeaderClient) Call(ctx context.Context, lane Lane, method wire.Method, 
 		if ctx.Err() == nil {
 			c.leader.CompareAndSwap(uint64(node), uint64(c.chooseNextNode(node, err)))
 		}
-		// A redirection or the end of ctx would hide why the leader refused.
+		// Report the leader's own error, instead of a later redirection or the end of ctx.
 		if lastError == nil || (ctx.Err() == nil && !errors.Is(err, wire.ErrNotLeader)) {
 			lastError = err
 		}

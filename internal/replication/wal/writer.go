@@ -144,8 +144,8 @@ func (w *segmentWriter) eraseBatchHeader(failed *batch) {
 	}
 }
 
-// startPreparing creates a segment off the path of appends. The manifest names
-// it before it receives a batch, so the loss of the file is detected.
+// startPreparing creates the next segment in the background, so that no append waits for it. The manifest names it
+// before it receives a batch, so the loss of the file is detected.
 func (w *segmentWriter) startPreparing(id SegmentID, preallocatedBytes int64) {
 	prepared := make(chan preparedSegment, 1)
 	w.prepared = prepared

@@ -96,7 +96,8 @@ func (s *replicaSet) removeReplicas(current *placement.Map) (isComplete bool, er
 	s.released = map[wire.PartitionID]wire.ReplicaID{}
 	startedAt := time.Now()
 	for index, id := range append(released, newlyReleased...) {
-		// The controller takes a silent node for dead, and then unassigns its other replicas too.
+		// Removals delay the next heartbeat. The controller treats a silent node as dead, and would unassign its
+		// other replicas too.
 		if index > 0 && time.Since(startedAt) >= s.maxRemovalDuration {
 			s.released[id] = stored[id]
 		} else if err := s.server.RemoveReplica(id); err != nil {

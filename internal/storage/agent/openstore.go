@@ -30,7 +30,7 @@ const (
 	maxHeartbeatInterval = time.Second
 )
 
-// openStore is the time from opening a store to closing it.
+// openStore is the state of one session, which lasts from the opening of a store to its closing.
 type openStore struct {
 	*agent
 	id         uint64

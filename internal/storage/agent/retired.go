@@ -40,7 +40,7 @@ func (a *agent) retireStore(failure error) error {
 	return nil
 }
 
-// mayResume reports whether nothing is known that keeps the replicas of retired from running.
+// mayResume reports whether the replicas of retired may run again, as far as this node knows.
 func (a *agent) mayResume(retired *store) bool {
 	return !retired.isDisabled && a.refusedFingerprints[retired.id] != a.stores.computeFingerprint(retired)
 }
@@ -73,9 +73,9 @@ func (t *readErrorTimer) measureDuration(failure error, now time.Time) time.Dura
 	return now.Sub(t.firstAt)
 }
 
-// shouldRetire reports whether failure, which ended a session, justifies continuing with an
-// empty store. A read error may be transient, so it does only if it lasts: for
-// durable.ReadErrorTimeout if a partition depends on the store.
+// shouldRetire reports whether failure, which ended a session, justifies continuing with an empty store. A read error
+// may be transient, so it counts only once it has persisted: for durable.ReadErrorTimeout if a partition depends on
+// the store, and otherwise for minReadErrorDuration.
 func (a *agent) shouldRetire(ctx context.Context, failure error, readErrorDuration time.Duration) bool {
 	if !errors.Is(failure, wire.ErrCorrupt) || !errors.Is(failure, syscall.EIO) {
 		return errors.Is(failure, wire.ErrCorrupt) || errors.Is(failure, wire.ErrStale)
@@ -188,7 +188,8 @@ func (a *agent) inspectStore(ctx context.Context, retired *store) (inspectionOut
 	defer server.Close()
 	stored := server.ListReplicas()
 	if len(stored) == 0 {
-		// The directory may be the start of a copy, so only a verdict for any content deletes it.
+		// The directory may be an unfinished copy. It is deleted only if the controller permits that whatever the
+		// store holds.
 		return storeKept, errStoreEmpty
 	}
 	if !retired.isDisabled {

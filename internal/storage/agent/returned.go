@@ -25,7 +25,8 @@ const minSaveRetryDelay, maxSaveRetryDelay = 5 * time.Second, 10 * time.Minute
 // errSavePostponed means that a replica stays stored until the disk has space for its export.
 var errSavePostponed = errors.New("the disk has no space for a returned replica")
 
-// inactiveReplicaManager decides about the replicas of one open store that must not run.
+// inactiveReplicaManager decides whether each replica that must not run is deleted, or first saved as a returned
+// replica.
 type inactiveReplicaManager struct {
 	server     *partition.Server
 	returned   *returned.Store
@@ -108,7 +109,8 @@ func (m *inactiveReplicaManager) assessCopies(ctx context.Context, copies []plac
 	return verdicts
 }
 
-// describeKeepError keeps only the class wire.ErrCorrupt, because the agent answers a full disk by deleting stores.
+// describeKeepError wraps err so that it matches no error class but wire.ErrCorrupt. If it matched ENOSPC, the agent
+// would delete stores to free space.
 func describeKeepError(id wire.PartitionID, err error) error {
 	if errors.Is(err, wire.ErrCorrupt) {
 		return err

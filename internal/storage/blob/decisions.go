@@ -86,7 +86,8 @@ func (r *replica) appendDecisions(requests []*appendRequest) error {
 	}
 	err := r.writeDecisions(records)
 	if isDiskFull(err) {
-		// A deletion is decided, so its chunks may be freed first to make room for its record.
+		// A deletion is already committed, so its chunks may be freed before it is stored, to make room for its
+		// record.
 		if err = r.discardUploads(deleted); err == nil {
 			err = r.writeDecisions(records)
 		}

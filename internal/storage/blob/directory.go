@@ -17,7 +17,7 @@ var reopenBackoff = wait.Backoff{MinDelay: 100 * time.Millisecond, MaxDelay: 5 *
 
 // directoryState is a configured directory, whose disk may come and go.
 type directoryState struct {
-	// name is what the controller is told of path.
+	// name is the form of path that is reported to the controller.
 	path, name string
 	// disk is nil unless the directory is open. failure then says why.
 	disk    atomic.Pointer[disk]

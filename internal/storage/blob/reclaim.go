@@ -139,7 +139,8 @@ func (r *replica) discardUploads(uploads []blobapi.UploadID) error {
 func (r *replica) isSnapshotDue() bool {
 	endOffset, changeCount := r.state.GetProgress()
 	unindexedBytes, changeCount := endOffset-r.snapshotOffset, changeCount-r.snapshotChangeCount
-	// A start does not scan what the index covers, so it would never find the records behind an unreadable sector.
+	// A start scans only the part of the file that the stored index does not cover. An index that covered an
+	// unreadable sector would hide the records in it permanently.
 	if (unindexedBytes == 0 && changeCount == 0) || r.checkIndexComplete() != nil {
 		return false
 	}
@@ -170,8 +171,8 @@ func (r *replica) storeIndex() error {
 	return errors.Join(err, file.Close())
 }
 
-// removeFiles removes a replica that protocol.Replica.PrepareRemoval has dropped. A crash leaves a
-// smaller replica, which is handed off again.
+// removeFiles removes the files of a replica after protocol.Replica.PrepareRemoval has returned true. A crash leaves
+// a smaller replica, whose removal is prepared again.
 func (r *replica) removeFiles() error {
 	r.writer.close()
 	r.filesMutex.Lock()

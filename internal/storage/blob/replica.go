@@ -262,7 +262,7 @@ func (r *replica) markTruncated(sizeBytes, endOffset int64) {
 	}
 }
 
-// isGone reports whether the files were handed off or unmounted, so that a failed read is no sign of damage.
+// isGone reports whether the files were removed or unmounted, so that a failed read is no sign of damage.
 func (r *replica) isGone() bool { return r.isRemoved.Load() || r.disk.isReplaced() }
 
 // markDamaged returns false if entry no longer locates its chunk.

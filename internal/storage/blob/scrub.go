@@ -21,7 +21,7 @@ const (
 	scrubPollInterval      = 2 * time.Second
 	// maxScrubReadBytes bounds one read of a scrub, unless a single record is larger.
 	maxScrubReadBytes = 1 << 20
-	// minScrubReadBytes is what the pace charges for a small read.
+	// minScrubReadBytes is the least size that a read counts as in the scrub's rate limit.
 	minScrubReadBytes = 256 << 10
 )
 
@@ -78,7 +78,7 @@ func (d *disk) scrubFrom(cursor scrubCursor) error {
 	return d.ctx.Err()
 }
 
-// pauseScrub first verifies, without a pace, each replica in which damage was found.
+// pauseScrub first verifies, without a rate limit, each replica in which damage was found.
 func (d *disk) pauseScrub(duration time.Duration) error {
 	for _, r := range d.listReplicas() {
 		if !r.isLoaded() {

@@ -16,8 +16,8 @@ import (
 // maxRereadDelay bounds the time between attempts to read sectors that have failed.
 const maxRereadDelay = time.Minute
 
-// readErrors tracks the sectors of a chunks file that the device has failed to return. They
-// prove nothing until they have failed for durable.ReadErrorTimeout.
+// readErrors tracks the sectors of a chunks file that the device has failed to return. They count as lost only after
+// they have failed for durable.ReadErrorTimeout.
 type readErrors struct {
 	mutex sync.Mutex
 	// gaps are the ranges between known records in which an unreadable sector may hide a record's header.

@@ -24,7 +24,8 @@ const (
 	// refused copy must be made later by repair, so the limit is for a disk that hangs, not for a busy one.
 	maxNodeQueuedBytes = 768 << 20
 	minDiskQueuedBytes = 128 << 20
-	// minRequestBytes is what a request counts for, which bounds the goroutines that wait.
+	// minRequestBytes is the least size that a request counts as in that limit, which bounds the goroutines that
+	// wait.
 	minRequestBytes = 16 << 10
 )
 

@@ -15,7 +15,7 @@ const cancellationCheckInterval = 4096
 // entryCounter counts the index entries that a pass has read.
 type entryCounter int64
 
-// countEntry returns the context's error now and then.
+// countEntry counts one entry, and checks ctx once per cancellationCheckInterval entries.
 func (c *entryCounter) countEntry(ctx context.Context) error {
 	if *c++; *c%cancellationCheckInterval != 0 {
 		return nil
@@ -33,7 +33,7 @@ type snapshotCursor struct {
 	// key is nil at the end of the interval. item lacks its Entry until decodeItem.
 	key, value []byte
 	item       Item
-	// isFenced means that a fence hides the entry. None hides an upload.
+	// isFenced means that a fence hides the entry. Fences never hide uploads.
 	isFenced bool
 }
 

@@ -47,8 +47,8 @@ func (e *Engine) migrateIndex() error {
 		return err
 	}
 	if iterator.First() {
-		// An older release refuses a state of another format. Without this one it
-		// would take the converted index for a damaged one, and discard the store.
+		// This state has an unknown format, so an older release refuses to open the index. Otherwise it would treat
+		// the converted index as damaged, and discard the store.
 		err = e.ingestTable(func(table *tableWriter) error { return table.Set(guardKey, []byte{0, indexFormatVersion}) })
 	}
 	for err == nil && iterator.Valid() {

@@ -115,7 +115,7 @@ func (p *Partition) GetConfigRevision(user wire.StorageID) (uint64, error) {
 	return p.checkUser(user)
 }
 
-// holds requires the partition's lock.
+// holds reports whether user is in the partition's range. It requires the partition's lock.
 func (p *Partition) holds(user wire.StorageID) bool {
 	return p.hasRange && p.state.Range.Contains(user)
 }
@@ -127,7 +127,7 @@ func (p *Partition) checkUser(user wire.StorageID) (configRevision uint64, err e
 	return configRevision, err
 }
 
-// checkUserIsLive is checkUser that accepts a user whom the partition's fill awaits.
+// checkUserIsLive is like checkUser, but also accepts a user who still awaits a restore.
 func (p *Partition) checkUserIsLive(user wire.StorageID) (configRevision uint64, err error) {
 	switch state := p.users[user]; {
 	case p.isRemoved:

@@ -17,9 +17,9 @@ const (
 	purgeBatchSize = 256
 )
 
-// purgeOldTombstones purges about the older half if there are too many. Its scans of the
-// partition therefore cost a constant for each deletion. While replicas are missing it purges none,
-// because they show which returned objects have been deleted since.
+// purgeOldTombstones purges about the older half of the tombstones if there are too many, so its scans cost a
+// constant for each deletion. While replicas of an earlier incarnation are missing it purges none, because a merge
+// needs the tombstones to tell which returned objects have been deleted since.
 func (p *partitionMarking) purgeOldTombstones(ctx context.Context) error {
 	if p.totals.tombstoneCount <= max(minRetainedTombstones, p.totals.recordCount) || p.view.state.hasMissingReplicas() {
 		return nil

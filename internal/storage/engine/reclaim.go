@@ -109,8 +109,8 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	started := time.Now()
-	// No new pointer into a candidate is ever created, so the order below makes the
-	// views hold all of them.
+	// No new pointer into a candidate is ever created. The candidates are listed before the flush and before the
+	// views are opened, so the views include every pointer into them.
 	candidates := e.values.ListCandidates()
 	policy := e.beginPass(now, candidates, freeDiskBytes)
 	marks := &marking{engine: e, now: now, liveness: &r.live, compaction: values.NewCompaction(r.live.references, now)}

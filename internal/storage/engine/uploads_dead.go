@@ -43,8 +43,8 @@ type classifiedUpload struct {
 	ownerRevision uint64
 }
 
-// classifyUpload needs evidence to call an upload dead. That no record refers to it is not
-// enough: it takes a fence, an abort or a replaced owner too.
+// classifyUpload calls an upload dead only if no record refers to it and, in addition, its user is fenced, it was
+// aborted, or its owner was replaced.
 func (c uploadClassifier) classifyUpload(item *Item, isFenced bool) (classifiedUpload, error) {
 	if _, isReferenced := c.referenced[binary.BigEndian.Uint64(item.Key)]; isReferenced {
 		return classifiedUpload{}, nil

@@ -82,8 +82,8 @@ func (e *exporter) selectIOClass() iosched.Class {
 	return iosched.Repair
 }
 
-// writePage lets a snapshot carry on past a record that no replica can read, which
-// would otherwise keep every other record of the partition from being rebuilt.
+// writePage continues the snapshot after a record that no replica can read. Otherwise that one record would prevent
+// the rebuilding of the whole partition.
 func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
 	toleratesDamage := e.view.GetChunkFilePhase() != engine.ChunkFilesOpen
 	records, damage, err := e.replica.readInBulk(ctx, e.selectIOClass(), page)

@@ -15,7 +15,7 @@ func (r *replica) newPartitionCommand(kind storageapi.CommandKind, argument uint
 	return &storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: descriptor.Range.Start}, Argument: argument}
 }
 
-// expireIdleState aborts the uploads and removes the pins whose owners have gone.
+// expireIdleState aborts the uploads and removes the pins that have not been renewed for UploadTimeout.
 func (r *replica) expireIdleState(now time.Time) {
 	aborts := map[uint64]*storageapi.Command{}
 	if r.isLeader.Load() {

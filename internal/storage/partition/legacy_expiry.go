@@ -25,7 +25,8 @@ func (s *Server) needsUpdate(batch *batchSummary) bool {
 	return batch.StoresDueDefault || s.mayHavePassed(batch.Deadline) || s.isDelayed(batch.ChangedAtMillis)
 }
 
-// isDelayed reports whether ChangedAtMillis, unless zero, is over maxChangeDelay before the last reading of the cluster time.
+// isDelayed reports whether changedAtMillis, unless zero, is over maxChangeDelay before the last reading of the
+// cluster time.
 func (s *Server) isDelayed(changedAtMillis int64) bool {
 	if changedAtMillis == 0 {
 		return false

@@ -25,7 +25,8 @@ func (found *lookup) checkLostSpans(nodeClock *clock.Clock) error {
 	return nil
 }
 
-// checkScanIsComplete fails if a lost record may match scan. Restores and merges see what exists.
+// checkScanIsComplete fails if a lost record may match scan. The scans of restores and merges are exempt: they list
+// only the records that exist.
 func (r *replica) checkScanIsComplete(scan *storageapi.Scan) error {
 	if scan.IsForRestore || scan.ToleratesDamage && len(scan.Prefix) > 0 {
 		return nil

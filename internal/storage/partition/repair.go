@@ -66,11 +66,10 @@ func (r *replica) isPeerLost(peer wire.ReplicaID) bool {
 		(assignment != nil && peer.Generation() <= assignment.Version && assignment.FindReplica(peer.Node()) != peer)
 }
 
-// queryPeers sends a request to one peer after another until accept takes a reply.
-// It fails with wire.ErrNotFound if no voter can have an intact copy, and otherwise with
-// wire.ErrUnavailable. A majority without a copy proves that only if none of them has a
-// damaged one, as this replica does with isDamaged: the write may have reached just that
-// voter and one that does not answer.
+// queryPeers sends a request to one peer after another until accept takes a reply. It fails with wire.ErrNotFound if
+// no voter can have an intact copy, and otherwise with wire.ErrUnavailable. A majority without a copy proves absence
+// only if none of them has a damaged copy; isDamaged says that this replica has one. A damaged copy shows that the
+// write existed, and its only other copy may be on a voter that does not answer.
 func (r *replica) queryPeers(method wire.Method, request []byte, isDamaged bool, accept func(reply []byte) error) error {
 	peers, voters := r.listPeers()
 	lacking := []wire.ReplicaID{r.id}
@@ -181,7 +180,7 @@ func (r *replica) storeRepairs() {
 	r.server.RequestScrub()
 }
 
-// logFailure reports a failure, if any, that no caller is waiting to hear of.
+// logFailure logs err, unless it is nil. It serves background work, which has no caller to return an error to.
 func (r *replica) logFailure(operation string, err error) {
 	if err != nil && r.ctx.Err() == nil {
 		r.server.config.Logger.Warn("storage operation failed", "operation", operation, "partition", r.partition.ID(), "error", err)

@@ -65,9 +65,10 @@ func (s *Server) TakeUsage(now time.Time) (usages []placement.PartitionUsage) {
 		if size := meter.size.Load(); size != nil && size.Generation == descriptor.Generation {
 			usage.SizeBytes, usage.RecordCount = &size.SizeBytes, size.RecordCount
 		}
-		// The controller would take an empty half of a split for an average one.
+		// The controller estimates an unreported partition at the average size, which would be wrong for an empty
+		// half of a split.
 		isUsed := usage.RecordCount > 0 || usage.WriteCount+usage.ReadCount > 0 || usage.Generation > 0
-		// Only a partition that is always reported can take the flag back.
+		// Only a later report clears IsPinned, so it is set only for a partition that is reported even when idle.
 		usage.IsPinned = (usage.RecordCount > 0 || usage.Generation > 0) &&
 			(len(r.partition.ListPins()) > 0 || r.partition.GetChunkFilePhase() == engine.ChunkFilesClosed)
 		if isUsed && !meter.takenAt.IsZero() && meter.takenGeneration == descriptor.Generation {

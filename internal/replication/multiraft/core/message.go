@@ -55,7 +55,7 @@ const (
 	flagRequestsTakeover = flagAsksReadiness
 	// flagUrgentTakeover, with flagRequestsTakeover, implements Group.RequestUrgentTakeover.
 	flagUrgentTakeover = flagMembershipSynced
-	// flagMayLackEntries, on a probe or report, is the sender's Log.mayLackEntries.
+	// flagMayLackEntries, on a probe or report, is the sender's raftlog.Log.MayLackEntries.
 	flagMayLackEntries = flagNeedsSnapshot
 	// FlagReplaced says, on kindAbsent, that the node runs another generation of the sender.
 	FlagReplaced = flagNeedsSnapshot

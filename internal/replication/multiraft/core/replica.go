@@ -30,8 +30,7 @@ const (
 	maxInflightCount = 256
 	maxInflightBytes = 4 << 20
 	maxApplyBytes    = 1 << 20
-	// maxReadyCount bounds one call of advance, so that a replica with a
-	// backlog shares its worker.
+	// maxReadyCount bounds one call of Advance, so that a replica with a backlog shares its worker.
 	maxReadyCount = 4
 )
 
@@ -40,8 +39,7 @@ const (
 type Environment interface {
 	// SendMessage may lose the message. It does not retain it.
 	SendMessage(m *Message)
-	// IsReachable is the failure detector's verdict. Each change leads to a
-	// call of observePeerChange.
+	// IsReachable is the failure detector's result. Each change leads to a call of Replica.ObservePeerChange.
 	IsReachable(node wire.NodeID) bool
 	// IsStopped reports whether node's host refuses connections.
 	IsStopped(node wire.NodeID) bool
@@ -49,18 +47,16 @@ type Environment interface {
 	GetUptime() time.Duration
 	// GetWallTime only selects terms, so a wrong clock is harmless unless a disk goes back in time.
 	GetWallTime() time.Time
-	// StartFetch runs LoadEntries in the background and then calls finishFetch.
+	// StartFetch runs raftlog.LoadEntries in the background and then calls Replica.FinishFetch.
 	StartFetch(firstIndex uint64, slots []raftlog.EntrySlot)
-	// StartSnapshot leads to a call of openSnapshot, a transfer, and a call of
-	// FinishSnapshot.
+	// StartSnapshot leads to a call of Replica.OpenSnapshot, a transfer, and a call of Replica.FinishSnapshot.
 	StartSnapshot(recipient wire.ReplicaID, term uint64)
 	PublishStatus(status Status)
 	PublishTermState(state TermState)
 }
 
-// Replica is the deterministic logic of one member of one group. It has no
-// clock, goroutine or lock. Its driver passes it events and then calls advance,
-// all inside RunGuarded.
+// Replica is the deterministic logic of one member of one group. It has no clock, goroutine or lock. Its driver
+// passes it events and then calls Advance, all inside RunGuarded.
 type Replica struct {
 	id              wire.ReplicaID
 	preferredLeader wire.NodeID
@@ -168,7 +164,7 @@ func (r *Replica) Abort(err error) {
 	panic(replicaFailure{fmt.Errorf("group %d, replica %s: %w", r.log.Group, r.id, err)})
 }
 
-// RunGuarded runs work. After an error, only stop may be called.
+// RunGuarded runs work, and returns the error that work passes to Abort. After an error, only Stop may be called.
 func (r *Replica) RunGuarded(work func()) (err error) {
 	defer func() {
 		switch recovered := recover().(type) {

@@ -49,7 +49,8 @@ func (r *Replica) excludeFollower(m *Message) {
 	})
 }
 
-// acceptDivergence ignores a verdict about a log that the replica has discarded since.
+// acceptDivergence handles a heartbeat with flagDiverged. It ignores one that names an entry which the replica has
+// since discarded.
 func (r *Replica) acceptDivergence(lost raftlog.EntryID) {
 	if !r.log.Contains(lost) {
 		return

@@ -241,7 +241,7 @@ func (r *Replica) adoptCommitIndex(report *Message) {
 		return
 	}
 	if r.drainReady(); r.getLeader() == 0 && r.log.Contains(committed) {
-		// The leader of an earlier term may lack the entry, and would take this replica for diverged.
+		// The leader of an earlier term may lack the entry, and would then treat this replica as diverged.
 		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: report.From, Term: max(r.raftStatus.Term, report.Term), Commit: committed.Index})
 		r.forgetLeader()
 	}

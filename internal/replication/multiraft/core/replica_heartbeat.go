@@ -23,7 +23,7 @@ func IsPartition(group wire.GroupID) bool {
 	return isPartition
 }
 
-// needsHeartbeat reports whether the leader and follower have anything to settle.
+// needsHeartbeat reports whether the leader still has state to send to follower, or awaits a response from it.
 func (r *Replica) needsHeartbeat(follower *followerState) bool {
 	return follower.isReachable && (r.needsPromptHeartbeat(follower) || follower.match < r.log.GetLastIndex() ||
 		follower.commitIndex < r.raftStatus.Commit || follower.retainIndex < r.retainIndex)

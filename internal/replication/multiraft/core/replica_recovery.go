@@ -12,18 +12,19 @@ import (
 )
 
 const (
-	// comparisonTimeoutTicks is how long a restarted replica waits for the
-	// reports of all voters before it makes do with those it has.
+	// comparisonTimeoutTicks is how long a restarted replica waits for the reports of all voters before it continues
+	// with those that have arrived.
 	comparisonTimeoutTicks = 10
-	// silentVoterTimeoutTicks replaces that timeout after a crash, for a partition's voter that may still run: its node
-	// is paused, cut off or booting. The key nodes' groups do without it, because the gateways' leases would expire.
+	// silentVoterTimeoutTicks replaces comparisonTimeoutTicks after a crash, for a partition's voter that may still
+	// run: its node is paused, unreachable or booting. The groups of key nodes do not use it, because the gateways'
+	// leases would expire during the wait.
 	silentVoterTimeoutTicks = int(30 * time.Second / TickInterval)
-	// longerLogTimeoutTicks is how long it reserves its vote for a peer with a
-	// longer log, which may be unable to win.
+	// longerLogTimeoutTicks is how long a restarted replica reserves its vote for a peer with a longer log. The wait
+	// is bounded because that peer may be unable to win.
 	longerLogTimeoutTicks = 100
-	// damagedTailTimeout replaces both timeouts while Log.mayLackEntries is set. It is
-	// finite, because a torn write looks the same, and a majority must resume after a power loss.
-	// It does not count ticks, which congestion stretches.
+	// damagedTailTimeout replaces both timeouts while raftlog.Log.MayLackEntries is set. It is finite, because a torn
+	// write is indistinguishable from a damaged batch, and a majority must resume after a power loss. It is measured
+	// in uptime, because congestion lengthens ticks.
 	damagedTailTimeout = 10 * time.Minute
 	// skippedTermCount exceeds the number of elections that an undetected rollback can undo.
 	skippedTermCount = 256
@@ -133,14 +134,15 @@ func (r *Replica) skipUnknownTerms(term uint64) bool {
 		return false
 	}
 	state.hasSkippedTerms = true
-	// A rollback can also undo an earlier skip, but not the passing of time.
+	// A rollback can also undo an earlier skip. The wall clock survives a rollback, so the new term depends on it.
 	term = max(max(term, r.raftStatus.Term)+skippedTermCount, uint64(max(r.environment.GetWallTime().UnixMilli(), 0)))
 	r.step(raftpb.Message{Type: raftpb.MsgVoteResp, From: uint64(r.id), To: uint64(r.id), Term: term, Reject: true})
 	r.election.campaignDelayTicks = 0
 	return true
 }
 
-// RecordCleanStop spares the next start the wait for silent voters, unless an earlier crash is still unresolved.
+// RecordCleanStop marks the log as closed, so that the next start does not wait for silent voters. It does nothing
+// while the recovery from an earlier crash is unfinished.
 func (r *Replica) RecordCleanStop() {
 	if !r.log.MayLackEntries && (r.recovery == nil || !r.recovery.followsCrash) {
 		r.log.WriteTailStatus(raftlog.TailClosed)

@@ -73,9 +73,8 @@ func (r *Replica) isServing() bool {
 // is elected but cannot serve yet.
 func (r *Replica) isAwaitingFirstCommit() bool { return r.leading != nil && !r.isServing() }
 
-// CanAcceptProposals reports whether propose may be called. While the previous
-// batch is not synced, proposals accumulate into the next one, which divides
-// the cost of messages and records among them.
+// CanAcceptProposals reports whether Propose may be called. While the previous batch is not synced, proposals
+// accumulate into the next one, which divides the cost of messages and records among them.
 func (r *Replica) CanAcceptProposals(hasFullBatch bool) bool {
 	if r.leading == nil {
 		return true
@@ -91,7 +90,7 @@ func (r *Replica) newRedirect() error {
 	return &wire.NotLeaderError{Leader: leader.Node()}
 }
 
-// Propose does not retain the slice.
+// Propose appends proposals to the log, or fails them. It does not retain the slice.
 func (r *Replica) Propose(proposals []Proposal) {
 	entries := make([]raftpb.Entry, 0, len(proposals))
 	firstAccepted := len(r.requests.proposals)
@@ -145,7 +144,8 @@ func (r *Replica) completeProposals(batch []statemachine.Entry) {
 	r.requests.proposals = slices.Delete(r.requests.proposals, 0, count)
 }
 
-// Read does not retain the slice. advance refuses the reads on a follower.
+// Read queues reads for the next confirmation round. It does not retain the slice. On a follower, Advance refuses
+// them.
 func (r *Replica) Read(callbacks []ReadCallback) {
 	r.requests.queuedReads = append(r.requests.queuedReads, callbacks...)
 	r.verifyLeader()
@@ -160,8 +160,8 @@ func (r *Replica) canStartReadRound() bool {
 		len(rounds) < maxUnconfirmedRoundCount && r.environment.GetUptime()-rounds[len(rounds)-1].startedAt >= readRoundSpacing
 }
 
-// startReadRound requires an applied entry of the current term. etcd/raft does
-// not when there is a single voter, and would then return a stale index.
+// startReadRound requires an applied entry of the current term. etcd/raft omits that check when there is a single
+// voter, and would then return a stale index.
 func (r *Replica) startReadRound() {
 	if !r.canStartReadRound() {
 		return

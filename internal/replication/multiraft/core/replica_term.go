@@ -7,9 +7,9 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 )
 
-// TermState is the part of a replica's state that confirmations use without its worker.
-// The replica publishes each change before it sends any message that reflects it, so a
-// replica that still shows a term has voted in no later one.
+// TermState is the part of a replica's state that read confirmations use without the group's worker. The replica
+// publishes each change before it sends any message that reflects it. So a replica whose published Term is T has
+// voted in no term after T.
 type TermState struct {
 	Term uint64
 	// leader is zero if the replica knows none, is in recovery, or has stopped.

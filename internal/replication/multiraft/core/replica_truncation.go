@@ -12,12 +12,12 @@ import (
 
 // RetentionLimits names the segments that the host wants to retire.
 type RetentionLimits struct {
-	// Segments before soft are kept only for members that lack their entries.
+	// Soft is the segment before which the log is kept only for members that lack its entries.
 	Soft wal.SegmentID
-	// Segments before hard are given up even if a member then needs a snapshot.
+	// Hard is the segment before which the log is truncated even if a member then needs a snapshot.
 	Hard wal.SegmentID
-	// SnapshotBytesPerSegment, unless zero, keeps one more segment before hard for the
-	// recipient of a snapshot, for each so many bytes that it was sent.
+	// SnapshotBytesPerSegment, unless zero, extends the log for the recipient of a snapshot: one more segment before
+	// Hard is kept for every SnapshotBytesPerSegment bytes that were sent to it.
 	SnapshotBytesPerSegment int64
 }
 
@@ -100,7 +100,7 @@ func (r *Replica) rewriteEntries() {
 	}})
 }
 
-// TrackSentSnapshot links sent to the recipient of offer, which openSnapshot has just returned.
+// TrackSentSnapshot links sent to the recipient of offer, which OpenSnapshot has just returned.
 func (r *Replica) TrackSentSnapshot(offer SnapshotOffer, sent *SentSnapshot) {
 	sent.index = offer.Position.Index
 	r.findFollower(offer.Recipient).sentSnapshot = sent

@@ -45,11 +45,11 @@ type Log struct {
 	Group     wire.GroupID
 	Store     Store
 	HardState raftpb.HardState
-	// FirstIndex is the index of slots[0]. It is base.Index+1 except during a
-	// replay, which starts in the middle of the group's history.
+	// FirstIndex is the index of Slots[0]. It is Base.Index+1 except during a replay, which starts in the middle of
+	// the group's history.
 	FirstIndex uint64
 	Slots      []EntrySlot
-	// changes holds the result of each membership change in slots.
+	// changes holds the result of each membership change in Slots.
 	changes      []Membership
 	StateSegment wal.SegmentID
 	// MayLackEntries means that a damaged batch may have held entries that the replica
@@ -117,7 +117,7 @@ func (s Set) PrepareLog(
 	if log.Replica != replica {
 		return nil, fmt.Errorf("group %d is stored as replica %s, not %s: %w", group, log.Replica, replica, wire.ErrConflict)
 	}
-	// What the host wrote for the stopped group promises nothing and notifies no one.
+	// The new replica does not wait for the sync of records that the host wrote while the group was stopped.
 	log.notifySynced, log.LastSequence = notifySynced, 0
 	state := log.State
 	state.IsRemoved = false
@@ -268,7 +268,7 @@ func (l *Log) GetLastIndex() uint64 { return l.FirstIndex + uint64(len(l.Slots))
 // GetLastPosition returns Base if the log holds no entry.
 func (l *Log) GetLastPosition() EntryID { return l.GetPosition(l.GetLastIndex()) }
 
-// GetPosition requires base.Index <= index <= GetLastIndex().
+// GetPosition requires Base.Index <= index <= GetLastIndex().
 func (l *Log) GetPosition(index uint64) EntryID {
 	if index == l.Base.Index {
 		return l.Base

@@ -46,8 +46,8 @@ const (
 	RecordReset
 )
 
-// TailStatus takes the place of the first index in a record of no entries, where
-// releases before 0.5.0 ignore it. It stores Log.mayLackEntries and Log.isClosed.
+// TailStatus replaces the first index in a record without entries, where releases before 0.5.0 ignore it. It stores
+// Log.MayLackEntries and Log.IsClosed.
 type TailStatus uint64
 
 // These are the values of TailStatus.

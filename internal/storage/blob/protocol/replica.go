@@ -25,7 +25,7 @@ type Assignment struct {
 	Disk blobapi.DiskID
 }
 
-// CheckTarget returns nil if the replica may speak for target.
+// CheckTarget returns nil if the replica may answer a request that is addressed to target.
 func (a Assignment) CheckTarget(target blobapi.Target) error {
 	if a.Disk == 0 || (target.Disk != 0 && target.Disk != a.Disk) {
 		return fmt.Errorf("disk %s is not registered: %w", target.Disk, wire.ErrUnavailable)

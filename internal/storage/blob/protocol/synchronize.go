@@ -102,10 +102,10 @@ func (a Assignment) IsUnassigned() bool {
 	return a.Disk != 0 && a.Volume.ID != 0 && !a.Volume.IsAssignedTo(a.Disk)
 }
 
-// PrepareRemoval returns true if the caller must remove the replica's files, after which the replica
-// answers nothing. The controller's word does not suffice for that: each of three members
-// must confirm, at the generation that excludes this replica, that it holds all of its content.
-// A retired volume has no members, so its replica goes only if each of its chunks is deleted.
+// PrepareRemoval returns true if the caller must remove the replica's files, after which the replica answers nothing.
+// A controller assignment alone does not permit the removal: each of three members must confirm, at the generation
+// that excludes this replica, that it holds all of the replica's content. A retired volume has no members, so its
+// replica is removed only if each of its chunks is deleted.
 func (r *Replica) PrepareRemoval(environment Environment) bool {
 	assignment := r.getAssignment()
 	volume := assignment.Volume

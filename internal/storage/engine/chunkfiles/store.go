@@ -71,7 +71,7 @@ type Store struct {
 	sizeBytes  atomic.Int64
 	isMeasured bool
 
-	// directoryMutex is shared by changes to files, and excludes destroy.
+	// directoryMutex is shared by changes to files, and excludes Destroy.
 	directoryMutex sync.RWMutex
 	isDestroyed    bool
 

@@ -59,12 +59,11 @@ func (f *scheduledFile) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// Writer writes a file sequentially, and leaves it in the page cache. The first
-// error is kept until finish.
+// Writer writes a file sequentially, and leaves it in the page cache. Finish returns the first error.
 type Writer struct {
 	file     vfs.File
 	buffered *bufio.Writer
-	// Size counts the bytes passed to write.
+	// Size counts the bytes passed to Write.
 	Size int64
 }
 

@@ -108,7 +108,8 @@ func (c *extentCopier) stageFile(ctx context.Context, payloads []Reference) erro
 
 // locatePayloads returns the extents of payloads in address order, without those that are lost.
 func (c *extentCopier) locatePayloads(payloads []Reference) ([]extent, error) {
-	// Of the entries that share a payload, one may have dropped its value. The longest stays.
+	// Several entries may share a payload, and one of them may have dropped its value. Only the longest reference is
+	// kept.
 	slices.SortFunc(payloads, comparePayloads)
 	payloads = slices.CompactFunc(payloads, func(a, b Reference) bool { return a.Address == b.Address })
 	located := make([]extent, 0, len(payloads))

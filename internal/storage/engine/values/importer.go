@@ -5,8 +5,7 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
-// Importer stores payloads that did not arrive through the log.
-// Reclamation ignores its packs until release.
+// Importer stores payloads that did not arrive through the log. Reclamation ignores its packs until Release.
 type Importer struct {
 	store  *Store
 	writer *packWriter
@@ -16,7 +15,7 @@ type Importer struct {
 // NewImporter returns an Importer, whose Release the caller must call.
 func (s *Store) NewImporter() *Importer { return &Importer{store: s} }
 
-// Add returns a pointer that is valid after finish.
+// Add returns a pointer that is valid after Finish.
 func (i *Importer) Add(meta, value []byte) (pointer Pointer, err error) {
 	if len(meta)+len(value) == 0 {
 		return Pointer{}, nil

@@ -13,9 +13,9 @@ const (
 	// the live bytes. With the growth until the next pass and the index, a large node
 	// then stays within 1.6 times its live bytes.
 	maxGarbageRatio = 0.33
-	// A growing node also keeps graceSeconds of its growth, within 1/graceDiskDivisor of the free
-	// space and what the page cache holds. A note is overwritten again and again during a session,
-	// so copying it earlier is mostly wasted.
+	// A growing node also keeps graceSeconds of its growth, within 1/graceDiskDivisor of the free space and what the
+	// page cache holds. Applications often overwrite a record many times in quick succession, so copying it earlier
+	// is mostly wasted.
 	graceSeconds     = 30
 	graceDiskDivisor = 16
 	// A log that is not idle may keep recycleSeconds of its growth in freed segments,

@@ -20,11 +20,12 @@ const UnusedRevision storageapi.Revision = math.MaxInt64
 
 // Summary tells whether a batch needs LifecycleState.ApplyLeaderTime.
 type Summary struct {
-	// A batch with either of these always does.
+	// StoresDueDefault and ChangesConfig each mean that the batch must be amended.
 	StoresDueDefault, ChangesConfig bool
-	// Deadline is the earliest Commit.Deadline, or zero. The batch does once that has passed.
+	// Deadline is the earliest Commit.Deadline, or zero. The batch must be amended once that has passed.
 	Deadline int64
-	// ChangedAtMillis is the earliest time of listChangedExpiries, or zero. The batch does if that is old.
+	// ChangedAtMillis is the earliest time of listChangedExpiries, or zero. The batch must be amended if it was
+	// delayed since.
 	ChangedAtMillis int64
 }
 
@@ -78,10 +79,10 @@ func isClientConfigChange(command *storageapi.Command) bool {
 // LifecycleState is what the leader knows just before it proposes a batch.
 type LifecycleState struct {
 	Clock *clock.Clock
-	// Defaults is the history of the default rules, if isConfirmed.
+	// Defaults is the history of the default rules, if IsConfirmed is set.
 	Defaults    storageapi.RuleHistory
 	IsConfirmed bool
-	// ClusterTime, and now, which is no later, are zero if the cluster time is unknown.
+	// ClusterTime and Now are zero if the cluster time is unknown. Now is never after ClusterTime.
 	ClusterTime, Now time.Time
 	GetConfig        func(wire.StorageID) ([]byte, storageapi.Revision, error)
 }

@@ -12,7 +12,7 @@ import (
 // storageapi.CommandResetUser deletes.
 const MaxResetRecordCount = 4096
 
-// admitCommit lets only the fill write for a user who is awaited, and then no longer.
+// admitCommit admits a restore's commit only while its user is awaited, and any other commit only afterwards.
 func (a *Applier) admitCommit(command *storageapi.Command) (isFill bool, _ storageapi.Status) {
 	if count := len(command.Conditions); count > 0 && command.Conditions[count-1].IsFill() {
 		fill, condition := &a.transaction.GetState().Fill, command.Conditions[count-1]
@@ -28,7 +28,7 @@ func (a *Applier) admitCommit(command *storageapi.Command) (isFill bool, _ stora
 	return false, storageapi.StatusOK
 }
 
-// recordDeletions keeps what storageapi.NewUnchangedCondition tests.
+// recordDeletions stores the revision of the deletions of command, which storageapi.NewUnchangedCondition tests.
 func (a *Applier) recordDeletions(command *storageapi.Command, revision uint64) {
 	if slices.ContainsFunc(command.Conditions, storageapi.Condition.IsNoDeletion) {
 		return
@@ -94,8 +94,8 @@ func (a *Applier) applyFillCommand(command *storageapi.Command, revision uint64)
 	return storageapi.StatusOK, nil
 }
 
-// resetUser deletes what other backups have left of an awaited user who has never
-// written. That is all still in those backups, so not even a hold retains it.
+// resetUser deletes the records that an earlier restore from another backup has copied for an awaited user who has
+// never written. Those records are all still in that backup, so they are not retained even under a hold.
 func (a *Applier) resetUser(user wire.StorageID, revision uint64) (storageapi.Status, error) {
 	fill, userState := &a.transaction.GetState().Fill, a.transaction.GetUser(user)
 	hasWritten, err := a.transaction.HasWritten(user)

@@ -26,7 +26,8 @@ func deletesLostSpans(command *storageapi.Command) bool {
 		bytes.Equal(command.Mutations[0].Key, storageapi.LostSpansKey[:])
 }
 
-// replaceLostSpans gives the users that change completes the spans of change, in place of those from another backup.
+// replaceLostSpans sets the lost spans of the users that change newly completes to those in change. It drops the
+// spans that a restore from another backup has left for them.
 func replaceLostSpans(fill, change *storageapi.Fill) {
 	if len(fill.LostSpans)+len(change.LostSpans) == 0 {
 		return

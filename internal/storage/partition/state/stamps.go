@@ -13,7 +13,8 @@ import (
 // This file gives storageapi.Stamps to what a commit writes. A new version and a client's deletion store none, because
 // theirs follow from the revision. A version that a commit moves, tags or expires keeps those of its previous record.
 
-// recordEntry begins the stamps with the first dated batch, which only nodes of wire.ClusterVersion5 can have applied.
+// recordEntry adds the current entry to the stamp history. The history begins with the first batch that has a time,
+// because only nodes of wire.ClusterVersion5 can have applied such a batch.
 func (a *Applier) recordEntry(header *storageapi.BatchHeader) {
 	if state := a.transaction.GetState(); header.TimeMillis != 0 || state.HasStamps() {
 		state.RecordEntry(a.entry.Term, a.entry.Index)

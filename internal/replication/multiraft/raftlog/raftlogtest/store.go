@@ -15,8 +15,8 @@ const (
 	recordStride = 1 << 20
 )
 
-// Store is a Store with one record in each batch. Package wal
-// tests that a crash, torn writes included, preserves a prefix of the records.
+// Store is a raftlog.Store with one record in each batch. Package wal tests that a crash, torn writes included,
+// preserves a prefix of the records.
 type Store struct {
 	Records      [][]byte
 	SyncedCount  int
