@@ -84,7 +84,8 @@ func BenchmarkOpenLoop(b *testing.B) {
 				scheduledTime := startTime.Add(time.Duration(index) * time.Second / time.Duration(entriesPerSecond))
 				time.Sleep(time.Until(scheduledTime))
 				leaders[index%len(leaders)].Propose(Proposal{Data: data, Done: func(_ any, err error) {
-					if latencies[index] = time.Since(scheduledTime); err != nil {
+					latencies[index] = time.Since(scheduledTime)
+					if err != nil {
 						failureCount.Add(1)
 					}
 					pending.Done()

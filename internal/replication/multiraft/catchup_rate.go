@@ -40,7 +40,8 @@ type catchUpRate struct {
 }
 
 func (r *catchUpRate) recordWindow(window trafficWindow) {
-	if r.idleDuration += window.duration; window.proposedBytes > 0 {
+	r.idleDuration += window.duration
+	if window.proposedBytes > 0 {
 		r.idleDuration = 0
 	}
 	if r.idleDuration >= catchUpIdleTimeout {

@@ -116,7 +116,8 @@ func (h *Host) checkLeadersAndPeers() {
 		for _, member := range status.Membership.ListMembers() {
 			members[member.Node()] = true
 		}
-		if members[status.Leader] = true; !status.IsLeader {
+		members[status.Leader] = true
+		if !status.IsLeader {
 			group.enqueueTask((*core.Replica).SendPeriodicProbe)
 		}
 	})

@@ -163,7 +163,8 @@ func (c *confirmer) handleAnswers(request transport.Request) {
 		return
 	}
 	outcomes.recordAnswers(round.queries[request.Peer.ID], decoder.Next(decoder.Remaining()))
-	if delete(round.queries, request.Peer.ID); len(round.queries) == 0 {
+	delete(round.queries, request.Peer.ID)
+	if len(round.queries) == 0 {
 		delete(c.rounds, roundID)
 	}
 }

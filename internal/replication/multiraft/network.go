@@ -47,7 +47,8 @@ func (h *Host) removeHandlers() {
 	endpoint := h.config.Endpoint
 	endpoint.HandleInline(methodMessage, endpoint.Role(), func(request transport.Request) {
 		m, err := core.DecodeMessage(request.Payload, request.Peer.ID, endpoint.ID())
-		if reply, _ := m.NewAbsentReply(); err == nil && m.Kind == core.KindProbe && m.HasFlag(core.FlagFirstProbe) {
+		reply, _ := m.NewAbsentReply()
+		if err == nil && m.Kind == core.KindProbe && m.HasFlag(core.FlagFirstProbe) {
 			_ = endpoint.Send(request.Peer.ID, selectLane(&reply), methodMessage, core.AppendMessage(nil, &reply)) // The wait has a timeout.
 		}
 	})

@@ -98,7 +98,8 @@ func TestParallelReadWaitsForCommittedEntries(t *testing.T) {
 		if !<-started || len(read.recordedRead) > 0 {
 			t.Fatal("the read did not wait for a committed entry")
 		}
-		if cluster.commitCommands(1, cluster.nodes...); !<-read.recordedRead {
+		cluster.commitCommands(1, cluster.nodes...)
+		if !<-read.recordedRead {
 			t.Fatal("the read failed after the entry was applied")
 		}
 	})

@@ -134,7 +134,8 @@ type burstTracker struct {
 func (b *burstTracker) addTask() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.taskCount++; b.isHolding || !b.host.rounds.isBatching() {
+	b.taskCount++
+	if b.isHolding || !b.host.rounds.isBatching() {
 		return
 	}
 	b.isHolding = true

@@ -146,7 +146,8 @@ func (g *Group) deliverProposals() {
 
 func (g *Group) finishRun(hasMoreWork bool) {
 	if needsTicks := g.replica.NeedsTicks(); needsTicks != g.needsTicks.Load() {
-		if g.needsTicks.Store(needsTicks); needsTicks {
+		g.needsTicks.Store(needsTicks)
+		if needsTicks {
 			g.host.clock.requestFastTicks()
 		}
 	}

@@ -34,7 +34,8 @@ func (e *CongestionEstimator) RecordLateAnswer(node wire.NodeID) {
 	if e.latePeers == nil {
 		e.latePeers, e.windowAge = map[wire.NodeID]bool{}, 0
 	}
-	if e.latePeers[node] = true; len(e.latePeers) == congestedPeerCount && !e.hasDoubled {
+	e.latePeers[node] = true
+	if len(e.latePeers) == congestedPeerCount && !e.hasDoubled {
 		e.slowdownExponent, e.slowdownAge, e.hasDoubled = min(e.slowdownExponent+1, maxSlowdownExponent), 0, true
 	}
 }

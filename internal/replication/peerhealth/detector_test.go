@@ -118,7 +118,8 @@ func TestFailureDetector(t *testing.T) {
 	detector.MarkHeard(testPeer)
 	detector.MarkDisconnected(testPeer)
 	for _, expected := range []bool{true, false} {
-		if detector.Tick(TickInterval); detector.IsReachable(testPeer) != expected {
+		detector.Tick(TickInterval)
+		if detector.IsReachable(testPeer) != expected {
 			t.Errorf("IsReachable = %t for a disconnected peer", !expected)
 		}
 	}

@@ -28,7 +28,8 @@ func (e *Endpoint) identifyPeer(ctx context.Context, socket *secureSocket, disco
 				return
 			case <-trust.Replaced():
 			}
-			if trust = credentials.GetTrust(); credentials.IdentifyPeer(certificates, connectedAt) != peer {
+			trust = credentials.GetTrust()
+			if credentials.IdentifyPeer(certificates, connectedAt) != peer {
 				disconnect()
 				return
 			}

@@ -30,7 +30,8 @@ func (t *staleReplicaTimers) recordSample(stale []placement.PartitionReplica, no
 		if !exists {
 			since = now
 		}
-		if next[replica] = since; now.Sub(since) >= staleReplicaDelay {
+		next[replica] = since
+		if now.Sub(since) >= staleReplicaDelay {
 			overdue = append(overdue, replica)
 		}
 	}

@@ -150,7 +150,8 @@ func (p *prober) run(ctx context.Context) {
 
 // probePeer ignores a failure: that is a matter for the failure detector.
 func (p *prober) probePeer(ctx context.Context, peer wire.NodeID) {
-	if sentAt := time.Now(); p.exchangeReports(ctx, peer) == nil {
+	sentAt := time.Now()
+	if p.exchangeReports(ctx, peer) == nil {
 		p.recordSample(time.Since(sentAt)+p.server.Host().GetMeanSyncDuration(), sentAt)
 	}
 }

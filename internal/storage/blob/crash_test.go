@@ -177,7 +177,8 @@ func TestFaultAtEveryFilesystemOperation(t *testing.T) {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			operationCount := f.run(newHistory(t, endpoint), math.MaxInt)
-			if t.Logf("%d operations", operationCount); operationCount < 100 {
+			t.Logf("%d operations", operationCount)
+			if operationCount < 100 {
 				t.Fatalf("the workload ended after %d operations", operationCount)
 			}
 			for faultIndex := range operationCount {

@@ -50,7 +50,8 @@ func (r *replica) readUploadHeaders(ctx context.Context, class iosched.Class, af
 
 func listUploads(ctx context.Context, r *replica, _ blobapi.Target, body *wire.Decoder) (reply []byte, _ error) {
 	var after blobapi.UploadID
-	if body.Fill(after[:]); body.Finish() != nil {
+	body.Fill(after[:])
+	if body.Finish() != nil {
 		return nil, body.Err()
 	}
 	headers, err := r.readUploadHeaders(ctx, iosched.Scrub, after)

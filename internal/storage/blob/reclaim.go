@@ -100,7 +100,8 @@ func (r *replica) reclaimGarbage() error {
 			break
 		}
 		r.disk.metrics.reclaimedBytes.Add(float64(step.GetSize()))
-		if garbage[0].Start = step.End; garbage[0].GetSize() == 0 {
+		garbage[0].Start = step.End
+		if garbage[0].GetSize() == 0 {
 			garbage = garbage[1:]
 		}
 	}

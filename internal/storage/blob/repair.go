@@ -103,7 +103,8 @@ func (d *disk) startRemovals() {
 			continue
 		}
 		r.startTask(assignment.Volume.Generation, func(environment *repairEnvironment) {
-			if r.task.delay = min(max(2*r.task.delay, minTaskDelay), maxTaskDelay); r.verifyDamagedChunks() != nil || r.readErrors.isPending() || !r.state.PrepareRemoval(environment) {
+			r.task.delay = min(max(2*r.task.delay, minTaskDelay), maxTaskDelay)
+			if r.verifyDamagedChunks() != nil || r.readErrors.isPending() || !r.state.PrepareRemoval(environment) {
 				return
 			}
 			err := r.checkFilesAreLoaded()

@@ -112,7 +112,8 @@ func (r *replica) load() error {
 	// Without its chunks file, an index would make the replica report chunks that it cannot serve.
 	var snapshot protocol.IndexSnapshot
 	var sizeBytes int64
-	if r.files.chunksID.Store(0); info != nil {
+	r.files.chunksID.Store(0)
+	if info != nil {
 		if snapshot, err = r.readIndex(); err != nil {
 			return err
 		}

@@ -189,7 +189,8 @@ func (r *replica) pollFiles() (sizeBytes int64, _ error) {
 		return 0, nil
 	}
 	info, err := r.compareChunksFile()
-	if err = errors.Join(err, r.compareDeletionsFile()); info == nil {
+	err = errors.Join(err, r.compareDeletionsFile())
+	if info == nil {
 		return 0, err
 	}
 	if err == nil && !info.ModTime().Equal(r.files.verifiedModTime) {

@@ -45,7 +45,8 @@ func TestIndexOfAnotherChunksFileFreesNothing(t *testing.T) {
 		}
 		testutil.RequireNoError(t, d.storeIndex())
 		testutil.RequireNoError(t, d.storeDecisions(blobapi.NewDeletions(blobapi.UploadID{2})))
-		if putBack(); isRunning {
+		putBack()
+		if isRunning {
 			testutil.RequireError(t, d.reclaimGarbage(), errFileChanged)
 		} else {
 			testutil.RequireError(t, d.restart(), errFileChanged)

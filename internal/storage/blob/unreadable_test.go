@@ -58,7 +58,8 @@ func (d *testDisk) restart() error {
 		}
 		return nil
 	})))
-	if d.replica = nil; err == nil {
+	d.replica = nil
+	if err == nil {
 		d.replica = opened.replicas[keptVolume]
 	}
 	return err

@@ -39,7 +39,8 @@ func (p *Partition) logChange(user wire.StorageID, indexKey, value []byte) {
 	if log == nil {
 		return
 	}
-	if log.changes.set(indexKey, value); log.changes.getSizeBytes() > maxChangeLogBytes {
+	log.changes.set(indexKey, value)
+	if log.changes.getSizeBytes() > maxChangeLogBytes {
 		delete(p.changeLogs, user)
 	}
 }

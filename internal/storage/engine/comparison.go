@@ -38,7 +38,8 @@ type snapshotCursor struct {
 }
 
 func (c *snapshotCursor) open(snapshot *pebble.Snapshot, kind EntryKind) (err error) {
-	if c.item.Kind = kind; snapshot == nil {
+	c.item.Kind = kind
+	if snapshot == nil {
 		return nil
 	}
 	openSection := func(section section) (*pebble.Iterator, error) {
@@ -82,7 +83,8 @@ func (c *snapshotCursor) advance() error {
 
 // loadEntry reports a failed read at once, since it would otherwise look like a deletion.
 func (c *snapshotCursor) loadEntry() (err error) {
-	if c.key = nil; !c.entries.Valid() || decodeUserPrefix(c.entries.Key()) > c.lastPrefix {
+	c.key = nil
+	if !c.entries.Valid() || decodeUserPrefix(c.entries.Key()) > c.lastPrefix {
 		return c.entries.Error()
 	}
 	c.key = c.entries.Key()

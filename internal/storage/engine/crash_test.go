@@ -50,7 +50,8 @@ func runCrashWorkload(f *fixture) map[uint64][crashKeyCount][]byte {
 			f.put(crashUser, newKey(number), payloads[number])
 			history[f.partition.GetAppliedIndex()] = payloads
 		}
-		if index := f.partition.GetAppliedIndex(); round == 1 || round == 2 {
+		index := f.partition.GetAppliedIndex()
+		if round == 1 || round == 2 {
 			sinceIndex := index * uint64(round-1)
 			testutil.RequireNoError(f.t, f.partition.Restore(f.t.Context(), newSnapshot(f.t, f.partition.id, sinceIndex, index+50, newPayload(-round))))
 			for number := range payloads {

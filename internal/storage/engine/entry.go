@@ -77,7 +77,8 @@ type Item struct {
 
 func (e *Entry) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, e.Revision)
-	if flags := flagDeleted | e.Attributes.GetFlag(flagAttributes); e.Deleted && e.Expiry.PayloadRevision != 0 {
+	flags := flagDeleted | e.Attributes.GetFlag(flagAttributes)
+	if e.Deleted && e.Expiry.PayloadRevision != 0 {
 		return e.Attributes.Append(wire.AppendUvarint(append(buffer, flags|flagExpires), uint64(e.Expiry.PayloadRevision)))
 	} else if e.Deleted {
 		return e.Attributes.Append(append(buffer, flags))

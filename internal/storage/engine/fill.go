@@ -169,7 +169,8 @@ func (v *View) VisitFirstWrites(visit func(user wire.StorageID, revision uint64,
 // beginIncarnation makes the state that of a new incarnation, which continues at index.
 func (s *State) beginIncarnation(incarnation, appliedTerm, index uint64) {
 	source := storageapi.FillSource{Range: s.Range, Position: storageapi.PartitionPosition{Incarnation: s.Incarnation, Index: s.AppliedIndex}, Term: appliedTerm}
-	if s.inheritCoverage(&source); !s.Fill.IsActive {
+	s.inheritCoverage(&source)
+	if !s.Fill.IsActive {
 		revision := storageapi.NewRevision(index, 0)
 		s.Fill = storageapi.Fill{Sources: []storageapi.FillSource{source}, StartRevision: revision, EndRevision: revision, LostSpans: s.Fill.LostSpans}
 	}

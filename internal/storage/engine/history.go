@@ -20,7 +20,8 @@ func (s *State) encodeHistory(buffer []byte) []byte {
 	for _, split := range s.Splits {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, split.Term), split.Index)
 	}
-	if buffer = wire.AppendBool(buffer, s.Origin != nil); s.Origin == nil {
+	buffer = wire.AppendBool(buffer, s.Origin != nil)
+	if s.Origin == nil {
 		return buffer
 	}
 	buffer = wire.AppendUint64(wire.AppendUvarint(buffer, s.Origin.Term), uint64(s.Origin.Replica))

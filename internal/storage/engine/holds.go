@@ -31,7 +31,8 @@ func (t Transaction) SetHold(user wire.StorageID, revision uint64, hold Hold) er
 		return err
 	}
 	t.PutEntry(KindHold, user, nil, &Entry{Revision: revision, Inline: wire.AppendUvarint(wire.AppendBool(nil, hold.IsHeld), hold.Sequence)})
-	if users := t.partition.users; hold.IsHeld {
+	users := t.partition.users
+	if hold.IsHeld {
 		users[user] |= userHeldBit
 	} else if users[user] &^= userHeldBit; users[user] == 0 {
 		delete(users, user)

@@ -56,7 +56,8 @@ func decodeKeyUser(indexKey []byte) wire.StorageID {
 
 // getSectionBounds returns the first key of users in section, and the first key after them.
 func getSectionBounds(section section, users wire.Range) (lower, upper []byte) {
-	if lower = appendSectionKey(nil, section, users.Start); users.HasEnd() {
+	lower = appendSectionKey(nil, section, users.Start)
+	if users.HasEnd() {
 		return lower, appendSectionKey(nil, section, users.End)
 	}
 	return lower, []byte{byte(section + 1)}

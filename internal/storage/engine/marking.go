@@ -98,7 +98,8 @@ func (m *marking) markLiveData(ctx context.Context) error {
 			return cmp.Or(m.markEntry(older, newer), m.scannedCount.countEntry(ctx))
 		},
 	}.visitKinds(KindHold)
-	if m.replaceSnapshot(snapshot, nextIngestion); err != nil {
+	m.replaceSnapshot(snapshot, nextIngestion)
+	if err != nil {
 		m.reset() // The references describe neither snapshot.
 		return err
 	}
@@ -160,7 +161,8 @@ func (m *marking) markEntry(older, newer *snapshotCursor) error {
 		if err != nil {
 			return err
 		}
-		if m.references.AddReference(newReference(item, -1)); partition != nil && !isUncounted {
+		m.references.AddReference(newReference(item, -1))
+		if partition != nil && !isUncounted {
 			partition.totals.addEntry(item, -1)
 		}
 	}

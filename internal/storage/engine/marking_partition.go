@@ -38,7 +38,8 @@ type partitionMarking struct {
 // finishMarking purges entries, marks chunk files, and adds the partition to the report.
 func (p *partitionMarking) finishMarking(ctx context.Context) error {
 	err := p.purgeOldTombstones(ctx)
-	if p.purge.flush(); p.purge.err != nil || p.purge.hasSkippedItems {
+	p.purge.flush()
+	if p.purge.err != nil || p.purge.hasSkippedItems {
 		delete(p.pass.totals, p.view.partition) // The next pass finds the remaining entries of fenced users.
 		p.pass.engine.reclaimer.requestPass()
 	}

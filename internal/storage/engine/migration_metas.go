@@ -65,7 +65,8 @@ func (e *Engine) MigrateMetas(ctx context.Context, hasDiskSpace func() bool) err
 		if err != nil {
 			return err
 		}
-		if cursor = next; next == (wire.StorageID{}) {
+		cursor = next
+		if next == (wire.StorageID{}) {
 			break
 		}
 	}

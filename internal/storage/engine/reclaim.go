@@ -125,7 +125,8 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	if err == nil {
 		err = marks.markLiveData(ctx)
 	}
-	if marks.report.ScannedEntryCount = int64(marks.scannedCount); isIncremental && changedUserCount > 0 {
+	marks.report.ScannedEntryCount = int64(marks.scannedCount)
+	if isIncremental && changedUserCount > 0 {
 		r.entriesPerUser = marks.report.ScannedEntryCount / changedUserCount
 	}
 	if err == nil {
@@ -153,7 +154,8 @@ func (e *Engine) beginPass(now time.Time, candidates []*values.Candidate, freeDi
 		FreeDiskBytes: freeDiskBytes, IsDiskFull: freeDiskBytes < e.config.MinReclaimBytes,
 		MaxCopiedPayloads: max(values.MinCopiedPayloads, r.recordCount/values.CopiedPayloadsDivisor), MaxUnsortedBytes: r.getMaxUnsortedBytes(),
 	}
-	if growthBytes := values.SumFileBytes(candidates) - r.fileBytes; !r.startedAt.IsZero() {
+	growthBytes := values.SumFileBytes(candidates) - r.fileBytes
+	if !r.startedAt.IsZero() {
 		policy.GrowthBytesPerSecond = int64(float64(growthBytes) / max(now.Sub(r.startedAt), time.Second).Seconds())
 	}
 	r.startedAt, r.wasDiskFull, r.fileBytes = now, policy.IsDiskFull, values.SumFileBytes(candidates)

@@ -30,7 +30,8 @@ func TestFencedUsersLeaveTheIndex(t *testing.T) {
 		user := wire.StorageID{byte(number)}
 		f.put(user, newKey(1), newPayload(number))
 		f.update(func(transaction Transaction, revision uint64) {
-			if transaction.SetConfig(user, revision, []byte("config")); number%3 == 0 {
+			transaction.SetConfig(user, revision, []byte("config"))
+			if number%3 == 0 {
 				transaction.Fence(user, revision)
 			}
 		})
@@ -108,7 +109,8 @@ func TestIdleEngineNeedsNoReclamation(t *testing.T) {
 	if !f.engine.IsReclaimDue(later, time.Second, math.MaxInt64) {
 		t.Error("no pass is due after a write")
 	}
-	if f.reclaim(); f.engine.IsReclaimDue(later, time.Second, math.MaxInt64) {
+	f.reclaim()
+	if f.engine.IsReclaimDue(later, time.Second, math.MaxInt64) {
 		t.Error("a pass is due although nothing has changed")
 	}
 }

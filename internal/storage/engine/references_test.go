@@ -59,7 +59,8 @@ func (f *fixture) expectExactPass() {
 			expected.RecordCount, expected.SizeBytes = expected.RecordCount+1, expected.SizeBytes+item.GetStoredBytes()
 			return nil
 		}))
-		if view.Close(); report.Partitions[partition.id] != expected {
+		view.Close()
+		if report.Partitions[partition.id] != expected {
 			f.t.Fatalf("partition %d has size %+v, expected %+v", partition.id, report.Partitions[partition.id], expected)
 		}
 	}
@@ -112,7 +113,8 @@ func TestIncrementalPassesMatchAFullScan(t *testing.T) {
 			defer func() { view.Close() }()
 			for step := range stepCount {
 				user, index := wire.StorageID{0: byte(random.IntN(40)), 15: byte(random.IntN(2))}, parent.GetAppliedIndex()
-				if f.partition = parent; step > stepCount/2 && user.Compare(splitKey) >= 0 {
+				f.partition = parent
+				if step > stepCount/2 && user.Compare(splitKey) >= 0 {
 					f.partition = f.engine.OpenPartition(childPartition)
 				}
 				switch choice := random.IntN(400); {
@@ -147,7 +149,8 @@ func TestInterruptedPassDeletesNothingAndTheNextIsExact(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	report, err := f.engine.Reclaim(ctx, time.Now(), math.MaxInt64)
-	if expectErrorClass(t, err, context.Canceled); report.FreedBytes > 0 {
+	expectErrorClass(t, err, context.Canceled)
+	if report.FreedBytes > 0 {
 		t.Errorf("the interrupted pass freed %d bytes", report.FreedBytes)
 	}
 	f.expectExactPass()
@@ -167,7 +170,8 @@ func TestDamagedReferencesDeleteNothing(t *testing.T) {
 		f.put(crashUser, newKey(number), nil)
 	}
 	report, err := f.engine.Reclaim(t.Context(), time.Now(), math.MaxInt64)
-	if expectErrorClass(t, err, values.ErrInvalidReferences); report.FreedBytes > 0 || f.reclaim().FreedBytes == 0 {
+	expectErrorClass(t, err, values.ErrInvalidReferences)
+	if report.FreedBytes > 0 || f.reclaim().FreedBytes == 0 {
 		t.Errorf("report = %+v, expected that only the next pass frees the pack", report)
 	}
 	f.expectPayload(crashUser, newKey(0), newPayload(0))
@@ -248,7 +252,8 @@ func TestFailedPassesAndRestartsLoseNoPayload(t *testing.T) {
 					f.changeRandomly(random, wire.StorageID{byte(random.IntN(20))}, step)
 				}
 			}
-			if f.expectExactPass(); failureCount == 0 {
+			f.expectExactPass()
+			if failureCount == 0 {
 				t.Error("no pass failed")
 			}
 		})

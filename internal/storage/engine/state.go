@@ -78,7 +78,8 @@ func (s *State) AdvanceTime(batchMillis int64) {
 // RecordSession stores a session, evicting the least recently used one if there
 // are too many.
 func (s *State) RecordSession(id uint64, session BatchOutcome) {
-	if s.Sessions[id] = session; len(s.Sessions) <= MaxSessions {
+	s.Sessions[id] = session
+	if len(s.Sessions) <= MaxSessions {
 		return
 	}
 	var oldestID uint64

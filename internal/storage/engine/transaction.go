@@ -127,7 +127,8 @@ func (t Transaction) setUser(user wire.StorageID, state UserState, config []byte
 func (t Transaction) setEntryValue(kind EntryKind, user wire.StorageID, key, value []byte) {
 	p := t.partition
 	p.keyScratch = appendEntryKey(p.keyScratch[:0], kind, user, key)
-	if t.setValue(p.keyScratch, value); kind == KindRecord {
+	t.setValue(p.keyScratch, value)
+	if kind == KindRecord {
 		p.logChange(user, p.keyScratch, value)
 	}
 }

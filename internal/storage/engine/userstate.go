@@ -26,7 +26,8 @@ func encodeUser(buffer []byte, state UserState, config []byte) []byte {
 
 func decodeUser(value []byte) (state UserState, config []byte, err error) {
 	decoder := wire.NewDecoder(value)
-	if state = UserState(decoder.Uvarint()); decoder.Bool() {
+	state = UserState(decoder.Uvarint())
+	if decoder.Bool() {
 		state |= userFencedBit
 	}
 	config = decoder.Next(decoder.Remaining())

@@ -55,7 +55,8 @@ func (w *blobWorker) runStep(ctx context.Context) {
 	case 3:
 		sourceKey := newKey(w.random.IntN(randomKeyCount))
 		source, _ := c.client.Get(ctx, w.user, sourceKey)
-		if commit.Mutations[0].Blobs = source.Record.Blobs; !bytes.Equal(sourceKey, key) {
+		commit.Mutations[0].Blobs = source.Record.Blobs
+		if !bytes.Equal(sourceKey, key) {
 			commit.Mutations = slices.Insert(commit.Mutations, w.random.IntN(2), newDelete(w.user, sourceKey).Mutations...)
 		}
 	default:

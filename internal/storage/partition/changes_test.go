@@ -66,7 +66,8 @@ func TestUnchangedConditionNoticesEveryChangeOfAVersion(t *testing.T) {
 		} {
 			guarded := newPut(user, newKey(2), []byte("guarded"))
 			guarded.Conditions = []storageapi.Condition{storageapi.NewUnchangedCondition(id, storageapi.GetEntryIndex(c.commit(change))-1)}
-			if _, err := c.keyClient.Commit(t.Context(), &guarded); index == 0 {
+			_, err := c.keyClient.Commit(t.Context(), &guarded)
+			if index == 0 {
 				testutil.RequireNoError(t, err)
 			} else {
 				testutil.RequireError(t, err, storageapi.ErrConditionFailed)

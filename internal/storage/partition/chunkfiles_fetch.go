@@ -85,7 +85,8 @@ func (f *chunkFetcher) startRound(now time.Time) (due []storageapi.ChunkID, must
 func (f *chunkFetcher) finishRound(err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.isRunning = false; err != nil {
+	f.isRunning = false
+	if err != nil {
 		f.retryAt = time.Now().Add(fetchDelay)
 		f.requestInventory()
 	}

@@ -65,7 +65,8 @@ func (m *migrator) runRounds(now time.Time) {
 	replicas := slices.DeleteFunc(m.server.listRunningReplicas(), func(r *replica) bool {
 		return !r.isLeader.Load() || r.partition.GetChunkFilePhase() == engine.ChunkFilesMigrated
 	})
-	if m.server.metrics.unmigratedPartitions.Set(float64(len(replicas))); !m.server.config.usesVolumes() {
+	m.server.metrics.unmigratedPartitions.Set(float64(len(replicas)))
+	if !m.server.config.usesVolumes() {
 		return
 	}
 	maps.DeleteFunc(m.unreadable, func(_ storageapi.BlobID, failedAt time.Time) bool { return now.Sub(failedAt) > migrationRetryDelay })

@@ -90,7 +90,8 @@ func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
 	for index := 0; index < len(page) && err == nil; index++ {
 		item := export.Item{Kind: engine.ExportKinds[page[index].Kind], User: page[index].User, Record: records[index], IsDamaged: damage[index] != nil}
 		if item.IsDamaged {
-			if item.Record.Meta = page[index].Pointer.EncodeLost(); !toleratesDamage {
+			item.Record.Meta = page[index].Pointer.EncodeLost()
+			if !toleratesDamage {
 				return fmt.Errorf("no replica has an intact copy of a record at revision %d: %w", item.Record.Revision, wire.ErrCorrupt)
 			}
 		}

@@ -31,7 +31,8 @@ func (c *testCluster) failLeaders(acknowledgedCount *atomic.Int64) {
 		}
 		before := acknowledgedCount.Load()
 		testutil.WaitUntil(c.t, waitTimeout, "writes resume", func() bool { return acknowledgedCount.Load() > before+10 })
-		if c.network.Heal(); leader.server == nil {
+		c.network.Heal()
+		if leader.server == nil {
 			c.startNode(leader)
 		}
 	}

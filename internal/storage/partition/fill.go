@@ -47,7 +47,8 @@ func (r *replica) isPartOfEarlierReplicas(upload engine.UserUpload) bool {
 // replica may have completed the upload of a part, or have given a version a later expiry.
 func (r *replica) isNeededByRestore(item *engine.Item) bool {
 	if item.Kind == engine.KindRetained {
-		if _, isStaging := r.stagingPrefixes.Load(string(item.Key[:storageapi.ObjectIDBytes])); !item.Expiry.IsRetainedByExpiry {
+		_, isStaging := r.stagingPrefixes.Load(string(item.Key[:storageapi.ObjectIDBytes]))
+		if !item.Expiry.IsRetainedByExpiry {
 			return isStaging
 		}
 	}

@@ -38,7 +38,8 @@ func (c *testCluster) expectRetained(user wire.StorageID, expected ...string) {
 		}
 		actual = append(actual, content)
 	}
-	if slices.Sort(actual); !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
+	slices.Sort(actual)
+	if !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
 		c.t.Fatalf("retained records = %q, expected %q", actual, expected)
 	}
 }

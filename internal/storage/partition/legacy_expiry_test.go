@@ -17,7 +17,8 @@ import (
 func amendCommit(t *testing.T, state legacy.LifecycleState, commit storageapi.Commit) *storageapi.Commit {
 	command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: commit}
 	var decoder storageapi.BatchDecoder
-	if decoder.Reset(state.ApplyLeaderTime(command.Append(storageapi.BatchHeader{}.Append(nil)))); !decoder.Next() {
+	decoder.Reset(state.ApplyLeaderTime(command.Append(storageapi.BatchHeader{}.Append(nil))))
+	if !decoder.Next() {
 		t.Fatalf("decode the amended batch: %v", decoder.Err())
 	}
 	return &decoder.Command.Commit

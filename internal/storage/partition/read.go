@@ -82,7 +82,8 @@ func (r *replica) isReplaced(item *engine.Item) bool {
 
 func (r *replica) serveListFences(request *wire.Decoder, reply []byte) ([]byte, error) {
 	var after wire.StorageID
-	if request.Fill(after[:]); request.Finish() != nil {
+	request.Fill(after[:])
+	if request.Finish() != nil {
 		return nil, request.Err()
 	}
 	view, err := r.partition.OpenCurrentView()

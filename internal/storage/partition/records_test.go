@@ -110,7 +110,8 @@ func (c *testCluster) scanAll(scan storageapi.Scan) (records []storageapi.Record
 		if first.Index == 0 {
 			first = page.Position
 		}
-		if records = append(records, page.Records...); !page.More {
+		records = append(records, page.Records...)
+		if !page.More {
 			return records, first
 		}
 		scan.After = records[len(records)-1].Key

@@ -17,7 +17,8 @@ const referencePageRecords = 128 << 10
 
 func (r *replica) serveListReferencedVolumes(request *wire.Decoder, reply []byte) ([]byte, error) {
 	var first wire.StorageID
-	if request.Fill(first[:]); request.Finish() != nil {
+	request.Fill(first[:])
+	if request.Finish() != nil {
 		return nil, request.Err()
 	}
 	if r.isIncomplete() {

@@ -98,7 +98,8 @@ func (c *testCluster) splitDuringFault(random *rand.Rand, child wire.PartitionID
 	if random.IntN(2) == 0 && victim.server == nil {
 		c.truncateLogs() // The victim then needs snapshots, of which the child's overlaps its old range.
 	}
-	if c.network.Heal(); victim.server == nil {
+	c.network.Heal()
+	if victim.server == nil {
 		c.startNode(victim)
 	}
 }

@@ -37,7 +37,8 @@ func (m *usageMeter) recordBatch(counter *atomic.Uint64, requestCount int, user 
 func (m *usageMeter) listSamples(users wire.Range) (samples []wire.StorageID) {
 	for index := range min(m.sampleCount.Load(), loadSampleCount) {
 		var user wire.StorageID
-		if binary.BigEndian.PutUint64(user[:], m.samples[index].Load()); users.Contains(user) {
+		binary.BigEndian.PutUint64(user[:], m.samples[index].Load())
+		if users.Contains(user) {
 			samples = append(samples, user)
 		}
 	}

@@ -26,7 +26,8 @@ func TestCacheNeverReturnsReplacedOrForeignValue(t *testing.T) {
 				}
 				// Some values exceed MaxItemBytes.
 				value := bytes.Repeat(fmt.Appendf(nil, "%08d", step), random.IntN(1<<random.IntN(12)))
-				if latest[number] = value; random.IntN(2) == 0 {
+				latest[number] = value
+				if random.IntN(2) == 0 {
 					cache.Set(newKey(number), value[:len(value)/2], value[len(value)/2:])
 				} else {
 					cache.Replace(newKey(number), value)
@@ -44,17 +45,20 @@ func TestCacheNeverReturnsReplacedOrForeignValue(t *testing.T) {
 
 func TestOnlySetAddsKeys(t *testing.T) {
 	cache := New(shardCount*blockBytes, 64)
-	if cache.Replace(newKey(1), []byte("value")); isCached(cache, newKey(1)) {
+	cache.Replace(newKey(1), []byte("value"))
+	if isCached(cache, newKey(1)) {
 		t.Fatal("Replace added a key")
 	}
-	if cache.Set(newKey(1)); !isCached(cache, newKey(1)) {
+	cache.Set(newKey(1))
+	if !isCached(cache, newKey(1)) {
 		t.Fatal("Set did not add a key with an empty value")
 	}
 }
 
 func TestCacheSmallerThanItsBlocksStaysEmpty(t *testing.T) {
 	cache := New(1024, 64)
-	if cache.Set(newKey(1), []byte("value")); isCached(cache, newKey(1)) {
+	cache.Set(newKey(1), []byte("value"))
+	if isCached(cache, newKey(1)) {
 		t.Fatal("a cache of 1024 bytes holds a key")
 	}
 }

@@ -201,7 +201,8 @@ func (r *Replica) Receive(m *Message) {
 	case m.Type == raftpb.MsgPreVote || m.Type == raftpb.MsgVote:
 		r.receiveVoteRequest(m)
 	default:
-		if r.step(m.Message); r.raftStatus.RaftState == raft.StateCandidate {
+		r.step(m.Message)
+		if r.raftStatus.RaftState == raft.StateCandidate {
 			r.skipUnknownTerms(r.raftStatus.Term)
 		}
 		if r.leading != nil && m.Term == r.raftStatus.Term {

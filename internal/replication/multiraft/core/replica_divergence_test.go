@@ -61,7 +61,8 @@ func TestDamagedLastBatchLosesNoEntry(t *testing.T) {
 
 		// A replica that has caught up no longer waits.
 		for _, node := range s.nodes {
-			if node.crash(); node != leader {
+			node.crash()
+			if node != leader {
 				node.boot()
 			}
 		}
@@ -97,7 +98,8 @@ func TestRolledBackReplicaWaitsForSilentVoter(t *testing.T) {
 		}
 		holders[0].boot()
 		others[0].boot()
-		if s.runFor(25 * time.Second); !isLeaderLost {
+		s.runFor(25 * time.Second)
+		if !isLeaderLost {
 			s.endFaults()
 		}
 		s.commitCommand(10 * time.Second)

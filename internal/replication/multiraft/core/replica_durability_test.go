@@ -62,7 +62,8 @@ func TestIncrementalSnapshotRetainsUnflushedEntries(t *testing.T) {
 	durableIndex := max(r.machine.GetDurableIndex(), r.log.Base.Index)
 	// The first call makes the state machine flush.
 	for _, expected := range []uint64{durableIndex, appliedIndex} {
-		if r.ReleaseSegments(RetentionLimits{Soft: limit, Hard: limit}); r.log.Base.Index != expected {
+		r.ReleaseSegments(RetentionLimits{Soft: limit, Hard: limit})
+		if r.log.Base.Index != expected {
 			t.Fatalf("base index = %d, expected %d", r.log.Base.Index, expected)
 		}
 	}

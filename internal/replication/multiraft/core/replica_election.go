@@ -240,7 +240,8 @@ func (r *Replica) adoptCommitIndex(report *Message) {
 	if r.getLeader() != 0 || r.isVoting() || committed.Index <= r.raftStatus.Commit {
 		return
 	}
-	if r.drainReady(); r.getLeader() == 0 && r.log.Contains(committed) {
+	r.drainReady()
+	if r.getLeader() == 0 && r.log.Contains(committed) {
 		// The leader of an earlier term may lack the entry, and would then treat this replica as diverged.
 		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: report.From, Term: max(r.raftStatus.Term, report.Term), Commit: committed.Index})
 		r.forgetLeader()

@@ -45,7 +45,8 @@ func (r *Replica) tickHeartbeat(follower *followerState) {
 		follower.overdueTicks, follower.acknowledgmentTicks = 0, follower.overdueTicks
 	}
 	follower.previousMatch = follower.match
-	if follower.awaitedIndex = 0; follower.match < r.log.GetLastIndex() {
+	follower.awaitedIndex = 0
+	if follower.match < r.log.GetLastIndex() {
 		follower.awaitedIndex = follower.match + 1
 	}
 	if !r.needsHeartbeat(follower) {

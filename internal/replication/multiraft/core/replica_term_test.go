@@ -25,7 +25,8 @@ func (s *simulation) sendParallelRead(leader *simulatedNode, confirmedCount *int
 			if confirmingVoters = append(confirmingVoters, voter); !state.IsConfirmedBy(confirmingVoters) {
 				return
 			}
-			if *confirmedCount++; state.CommitIndex < minIndex {
+			*confirmedCount++
+			if state.CommitIndex < minIndex {
 				s.fail("replica %s read at index %d after index %d was acknowledged", leader.id, state.CommitIndex, minIndex)
 			}
 		})

@@ -36,7 +36,8 @@ func (i *Importer) Add(meta, value []byte) (pointer Pointer, err error) {
 // Finish makes the added payloads durable and readable.
 func (i *Importer) Finish() error {
 	writer := i.writer
-	if i.writer = nil; writer == nil {
+	i.writer = nil
+	if writer == nil {
 		return nil
 	}
 	installed, err := i.store.installPack(writer, true)

@@ -144,7 +144,8 @@ func (p *pack) close() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	file := p.file
-	if p.file = nil; file == nil {
+	p.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

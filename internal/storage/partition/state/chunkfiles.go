@@ -83,7 +83,8 @@ func (a *Applier) relocateBlobs(kind engine.EntryKind, user wire.StorageID, muta
 		return nil
 	}
 	entry.Revision, entry.Expiry.PayloadRevision = revision, cmp.Or(entry.Expiry.PayloadRevision, payloadRevision)
-	if a.transaction.PutEntry(kind, user, mutation.Key, &entry); kind == engine.KindRetained {
+	a.transaction.PutEntry(kind, user, mutation.Key, &entry)
+	if kind == engine.KindRetained {
 		return nil
 	}
 	return a.assignBlobs(user, mutation.Key, taken, revision)

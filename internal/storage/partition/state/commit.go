@@ -216,7 +216,8 @@ func (a *Applier) replaceRecord(user wire.StorageID, key []byte, entry *engine.E
 	if err := a.retainRecord(user, key, entry.Revision); err != nil {
 		return err
 	}
-	if a.transaction.Put(user, key, entry); len(entry.Blobs) == 0 {
+	a.transaction.Put(user, key, entry)
+	if len(entry.Blobs) == 0 {
 		return nil
 	}
 	return a.assignBlobs(user, key, entry.Blobs, entry.Revision)

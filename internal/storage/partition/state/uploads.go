@@ -20,7 +20,8 @@ func (a *Applier) applyUploadCommand(command *storageapi.Command, revision uint6
 	upload.AddVolumes(command.Upload.Volumes...)
 	switch kind := command.Kind; {
 	case kind == storageapi.CommandForgetUpload:
-		if upload.Volumes = nil; !upload.IsOrphan || isFenced {
+		upload.Volumes = nil
+		if !upload.IsOrphan || isFenced {
 			upload.Phase = engine.UploadUnknown
 		}
 	case kind == storageapi.CommandOpenUpload && !isKnown:
