@@ -47,7 +47,7 @@ type filler struct {
 	commitMutex sync.Mutex
 
 	mutex sync.Mutex
-	fill  storageapi.Fill
+	fill  storageapi.RecoveryState
 	// completed holds the users that are not in fill.Done yet. report covers both.
 	completed []wire.Range
 	report    TaskResult
@@ -79,7 +79,7 @@ func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task 
 			if err := removeUnusedSpans(ctx, target, &f.fill, task.UnusedSpans); err != nil {
 				return err
 			}
-			return f.changeFill(ctx, storageapi.CommandFinishFill, storageapi.Fill{Revision: f.fill.Revision, Report: f.fill.Report})
+			return f.changeFill(ctx, storageapi.CommandFinishFill, storageapi.RecoveryState{Revision: f.fill.Revision, Report: f.fill.Report})
 		}
 		if err := f.beginFill(ctx); err != nil {
 			return err
@@ -89,13 +89,13 @@ func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task 
 	return f.report, err
 }
 
-func (f *filler) changeFill(ctx context.Context, kind storageapi.CommandKind, change storageapi.Fill) error {
+func (f *filler) changeFill(ctx context.Context, kind storageapi.CommandKind, change storageapi.RecoveryState) error {
 	return f.target.ChangeFill(ctx, kind, f.task.Range.Start, change)
 }
 
 // beginFill reads the indexes first, so that an unreadable backup does not replace the current one.
 func (f *filler) beginFill(ctx context.Context) (err error) {
-	change, reader := storageapi.Fill{BackupID: f.task.BackupID}, layers.NewReader(f.files.withPriority())
+	change, reader := storageapi.RecoveryState{BackupID: f.task.BackupID}, layers.NewReader(f.files.withPriority())
 	var partialRanges []wire.Range
 	for _, entry := range f.task.Entries {
 		index, err := reader.ReadRestorableIndex(ctx, entry)
@@ -294,7 +294,7 @@ func (f *filler) commitCompleted(ctx context.Context) (err error) {
 	f.commitMutex.Lock()
 	defer f.commitMutex.Unlock()
 	f.mutex.Lock()
-	change := storageapi.Fill{Revision: f.task.fillRevision, Done: wire.JoinRanges(f.completed...), LostSpans: storageapi.JoinSpans(f.lostSpans...)}
+	change := storageapi.RecoveryState{Revision: f.task.fillRevision, Done: wire.JoinRanges(f.completed...), LostSpans: storageapi.JoinSpans(f.lostSpans...)}
 	change.Report, err = json.Marshal(f.report)
 	f.completed, f.lostSpans = nil, nil
 	f.mutex.Unlock()
@@ -316,7 +316,7 @@ func (f *filler) commitCompleted(ctx context.Context) (err error) {
 // keepWriters serves the users who have written again, as they are, and reports those who
 // came from another backup. It must precede the restore of any user.
 func (f *filler) keepWriters(ctx context.Context) error {
-	leftovers, err := f.target.ListLeftovers()
+	leftovers, err := f.target.GetPreRecoveryState()
 	if err != nil {
 		return err
 	}
@@ -345,7 +345,7 @@ func (f *filler) resetUser(ctx context.Context, user wire.StorageID) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return f.target.ChangeFill(ctx, storageapi.CommandResetUser, user, storageapi.Fill{Revision: f.task.fillRevision})
+	return f.target.ChangeFill(ctx, storageapi.CommandResetUser, user, storageapi.RecoveryState{Revision: f.task.fillRevision})
 }
 
 func listUserRanges(users iter.Seq[wire.StorageID]) (ranges []wire.Range) {

@@ -45,9 +45,9 @@ func (r *jobRun) findUnusedSpans(ctx context.Context, manifest *Manifest) (stora
 
 // removeUnusedSpans is removeLostSpans for a result of findUnusedSpans. It keeps the spans of the users who
 // have written since another backup than that of fill restored them, because that backup may be a later one.
-func removeUnusedSpans(ctx context.Context, target export.Target, fill *storageapi.Fill, unused storageapi.SpanSet) error {
+func removeUnusedSpans(ctx context.Context, target export.Target, fill *storageapi.RecoveryState, unused storageapi.SpanSet) error {
 	if len(unused) > 0 && fill.HasLeftovers {
-		leftovers, err := target.ListLeftovers()
+		leftovers, err := target.GetPreRecoveryState()
 		if err != nil {
 			return err
 		}
@@ -62,7 +62,7 @@ func removeUnusedSpans(ctx context.Context, target export.Target, fill *storagea
 	return removeLostSpans(ctx, target, unused)
 }
 
-// removeLostSpans removes resolved from the storageapi.Fill.LostSpans of target.
+// removeLostSpans removes resolved from the storageapi.RecoveryState.LostSpans of target.
 func removeLostSpans(ctx context.Context, target export.Target, resolved storageapi.SpanSet) error {
 	fill, err := target.GetFill(ctx)
 	if err != nil {
@@ -70,7 +70,7 @@ func removeLostSpans(ctx context.Context, target export.Target, resolved storage
 	}
 	resolved = slices.DeleteFunc(slices.Clone(resolved), func(span storageapi.Span) bool { return !fill.LostSpans.Overlaps(span) })
 	for batch := range slices.Chunk(resolved, maxSpansPerCommand) {
-		if err := target.ChangeFill(ctx, storageapi.CommandRemoveLostSpans, batch[0].First.User, storageapi.Fill{LostSpans: batch}); err != nil {
+		if err := target.ChangeFill(ctx, storageapi.CommandRemoveLostSpans, batch[0].First.User, storageapi.RecoveryState{LostSpans: batch}); err != nil {
 			return err
 		}
 	}

@@ -51,17 +51,19 @@ func TestUserWhoIsNewerThanTheBackupGetsNoLostSpan(t *testing.T) {
 // divergedTarget is a filling partition in which every address is lost.
 type divergedTarget struct {
 	export.Target
-	fill    storageapi.Fill
+	fill    storageapi.RecoveryState
 	writers map[wire.StorageID]string
 }
 
-func (d *divergedTarget) GetFill(context.Context) (storageapi.Fill, error) { return d.fill, nil }
-
-func (d *divergedTarget) ListLeftovers() (export.Leftovers, error) {
-	return export.Leftovers{Writers: d.writers}, nil
+func (d *divergedTarget) GetFill(context.Context) (storageapi.RecoveryState, error) {
+	return d.fill, nil
 }
 
-func (d *divergedTarget) ChangeFill(_ context.Context, _ storageapi.CommandKind, _ wire.StorageID, change storageapi.Fill) error {
+func (d *divergedTarget) GetPreRecoveryState() (export.PreRecoveryState, error) {
+	return export.PreRecoveryState{Writers: d.writers}, nil
+}
+
+func (d *divergedTarget) ChangeFill(_ context.Context, _ storageapi.CommandKind, _ wire.StorageID, change storageapi.RecoveryState) error {
 	d.fill.LostSpans = d.fill.LostSpans.Subtract(change.LostSpans)
 	return nil
 }
@@ -74,7 +76,7 @@ func TestOnlyDivergedUsersKeepTheSpansThatPredateThem(t *testing.T) {
 	unused := testutil.RequireValue(run.findUnusedSpans(t.Context(), &Manifest{ListingChunkCount: new(uint64(testListingChunkCount))}))
 
 	target := &divergedTarget{
-		fill:    storageapi.Fill{BackupID: "earlier", HasLeftovers: true, LostSpans: storageapi.NewRangeSpans(wire.Range{})},
+		fill:    storageapi.RecoveryState{BackupID: "earlier", HasLeftovers: true, LostSpans: storageapi.NewRangeSpans(wire.Range{})},
 		writers: map[wire.StorageID]string{{2}: "later", {3}: "earlier"},
 	}
 	testutil.RequireNoError(t, removeUnusedSpans(t.Context(), target, &target.fill, unused))

@@ -42,7 +42,7 @@ type ImportOptions struct {
 	HasUnsweptUsers bool
 	// DryRun counts without writing.
 	DryRun bool
-	// FillRevision, unless zero, writes only for the users whom that storageapi.Fill awaits.
+	// FillRevision, unless zero, writes only for the users whom that storageapi.RecoveryState awaits.
 	FillRevision storageapi.Revision
 	// Target, unless nil, is the partition of all users of the source. It needs wire.ClusterVersion4.
 	Target Target

@@ -10,13 +10,13 @@ import (
 // Target is the leader's replica of a partition that is being restored.
 type Target interface {
 	// GetFill includes every change that was acknowledged before the call.
-	GetFill(ctx context.Context) (storageapi.Fill, error)
+	GetFill(ctx context.Context) (storageapi.RecoveryState, error)
 	// ChangeFill returns nil once a majority has synced a command for which kind.IsFill
 	// is true, and it has taken its full effect. user must be in the partition's range.
-	ChangeFill(ctx context.Context, kind storageapi.CommandKind, user wire.StorageID, change storageapi.Fill) error
+	ChangeFill(ctx context.Context, kind storageapi.CommandKind, user wire.StorageID, change storageapi.RecoveryState) error
 	// RequestedUsers receives, possibly repeatedly, the awaited users who send requests.
 	RequestedUsers() <-chan wire.StorageID
-	ListLeftovers() (Leftovers, error)
+	GetPreRecoveryState() (PreRecoveryState, error)
 	// GetFilledIndex returns an index at which user had exactly the incarnation's first contents.
 	// It is zero in the first incarnation.
 	GetFilledIndex(user wire.StorageID) (uint64, error)
@@ -39,8 +39,8 @@ type Target interface {
 	GetRetainedKey(record *storageapi.Record) []byte
 }
 
-// Leftovers is what a partition holds from the time before its last storageapi.CommandBeginFill.
-type Leftovers struct {
+// PreRecoveryState is what a partition holds from the time before its last storageapi.CommandBeginFill.
+type PreRecoveryState struct {
 	// Users have a config or records.
 	Users []wire.StorageID
 	// Writers maps each user who has written to the ID of the backup that the user came from.

@@ -22,7 +22,7 @@ type View interface {
 	GetTerm() uint64
 	// GetCoverage returns which commands the view reflects for users. Below wire.ClusterVersion5 it is empty, and the items have no stamps.
 	GetCoverage(users wire.Range) storageapi.Coverage
-	// GetLostSpans returns the partition's storageapi.Fill.LostSpans.
+	// GetLostSpans returns the partition's storageapi.RecoveryState.LostSpans.
 	GetLostSpans() storageapi.SpanSet
 	// KnowsChangesSince reports whether the view holds every deletion after index.
 	KnowsChangesSince(index uint64) bool

@@ -18,7 +18,7 @@ type Writer struct {
 
 // BeginReplicaFunc starts the stream of a returned replica whose incarnation began with fill. Deletions up to
 // the entry at tombstoneHorizon may be missing from it. coverage is empty unless its items have stamps.
-type BeginReplicaFunc func(fill *storageapi.Fill, tombstoneHorizon uint64, coverage storageapi.Coverage) (*Writer, error)
+type BeginReplicaFunc func(fill *storageapi.RecoveryState, tombstoneHorizon uint64, coverage storageapi.Coverage) (*Writer, error)
 
 // NewWriter starts a stream on output.
 func NewWriter(output io.Writer, header Header) (*Writer, error) {

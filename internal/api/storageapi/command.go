@@ -67,7 +67,7 @@ type Command struct {
 	// Upload and Argument are described with each kind.
 	Upload   UploadDescription
 	Argument uint64
-	Fill     *Fill
+	Fill     *RecoveryState
 	// PayloadOffsets is set by decoding: for each mutation, the offset in the
 	// batch of Meta, which Value follows directly.
 	PayloadOffsets []int
@@ -224,7 +224,7 @@ func (c *Command) decode(decoder *wire.Decoder) error {
 			return err
 		}
 	case c.Kind.IsFill():
-		c.Fill = new(DecodeFill(decoder))
+		c.Fill = new(DecodeRecoveryState(decoder))
 	case c.Kind == CommandAbortChunkFiles:
 		c.Upload.Handle = decoder.Uvarint()
 	case c.Kind.hasUpload():

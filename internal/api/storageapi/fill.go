@@ -33,9 +33,9 @@ const (
 // partition. They fail with StatusConditionFailed unless Argument is the partition's incarnation order,
 // which is zero below wire.ClusterVersion3.
 const (
-	// CommandFinishRecovery clears Fill.IsRecovering.
+	// CommandFinishRecovery clears RecoveryState.IsRecovering.
 	CommandFinishRecovery CommandKind = iota + CommandFinishFill + 1
-	// CommandAbandonReplicas sets Fill.AreReplicasAbandoned.
+	// CommandAbandonReplicas sets RecoveryState.AreReplicasAbandoned.
 	CommandAbandonReplicas
 )
 
@@ -55,7 +55,7 @@ func (k CommandKind) liftsGuard() bool {
 	return k == CommandFinishRecovery || k == CommandAbandonReplicas
 }
 
-// The flags in the first byte of an encoded Fill.
+// The flags in the first byte of an encoded RecoveryState.
 const (
 	fillActiveFlag byte = 1 << iota
 	fillRecoveringFlag
@@ -65,15 +65,15 @@ const (
 	fillCoverageFlag
 )
 
-// IsFill reports whether the command has a Fill.
+// IsFill reports whether the command has a RecoveryState.
 func (k CommandKind) IsFill() bool {
 	return k >= CommandBeginFill && k <= CommandFinishFill || k == CommandRemoveLostSpans || k == CommandAddCoverage
 }
 
-// Fill says how the current incarnation of a partition got its first contents: from a
+// RecoveryState says how the current incarnation of a partition got its first contents: from a
 // backup, or from a surviving replica. It is part of the partition's replicated state,
 // and its slices are never modified in place.
-type Fill struct {
+type RecoveryState struct {
 	// IsActive is set from the re-creation of the partition until CommandFinishFill.
 	IsActive bool
 	// IsRecovering means that the contents are a survivor's, and may still lack fences and holds.
@@ -112,7 +112,7 @@ type FillSource struct {
 }
 
 // FindSource returns the source of user.
-func (f *Fill) FindSource(user wire.StorageID) (source FillSource, exists bool) {
+func (f *RecoveryState) FindSource(user wire.StorageID) (source FillSource, exists bool) {
 	index := slices.IndexFunc(f.Sources, func(source FillSource) bool { return source.Range.Contains(user) })
 	if index < 0 {
 		return source, false
@@ -122,7 +122,7 @@ func (f *Fill) FindSource(user wire.StorageID) (source FillSource, exists bool) 
 
 // GetFilledIndex returns an index up to which a user had only the fill's contents, given the
 // revision of the user's first write during a fill, or zero.
-func (f *Fill) GetFilledIndex(firstWrite Revision) uint64 {
+func (f *RecoveryState) GetFilledIndex(firstWrite Revision) uint64 {
 	switch {
 	case firstWrite > f.StartRevision:
 		return GetEntryIndex(firstWrite) - 1
@@ -134,7 +134,7 @@ func (f *Fill) GetFilledIndex(firstWrite Revision) uint64 {
 }
 
 // IsAwaited reports whether user must not be served yet.
-func (f *Fill) IsAwaited(user wire.StorageID) bool {
+func (f *RecoveryState) IsAwaited(user wire.StorageID) bool {
 	if !f.IsActive {
 		return false
 	}
@@ -149,7 +149,7 @@ func NewFillCondition(fillRevision Revision) Condition { return Condition{Revisi
 // IsFill reports whether the condition is a result of NewFillCondition.
 func (c Condition) IsFill() bool { return len(c.Key) == 0 && !c.Prefix && c.Revision != 0 }
 
-func (f *Fill) encodeFlags() (flags byte) {
+func (f *RecoveryState) encodeFlags() (flags byte) {
 	if f.IsActive {
 		flags |= fillActiveFlag
 	}
@@ -172,7 +172,7 @@ func (f *Fill) encodeFlags() (flags byte) {
 }
 
 // Append encodes the fill. The encoding is part of the disk formats.
-func (f *Fill) Append(buffer []byte) []byte {
+func (f *RecoveryState) Append(buffer []byte) []byte {
 	flags := f.encodeFlags()
 	buffer = wire.AppendUvarint(wire.AppendString(append(buffer, flags), f.BackupID), f.Revision)
 	buffer = wire.AppendBytes(wire.AppendBool(buffer, f.HasLeftovers), f.Report)
@@ -197,11 +197,11 @@ func (f *Fill) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// DecodeFill decodes the output of Fill.Append, without aliasing the input.
-func DecodeFill(decoder *wire.Decoder) Fill {
+// DecodeRecoveryState decodes the output of RecoveryState.Append, without aliasing the input.
+func DecodeRecoveryState(decoder *wire.Decoder) RecoveryState {
 	const rangeBytes = 2 * len(wire.StorageID{})
 	flags := decoder.Byte()
-	fill := Fill{
+	fill := RecoveryState{
 		IsActive: flags&fillActiveFlag != 0, IsRecovering: flags&fillRecoveringFlag != 0, AreReplicasAbandoned: flags&fillAbandonedFlag != 0,
 		BackupID: decoder.Text(), Revision: decoder.Uvarint(),
 		HasLeftovers: decoder.Bool(), Report: bytes.Clone(decoder.Bytes()),

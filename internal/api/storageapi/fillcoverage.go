@@ -8,7 +8,7 @@ import (
 )
 
 // GetCoverage returns the coverage of the first contents.
-func (f *Fill) GetCoverage() (coverage Coverage) {
+func (f *RecoveryState) GetCoverage() (coverage Coverage) {
 	for _, source := range f.Sources {
 		if len(source.Coverage) == 0 {
 			last := NewEntryStamp(source.Position.Incarnation, source.Term, source.Position.Index)
@@ -20,7 +20,7 @@ func (f *Fill) GetCoverage() (coverage Coverage) {
 }
 
 // listInexactRanges covers the users whose first contents may differ from the state at Sources.
-func (f *Fill) listInexactRanges() []wire.Range {
+func (f *RecoveryState) listInexactRanges() []wire.Range {
 	// A survivor is exact. Builds before release 0.4.0 kept no report of a finished fill, and every release does.
 	if f.BackupID == "" || !f.IsActive && len(f.Report) == 0 {
 		return nil

@@ -229,7 +229,7 @@ type Scan struct {
 	// ToleratesDamage returns a record of which no replica has an intact copy without
 	// Meta and Value, instead of failing. It needs wire.ClusterVersion2.
 	ToleratesDamage bool
-	// IsForRestore also reads a user whom the partition's Fill awaits. It needs wire.ClusterVersion3.
+	// IsForRestore also reads a user whom the partition's RecoveryState awaits. It needs wire.ClusterVersion3.
 	IsForRestore bool
 }
 

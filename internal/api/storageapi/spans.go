@@ -10,7 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// LostSpansKey stands for all of a user's Fill.LostSpans in a DamageReport. No object has that ID.
+// LostSpansKey stands for all of a user's RecoveryState.LostSpans in a DamageReport. No object has that ID.
 // An internal commit whose first mutation deletes it removes those spans.
 var LostSpansKey [ObjectIDBytes]byte
 

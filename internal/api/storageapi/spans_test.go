@@ -35,7 +35,7 @@ func TestSpanSetMatchesABitmap(t *testing.T) {
 				t.Fatalf("address %d is wrong in the selection of %v, or in its difference from %v", index, isMember, isRemoved)
 			}
 		}
-		if decoded := DecodeFill(wire.NewDecoder((&Fill{LostSpans: spans}).Append(nil))); !slices.Equal(decoded.LostSpans, spans) {
+		if decoded := DecodeRecoveryState(wire.NewDecoder((&RecoveryState{LostSpans: spans}).Append(nil))); !slices.Equal(decoded.LostSpans, spans) {
 			t.Fatalf("decoded %v, expected %v", decoded.LostSpans, spans)
 		}
 	}

@@ -33,7 +33,7 @@ func NewLegacyStamps(incarnation uint64, record *Record) Stamps {
 }
 
 // DeriveLegacyStamps returns the stamps of a record of user in the incarnation that began with f. filledIndex is a result of GetFilledIndex.
-func (f *Fill) DeriveLegacyStamps(incarnation uint64, user wire.StorageID, record *Record, filledIndex uint64) Stamps {
+func (f *RecoveryState) DeriveLegacyStamps(incarnation uint64, user wire.StorageID, record *Record, filledIndex uint64) Stamps {
 	stamps := NewLegacyStamps(incarnation, record)
 	source, hasSource := f.FindSource(user)
 	switch {

@@ -23,7 +23,7 @@ func (m *Merge) commitCoverage(ctx context.Context) error {
 		return nil
 	}
 	m.summary.CompleteSpans = findCompleteSpans(slices.Concat(m.storedCoverage, merged)).Subtract(m.Replica.fill.LostSpans)
-	return m.Target.ChangeFill(ctx, storageapi.CommandAddCoverage, m.Users.Start, storageapi.Fill{Sources: []storageapi.FillSource{{Coverage: merged}}})
+	return m.Target.ChangeFill(ctx, storageapi.CommandAddCoverage, m.Users.Start, storageapi.RecoveryState{Sources: []storageapi.FillSource{{Coverage: merged}}})
 }
 
 // findCompleteSpans returns the addresses of the inexact parts of coverage for which its exact parts cover all the same commands.

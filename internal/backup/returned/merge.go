@@ -57,7 +57,7 @@ type Merge struct {
 	// IsOnlyUnorderedRestore means that the partition was restored once, and below wire.ClusterVersion3.
 	IsOnlyUnorderedRestore bool
 	// Fill is that of Target.
-	Fill    storageapi.Fill
+	Fill    storageapi.RecoveryState
 	Users   wire.Range
 	Target  export.Target
 	Storage *storageclient.Client

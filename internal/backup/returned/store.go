@@ -91,7 +91,7 @@ type Description struct {
 	TombstoneHorizon uint64              `json:"tombstone_horizon,omitempty"`
 	Coverage         storageapi.Coverage `json:"coverage,omitempty"`
 
-	fill storageapi.Fill
+	fill storageapi.RecoveryState
 }
 
 // DecodeDescription reads the header of a replica's file. One of release 0.4.0 has no fill, and gets unknownHorizon.
@@ -101,7 +101,7 @@ func DecodeDescription(header export.Header) (description Description, _ error) 
 		return description, err
 	}
 	decoder := wire.NewDecoder(description.EncodedFill)
-	description.fill = storageapi.DecodeFill(decoder)
+	description.fill = storageapi.DecodeRecoveryState(decoder)
 	return description, decoder.Finish()
 }
 
@@ -117,7 +117,7 @@ func (s *Store) SaveReplica(replica placement.ReturnedReplica, writeItems func(p
 	}
 	defer func() { _, _ = file.Close(), os.Remove(file.Name()) }()
 	var writer *export.Writer
-	itemCount, err := writeItems(replica, func(fill *storageapi.Fill, tombstoneHorizon uint64, coverage storageapi.Coverage) (*export.Writer, error) {
+	itemCount, err := writeItems(replica, func(fill *storageapi.RecoveryState, tombstoneHorizon uint64, coverage storageapi.Coverage) (*export.Writer, error) {
 		description, err := json.Marshal(Description{ReturnedReplica: replica, EncodedFill: fill.Append(nil), TombstoneHorizon: tombstoneHorizon, Coverage: coverage})
 		if err == nil {
 			writer, err = export.NewWriter(file, export.Header{Partition: replica.Partition, Index: replica.LastIndex, ReplicaState: description})

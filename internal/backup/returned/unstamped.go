@@ -63,7 +63,7 @@ func (d *Description) addStamps(item *export.Item) {
 }
 
 // mayLackTombstones reports whether the absence of a record in the replica can mean a deletion that a partition with fill lacks.
-func (d *Description) mayLackTombstones(fill *storageapi.Fill, user wire.StorageID) bool {
+func (d *Description) mayLackTombstones(fill *storageapi.RecoveryState, user wire.StorageID) bool {
 	source, _ := fill.FindSource(user)
 	return source.Position.Incarnation != d.IncarnationOrder || min(d.TombstoneHorizon, d.LastIndex) > source.Position.Index
 }

@@ -38,7 +38,7 @@ func (p *Partition) GetUser(user wire.StorageID) UserState {
 }
 
 // GetFill returns State.Fill.
-func (p *Partition) GetFill() storageapi.Fill {
+func (p *Partition) GetFill() storageapi.RecoveryState {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return p.state.Fill
@@ -153,7 +153,7 @@ func (t Transaction) listEntries(scan *storageapi.Scan, limit int, isSelected fu
 }
 
 // GetFill returns State.Fill.
-func (v *View) GetFill() storageapi.Fill { return v.state.Fill }
+func (v *View) GetFill() storageapi.RecoveryState { return v.state.Fill }
 
 // VisitFirstWrites passes visit each user who changed something during the partition's
 // fill, with the revision of the first change and the backup that the user came from.
@@ -172,7 +172,7 @@ func (s *State) beginIncarnation(incarnation, appliedTerm, index uint64) {
 	s.inheritCoverage(&source)
 	if !s.Fill.IsActive {
 		revision := storageapi.NewRevision(index, 0)
-		s.Fill = storageapi.Fill{Sources: []storageapi.FillSource{source}, StartRevision: revision, EndRevision: revision, LostSpans: s.Fill.LostSpans}
+		s.Fill = storageapi.RecoveryState{Sources: []storageapi.FillSource{source}, StartRevision: revision, EndRevision: revision, LostSpans: s.Fill.LostSpans}
 	}
 	s.Incarnation, s.Fill.IsRecovering, s.Fill.AreReplicasAbandoned = incarnation, true, false
 }

@@ -62,7 +62,7 @@ func (s *State) GetStamp(revision storageapi.Revision) storageapi.Stamp {
 }
 
 // resolveStamps returns the stamps of a record, tombstone or config of user, whether or not it stores them.
-// findFirstWrite returns the argument of storageapi.Fill.GetFilledIndex, which only a record of an earlier release needs.
+// findFirstWrite returns the argument of storageapi.RecoveryState.GetFilledIndex, which only a record of an earlier release needs.
 func (s *State) resolveStamps(user wire.StorageID, record *storageapi.Record, findFirstWrite func() (storageapi.Revision, error)) (storageapi.Stamps, error) {
 	if !record.Attributes.Stamps.IsZero() {
 		return record.Attributes.Stamps, nil

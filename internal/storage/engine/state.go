@@ -38,7 +38,7 @@ type State struct {
 	placement.Descriptor
 	// Incarnation is the placement.GetIncarnationOrder of the replica's group.
 	Incarnation uint64
-	Fill        storageapi.Fill
+	Fill        storageapi.RecoveryState
 	// Splits lists the entries that split this partition, oldest first.
 	Splits []EntryID
 	// Origin is nil unless the replica was derived from another one on this node,
@@ -129,7 +129,7 @@ func decodeState(value []byte, initial placement.Descriptor) (State, error) {
 		state.decodeHistory(decoder)
 		state.decodeBlobState(decoder)
 		if version == incarnationFormatVersion {
-			state.Incarnation, state.Fill = decoder.Uvarint(), storageapi.DecodeFill(decoder)
+			state.Incarnation, state.Fill = decoder.Uvarint(), storageapi.DecodeRecoveryState(decoder)
 		}
 	} else if version != initialFormatVersion {
 		return State{}, fmt.Errorf("index format version is %d, expected at most %d: %w", version, incarnationFormatVersion, errUnsupportedVersion)

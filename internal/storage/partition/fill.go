@@ -99,12 +99,12 @@ func (t restoreTarget) GetRetainedKey(record *storageapi.Record) []byte {
 	return state.NewRetainedKey(record.Key, &engine.Entry{Pointer: values.NewPointer(0, record.Meta, record.Value)})
 }
 
-func (t restoreTarget) GetFill(ctx context.Context) (storageapi.Fill, error) {
+func (t restoreTarget) GetFill(ctx context.Context) (storageapi.RecoveryState, error) {
 	_, err := t.group.ReadIndexAndWait(ctx)
 	return t.partition.GetFill(), err
 }
 
-func (t restoreTarget) ChangeFill(ctx context.Context, kind storageapi.CommandKind, user wire.StorageID, change storageapi.Fill) error {
+func (t restoreTarget) ChangeFill(ctx context.Context, kind storageapi.CommandKind, user wire.StorageID, change storageapi.RecoveryState) error {
 	return t.runCommand(ctx, &storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: user}, Fill: &change})
 }
 
@@ -136,7 +136,7 @@ func (t restoreTarget) runCommand(ctx context.Context, command *storageapi.Comma
 	}
 }
 
-func (t restoreTarget) ListLeftovers() (leftovers export.Leftovers, _ error) {
+func (t restoreTarget) GetPreRecoveryState() (leftovers export.PreRecoveryState, _ error) {
 	view, err := t.partition.OpenCurrentView()
 	if err != nil {
 		return leftovers, err

@@ -29,7 +29,7 @@ func (f *fillFixture) findTarget() restoreTarget {
 }
 
 // proposeFillCommand repeats a command that was refused with wire.ErrNotLeader, and so was not applied.
-func (f *fillFixture) proposeFillCommand(kind storageapi.CommandKind, user wire.StorageID, change storageapi.Fill) (err error) {
+func (f *fillFixture) proposeFillCommand(kind storageapi.CommandKind, user wire.StorageID, change storageapi.RecoveryState) (err error) {
 	testutil.WaitUntil(f.t, waitTimeout, "a leader accepts the command", func() bool {
 		err = f.findTarget().ChangeFill(f.t.Context(), kind, user, change)
 		return !errors.Is(err, wire.ErrNotLeader)
@@ -39,12 +39,12 @@ func (f *fillFixture) proposeFillCommand(kind storageapi.CommandKind, user wire.
 
 // beginFill returns the fill's revision.
 func (f *fillFixture) beginFill(backupID string) storageapi.Revision {
-	testutil.RequireNoError(f.t, f.proposeFillCommand(storageapi.CommandBeginFill, newUser(0), storageapi.Fill{BackupID: backupID}))
+	testutil.RequireNoError(f.t, f.proposeFillCommand(storageapi.CommandBeginFill, newUser(0), storageapi.RecoveryState{BackupID: backupID}))
 	return f.findTarget().partition.GetFill().Revision
 }
 
 func (f *fillFixture) changeFill(kind storageapi.CommandKind, user wire.StorageID, fillRevision storageapi.Revision) error {
-	return f.proposeFillCommand(kind, user, storageapi.Fill{Revision: fillRevision, Done: []wire.Range{{}}})
+	return f.proposeFillCommand(kind, user, storageapi.RecoveryState{Revision: fillRevision, Done: []wire.Range{{}}})
 }
 
 func (f *fillFixture) importCommit(commit storageapi.Commit, fillRevision storageapi.Revision) error {

@@ -6,7 +6,7 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
-// This file keeps a partition from denying the existence of a record or config in storageapi.Fill.LostSpans.
+// This file keeps a partition from denying the existence of a record or config in storageapi.RecoveryState.LostSpans.
 // Readers get the spans before they read the index, because a restore removes a span after it has written the records.
 
 // checkLostSpans fails if the answer for a record depends on what the lost spans may hold.

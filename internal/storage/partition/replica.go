@@ -37,7 +37,7 @@ type replica struct {
 	isProposingSplit atomic.Bool
 	// isRestoring is the value of Server.SetRestoring.
 	isRestoring atomic.Bool
-	// isRecovering is a copy of storageapi.Fill.IsRecovering that calls read without the partition's lock.
+	// isRecovering is a copy of storageapi.RecoveryState.IsRecovering that calls read without the partition's lock.
 	isRecovering atomic.Bool
 	// hasReturnedReplicas is the value of Server.SetReturned.
 	hasReturnedReplicas atomic.Bool

@@ -114,7 +114,7 @@ func (s *Server) ExportReturnedReplica(returned placement.ReturnedReplica, begin
 }
 
 // markOrigin gives item storageapi.InitialRevision if fill has copied it from a backup.
-func markOrigin(item *export.Item, fill *storageapi.Fill, firstWrite storageapi.Revision) {
+func markOrigin(item *export.Item, fill *storageapi.RecoveryState, firstWrite storageapi.Revision) {
 	record := &item.Record
 	if item.Kind == export.KindRetained {
 		record.Expiry.PayloadRevision = 0 // It dates from before the record was retained.

@@ -28,7 +28,7 @@ func deletesLostSpans(command *storageapi.Command) bool {
 
 // replaceLostSpans sets the lost spans of the users that change newly completes to those in change. It drops the
 // spans that a restore from another backup has left for them.
-func replaceLostSpans(fill, change *storageapi.Fill) {
+func replaceLostSpans(fill, change *storageapi.RecoveryState) {
 	if len(fill.LostSpans)+len(change.LostSpans) == 0 {
 		return
 	}
