@@ -51,3 +51,4 @@ They have the tag `json:"-"`, and `TestStoredConfigOmitsDerivedFields` checks it
 
 Two proposed names were not taken, because they would have been wrong. `settleClock` is `RefreshTimeAfterClockStep`: `refreshClusterTime` is the unconditional fetch that it calls.
 `relieveExhaustedDisk` is `evacuateExhaustedDisk`: the planner has another, higher threshold for a *full* disk.
+The type `storageapi.Fill` is `RecoveryState`. The process that copies a backup into a partition is still a *fill*, so commands and fields keep that word; some of the fields are stored by name.
