@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -121,7 +122,7 @@ func TestScheduleCreatesAndPrunesBackups(t *testing.T) {
 		}
 		return err
 	})
-	if output := d.RunCLI("status"); strings.Contains(output, first.ID) || !strings.Contains(output, "Last backup:  2") {
+	if output := d.RunCLI("status"); strings.Contains(output, first.ID) || !regexp.MustCompile(`Last backup: +2`).MatchString(output) {
 		t.Fatalf("status does not show a later backup:\n%s", output)
 	}
 }
