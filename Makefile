@@ -28,7 +28,7 @@ test-tools:
 	scripts/install-test-tools.sh '$(TOOLS_DIRECTORY)'
 
 test: test-tools
-	$(WITH_TOOLS) scripts/test.sh
+	$(WITH_TOOLS) scripts/test.sh $(TEST_FLAGS)
 
 # The seeds differ from day to day. A failure prints its own.
 simulate-long:

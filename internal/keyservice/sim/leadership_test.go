@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
@@ -50,9 +51,17 @@ func (s *simulator) watchAnswers(t *term, requirement driver.Requirement, event 
 
 func TestDeposedLeaderReleasesNoKeyAfterAnAcknowledgedErasure(t *testing.T) {
 	runScenario(t, func(s *simulator) {
+		s.resetClocks()
 		erased := s.startWithUsers()
 		deposed := s.isolateLeader()
 		s.runUntil("a successor serves", func() bool { return s.findLeader() != deposed })
+		// The renewals confirm the successor's clock. Otherwise its wait for reports would outlast the deposed leader's lease.
+		for _, g := range s.gateways {
+			request := keyapi.LeaseRequest{Confirmed: g.confirmed, WallTimeMillis: g.GetWallTime().UnixMilli()}
+			serveCall(s.findLeader().replica, driver.WithRoot, func(ctx context.Context, t *term) (keyapi.LeaseReply, error) {
+				return t.logic.RenewLease(ctx, g.holder, request)
+			}, func(keyapi.LeaseReply, error) {})
+		}
 		erased.isErasureRequested = true
 		s.watchAnswers(deposed, driver.WithRootUnderLease, "the erasure is acknowledged", func() bool { return erased.erasureSequence != 0 })
 	})
