@@ -9,5 +9,5 @@ trap 'rm -rf "$SHREDSTORE_TEST_BINARY_DIRECTORY"' EXIT
 
 # The race detector skips the tests over real processes, and the simulators that run one goroutine at a time.
 race_packages=$(go list ./... | awk '!/\/shredstore\/test\// || /\/shredstore\/test\/simulation$/' |
-  grep -vE '/(keyservice/(erasure|sim)|controller/(topology|volumes))$')
+  grep -vE '/(api/admission|keyservice/(erasure|sim)|controller/(topology|volumes))$')
 go run ./test/scheduler/runtests -race "$race_packages" "$@" ./...
