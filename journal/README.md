@@ -24,6 +24,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Schedules, holds and the event log](scheduled-erasure.md)
 - [Suspension, and closures that survive a restore](suspension.md)
 - [Review of the key and consensus path](key-path-review.md)
+- [The cluster time is an interval](cluster-time-interval.md)
+- [Mirrors of the key archive on storage nodes](key-archive-mirrors.md)
+- [Stopping a key node whose seal store is unreadable](seal-store-stop-guard.md)
+- [The NV indexes of a TPM store](tpm-nv-indexes.md)
 
 ## Evidence and credentials
 
@@ -54,6 +58,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Read errors, mount points and other faults of one disk](read-errors.md)
 - [Mounts that change under a running node](wrong-mounts.md)
 - [Review of the data path after the speed work](data-path-review.md)
+- [Stamps and coverage](stamps.md)
+- [The packages of storage and replication](storage-packages.md)
 
 ## Backups and restores
 
@@ -63,6 +69,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Restoring lost partitions](restores.md)
 - [Adopting surviving chunks](adoption.md)
 - [Looking up one object in the write buffer](object-lookups.md)
+- [Permission does not outlive an incarnation](permission-and-incarnations.md)
+- [Repository errors: one classification and one retry policy](repository-errors.md)
+- [Four caveats of the manual that hid faults under defaults](restore-caveats.md)
 
 ## Replication
 
@@ -90,6 +99,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Slow clients](slow-clients.md)
 - [Splitting one bucket into users](migration.md)
 - [Migrating in batches](migration-batches.md)
+- [Expiry is a committed deletion](committed-expiry.md)
+- [The packages of the gateway](gateway-packages.md)
+- [What a SigV2 URL leaves unsigned](sigv2-unsigned-fields.md)
 
 ## Speed
 
@@ -117,6 +129,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)
 - [Intermittent test failures](intermittent-test-failures.md), and [those of the key service](key-service-tests.md)
 - Leads about [backups](leads-backups.md), [disks](leads-disks.md), [the gateway](leads-gateway.md), [the key service](leads-key-service.md), [expiry and recoveries](leads-lifecycle-and-recovery.md), [the repository](leads-repository.md) and [returned replicas](leads-returned-replicas.md)
+- [Whole clusters in virtual time](cluster-simulation.md)
+- [The minimum cluster version is 4](minimum-cluster-version.md)
+- [Safeguards for operators: STATUS-14, DISK-38, LOAD-14, stop approvals and refusals to start](operator-safeguards.md)
+- [One queue for all tests](test-scheduling.md)
 
 ## Bugs
 
@@ -184,6 +200,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [ERASE-26: one 429 kept the photo app example from storing receipts](ERASE-26-example-quota.md)
 - [ERASE-27: `migrate --sync --file` emptied a batch that the source no longer had](ERASE-27-sync-empties-batch.md)
 - [ERASE-28: `erasure cancel --access-key` reported success for a wrong key](ERASE-28-cancel-with-wrong-key.md)
+- [ERASE-29: releasing one case's hold ended another](ERASE-29-holds-by-reference.md)
+- [ERASE-30 and ERASE-31: commands that did not say what was in force](ERASE-30-unknown-outcomes.md)
 - [KEY-1: a receipt was issued while copies of moved seal stores opened the user](KEY-1-former-seal-medium.md)
 - [KEY-2: a leader that could not append led for good](KEY-2-leader-that-cannot-append.md)
 - [KEY-3: a leader that alone was cut off never handed over](KEY-3-isolated-leader.md)
@@ -198,11 +216,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-12: After an accepted rollback, a hold kept nothing](KEY-12-positions-after-rollback.md)
 - [KEY-13: a recovered key node led with an empty database](KEY-13-lost-recovered-database.md)
 - [KEY-14: a superseded replacement stopped receipts for good](KEY-14-superseded-replacement.md)
-- [KEY-15, second case: a brief lag removed a replaced voter too early](KEY-15-early-removal.md)
 - [KEY-15: a second fault during a replacement ended the controller's quorum](KEY-15-controller-quorum.md)
+- [KEY-15, second case: a brief lag removed a replaced voter too early](KEY-15-early-removal.md)
 - [KEY-16: a copy of the repository passed for the original](KEY-16-copied-repository.md)
 - [KEY-17: writes were acknowledged while most seal stores were unreadable](KEY-17-unreadable-seal-stores.md)
-- [KEY-18: the archive does not open after a repository outage of 12 hours (not fixed)](KEY-18-long-archive-outage.md)
+- [KEY-18: the archive does not open after a repository outage of 12 hours](KEY-18-long-archive-outage.md)
 - [KEY-19: One wrong clock stopped a daily quota from resetting](KEY-19-quota-day.md)
 - [KEY-20: an initial key node advertised its old address](KEY-20-new-listen-address.md)
 - [KEY-21: After an accepted rollback, a stored cursor skipped events](KEY-21-event-cursor-after-rollback.md)
@@ -222,7 +240,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-35: a restart undid `node confirm --destroyed`](KEY-35-destruction-forgotten-at-restart.md)
 - [KEY-36: writes were acknowledged while most seal stores hung](KEY-36-hung-seal-stores.md)
 - [KEY-37: one wrong clock in a bare majority decided the time](KEY-37-wrong-clock-in-bare-majority.md)
-- [KEY-38: a wrong agreed time outlasts the correction of a clock (open)](KEY-38-wrong-time-outlasts-correction.md)
+- [KEY-38: a wrong agreed time outlasts the correction of a clock](KEY-38-wrong-time-outlasts-correction.md)
+- [KEY-39: append-only credentials made the leader rewrite its archive](KEY-39-append-only-archive.md)
 - [LOAD-1: requests with a wrong signature starved a gateway](LOAD-1-quadratic-authentication.md)
 - [LOAD-2: one user's idle connections made a gateway refuse other users](LOAD-2-stalled-empty-uploads.md)
 - [LOAD-3: temporary credentials drove a gateway past its memory limit](LOAD-3-unreserved-memory.md)
@@ -271,7 +290,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-33: after the removal of the origin tag, `--sync` deleted the first prefix's objects](OBJECT-33-sync-after-tag-removal.md)
 - [OBJECT-34: the client stayed at a gateway with an expired certificate or a wrong clock](OBJECT-34-misconfigured-gateway.md)
 - [OBJECT-35: full disks refused the first deletion of a migrated user](OBJECT-35-deletion-ends-migration.md)
-- [OBJECT-36: `migrate --sync --file` undid writes to a user whom 0.4.0 had migrated (partly fixed)](OBJECT-36-write-after-earlier-migration.md)
+- [OBJECT-36: `migrate --sync --file` undid writes to a user whom 0.4.0 had migrated](OBJECT-36-write-after-earlier-migration.md)
 - [OBJECT-37: a late write of an interrupted `migrate` brought back a deleted object](OBJECT-37-late-migration-write.md)
 - [OBJECT-38: a late tag change or PUT applied a removed default rule](OBJECT-38-late-put-of-removed-default.md)
 - [OBJECT-39: a late tag change brought back an expired object](OBJECT-39-late-tag-change.md)
@@ -291,9 +310,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-53: objects written through a gateway with a fast clock came back after their expiry](OBJECT-53-fast-clock-revives-object.md)
 - [OBJECT-54: a cut-off gateway served and revived an object that a new default rule had expired](OBJECT-54-cut-off-gateway-misses-default.md)
 - [OBJECT-55: a paused gateway put back a bucket's removed lifecycle rule](OBJECT-55-late-bucket-setting.md)
-- [OBJECT-56: `Last-Modified` went backward (open)](OBJECT-56-last-modified-goes-backward.md)
+- [OBJECT-56: partitions date writes](OBJECT-56-last-modified-goes-backward.md)
 - [OBJECT-57: behind HAProxy, `migrate` did not notice a paused gateway](OBJECT-57-migrate-behind-haproxy.md)
-- [OBJECT-58: a default rule that is corrected at once can delete an object that is tagged meanwhile (open)](OBJECT-58-short-lived-default.md)
+- [OBJECT-58: a default rule that is corrected at once can delete an object that is tagged meanwhile](OBJECT-58-short-lived-default.md)
+- [OBJECT-59: A long copy sends nothing, and outlives its client (fixed)](OBJECT-59-long-copies.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)
@@ -335,7 +355,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-39: a restore skipped objects that a wrong default rule had expired](RESTORE-39-unswept-expiry.md)
 - [RESTORE-40: a split with a reused partition ID deleted its child on all replicas](RESTORE-40-reused-partition-id.md)
 - [RESTORE-41: `migrate --sync` after a restore superseded the app's returned write](RESTORE-41-migration-before-returned-recover.md)
-- [RESTORE-42: a restore brings back objects that an unswept default rule had expired (open)](RESTORE-42-backup-before-sweep.md)
+- [RESTORE-42: a restore brings back objects that an unswept default rule had expired](RESTORE-42-backup-before-sweep.md)
 - [RESTORE-43: the end of a migration counts as a change of settings in `returned recover`](RESTORE-43-migration-state-in-settings.md)
 - [RESTORE-44: a user who was held, released and erased blocked every recovery](RESTORE-44-erased-formerly-held-user.md)
 - [RESTORE-45: `returned recover` merged only the later of two incarnations](RESTORE-45-cached-task-result.md)
@@ -352,6 +372,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-56: `restore --range` dropped a version of a 0.4.0 backup](RESTORE-56-range-drops-unlabeled-version.md)
 - [RESTORE-57: an uncommitted deletion in a deposed leader blocked the recovery of the object](RESTORE-57-uncommitted-deletion-blocks-recovery.md)
 - [RESTORE-58: a second `returned recover` ended the migration of an unwritten user](RESTORE-58-second-recover-ends-migration.md)
+- [RESTORE-59: a restore undid requests that followed its start by up to 30 s](RESTORE-59-start-precedes-the-job.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)
@@ -365,3 +386,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [STATUS-11: `safe-to-stop` ignored volumes just after `key-service recover`](STATUS-11-volumes-without-members.md)
 - [STATUS-12: a command said that a forgotten restore continued](STATUS-12-forgotten-job.md)
 - [STATUS-13: a gateway with a wrong clock stayed ready](STATUS-13-ready-with-wrong-clock.md)
+- [STATUS-15: a late schedule explained a missing account](STATUS-15-covered-time.md)

@@ -1,0 +1,30 @@
+# One queue for all tests
+
+The tests of 0.5.0 ran in three serial stages after the linters, and took 17 minutes on 32 cores. Each of 26 packages built its own binaries and had its own
+eight cluster slots, so up to 24 clusters ran at one moment and two at another. Nothing ran under the race detector.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| `go test -p 32` with slots that are lock files | A lock has no order, so a test of three minutes can start last. Tests with different weights starve one another. |
+| One process for each test | Subtests start several clusters, and the instrumented binary would be built for each. |
+| `go test -exec` with a wrapper that waits for cores | `-p` must then exceed the number of packages, and so do the concurrent linkers. |
+| **A runner with a queue behind a Unix socket** | Chosen. A test holds its cores as long as its connection is open, so a crash releases them. |
+
+`test/scheduler/runtests` builds every test binary, and then starts the longest work first. `costs.txt` has the weights. No test's limits, timing, workload or seed changed.
+Package `testing` starts no parallel test before the serial ones have ended, so the only request of a process goes first.
+
+## Wrong guesses
+
+- **That the tests mostly wait.** Most clusters use 0.3 to 0.6 cores, but a whole run used 16,800 CPU seconds, which is 8.8 minutes of 32 cores. The closed loops of
+  `test/faults` and `test/promises` take whatever is free.
+- **One weight of 1.5 cores for everything.** The load average reached 246, because a package reserved 1.5 cores and ran 32 tests at once. Twelve tests and subtests of `internal/keyservice` and
+  `internal/storage/partition` then timed out under the race detector. A package now runs as many tests at once as it reserves cores, and those tests run in [virtual time](cluster-simulation.md).
+- **The race detector for every package.** `keyservice/sim` took 1,523 CPU seconds instead of 251, `api/admission` 333 instead of 49, and `controller/volumes` 307 instead of 60.
+  They run one goroutine at a time, so `scripts/test.sh` leaves them out.
+
+The detector's first six reports were false. It learns that a message is sent before it is received from the standard library's socket calls, which `sys/rawsocket` bypasses.
+A build with the detector now makes no direct calls.
+
+A rolling upgrade under load writes about 28 GB, so it reserves 11 cores. It has no disk of its own.
