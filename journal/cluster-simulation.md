@@ -45,8 +45,17 @@ Removing the sync of the log, of blobs or of the seal store is caught too.
 
 - **A data race.** The storage agent described the log of a running replica while its worker appended to it, in three scenarios under the race
   detector. `DescribeStoredGroup` now uses the status that the worker publishes.
+- **A leader that never committed.** `TestRecoveryRequestsFencedErasuresAgain` failed in 2 of 36 runs in virtual time. A node won two elections in quick succession, and an
+  append of its first term arrived during the second. etcd/raft answers such a message with index 0 in the current term, and the same leader took that for an acknowledgment.
+  It then offered a snapshot, which a recovered key database cannot supply before its first commit, and that commit needed this follower. In other groups it costs a needless snapshot.
+  The leader now ignores the answer (`TestAnswerToAnAppendOfAnEarlierTermCausesNoSnapshot`). A shortened reproduction failed within its first 7 runs twice before the fix, and in none of 79 after it.
 - **A recovery could not find the key archive's mirrors** just after their set had changed. A package test failed in 13 of 13 runs once it ran in virtual time.
   `key-service recover` now asks every storage node.
+
+## Dependability and cost
+
+Over 1,500 runs of scenarios failed nowhere, 670 of them with the default seed, at load averages of 30 to 190.
+The 42 scenarios of that time took 171 CPU seconds, and the longest 16 s. Under the race detector, 34 took 880 CPU seconds, and the longest 157 s.
 
 ## Package tests
 
@@ -63,3 +72,8 @@ some backup tests use an HTTP server.
 - "A receipt changed" after a recovery from the archive is the documented exception for the last 0.5 s. The scenario now cuts off the gateways 2 s before the loss, and the checker is unchanged.
 - A step of a gateway's clock by 20 minutes gave 403, because the AWS SDK had adopted that gateway's time.
 - Without the log's sync, a scenario failed only because its chosen step never came. That mutation now has a scenario that loses data.
+
+## Lines
+
+The seams added about 600 lines and deleted 250. The simulated network and disk, the child processes and the scenarios added about 3,600.
+Moving the package tests added about 540 and deleted 300, apart from indentation.

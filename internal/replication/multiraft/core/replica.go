@@ -200,6 +200,9 @@ func (r *Replica) Receive(m *Message) {
 		r.receiveFromLeader(m)
 	case m.Type == raftpb.MsgPreVote || m.Type == raftpb.MsgVote:
 		r.receiveVoteRequest(m)
+	case m.Type == raftpb.MsgAppResp && m.Index == 0 && !m.Reject && m.Term == r.raftStatus.Term:
+		// This answers a message of an earlier term, and only tells the sender the current one. etcd/raft would take it
+		// for the acknowledgment of an empty log. Every log starts after index 0, so the follower would then need a snapshot.
 	default:
 		r.step(m.Message)
 		if r.raftStatus.RaftState == raft.StateCandidate {
