@@ -17,14 +17,14 @@ The model in `stampmerge` mixes up to four incarnations, lagging replicas, depos
 | One log position instead of a vector | 48 of 500 |
 | Purges in a later incarnation that the coverage does not record | 72 of 500 |
 
-It leaves 8.6% of its objects unordered. The model checks that each of those had a change of tags, or a purge in a later incarnation. It has no expiry, restores, uploads or settings; tables of scenarios cover those.
+It leaves 8.6% of its objects unordered. The model checks that each of those had a change of tags, or a purge in a later incarnation. It has no expiry, uploads or settings; tables of scenarios cover those.
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | Who knows that a put continues a version | `Apply`, from the commit's conditions and the label | The gateway, which would have to read stamps with every record and be trusted with them |
 | When a partition begins stamps | With its first dated batch | A command of the leader, which the first writes of a new cluster would precede |
 | Tags on a version that the other copy had replaced or deleted | The object is left | The replay, which silently drops an acknowledged request that may have been meant to stop an expiry |
-| A restore that adds an absent object | It keeps the backup's stamp for its rank, and gets a second one against earlier deletions | A new write, which would hide the newer copy in a returned replica |
+| A restore that adds an absent object | It keeps the backup's stamp for its rank, and gets a second one if the partition had removed it ([later faults](merge-order.md)) | A new write, which would hide the newer copy in a returned replica |
 | Objects that a merge has left | They are exceptions of the added coverage, in at most 1,024 spans | Adding no coverage then, which keeps RESTORE-48 after `discard --force`; adding all, which turns them into deletions |
 | Data of earlier releases | Term 0, used only if one log provably contains the other | Keeping the old merge for it |
 | Bucket settings | One stamp | One for each setting, which needs the user's key |

@@ -26,7 +26,11 @@ type ReturnedReplica struct {
 	// These are as in returned.Merge.
 	IsNewestOfMajority     bool `json:"newest_of_majority,omitempty"`
 	IsOnlyUnorderedRestore bool `json:"only_unordered_restore,omitempty"`
+	IsDiscarded            bool `json:"discarded,omitempty"`
 }
+
+// FormatID returns the ID of the replica in the admin API.
+func (r ReturnedReplica) FormatID() string { return r.Node.Name + "/" + r.FormatName() }
 
 // MergeState says where the merge of the returned replicas of one incarnation began, so that
 // an attempt also counts what an interrupted one has recovered.
@@ -62,6 +66,7 @@ func (r *jobRun) recoverReturned(ctx context.Context) error {
 		if slices.ContainsFunc(r.Cluster.ListOverlapping(replica.Range), func(partition Partition) bool { return partition.IsEmpty }) {
 			return fmt.Errorf("the restore of range %s is unfinished; first run `shredstore backup restore ID --all --lost-only`: %w", replica.Range, wire.ErrConflict)
 		}
+		replica.IsDiscarded = slices.Contains(r.job.Request.DiscardedIDs, replica.FormatID())
 		byIncarnation[replica.IncarnationOrder] = append(byIncarnation[replica.IncarnationOrder], replica)
 	}
 	for _, incarnation := range slices.Backward(slices.Sorted(maps.Keys(byIncarnation))) {
@@ -191,6 +196,7 @@ func (w *Worker) recoverReplica(ctx context.Context, files *taskRepository, task
 		merge := returned.Merge{
 			Replica: description, IsNewestOfMajority: task.Returned.IsNewestOfMajority, IsOnlyUnorderedRestore: task.Returned.IsOnlyUnorderedRestore,
 			Fill: fill, Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
+			IsDiscarded: task.Returned.IsDiscarded,
 		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects

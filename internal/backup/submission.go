@@ -37,10 +37,15 @@ func (s *Submission) Validate() error {
 		problem = fmt.Sprintf("request_id must have 1 to %d bytes", maxRequestIDBytes)
 	case request.FromReturned:
 		expected := adminapi.BackupRequest{RequestID: request.RequestID, Operation: adminapi.BackupRestore, FromReturned: true, DryRun: request.DryRun}
+		if request.DryRun {
+			expected.DiscardedIDs = request.DiscardedIDs
+		}
 		if reflect.DeepEqual(*s, Submission{Request: expected}) {
 			return nil
 		}
-		problem = "from_returned needs the operation restore, and takes no other field than dry_run"
+		problem = "from_returned needs the operation restore, and takes no other field than dry_run, and with that discarded_ids"
+	case len(request.DiscardedIDs) > 0:
+		problem = "discarded_ids needs from_returned and dry_run"
 	case request.Rolling && request.Operation != adminapi.BackupVerify:
 		problem = "only verify takes rolling"
 	case !needsBackup && !request.Rolling && request.Operation != adminapi.BackupCreate && request.Operation != adminapi.BackupPrune:

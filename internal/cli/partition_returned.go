@@ -93,8 +93,9 @@ func newReturnedDiscardCommand() *cobra.Command {
 			if err != nil || (len(request.IDs) == 0 && !request.Missing) {
 				return listed, err
 			}
+			var comparison client.BackupJob
 			if len(request.IDs) > 0 {
-				if request.ComparisonJobID, err = compareReturnedReplicas(command, cluster, request.Force); err != nil {
+				if comparison, err = compareReturnedReplicas(command, cluster, request.Force); err != nil {
 					return listed, err
 				}
 			}
@@ -107,25 +108,41 @@ func newReturnedDiscardCommand() *cobra.Command {
 					return listed, err
 				}
 			}
+			if err := recordLostChanges(command, cluster, &comparison.Result, request.IDs); err != nil {
+				return listed, err
+			}
+			request.ComparisonJobID = comparison.ID
 			return cluster.DiscardReturnedReplicas(command.Context(), request)
 		},
 		printText: printReturnedReplicas,
 	}.attachTo(command)
 }
 
-// compareReturnedReplicas returns the ID of a dry run of `partition returned recover`. What
+// compareReturnedReplicas returns a dry run of `partition returned recover`. What
 // a discard would lose is an error, or with isForced a warning.
-func compareReturnedReplicas(command *cobra.Command, cluster *client.Client, isForced bool) (jobID string, _ error) {
+func compareReturnedReplicas(command *cobra.Command, cluster *client.Client, isForced bool) (client.BackupJob, error) {
 	job, err := runBackupJob(command, cluster, client.BackupRequest{Operation: client.BackupRestore, FromReturned: true, DryRun: true})
 	if count := job.Result.RestoredObjects; err == nil && count > 0 {
 		err = fmt.Errorf("the returned replicas have changes of %d objects that the cluster lacks", count)
 	}
 	if err != nil && !isForced {
-		return "", fmt.Errorf("nothing was discarded: %w; run `shredstore partition returned recover`, or accept the loss with --force", err)
+		return job, fmt.Errorf("nothing was discarded: %w; run `shredstore partition returned recover`, or accept the loss with --force", err)
 	} else if err != nil {
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: %s\n", err)
 	}
-	return job.ID, nil
+	return job, nil
+}
+
+// recordLostChanges tells the partitions which changes a discard of the replicas with ids loses, if comparison has found any.
+func recordLostChanges(command *cobra.Command, cluster *client.Client, comparison *client.BackupResult, ids []string) error {
+	if !comparison.HasComparedAll || comparison.RestoredObjects+comparison.UnorderedObjects+comparison.DamagedObjects == 0 {
+		return nil
+	}
+	job, err := runBackupJob(command, cluster, client.BackupRequest{Operation: client.BackupRestore, FromReturned: true, DryRun: true, DiscardedIDs: ids})
+	if err != nil && !job.Result.HasComparedAll {
+		return fmt.Errorf("nothing was discarded: %w; run the command again", err)
+	}
+	return nil
 }
 
 // selectReturnedIDs returns requestedIDs, or the IDs of all replicas if that is empty.

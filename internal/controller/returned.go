@@ -45,7 +45,7 @@ func (l *leader) ListReturned() (replicas []backup.ReturnedReplica) {
 		})
 	}
 	slices.SortFunc(replicas, func(a, b backup.ReturnedReplica) int {
-		return cmp.Or(a.Range.Start.Compare(b.Range.Start), cmp.Compare(formatReturnedID(a), formatReturnedID(b)))
+		return cmp.Or(a.Range.Start.Compare(b.Range.Start), cmp.Compare(a.FormatID(), b.FormatID()))
 	})
 	return replicas
 }
@@ -81,15 +81,11 @@ func (l *leader) listUnexportedNodes() (names []string) {
 	return names
 }
 
-func formatReturnedID(replica backup.ReturnedReplica) string {
-	return replica.Node.Name + "/" + replica.FormatName()
-}
-
 func (l *leader) describeReturned(context.Context, struct{}) (adminapi.ReturnedReplicasResponse, error) {
 	response := adminapi.ReturnedReplicasResponse{Replicas: []adminapi.ReturnedReplica{}}
 	for _, replica := range l.ListReturned() {
 		response.Replicas = append(response.Replicas, adminapi.ReturnedReplica{
-			ID: formatReturnedID(replica), Node: replica.Node.Name, Partition: uint32(replica.Partition), Range: replica.Range.String(),
+			ID: replica.FormatID(), Node: replica.Node.Name, Partition: uint32(replica.Partition), Range: replica.Range.String(),
 			LastIndex: replica.LastIndex, SizeBytes: replica.SizeBytes,
 		})
 	}
@@ -138,7 +134,7 @@ func (l *leader) discardReturned(ctx context.Context, request adminapi.DiscardRe
 		return l.describeReturned(ctx, struct{}{})
 	}
 	isRequested := func(replica backup.ReturnedReplica) bool {
-		return slices.Contains(request.IDs, formatReturnedID(replica))
+		return slices.Contains(request.IDs, replica.FormatID())
 	}
 	if !request.Force && slices.ContainsFunc(l.ListReturned(), isRequested) {
 		if err := l.checkComparison(request.ComparisonJobID); err != nil {

@@ -17,7 +17,7 @@ func (l *leader) readReturnedRecords(ctx context.Context, request placement.Retu
 		return page, err
 	}
 	replicas := l.ListReturned()
-	index := slices.IndexFunc(replicas, func(replica backup.ReturnedReplica) bool { return formatReturnedID(replica) == request.ReplicaID })
+	index := slices.IndexFunc(replicas, func(replica backup.ReturnedReplica) bool { return replica.FormatID() == request.ReplicaID })
 	if index < 0 {
 		return page, fmt.Errorf("%.128q is not a returned replica: %w", request.ReplicaID, wire.ErrNotFound)
 	}

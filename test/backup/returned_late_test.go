@@ -55,6 +55,38 @@ func TestLateReturnedReplicaUndoesNoDeletionOfADiscardedOne(t *testing.T) {
 	}
 }
 
+func TestLateReturnedReplicaUndoesNoDeletionOfOneThatWasDiscardedByForce(t *testing.T) {
+	t.Parallel()
+	d := startReturningDataset(t, 2)
+	userID, versionedID, nodes := d.userIDs[0], d.userIDs[1], d.ListNodes(wire.RoleStorage)
+	d.enableVersioning(versionedID)
+	backup := d.createBackup()
+	d.stopAndWriteBarrier(nodes[1])
+	d.putObject(userID, "rewritten", noteBytes)
+	d.putObject(versionedID, "diary", noteBytes)
+	versionID := d.listVersionIDs(versionedID, "diary")[0]
+	d.StartNodes(nodes[1])
+	d.stopAndWriteBarrier(nodes[2])
+	d.deleteObject(objectPath{userID, "rewritten"})
+	d.deleteVersion(versionedID, "diary", versionID)
+	d.putObject(userID, "rewritten", noteBytes) // It replaces the tombstone.
+	d.putObject(versionedID, "diary", noteBytes)
+	remount := d.unmountDataDirectories(nodes...)
+	d.restoreLostPartitions(backup)
+
+	d.remountInTurn(remount, nodes[0])
+	d.RunCLI("partition", "returned", "discard", "--force", "--yes")
+	d.waitForReturnedNodes(0)
+	d.remountInTurn(remount, nodes[2])
+	const expected = "shredstore: did not recover 1 object that may have been changed or deleted later"
+	if result := d.TryCLI("partition", "returned", "recover", "--yes"); !strings.Contains(result.Stderr, expected) {
+		t.Errorf("recover = %+v, expected %q", result, expected)
+	}
+	if ids := slices.Concat(d.listVersionIDs(versionedID, "diary"), d.listVersionIDs(userID, "rewritten")); len(ids) > 0 {
+		t.Errorf("versions of the deleted objects = %v, expected none", ids)
+	}
+}
+
 func TestRecoveredWriteOfAnEarlierIncarnationHidesNoLaterOne(t *testing.T) {
 	t.Parallel()
 	d := startReturningDataset(t, 2)

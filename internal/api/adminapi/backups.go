@@ -45,9 +45,12 @@ type BackupRequest struct {
 	Prefix string `json:"prefix,omitempty"`
 	// Ranges are ranges of storage IDs, as in BackupResult.IncompleteRanges.
 	Ranges []string `json:"ranges,omitempty"`
-	// FromReturned, instead of a backup and any field but DryRun, repeats the writes and deletions
+	// FromReturned, instead of a backup and any field but DryRun and DiscardedIDs, repeats the writes and deletions
 	// that only the replicas of ListReturnedReplicas have. It undoes no later change.
 	FromReturned bool `json:"from_returned,omitempty"`
+	// DiscardedIDs, with FromReturned and DryRun, names the returned replicas whose changes a forced discard
+	// is about to lose. A replica that returns later then adds no version that those changes may have removed.
+	DiscardedIDs []string `json:"discarded_ids,omitempty"`
 	// Overwrite makes a restore replace objects that exist.
 	Overwrite bool `json:"overwrite,omitempty"`
 	// DiscardMinority lets a restore of all users re-create partitions that lost

@@ -40,8 +40,8 @@ func DecodeVector(decoder *wire.Decoder) (vector Vector) {
 type CoveragePart struct {
 	Spans  SpanSet
 	Vector Vector
-	// IsInexact means that they came from a damaged or partial backup of such a state, so that any of them may be absent
-	// or older. The part then covers nothing, and only says which commands a replica needs in order to replace them.
+	// IsInexact means that they came from a damaged or partial backup of such a state, or that it was discarded, so that any
+	// of them may be absent or older. The part then covers nothing, and only says which commands a replica needs in order to replace them.
 	IsInexact bool
 	// PurgedIncarnation is the latest incarnation of which tombstones may be missing. Such a deletion may
 	// have concerned a write of an earlier incarnation that no part covers.

@@ -62,7 +62,7 @@ type Stamps struct {
 	Write Stamp
 	// Tags, unless zero, is the last change of the version's tags.
 	Tags Stamp
-	// Restore, unless zero, is the restore that has added the version again while its object was absent.
+	// Restore, unless zero, is the restore that has added the version again after its partition had removed it.
 	Restore Stamp
 	// IsDerived marks the tombstone or the delete marker of an expiry, and the tombstone of `damage delete`. No
 	// client has requested those, so Write and Tags are those of the version that they have removed or hidden.
@@ -78,6 +78,14 @@ func (s *Stamps) IsZero() bool { return *s == Stamps{} }
 
 // GetPresence returns the command since which the version exists.
 func (s *Stamps) GetPresence() Stamp { return GetLaterStamp(s.Write, s.Restore) }
+
+// MarkRestored records that the command at restore adds the version to a partition with coverage, a result of Coverage.SelectAddress.
+// A version that the partition does not cover was lost and not deleted. It keeps its stamps, so that a returned replica's deletion applies.
+func (s *Stamps) MarkRestored(restore Stamp, coverage Coverage) {
+	if coverage.Covers(s.GetPresence()) {
+		s.Restore = restore
+	}
+}
 
 // GetLastChange returns the last command that has written or tagged the version.
 func (s *Stamps) GetLastChange() Stamp { return GetLaterStamp(s.Write, s.Tags) }

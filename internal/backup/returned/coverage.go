@@ -6,10 +6,11 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/returned/stampmerge"
 )
 
 // commitCoverage lets the partition cover what the replica covers, so that no replica which returns later undoes a deletion
-// of this one. It excludes the objects that were not merged, which a later attempt would otherwise take for deleted.
+// of this one.
 func (m *Merge) commitCoverage(ctx context.Context) error {
 	var ordered []wire.Range
 	for _, order := range m.orders {
@@ -17,8 +18,7 @@ func (m *Merge) commitCoverage(ctx context.Context) error {
 			ordered = append(ordered, order.users)
 		}
 	}
-	merged := m.returnedCoverage.SelectUsers(ordered...).Subtract(m.unmergedSpans)
-	merged = slices.DeleteFunc(merged, func(part storageapi.CoveragePart) bool { return part.IsInexact })
+	merged := stampmerge.SelectMergedCoverage(m.returnedCoverage.SelectUsers(ordered...), m.unmergedSpans, m.IsDiscarded)
 	if len(merged) == 0 {
 		return nil
 	}

@@ -65,6 +65,8 @@ type Merge struct {
 	StartIndex uint64
 	// IsDryRun counts without changing any object. It stores tombstones and coverage too, because the replica is discarded next.
 	IsDryRun bool
+	// IsDiscarded means that the changes which the dry run finds in the replica are given up.
+	IsDiscarded bool
 
 	// Run sets these at its start.
 	startTime                        time.Time

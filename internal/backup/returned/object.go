@@ -100,16 +100,19 @@ func (m *Merge) mergeObject(ctx context.Context, returned *object) error {
 			return err
 		}
 	}
-	if m.IsDryRun && len(result.Changes) > 0 {
-		return outcome
-	}
-	for err == nil && len(result.Changes)+len(result.Tombstones) > 0 {
+	for err == nil {
+		if m.IsDryRun {
+			result.Changes = nil
+		}
+		if len(result.Changes)+len(result.Tombstones) == 0 {
+			break
+		}
 		isLast := len(result.Tombstones) <= maxTombstonesPerCommit
 		result.Tombstones = result.Tombstones[:min(len(result.Tombstones), maxTombstonesPerCommit)]
 		if err = m.commitResult(ctx, returned.address, &state, &result); err != nil || isLast {
 			break
 		}
-		if state, result, err = m.planObject(ctx, returned); m.IsDryRun && len(result.Changes) > 0 {
+		if state, result, err = m.planObject(ctx, returned); m.IsDryRun && outcome != nil && len(result.Changes) > 0 {
 			return storageapi.ErrConditionFailed
 		}
 	}

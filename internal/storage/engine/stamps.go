@@ -121,6 +121,9 @@ func (s *State) getCoverage(lastTerm uint64, isCommitted bool) storageapi.Covera
 	return slices.Concat(s.getLogCoverage(lastTerm, isCommitted), s.Fill.GetCoverage(), s.Stamps.Merged).SelectUsers(s.Range)
 }
 
+// GetCoverage is Partition.GetCoverage.
+func (s *State) GetCoverage() storageapi.Coverage { return s.getCoverage(0, true) }
+
 // inheritCoverage keeps the coverage of a survivor whose next incarnation has source, or continues its fill.
 func (s *State) inheritCoverage(source *storageapi.FillSource) {
 	if s.HasStamps() && s.Fill.IsActive {
@@ -153,7 +156,7 @@ func decodeStampHistory(decoder *wire.Decoder) StampHistory {
 func (p *Partition) GetCoverage() storageapi.Coverage {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	return p.state.getCoverage(0, true)
+	return p.state.GetCoverage()
 }
 
 // GetCoverage returns what the view reflects. lastTerm is a term whose leader had all

@@ -108,10 +108,18 @@ func TestOnlyAnInternalCommitKeepsTheStampsThatItNames(t *testing.T) {
 		f := newStampFixture(t)
 		put := newVersionPut(f.objectID, 0, 0)
 		put.Attributes.Stamps.Write = storageapi.NewEntryStamp(0, 1, 5)
-		f.expectStamps("client's write", f.objectID, storageapi.Stamps{Write: f.commitAfterReads(newCommit(put))})
-		restore := newCommit(put)
-		restore.MarkInternal(storageapi.RestoredRevision)
-		f.expectStamps("restored version", f.objectID, storageapi.Stamps{Write: put.Attributes.Stamps.Write, Restore: f.commitAfterReads(restore)})
+		covered := f.commitAfterReads(newCommit(put))
+		f.expectStamps("client's write", f.objectID, storageapi.Stamps{Write: covered})
+		commitRestore := func(write storageapi.Stamp) storageapi.Stamp {
+			put.Attributes.Stamps.Write = write
+			restore := newCommit(put)
+			restore.MarkInternal(storageapi.RestoredRevision)
+			return f.commitAfterReads(restore)
+		}
+		f.expectStamps("restored version", f.objectID, storageapi.Stamps{Write: covered, Restore: commitRestore(covered)})
+		lost := storageapi.NewEntryStamp(0, covered.Term+1, 5)
+		commitRestore(lost)
+		f.expectStamps("restored version that the partition does not cover", f.objectID, storageapi.Stamps{Write: lost})
 		if record := testutil.RequireValue(f.client.Get(t.Context(), f.user, f.objectID)).Record; !record.Attributes.Stamps.IsZero() {
 			t.Errorf("a read returned the stamps %+v", record.Attributes.Stamps)
 		}

@@ -22,6 +22,14 @@ type version struct {
 
 func (v *version) isUpload() bool { return storageapi.IsUploadKey(v.Key) }
 
+// getRank returns the stamp that a deletion must follow if the copy of v does not cover it. A restore undoes only the deletions that its copy covers.
+func (v *version) getRank() storageapi.Stamp {
+	if v.stamps.IsDerived {
+		return v.stamps.GetPresence()
+	}
+	return v.stamps.Write
+}
+
 // indexedCopy is a Copy by slot.
 type indexedCopy struct {
 	*Copy

@@ -80,7 +80,7 @@ func MergeObject(input *Input) (Result, error) {
 	return m.result, nil
 }
 
-// findLastLostCommand returns the last command of which stored has only a damaged backup's copy and returned has nothing, or zero.
+// findLastLostCommand returns the last command of which stored has only an inexact coverage and returned has nothing, or zero.
 func findLastLostCommand(stored, returned *Copy) (lastLost storageapi.Stamp) {
 	for _, part := range stored.Coverage {
 		for index := 0; index < len(part.Vector) && part.IsInexact; index++ {
@@ -96,7 +96,7 @@ func findLastLostCommand(stored, returned *Copy) (lastLost storageapi.Stamp) {
 func (m *objectMerge) mayUndoLostChange() bool {
 	lastLost := findLastLostCommand(&m.Stored, &m.Returned)
 	for _, survivor := range m.survivors {
-		if survivor.owner == m.returned && lastLost.IsAfter(survivor.stamps.GetPresence()) {
+		if survivor.owner == m.returned && lastLost.IsAfter(survivor.getRank()) {
 			return true
 		}
 	}
@@ -170,7 +170,7 @@ func (m *objectMerge) selectUnlessDeleted(slot string, only *version, other *ind
 	presence := only.stamps.GetPresence()
 	tombstone, hasTombstone := other.findTombstone(slot, only)
 	// A copy that covers a later deletion, and still has the version, has had it restored.
-	isReplaced := tombstone.Write.IsAfter(presence) && !only.owner.covers(tombstone.Write)
+	isReplaced := tombstone.Write.IsAfter(only.getRank()) && !only.owner.covers(tombstone.Write)
 	switch {
 	case hasTombstone && m.isUncommitted(tombstone.Write):
 		return only, nil

@@ -144,7 +144,18 @@ func TestMergeWithoutVersioning(t *testing.T) {
 			s.stored.expireObject()
 		}, ""},
 
-		"restore after a deletion": {func(s *scenario) { s.returned.deleteObject(beforeLoss); s.stored.changeStamps(objectID, markRestored) }, "backup"},
+		"restore that missed a deletion": {func(s *scenario) { s.returned.deleteObject(beforeLoss); s.stored.changeStamps(objectID, markRestored) }, ""},
+		"restore after a deletion": {func(s *scenario) {
+			s.returned.deleteObject(storageapi.NewEntryStamp(0, 1, 8))
+			s.stored.changeStamps(objectID, markRestored)
+		}, "backup"},
+		"restore after a purged deletion": {func(s *scenario) { clear(s.returned); s.stored.changeStamps(objectID, markRestored) }, "backup"},
+		"write after a deletion that a restore missed": {func(s *scenario) {
+			s.returned.deleteObject(beforeLoss)
+			s.stored.changeStamps(objectID, markRestored)
+			s.describeMerge()
+			s.returned.putVersion(null, justBeforeLoss, false)
+		}, "last"},
 		"restore of an older write": {func(s *scenario) {
 			s.returned.putVersion(null, beforeLoss, false)
 			s.stored.changeStamps(objectID, markRestored)
@@ -156,6 +167,12 @@ func TestMergeWithoutVersioning(t *testing.T) {
 		"write that sorts before a returned version": {func(s *scenario) {
 			s.returned.putVersion(newVersionID(beforeLoss), beforeLoss, true)
 			s.stored.putVersion(null, afterRestore, false)
+		}, "unordered"},
+
+		"noncurrent write that sorts before a returned version": {func(s *scenario) {
+			s.returned.putVersion(newVersionID(beforeLoss), beforeLoss, true)
+			s.stored.putVersion(null, afterRestore, false)
+			s.stored.putVersion(newVersionID(longAfterRestore), longAfterRestore, true)
 		}, "unordered"},
 
 		"write that a purged tombstone may have deleted": {func(s *scenario) {
@@ -206,6 +223,11 @@ func TestMergeWithVersioning(t *testing.T) {
 			s.returned.putVersion(lostID, beforeLoss, true)
 			s.returned.putExpiryMarker(justBeforeLoss)
 		}, "marker lost backup"},
+		"noncurrent marker above a returned version": {func(s *scenario) {
+			s.returned.putVersion(lostID, beforeLoss, true)
+			s.stored.putExpiryMarker(afterRestore)
+			s.stored.putVersion(newVersionID(longAfterRestore), longAfterRestore, true)
+		}, "newest marker lost backup"},
 		"restore with overwrite": {func(s *scenario) {
 			s.returned.putVersion(lostID, beforeLoss, true)
 			s.stored.changeStamps(objectID, func(stamps *storageapi.Stamps) { stamps.Write = afterRestore })

@@ -12,7 +12,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 )
 
-// The model mixes incarnations, lagging replicas, deposed leaders, purges, interrupted merges and merge orders.
+// The model mixes incarnations, lagging replicas, deposed leaders, purges, interrupted merges, merge orders,
+// restores of absent objects, forced discards and writes before versioning was enabled.
 // Its oracle replays, in stamp order, every request that any of the merged states has applied.
 
 const objectCount = 3
@@ -24,6 +25,8 @@ type request struct {
 	// id is the version that is written, tagged or deleted, and target the write that is tagged.
 	id     storageapi.VersionID
 	target storageapi.Stamp
+	// precedesVersioning marks the write of a null version that sorts below all others.
+	precedesVersioning bool
 }
 
 type requestKind int
@@ -40,6 +43,8 @@ type modelObject struct {
 	requests map[request]bool
 	// isUnordered means that a merge has left the object, which the oracle cannot predict afterwards.
 	isUnordered bool
+	// staysDeleted holds the writes that the object lacked when a replica that had removed them was discarded.
+	staysDeleted []storageapi.Stamp
 }
 
 type modelState struct {
@@ -53,7 +58,7 @@ type modelState struct {
 }
 
 // modelVariant breaks one part of the design, which the model must notice.
-type modelVariant struct{ omitsCoverage, coversEarlierTerms, hidesPurges bool }
+type modelVariant struct{ omitsCoverage, coversEarlierTerms, hidesPurges, stampsEachRestore, forgetsDiscards bool }
 
 type model struct {
 	modelVariant
@@ -101,12 +106,16 @@ func (m *model) getCoverage(s *modelState) storageapi.Coverage {
 	return s.inherited.Join(storageapi.Coverage{{Spans: allSpans, Vector: vector, PurgedIncarnation: s.purgedIncarnation}})
 }
 
-// sendRequest applies a random request at stamp.
-func (m *model) sendRequest(s *modelState, stamp storageapi.Stamp) request {
+func (s *modelState) recordEntry(stamp storageapi.Stamp) {
 	if last := len(s.vector) - 1; last >= 0 && s.vector[last].Term == stamp.Term {
 		s.vector = s.vector[:last]
 	}
 	s.vector = append(s.vector, stamp)
+}
+
+// sendRequest applies a random request at stamp.
+func (m *model) sendRequest(s *modelState, stamp storageapi.Stamp) request {
+	s.recordEntry(stamp)
 	objectIndex, r := m.random.IntN(objectCount), request{stamp: stamp}
 	object, isVersioned := s.objects[objectIndex], objectIndex > 0
 	versions := object.listVersions()
@@ -115,7 +124,8 @@ func (m *model) sendRequest(s *modelState, stamp storageapi.Stamp) request {
 		if isVersioned && choice < 0.3 {
 			r.id = newVersionID(stamp)
 		}
-		object.putVersion(r.id, stamp, isVersioned)
+		r.precedesVersioning = isVersioned && choice > 0.42 && !slices.ContainsFunc(versions, func(v export.Version) bool { return !v.Label.ID.IsNull() })
+		object.putVersion(r.id, stamp, isVersioned && !r.precedesVersioning)
 		m.knownIDs[objectIndex] = append(m.knownIDs[objectIndex], r.id)
 	case choice < 0.85 || len(versions) == 0:
 		r.kind, r.id = requestDelete, pickElement(m.random, append(m.knownIDs[objectIndex], storageapi.VersionID{}))
@@ -137,25 +147,89 @@ func pickElement[Element any](random *rand.Rand, elements []Element) Element {
 	return elements[random.IntN(len(elements))]
 }
 
+// restoreAbsentObjects adds from backup the objects that s lacks, unless s has seen a request for one of their versions.
+func (m *model) restoreAbsentObjects(s, backup *modelState, stamp storageapi.Stamp) {
+	s.recordEntry(stamp)
+	for index := range s.objects {
+		object, source := &s.objects[index], &backup.objects[index]
+		isKnown := object.hasRequest(func(r request) bool { _, exists := source.findVersion(r.id); return exists })
+		if isKnown || len(object.listVersions()) > 0 || object.isUnordered || source.isUnordered {
+			continue
+		}
+		for _, version := range source.listVersions() {
+			stamps := &version.Attributes.Stamps
+			stamps.MarkRestored(stamp, m.getCoverage(s).SelectAddress(getObjectSpan(index).First))
+			if m.stampsEachRestore {
+				stamps.Restore = stamp
+			}
+			object.putRecord(version.Key, version.Record)
+			for r := range source.requests {
+				if r.stamp == stamps.Write || r.stamp == stamps.Tags {
+					object.requests[r] = true
+				}
+			}
+		}
+	}
+}
+
+func (o *modelObject) hasRequest(isMatch func(request) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(o.requests)), isMatch)
+}
+
+func (o *modelObject) hasWrite(write storageapi.Stamp) bool {
+	return slices.ContainsFunc(o.listVersions(), func(v export.Version) bool { return v.Attributes.Stamps.Write == write })
+}
+
+func (m *model) newInput(s, replica *modelState, objectIndex int) Input {
+	address := getObjectSpan(objectIndex).First
+	return Input{
+		Stored:   Copy{Records: s.objects[objectIndex].listRecords(), Coverage: m.getCoverage(s).SelectAddress(address)},
+		Returned: Copy{Records: replica.objects[objectIndex].listRecords(), Coverage: m.getCoverage(replica).SelectAddress(address)},
+	}
+}
+
+// discardReplica is a forced discard. The oracle cannot predict the objects whose changes that loses, apart from staysDeleted.
+func (m *model) discardReplica(s, replica *modelState) {
+	var unmerged []storageapi.Span
+	for index := range s.objects {
+		stored, returned, input := &s.objects[index], &replica.objects[index], m.newInput(s, replica, index)
+		for r := range returned.requests {
+			if r.kind == requestPut && !returned.isUnordered && !returned.hasWrite(r.stamp) && !stored.hasWrite(r.stamp) && input.Returned.Coverage.Covers(r.stamp) {
+				stored.staysDeleted = append(slices.Clip(stored.staysDeleted), r.stamp)
+			}
+		}
+		maps.Copy(stored.requests, returned.requests)
+		stored.isUnordered = stored.isUnordered || returned.isUnordered
+		if len(input.Stored.Records)+len(input.Returned.Records) == 0 {
+			continue
+		}
+		result, err := MergeObject(&input)
+		if err != nil || len(result.Changes) > 0 {
+			stored.isUnordered, unmerged = true, append(unmerged, getObjectSpan(index))
+		}
+		for _, tombstone := range result.Tombstones {
+			stored.putRecord(tombstone.Key, tombstone)
+		}
+	}
+	s.unfinished = slices.Concat(s.unfinished, replica.unfinished)
+	s.inherited = s.inherited.Join(SelectMergedCoverage(m.getCoverage(replica), storageapi.JoinSpans(unmerged...), !m.forgetsDiscards))
+}
+
 // mergeReplica commits the coverage of replica unless isInterrupted, and then merges only some objects.
 func (m *model) mergeReplica(s, replica *modelState, isInterrupted bool) {
 	var left []storageapi.Span
 	for index := range s.objects {
-		stored, returned, address := &s.objects[index], &replica.objects[index], getObjectSpan(index).First
+		stored, returned, input := &s.objects[index], &replica.objects[index], m.newInput(s, replica, index)
 		if isInterrupted && m.random.IntN(2) == 0 {
 			continue
-		}
-		input := Input{
-			Stored:   Copy{Records: stored.listRecords(), Coverage: m.getCoverage(s).SelectAddress(address)},
-			Returned: Copy{Records: returned.listRecords(), Coverage: m.getCoverage(replica).SelectAddress(address)},
 		}
 		maps.Copy(stored.requests, returned.requests)
 		err := stored.mergeAndRepeat(&input)
 		if stored.isUnordered = stored.isUnordered || returned.isUnordered; errors.Is(err, export.ErrUnordered) {
 			hasPurged := max(input.Stored.Coverage.GetPurgedIncarnation(), input.Returned.Coverage.GetPurgedIncarnation()) > 0
-			hasTags := slices.ContainsFunc(slices.Collect(maps.Keys(stored.requests)), func(r request) bool { return r.kind == requestTag })
-			if !hasPurged && !hasTags && !stored.isUnordered {
-				m.failure = fmt.Errorf("object %d is unordered without a tag or a purge", index)
+			hasConflict := stored.hasRequest(func(r request) bool { return r.kind == requestTag || r.precedesVersioning })
+			if !hasPurged && !hasConflict && !stored.isUnordered {
+				m.failure = fmt.Errorf("object %d is unordered without a tag, a purge or a write before versioning", index)
 			}
 			stored.isUnordered, left = true, append(left, getObjectSpan(index))
 		} else if err != nil {
@@ -166,7 +240,7 @@ func (m *model) mergeReplica(s, replica *modelState, isInterrupted bool) {
 	if isInterrupted {
 		s.unfinished = append(s.unfinished, replica)
 	} else {
-		s.inherited = s.inherited.Join(m.getCoverage(replica).Subtract(storageapi.JoinSpans(left...)))
+		s.inherited = s.inherited.Join(SelectMergedCoverage(m.getCoverage(replica), storageapi.JoinSpans(left...), false))
 	}
 }
 
@@ -187,6 +261,10 @@ func (m *model) runIncarnations() *modelState {
 	for incarnation := range incarnationCount {
 		term, isLast, earlierCount := uint64(1), incarnation == incarnationCount-1, len(returned)
 		for index := range uint64(2 + m.random.IntN(13)) {
+			if incarnation > 0 && index < 2 && m.random.IntN(4) == 0 {
+				m.restoreAbsentObjects(state, pickElement(m.random, backups), storageapi.NewEntryStamp(incarnation, term, index+1))
+				continue
+			}
 			before := state.clone()
 			m.sendRequest(state, storageapi.NewEntryStamp(incarnation, term, index+1))
 			switch event := m.random.Float64(); {
@@ -211,6 +289,10 @@ func (m *model) runIncarnations() *modelState {
 			state = source.clone()
 			state.vector, state.inherited, state.purgedIncarnation = nil, m.getCoverage(source), 0
 		}
+	}
+	if last := len(returned) - 1; last > 0 && m.random.IntN(3) == 0 {
+		m.discardReplica(state, returned[last])
+		returned = returned[:last]
 	}
 	m.random.Shuffle(len(returned), func(left, right int) { returned[left], returned[right] = returned[right], returned[left] })
 	for _, replica := range returned[:1+m.random.IntN(len(returned))] {
@@ -239,9 +321,13 @@ func (m *model) checkObject(object *modelObject) error {
 			expected[r.id] = storageapi.Stamps{Write: r.target, Tags: r.stamp}
 		}
 	}
-	for index, version := range object.listVersions() {
-		if actual[version.Label.ID] = version.Attributes.Stamps; version.IsCurrent() != (index == 0) {
+	versions := object.listVersions()
+	for index, version := range versions {
+		stamps := storageapi.Stamps{Write: version.Attributes.Stamps.Write, Tags: version.Attributes.Stamps.Tags}
+		if actual[version.Label.ID] = stamps; version.IsCurrent() != (index == 0) {
 			return fmt.Errorf("version %d from the newest has key %x", index, version.Key)
+		} else if index > 0 && stamps.Write.IsAfter(versions[index-1].Attributes.Stamps.Write) {
+			return fmt.Errorf("version %d from the newest was written after the one above it", index)
 		}
 	}
 	for _, id := range uncertainIDs {
@@ -261,7 +347,9 @@ func runModel(variant modelVariant, seedCount uint64) (failures map[uint64]error
 		m := model{modelVariant: variant, random: rand.New(rand.NewPCG(seed, 0)), uncommitted: map[request]bool{}}
 		state := m.runIncarnations()
 		for index := range state.objects {
-			if state.objects[index].isUnordered {
+			if object := &state.objects[index]; slices.ContainsFunc(object.staysDeleted, object.hasWrite) {
+				m.failure = fmt.Errorf("object %d has a version that a discarded replica had removed", index)
+			} else if object.isUnordered {
 				unorderedCount++
 			} else {
 				m.failure = errors.Join(m.failure, m.checkObject(&state.objects[index]))
@@ -290,7 +378,7 @@ func TestMergeInAnyOrderEqualsTheReplay(t *testing.T) {
 func TestModelDetectsEachSimplerDesign(t *testing.T) {
 	t.Parallel()
 	const seedCount = 500
-	for _, variant := range []modelVariant{{omitsCoverage: true}, {coversEarlierTerms: true}, {hidesPurges: true}} {
+	for _, variant := range []modelVariant{{omitsCoverage: true}, {coversEarlierTerms: true}, {hidesPurges: true}, {stampsEachRestore: true}, {forgetsDiscards: true}} {
 		failures, _ := runModel(variant, seedCount)
 		if t.Logf("%+v: %d of %d seeds fail", variant, len(failures), seedCount); len(failures) == 0 {
 			t.Errorf("%+v: no seed fails", variant)

@@ -2,6 +2,7 @@ package stampmerge
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -57,17 +58,15 @@ func (m *objectMerge) selectCurrent() (current *version, _ error) {
 			return current, m.checkNotHidden(current)
 		}
 	}
-	for _, candidate := range versions {
-		if current == nil || candidate.Label.GetSequence() > current.Label.GetSequence() {
-			current = candidate
-		}
+	slices.SortFunc(versions, func(left, right *version) int {
+		return cmp.Compare(left.Label.GetSequence(), right.Label.GetSequence())
+	})
+	if err := m.checkOrder(versions); err != nil || len(versions) == 0 {
+		return nil, err
 	}
 	// Older versions can outlive an expired current one.
-	if current == nil || current.owner.current == nil && !m.hasSameWrites(m.getOtherCopy(current), []*version{current}) {
-		return nil, m.checkOrder(current, versions)
-	}
-	if err := m.checkOrder(current, versions); err != nil {
-		return nil, err
+	if current = versions[len(versions)-1]; current.owner.current == nil && !m.hasSameWrites(m.getOtherCopy(current), []*version{current}) {
+		return nil, nil
 	}
 	return current, m.checkNotHidden(current)
 }
@@ -87,14 +86,21 @@ func (m *objectMerge) hasSameWrites(side *indexedCopy, versions []*version) bool
 	})
 }
 
-// checkOrder fails unless newest, which has the highest sequence, is also the last write. Listings and
-// deletions rely on the order of the sequences, which only the gateway of a user can change.
-func (m *objectMerge) checkOrder(newest *version, versions []*version) error {
-	for _, other := range versions {
-		pair := []*version{newest, other}
-		if other.stamps.Write.IsAfter(newest.stamps.Write) && !m.hasSameWrites(m.stored, pair) && !m.hasSameWrites(m.returned, pair) {
+// checkOrder fails if two of versions, which no copy has both of, have sequences in another order than their writes. Listings and
+// deletions rely on the order of the sequences, which only the gateway of a user can change. versions is sorted by sequence.
+func (m *objectMerge) checkOrder(versions []*version) error {
+	lastExclusiveWrite := map[*indexedCopy]storageapi.Stamp{}
+	for index, next := range versions {
+		other, write := m.getOtherCopy(next), next.getRank()
+		if m.hasSameWrites(other, versions[index:index+1]) {
+			continue
+		} else if index == len(versions)-1 {
+			write = next.stamps.Write // The delete marker of an expiry must not hide a write that it has missed.
+		}
+		if lastExclusiveWrite[other].IsAfter(write) {
 			return export.ErrUnordered
 		}
+		lastExclusiveWrite[next.owner] = storageapi.GetLaterStamp(lastExclusiveWrite[next.owner], next.stamps.Write)
 	}
 	return nil
 }
@@ -104,7 +110,7 @@ func (m *objectMerge) checkOrder(newest *version, versions []*version) error {
 func (m *objectMerge) checkNotHidden(current *version) error {
 	for _, side := range []*indexedCopy{m.stored, m.returned} {
 		deletion := side.currentTombstone.Write
-		if deletion.IsAfter(current.stamps.GetPresence()) && !current.owner.covers(deletion) && !m.isUncommitted(deletion) {
+		if deletion.IsAfter(current.getRank()) && !current.owner.covers(deletion) && !m.isUncommitted(deletion) {
 			return export.ErrUnordered
 		}
 	}
@@ -161,7 +167,10 @@ func (m *objectMerge) planTombstones(isOccupied map[string]bool) {
 		tombstones[slot] = m.selectTombstone(m.stored.tombstones[slot], m.returned.tombstones[slot])
 	}
 	for slot, stored := range m.stored.versions {
-		rank := storageapi.Stamps{Write: stored.stamps.GetPresence(), Tags: stored.stamps.Tags}
+		rank := storageapi.Stamps{Write: stored.getRank(), Tags: stored.stamps.Tags}
+		if presence := stored.stamps.GetPresence(); m.returned.covers(presence) {
+			rank.Write = presence
+		}
 		tombstones[slot] = selectLaterTombstone(tombstones[slot], rank)
 	}
 	maps.DeleteFunc(tombstones, func(slot string, _ storageapi.Stamps) bool { return m.survivors[slot] != nil })

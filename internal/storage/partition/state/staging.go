@@ -28,7 +28,7 @@ func (a *Applier) publishStaged(command *storageapi.Command, prefix []byte, payl
 		a.transaction.PutEntry(engine.KindRetained, user, item.Key, &engine.Entry{Revision: revision, Deleted: true})
 		item.Revision, item.Expiry.PayloadRevision = revision, payloadRevision
 		if a.transaction.GetState().HasStamps() {
-			a.filterGivenStamps(command, &item.Attributes.Stamps, payloadRevision, revision)
+			a.filterGivenStamps(command, storageapi.GetOriginalKey(item.Key), &item.Attributes.Stamps, payloadRevision, revision)
 		}
 		err = a.replaceRecord(user, storageapi.GetOriginalKey(item.Key), &item.Entry)
 	}

@@ -29,7 +29,8 @@ func (a *Applier) stampCommit(command *storageapi.Command, revision uint64) (err
 	}
 	isPlain := !command.IsInternal && len(command.Conditions) == 0
 	for index := range command.Mutations {
-		a.filterGivenStamps(command, &command.Mutations[index].Attributes.Stamps, command.Mutations[index].Expiry.PayloadRevision, revision)
+		mutation := &command.Mutations[index]
+		a.filterGivenStamps(command, mutation.Key, &mutation.Attributes.Stamps, mutation.Expiry.PayloadRevision, revision)
 	}
 	if len(command.NewConfig) > 0 {
 		err = a.keepConfigStamps(command, revision)
@@ -47,14 +48,15 @@ func (a *Applier) stampCommit(command *storageapi.Command, revision uint64) (err
 	return err
 }
 
-// filterGivenStamps keeps the stamps that a fill, a merge or the restore of an absent object has given to a record. Any other commit is a new write.
-func (a *Applier) filterGivenStamps(command *storageapi.Command, stamps *storageapi.Stamps, payloadRevision int64, revision uint64) {
+// filterGivenStamps keeps the stamps that a fill, a merge or the restore of an absent object has given to the record at key. Any other commit is a new write.
+func (a *Applier) filterGivenStamps(command *storageapi.Command, key []byte, stamps *storageapi.Stamps, payloadRevision int64, revision uint64) {
 	switch {
 	case a.isFillCommit:
 	case !command.IsInternal:
 		*stamps = storageapi.Stamps{}
 	case payloadRevision == storageapi.RestoredRevision:
-		stamps.Restore = a.transaction.GetState().GetStamp(revision)
+		state := a.transaction.GetState()
+		stamps.MarkRestored(state.GetStamp(revision), state.GetCoverage().SelectAddress(storageapi.NewPrefixSpan(command.User, key).First))
 	}
 }
 
