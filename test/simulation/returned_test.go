@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -36,19 +34,7 @@ func TestMergeOfReturnedReplicasLosesNoAcknowledgedRequest(t *testing.T) {
 
 		merge := client.BackupRequest{Operation: client.BackupRestore, FromReturned: true}
 		for _, m := range c.shuffleMachines(wire.RoleStorage) {
-			c.waitUntilSafeToStop([]*machine{m})
-			m.wipeDataDirectory()
-			testutil.RequireNoError(c.t, os.Rename(m.config.DataDirectory+".unmounted", m.config.DataDirectory))
-			m.start()
-			c.waitUntil(m.name+" has returned replicas", func() error {
-				listed, err := c.admin.ListReturnedReplicas(c.t.Context())
-				for _, replica := range listed.Replicas {
-					if replica.Node == m.name {
-						return nil
-					}
-				}
-				return errors.Join(err, fmt.Errorf("returned replicas = %+v", listed))
-			})
+			c.remountDataDirectory(m)
 			time.Sleep(10 * time.Second)
 			_, _ = c.admin.RunBackupJob(c.t.Context(), merge, nil) // The chunks of some objects are on the other disks.
 		}

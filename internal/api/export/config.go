@@ -1,14 +1,20 @@
 package export
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// migrationProgressTag precedes a MigrationProgress. No ciphertext starts with it, because its Meta is longer than one byte.
-const migrationProgressTag = 1
+// The tags of the parts that precede the ciphertext. None starts a ciphertext, because its Meta is longer than two bytes.
+const (
+	// migrationProgressTag precedes a MigrationProgress.
+	migrationProgressTag = 1
+	// needsPassTag stands for ConfigValue.NeedsPass, and comes first.
+	needsPassTag = 2
+)
 
 // MigrationProgress is the part of a config that changes without its settings. It is stored
 // beside their ciphertext, so that a merge needs no key for it. It needs wire.ClusterVersion4.
@@ -23,29 +29,50 @@ type ConfigValue struct {
 	// Settings is a result of storageapi.JoinConfig.
 	Settings []byte
 	Progress MigrationProgress
+	// NeedsPass means that a merge, which cannot decrypt Settings, has replaced the bucket's lifecycle rules or versioning
+	// state, and that no gateway has stored the new expiry hints yet. It needs wire.ClusterVersion5.
+	NeedsPass bool
+}
+
+// GetGeneration returns the generation of the bucket's lifecycle rules, or zero if Settings is malformed.
+func (v ConfigValue) GetGeneration() int64 {
+	history, _, err := storageapi.SplitConfig(v.Settings)
+	if err != nil {
+		return 0
+	}
+	return history.GetGeneration()
 }
 
 // ParseConfigValue copies value. A malformed one becomes Settings, and fails to decrypt.
-func ParseConfigValue(value []byte) ConfigValue {
-	if history, remainder, err := storageapi.SplitConfig(value); err == nil && len(remainder) > 0 && remainder[0] == migrationProgressTag {
-		decoder := wire.NewDecoder(remainder[1:])
+func ParseConfigValue(value []byte) (parsed ConfigValue) {
+	history, remainder, err := storageapi.SplitConfig(value)
+	ciphertext, needsPass := bytes.CutPrefix(remainder, []byte{needsPassTag})
+	if progress, hasProgress := bytes.CutPrefix(ciphertext, []byte{migrationProgressTag}); hasProgress && err == nil {
+		decoder := wire.NewDecoder(progress)
 		decoder.Uvarint() // Release 0.5.0 stored a revision here.
-		parsed := ConfigValue{Progress: MigrationProgress{IsEnded: decoder.Bool(), Run: string(decoder.Bytes())}}
-		if decoder.Err() == nil {
-			parsed.Settings = storageapi.JoinConfig(history, slices.Clone(remainder[1+decoder.Offset():]))
-			return parsed
-		}
+		parsed.Progress = MigrationProgress{IsEnded: decoder.Bool(), Run: string(decoder.Bytes())}
+		ciphertext, err = progress[decoder.Offset():], decoder.Err()
 	}
-	return ConfigValue{Settings: slices.Clone(value)}
+	if err != nil || len(ciphertext) == len(remainder) {
+		return ConfigValue{Settings: slices.Clone(value)}
+	}
+	parsed.Settings, parsed.NeedsPass = storageapi.JoinConfig(history, slices.Clone(ciphertext)), needsPass
+	return parsed
 }
 
 // Encode is the inverse of ParseConfigValue. It omits a zero Progress.
 func (v ConfigValue) Encode() []byte {
+	var prefix []byte
+	if v.NeedsPass {
+		prefix = []byte{needsPassTag}
+	}
+	if v.Progress != (MigrationProgress{}) {
+		prefix = wire.AppendBytes(wire.AppendBool(append(prefix, migrationProgressTag, 0), v.Progress.IsEnded), []byte(v.Progress.Run))
+	}
 	history, ciphertext, err := storageapi.SplitConfig(v.Settings)
-	if err != nil || v.Progress == (MigrationProgress{}) {
+	if err != nil || len(prefix) == 0 {
 		return v.Settings
 	}
-	prefix := wire.AppendBytes(wire.AppendBool([]byte{migrationProgressTag, 0}, v.Progress.IsEnded), []byte(v.Progress.Run))
 	return storageapi.JoinConfig(history, append(prefix, ciphertext...))
 }
 

@@ -17,6 +17,10 @@ func TestConfigValueKeepsItsSettingsAndRuleHistory(t *testing.T) {
 			if !bytes.Equal(parsed.Settings, settings) || parsed.Progress != progress || err != nil || len(storedHistory) != len(history) {
 				t.Errorf("parsed = %+v with history %v (%v), expected %q and %+v", parsed, storedHistory, err, settings, progress)
 			}
+			marked := ParseConfigValue(ConfigValue{Settings: settings, Progress: progress, NeedsPass: true}.Encode())
+			if parsed.NeedsPass || !marked.NeedsPass || !bytes.Equal(marked.Settings, settings) || marked.Progress != progress || marked.GetGeneration() != history.GetGeneration() {
+				t.Errorf("parsed = %+v without NeedsPass and %+v with it, expected them to differ only in that", parsed, marked)
+			}
 			if isUnchanged := bytes.Equal(encoded, settings); isUnchanged != (progress == MigrationProgress{}) {
 				t.Errorf("value with %+v = %q, expected the earlier format exactly for a zero progress", progress, encoded)
 			}

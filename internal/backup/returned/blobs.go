@@ -1,13 +1,22 @@
 package returned
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+const (
+	// chunkReturnTimeout is how long after its start a merge waits for chunks. The controller retires a lost volume to
+	// which only a missing replica refers, and relearns it several seconds after the first of its disks has returned.
+	chunkReturnTimeout = 15 * time.Second
+	chunkRetryDelay    = 250 * time.Millisecond
 )
 
 // adoptBlobs gives commit a blob of reusable, or an upload, for each blob that it writes.
@@ -41,15 +50,32 @@ func (m *Merge) adoptBlobs(ctx context.Context, commit *storageapi.Commit, reusa
 // copyBlob copies a blob that another record owns, or of which only a minority has the chunks.
 func (m *Merge) copyBlob(ctx context.Context, commit *storageapi.Commit, blob *storageapi.BlobRef) error {
 	upload, err := m.Storage.CopyBlob(ctx, commit.User, *blob, func(index uint32) ([]byte, error) {
-		chunk, err := m.Storage.ReadChunkRange(ctx, commit.User, *blob, index, 0, blobapi.MaxChunkBytes)
-		if err != nil {
-			return nil, cmp.Or(ctx.Err(), errUnreadable)
-		}
-		return chunk.Bytes, nil
+		return m.readChunk(ctx, commit.User, *blob, index)
 	})
 	if err == nil {
 		commit.Uploads = append(commit.Uploads, upload)
 		*blob = upload.Finish()
 	}
 	return err
+}
+
+// readChunk fails with errUnreadable if the chunk is damaged, or is still missing or unavailable at m.chunkDeadline.
+func (m *Merge) readChunk(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error) {
+	for {
+		var chunk storageclient.ChunkRange
+		err := storageclient.RetryOverload(ctx, func() (err error) {
+			chunk, err = m.Storage.ReadChunkRange(ctx, user, blob, index, 0, blobapi.MaxChunkBytes)
+			return err
+		})
+		if err == nil || ctx.Err() != nil {
+			return chunk.Bytes, ctx.Err()
+		}
+		mayReturn := wire.IsTransient(err) || errors.Is(err, wire.ErrNotFound) && !blob.IsInChunkFiles()
+		if !mayReturn || time.Now().After(m.chunkDeadline) {
+			return nil, errUnreadable
+		}
+		if err := wait.Sleep(ctx, chunkRetryDelay); err != nil {
+			return nil, err
+		}
+	}
 }

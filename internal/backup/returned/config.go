@@ -23,9 +23,16 @@ func (m *Merge) mergeConfig(ctx context.Context, item *object) error {
 	current, returned := export.ParseConfigValue(stored.Value), export.ParseConfigValue(item.records[0].Value)
 	merged, commit := current, &storageapi.Commit{User: user, ConfigRevision: stored.Revision}
 	outcome := m.compareSettings(item, stored, bytes.Equal(current.Settings, returned.Settings))
+	// The generation changes with the lifecycle rules and the versioning state.
+	hasOtherRules := current.GetGeneration() != returned.GetGeneration()
+	if hasOtherRules && (outcome == nil || errors.Is(outcome, export.ErrUnordered)) {
+		m.usersWithUnmergedRules.Store(user, nil)
+	}
+	replacesSettings := outcome == nil
 	switch {
-	case outcome == nil:
+	case replacesSettings:
 		merged = returned
+		merged.NeedsPass = hasOtherRules || current.NeedsPass || returned.NeedsPass
 		commit.IsInternal, commit.Mutations = true, []storageapi.Mutation{storageapi.NewConfigStamp(item.records[0].Attributes.Stamps)}
 	case !errors.Is(outcome, errNothingNew) && !errors.Is(outcome, errRecovered) && !errors.Is(outcome, export.ErrUnordered):
 		return outcome
@@ -44,7 +51,10 @@ func (m *Merge) mergeConfig(ctx context.Context, item *object) error {
 		return outcome
 	}
 	commit.NewConfig = merged.Encode()
-	return cmp.Or(m.commit(ctx, commit), outcome)
+	if err = m.commit(ctx, commit); err == nil && replacesSettings {
+		m.usersWithUnmergedRules.Delete(user)
+	}
+	return cmp.Or(err, outcome)
 }
 
 // fetchConfig returns no config if a damaged backup has lost it.

@@ -69,7 +69,7 @@ type Merge struct {
 	IsDiscarded bool
 
 	// Run sets these at its start.
-	startTime                        time.Time
+	startTime, chunkDeadline         time.Time
 	storedCoverage, returnedCoverage storageapi.Coverage
 	orders                           []rangeOrder
 
@@ -77,6 +77,8 @@ type Merge struct {
 	summary Summary
 	// unmergedSpans includes the objects whose returned changes the partition still lacks.
 	unmergedSpans storageapi.SpanSet
+	// usersWithUnmergedRules has a key for each user whose returned expiry settings the partition may lack.
+	usersWithUnmergedRules sync.Map
 }
 
 // object holds the records and tombstones of one object in one copy, or else a config or a retained record.
@@ -98,7 +100,7 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 		return Summary{}, err
 	}
 	m.storedCoverage, m.returnedCoverage = m.Target.GetCoverage().SelectUsers(m.Users), m.Replica.getCoverage().SelectUsers(m.Users)
-	m.startTime, m.orders = now.Earliest, m.findOrders()
+	m.startTime, m.chunkDeadline, m.orders = now.Earliest, time.Now().Add(chunkReturnTimeout), m.findOrders()
 	if err := m.mergeObjects(ctx, items); err != nil {
 		return m.summary, err
 	}
@@ -124,7 +126,18 @@ func (m *Merge) checkRange() error {
 func (m *Merge) mergeObjects(ctx context.Context, items export.Source) error {
 	merges, ctx := errgroup.WithContext(ctx)
 	merges.SetLimit(maxConcurrentObjectCount)
+	var configMerges sync.WaitGroup
 	startMerge := func(returned *object, storedEntries []storageapi.Record) {
+		if returned.kind == export.KindConfig {
+			configMerges.Add(1)
+			merges.Go(func() error {
+				defer configMerges.Done()
+				return m.countOutcome(returned.address, m.mergeItems(ctx, returned))
+			})
+			return
+		}
+		// All configs precede the records. A version that was merged before its bucket's rules could expire by the replaced ones.
+		configMerges.Wait()
 		if returned.kind != export.KindRecord || m.mayDiffer(returned, storedEntries) {
 			merges.Go(func() error { return m.countOutcome(returned.address, m.mergeItems(ctx, returned)) })
 		}

@@ -201,6 +201,7 @@ func (m *Merge) commitResult(ctx context.Context, address storageapi.ObjectAddre
 		if err != nil {
 			return err
 		}
+		m.adjustExpiry(address.User, &mutation)
 		commit.Mutations = append(commit.Mutations, mutation)
 		for _, blob := range replaced[string(record.Key)].Blobs {
 			reusable[blob.ID] = blob

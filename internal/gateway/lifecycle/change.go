@@ -46,7 +46,7 @@ func FinishRuleChange(ctx context.Context, store *userdata.Store, bucket string,
 		generation := config.RuleHistory.GetGeneration()
 		err = RunPass(ctx, store, bucket, scopeHints, beginLargeScan)
 		for err == nil && config.IsApplyingRules && config.RuleHistory.GetGeneration() == generation {
-			config.RuleChange = userdata.RuleChange{}
+			config.EndRuleChange()
 			err = r.CommitConfig(config, storageapi.Commit{IsInternal: true})
 			if changed, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err); isConfigChange {
 				config, err = r.DecryptConfig(changed.Current)

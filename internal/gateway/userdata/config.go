@@ -36,6 +36,8 @@ type BucketConfig struct {
 	stored export.ConfigValue
 	// isProgressUpdate makes CommitConfig keep the stored settings, and write only the export.MigrationProgress.
 	isProgressUpdate bool
+	// isRuleChangeUnencrypted means that only export.ConfigValue.NeedsPass has set IsApplyingRules.
+	isRuleChangeUnencrypted bool
 }
 
 // LoadConfig reads the user's configuration and caches its flags.
@@ -74,6 +76,9 @@ func DecodeConfig(userKey keymem.UserKey, stored storageapi.UserConfig, config *
 	plaintext, err := envelope.DecryptConfig(userKey, ciphertext)
 	if splitErr != nil || err != nil || json.Unmarshal(plaintext, config) != nil {
 		return fmt.Errorf("open bucket config at revision %d: %w", stored.Revision, wire.ErrCorrupt)
+	}
+	if config.stored.NeedsPass && !config.IsApplyingRules {
+		config.IsApplyingRules, config.isRuleChangeUnencrypted = true, true
 	}
 	if progress := config.stored.Progress; progress.IsEnded {
 		config.Migration, config.MigrationRun = migrationEnded, ""
@@ -145,6 +150,11 @@ type RuleChange struct {
 	// IsApplyingRules means that some records may lack the hints of the current generation.
 	IsApplyingRules  bool                    `json:"is_applying_rules,omitempty"`
 	ReplacedSettings legacy.ReplacedSettings `json:"replaced_settings,omitempty"`
+}
+
+// EndRuleChange clears RuleChange. It keeps the ciphertext if it can, because a repeated merge compares that.
+func (c *BucketConfig) EndRuleChange() {
+	c.RuleChange, c.stored.NeedsPass, c.isProgressUpdate = RuleChange{}, false, c.isRuleChangeUnencrypted
 }
 
 // GetRuleHistory returns the generations of the bucket's own lifecycle rules.

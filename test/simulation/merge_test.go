@@ -1,0 +1,149 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+var mergeRequest = client.BackupRequest{Operation: client.BackupRestore, FromReturned: true}
+
+// loseAndRestorePartitions restarts all storage nodes on empty directories, and restores the backup with backupID.
+func (c *cluster) loseAndRestorePartitions(backupID string) {
+	nodes := c.listMachines(wire.RoleStorage)
+	c.waitForRepair()
+	forEach(nodes, (*machine).losePower)
+	for _, m := range nodes {
+		testutil.RequireNoError(c.t, os.Rename(m.config.DataDirectory, m.config.DataDirectory+".unmounted"))
+	}
+	forEach(nodes, (*machine).start)
+	c.runJob(client.BackupRequest{Operation: client.BackupRestore, BackupID: backupID, All: true, LostOnly: true})
+}
+
+// remountDataDirectory restarts m on its directory with the suffix ".unmounted", and waits for its returned replicas.
+func (c *cluster) remountDataDirectory(m *machine) {
+	c.waitUntilSafeToStop([]*machine{m})
+	m.wipeDataDirectory()
+	testutil.RequireNoError(c.t, os.Rename(m.config.DataDirectory+".unmounted", m.config.DataDirectory))
+	m.start()
+	c.waitUntil(m.name+" has returned replicas", func() error {
+		listed, err := c.admin.ListReturnedReplicas(c.t.Context())
+		for _, replica := range listed.Replicas {
+			if replica.Node == m.name {
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("returned replicas = %+v", listed))
+	})
+}
+
+// setExpirationYear gives userID one rule, which expires all objects on 1 January of year.
+func (c *cluster) setExpirationYear(userID string, year int) {
+	testutil.RequireValue(c.newS3Client(0).PutBucketLifecycleConfiguration(c.t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: &userID, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
+			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("")},
+			Expiration: &types.LifecycleExpiration{Date: new(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC))},
+		}}},
+	}))
+}
+
+// The simulation begins in 2000, so a rule for pastYear is due at once, and one for futureYear never is.
+const pastYear, futureYear = 1990, 2030
+
+func TestMergedVersionOutlivesARuleThatItsReplicaHadReplaced(t *testing.T) {
+	const userID, name = "halina", "thesis"
+	simulate(t, layout{storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		ctx, s3Client := c.t.Context(), c.newS3Client(0)
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		c.setExpirationYear(userID, pastYear)
+		backupID := c.createQuietBackup()
+		c.setExpirationYear(userID, futureYear)
+		testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, []byte("text")))
+		c.loseAndRestorePartitions(backupID)
+		testutil.RequireValue(s3Client.PutBucketTagging(ctx, &s3.PutBucketTaggingInput{
+			Bucket: new(userID), Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("plan"), Value: new("paid")}}},
+		}))
+		c.remountDataDirectory(c.listMachines(wire.RoleStorage)[0])
+		if job, _ := c.admin.RunBackupJob(ctx, mergeRequest, nil); job.Result.RestoredObjects != 1 || len(job.Result.LeftSpans) != 1 {
+			c.t.Fatalf("merge = %+v, expected 1 recovered object and unmerged settings", job)
+		}
+		time.Sleep(30 * time.Second) // The leader frees what is due meanwhile.
+		head, err := s3Client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(userID), Key: new(name)})
+		if expected := "08 Jan 2000"; err != nil || head.Expiration == nil || !strings.Contains(*head.Expiration, expected) {
+			c.t.Errorf("HEAD of the merged object = %+v, %v, expected an expiration on %s", head, err, expected)
+		}
+	})
+}
+
+func TestRuleOfOneSideOfAMergeExpiresTheObjectsOfTheOther(t *testing.T) {
+	simulate(t, layout{storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		ctx, s3Client := c.t.Context(), c.newS3Client(0)
+		// Each user is checked by one kind of request, because any of them commits the expiry.
+		earlyWriters, lateWriters := []string{"early-get", "early-list"}, []string{"late-get", "late-list"}
+		testutil.RequireValue(c.admin.CreateUsers(ctx, slices.Concat(earlyWriters, lateWriters)...))
+		backupID := c.createQuietBackup()
+		putObjectsAndRules := func(writers, ruleOwners []string) {
+			for index, writer := range writers {
+				testutil.RequireNoError(c.t, s3Client.Put(ctx, writer, "note", []byte("text")))
+				c.setExpirationYear(ruleOwners[index], pastYear)
+			}
+		}
+		putObjectsAndRules(earlyWriters, lateWriters)
+		c.loseAndRestorePartitions(backupID)
+		putObjectsAndRules(lateWriters, earlyWriters)
+		c.remountDataDirectory(c.listMachines(wire.RoleStorage)[0])
+		c.runJob(mergeRequest)
+		for _, userIDs := range [][]string{earlyWriters, lateWriters} {
+			if _, err := s3Client.Get(ctx, userIDs[0], "note"); harness.GetErrorCode(err) != "NoSuchKey" {
+				c.t.Errorf("GET of the due object of %s = %v, expected NoSuchKey", userIDs[0], err)
+			}
+			if listing := testutil.RequireValue(s3Client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &userIDs[1]})); len(listing.Contents) > 0 {
+				c.t.Errorf("%s has %d listed objects, expected none", userIDs[1], len(listing.Contents))
+			}
+		}
+		// These requests make the gateway finish the passes, which must not look like changes of the settings.
+		for range 2 {
+			time.Sleep(35 * time.Second)
+			for _, userID := range lateWriters {
+				testutil.RequireValue(s3Client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &userID}))
+			}
+		}
+		if result := c.runJob(mergeRequest).Result; result.RestoredObjects > 0 || len(result.LeftSpans) > 0 {
+			c.t.Errorf("second merge = %+v, expected nothing to recover or to export", result)
+		}
+	})
+}
+
+// No restored object refers to the lost volumes, so the controller retires them. It relearns them after the disk has returned.
+func TestMergeWaitsForTheVolumesOfAReturnedDisk(t *testing.T) {
+	const userID, name = "halina", "photo"
+	simulate(t, layout{storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		ctx, s3Client, body := c.t.Context(), c.newS3Client(0), bytes.Repeat([]byte("photo"), 100_000)
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		backupID := c.createQuietBackup()
+		testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, body))
+		c.loseAndRestorePartitions(backupID)
+		c.waitForRepair()
+		time.Sleep(30 * time.Second)
+		c.remountDataDirectory(c.listMachines(wire.RoleStorage)[0])
+		if job, err := c.admin.RunBackupJob(ctx, mergeRequest, nil); err != nil || job.Error != "" {
+			c.t.Fatalf("merge = %+v, %v, expected no error", job, err)
+		}
+		if merged, err := s3Client.Get(ctx, userID, name); err != nil || !bytes.Equal(merged, body) {
+			c.t.Errorf("GET of the merged object = %d bytes, %v, expected %d bytes", len(merged), err, len(body))
+		}
+	})
+}
