@@ -22,7 +22,7 @@ A seal round relies on the mirrors only after 12 hours, because it makes the rep
 ## Evidence
 
 - Both reproductions pass with an unchanged `recover` command.
-- `TestArchiveMirrorModel`: no violation in 1.5 million states with 3 commands, and 30 million with 4. Each of six planted bugs is found. It omits elections, replacements of members and rolled-back mirrors.
+- `TestArchiveMirrorModel`: no violation in 1.5 million states with 3 commands, and 30 million with 4. Each of nine planted bugs is found. It omits elections, replacements of members, rolled-back mirrors, gaps and a lost repository.
 - `TestReceiptDeadlineModel`: at most 21 hours with a lease of 75 minutes and rounds of 1 or 4 hours. Rounds of 13 hours miss 24.
 - The key service's simulation covers seal rounds and recovery with mirrors. The marks are outside `driver`, so the Spin model, `mirrorset_test.go` and the cluster simulation cover those.
 - `audit` recovers a live user from the mirrors and seal stores alone, and no erased one, also with a mirror from before the erasure.
@@ -34,7 +34,18 @@ A seal round relies on the mirrors only after 12 hours, because it makes the rep
 - Following the mirrors that each copy names is not enough. Two new mirrors can acknowledge a change of the set before any old one has it, and a repository can fail before it names any. Virtual time showed both as a refusal. A recovery now asks every storage node of the controller's archived state.
 - The first bound on a stalled mirror counted 20 hours from the stall for a request that may be backdated. A mirror that failed in hour 11 would have missed the 24.
 
+## What independent tests broke
+
+| Fault | Wrong guess | Fix | Rejected |
+|---|---|---|---|
+| Rolled-back key nodes answered 404, and a seal round made the mirrors unopenable | The repository verifies a history, and a mirror answers soon enough to object | Members report their marks. The leader writes nothing until a majority of the marks, and if needed of the mirrors, agrees. A predecessor's archived sequence no longer verifies a history. | The leader's own mark, which a minority lacks. Refusing all requests at once, since restarted storage nodes could then not enroll, and the conflict could never be cleared. |
+| `--mirror` accepted a stale or gapped copy | The mark alone decides whether a majority is needed | Any listed file beyond the result needs `--allow-gap`, and an unknown end of the repository needs a majority | Keeping the earlier incarnation in the mirrors, which would double their size after most recoveries |
+| A second recovery followed the mirrors of an outdated first one | A later incarnation is newer | The mirror's origin is compared with the repository's end. After a recorded conflict the repository wins; otherwise `recover` refuses. | Always choosing the repository, which would discard months if a retired one were mounted |
+| A recovery from healthy mirrors lost a hold and the last sign-ups | The repository and the key data directories are not lost together | Mirrors write whenever the repository does, and callers wait for both, with a timeout | A separate poll for the mirrors, whose phase adds up to 20 ms. An unbounded wait, which would let two storage nodes stop sign-ups. |
+| Users of an outage that began on 0.5.0 were lost | An archive below version 5 has no mirrors | Such a recovery asks every storage node, and the first mirrors of a failing repository are required at once | |
+| `--allow-rollback` required no adoption | Every rollback is detected | The flags decide, and any initial member's suffices | |
+
 ## Cost
 
-The leader signs, sends and reads back each file four times instead of once, and each key node keeps 32 MiB more. Sign-ups wait for no mirror while the repository works
+The leader signs, sends and reads back each file four times instead of once, and each key node keeps 32 MiB more. The mirrors get as many segments as the repository. Sign-ups need no mirror while the repository works
 (`TestCreationsNeedNoMirrorWhileTheRepositoryWorks`). The effect on an erasure wave has not been measured. A seal store that has recorded a generation cannot be used by 0.5.0.

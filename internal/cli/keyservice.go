@@ -135,6 +135,8 @@ func addRecoveryAdvice(err error) error {
 	case errors.Is(err, keyservice.ErrMirrorsMissing):
 		return fmt.Errorf("%w; pass --mirror for each copy of a storage node's %s directory or, if those are gone for good, --storage-lost",
 			err, mirrorapi.DirectoryName)
+	case errors.Is(err, keyservice.ErrForked):
+		return fmt.Errorf("%w; mount the repository that was in use since then or, to give up the changes since that recovery, pass --storage-lost", err)
 	case errors.Is(err, keyservice.ErrUnsigned):
 		return fmt.Errorf("%w; if you trust the repository, pass --allow-unsigned", err)
 	case errors.Is(err, wire.ErrUnavailable) || errors.Is(err, wire.ErrCorrupt):
@@ -184,10 +186,10 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 		fmt.Fprintf(output, "It was read from the mirror at %s.\n", recovery.Mirror)
 	}
 	if recovery.LacksMirrors {
-		fmt.Fprintln(output, "Warning: too few mirrors were read, so users who were created while the repository was failing may be lost.")
+		fmt.Fprintln(output, "Warning: too few mirrors were read, so users that the repository lacks may be lost.")
 	}
 	if recovery.UnusedFile != "" {
-		fmt.Fprintf(output, "Warning: the archive file before %s is missing, so later changes are lost.\n", recovery.UnusedFile)
+		fmt.Fprintf(output, "Warning: an archive file before %s is missing or damaged, so later changes are lost.\n", recovery.UnusedFile)
 	}
 	if !recovery.IsAuthenticated {
 		fmt.Fprintln(output, "Warning: this seal store predates signed archives, so it cannot tell who wrote this one.")
@@ -195,7 +197,10 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 	if recovery.IsUnconfirmed {
 		fmt.Fprintln(output, "Warning: the key service found this repository rolled back. Check that no newer one exists.")
 	}
-	if recovery.UnusedFile != "" || recovery.IsUnconfirmed {
+	if recovery.ForkedMirror != "" {
+		fmt.Fprintf(output, "Warning: the mirror at %s continues a recovery from an outdated archive. The changes since that recovery are lost.\n", recovery.ForkedMirror)
+	}
+	if recovery.NeedsAdoption {
 		fmt.Fprintln(output, "No partition will run until you run `shredstore partition adopt`, once all storage nodes run.")
 	}
 	fmt.Fprintf(output, "The seal store of %s opens its share. Recovery needs %d of %s.\n",

@@ -103,6 +103,9 @@ func (a *archiver) writeArchive() error {
 	} else if err != nil {
 		return err
 	}
+	if err := a.term.mirrorComparison.waitForResult(ctx); err != nil {
+		return err
+	}
 	if err := errors.Join(a.markBackupRepository(ctx), a.skipDiscardedPositions(ctx), a.recordIdentity(ctx, writer)); err != nil {
 		return err
 	}
@@ -113,7 +116,13 @@ func (a *archiver) writeArchive() error {
 	publish := func() error { return a.publishProgress(ctx, writer) }
 	loops.Go(func() { fail(a.term.maintainBase(ctx, writer, &a.advanced, publish)) })
 	loops.Go(func() { fail(a.checkTail(ctx, writer)) })
-	fail(writeSegments(ctx, writer, a.getAwaitedSequence, publish, func(writtenAt time.Time) {
+	// The mirrors write concurrently, so that a wait for both locations takes only as long as the slower one.
+	shareAwaitedSequence := func() uint64 {
+		sequence := a.getAwaitedSequence()
+		a.term.mirrors.requestWrite(sequence)
+		return sequence
+	}
+	fail(writeSegments(ctx, writer, shareAwaitedSequence, new(signal), publish, func(writtenAt time.Time) {
 		a.updateStatus(func() { a.currentAt = writtenAt })
 	}))
 	loops.Wait()
@@ -196,15 +205,19 @@ func (a *archiver) waitForCapacity(ctx context.Context) error {
 	return nil
 }
 
-// waitForSequence reports whether the archive reached sequence within timeout.
+// waitForSequence reports whether the repository reached sequence within timeout. It then also waits for working mirrors.
 func (a *archiver) waitForSequence(ctx context.Context, sequence uint64, timeout time.Duration) bool {
 	a.mutex.Lock()
 	a.requestedSequence = max(a.requestedSequence, sequence)
 	a.mutex.Unlock()
-	return a.advanced.waitUntil(ctx, timeout, func() bool { return a.term.logic.GetArchivedSequence() >= sequence })
+	if !a.advanced.waitUntil(ctx, timeout, func() bool { return a.term.logic.GetArchivedSequence() >= sequence }) {
+		return false
+	}
+	a.term.mirrors.waitForCopy(ctx, sequence, timeout/2)
+	return true
 }
 
-// waitUntilStored returns nil once a recovery would find the command at sequence. It waits for the mirrors
+// waitUntilStored returns nil once a recovery would find the command at sequence. It depends on the mirrors
 // only if the repository has failed or is maxCreationLag behind. Without mirrors it then returns nil, so
 // that an outage of the repository does not stop the caller.
 func (a *archiver) waitUntilStored(ctx context.Context, sequence uint64) error {

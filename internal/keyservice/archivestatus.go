@@ -26,9 +26,8 @@ func (a *archiver) initialize(t *term) {
 	view := t.state.View()
 	a.term, a.currentAt = t, time.Now()
 	a.hadArchive = t.Settings.InitialVersion < wire.ClusterVersion2 && view.UserCount+view.RequestCount > 0
-	// A leader of release 0.4.0 reports only its archived sequence.
 	isUnarchived := view.Archive.Sequence == 0 && view.Archive.OriginSequence == 0 && (!a.hadArchive || t.archive == nil)
-	if isUnarchived || (t.archive != nil && t.machine.unarchived.GetArchivedSequence() != 0) {
+	if isUnarchived && t.getMarkedGeneration() == 0 {
 		t.replica.logic.IsHistoryVerified.Store(true)
 	}
 	if a.isCompared = t.archive == nil || t.replica.logic.IsHistoryVerified.Load(); t.archive != nil {

@@ -41,12 +41,16 @@ func (t *term) confirmLeadership(ctx context.Context) error {
 	return nil
 }
 
-// writeSegments writes every segmentInterval, and at once up to the awaited sequence. It calls publish after
-// each write, and recordCurrent with a time at which writer had every applied command.
-func writeSegments(ctx context.Context, writer *archive.Writer, getAwaitedSequence func() uint64, publish func() error, recordCurrent func(time.Time)) error {
+// writeSegments writes every segmentInterval, and at once up to the awaited sequence, which it polls and also reads after
+// awaitedChanged. It calls publish after each write, and recordCurrent with a time at which writer had every applied command.
+func writeSegments(ctx context.Context, writer *archive.Writer, getAwaitedSequence func() uint64, awaitedChanged *signal,
+	publish func() error, recordCurrent func(time.Time),
+) error {
 	var writtenAt time.Time
 	var writtenSequence uint64
-	for isRunning := true; isRunning; isRunning = waitForEvent(ctx, archivePollInterval, nil) {
+	var changed <-chan struct{}
+	for isRunning := true; isRunning; isRunning = waitForEvent(ctx, archivePollInterval, changed) {
+		changed = awaitedChanged.Subscribe()
 		if time.Since(writtenAt) < segmentInterval && getAwaitedSequence() <= writtenSequence {
 			continue
 		}

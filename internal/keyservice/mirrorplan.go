@@ -69,13 +69,22 @@ func (p *mirrorPlanner) areMirrorsRequired(view *state.View) bool {
 	isAwaited := p.term.logic.GetArchivedSequence() < p.awaitedSequence.Load()
 	if !view.Archive.Mirrors.IsRequired {
 		p.requiredAt = time.Now()
-		return isAwaited
+		return isAwaited || p.hasOutageBeforeMirrors(view)
 	}
 	duration := minRequiredDuration
 	for _, member := range view.Members {
 		duration = max(duration, seal.RoundInterval(member.Signer.SealStore))
 	}
 	return isAwaited || time.Since(p.requiredAt) < duration || !p.isRepositoryCurrent(view)
+}
+
+// hasOutageBeforeMirrors reports whether the repository has failed since before the first choice of mirrors, as
+// in an upgrade from release 0.5.0. It may then lack users that were acknowledged without any mirror.
+func (p *mirrorPlanner) hasOutageBeforeMirrors(view *state.View) bool {
+	record := &view.Archive.Mirrors
+	isArchived := max(view.Archive.Sequence, p.term.logic.GetArchivedSequence()) >= record.Sequence
+	return record.Generation == view.GetFirstMirrorGeneration() && !isArchived && view.UserCount > 0 &&
+		p.term.replica.logic.IsHistoryVerified.Load() && p.term.archiver.isFailing()
 }
 
 // isRepositoryCurrent reports whether the repository works, and has all that earlier mirrors were written for.

@@ -19,12 +19,15 @@ const (
 	mirrorStepInterval = 250 * time.Millisecond
 	// mirrorWaitTimeout is how long a creation that the repository lacks waits for the mirrors.
 	mirrorWaitTimeout = 5 * time.Second
+	// creationCopyTimeout is how long a creation that the repository has waits for them. After that
+	// timeout, none waits for creationCopyPause.
+	creationCopyTimeout, creationCopyPause = 500 * time.Millisecond, 10 * time.Second
 )
 
 var errNoKeyStorage = fmt.Errorf("the key archive and a majority of its mirrors are %w, so a recovery could lose a new user", wire.ErrUnavailable)
 
-// mirrorSet writes the key archive to storage nodes during one term. While the repository works, nothing waits
-// for it. A creation that the repository lacks is acknowledged in these steps:
+// mirrorSet writes the key archive to storage nodes during one term. While the repository works, callers wait
+// only for mirrors that work too. A creation that the repository lacks is acknowledged in these steps:
 //  1. The state records that the mirrors are required, which starts a generation.
 //  2. A majority of the mirrors stores that record.
 //  3. A majority of the seal stores records the generation, so that no recovery omits the mirrors.
@@ -41,6 +44,11 @@ type mirrorSet struct {
 	// markedGeneration has passed step 3, and securedSequence step 4.
 	markedGeneration atomic.Uint64
 	securedSequence  atomicMaximum
+	// requestedSequence is to be written at once, although nothing depends on it. writeRequested follows it.
+	requestedSequence atomicMaximum
+	writeRequested    signal
+	// copyTimedOutAt is the last expiry of creationCopyTimeout, or nil.
+	copyTimedOutAt atomic.Pointer[time.Time]
 
 	mutex   sync.Mutex
 	writers map[wire.NodeID]*mirrorWriter
@@ -74,7 +82,7 @@ func (s *mirrorSet) start() {
 func (s *mirrorSet) repeatStep(step func(*state.View)) {
 	for isRunning := true; isRunning; {
 		changed := s.changed.Subscribe()
-		if s.isEnabled() {
+		if s.isEnabled() && s.term.mirrorComparison.hasSucceeded() {
 			step(s.term.state.View())
 		}
 		isRunning = waitForEvent(s.term.ctx, mirrorStepInterval, changed)
@@ -102,16 +110,20 @@ func (s *mirrorSet) followRecord() {
 	})
 }
 
+// registerPeer makes mirror reachable before the controller, which names the storage nodes, has started.
+func (s *mirrorSet) registerPeer(mirror state.Mirror) {
+	if _, isKnown := s.term.Endpoint.GetPeer(mirror.Node); !isKnown && mirror.Address != "" {
+		s.term.Endpoint.SetPeer(transport.PeerInfo{ID: mirror.Node, Role: wire.RoleStorage, Address: mirror.Address})
+	}
+}
+
 // updateWriters returns the conflict of any writer.
 func (s *mirrorSet) updateWriters(plan state.MirrorPlan) (conflict string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	writers := map[wire.NodeID]*mirrorWriter{}
 	for _, mirror := range plan.Nodes {
-		// The controller, which names the storage nodes, may not have started yet.
-		if _, isKnown := s.term.Endpoint.GetPeer(mirror.Node); !isKnown {
-			s.term.Endpoint.SetPeer(transport.PeerInfo{ID: mirror.Node, Role: wire.RoleStorage, Address: mirror.Address})
-		}
+		s.registerPeer(mirror)
 		if writers[mirror.Node] = s.writers[mirror.Node]; writers[mirror.Node] == nil {
 			writers[mirror.Node] = s.startWriter(mirror.Node)
 		}
@@ -164,9 +176,45 @@ func (s *mirrorSet) checkAvailability() error {
 	return nil
 }
 
-// waitUntilStored returns nil once isStored holds for sequence.
+func (s *mirrorSet) requestWrite(sequence uint64) {
+	if s.requestedSequence.raise(sequence) {
+		s.writeRequested.Broadcast()
+	}
+}
+
+func (s *mirrorSet) getRequestedSequence() uint64 {
+	return max(s.awaitedSequence.Load(), s.requestedSequence.Load())
+}
+
+// hasWorkingMajority reports whether a majority of the mirrors of view is complete and answers.
+func (s *mirrorSet) hasWorkingMajority(view *state.View) bool {
+	record, workingCount := &view.Archive.Mirrors, 0
+	for _, mirror := range record.Nodes {
+		if writer := s.findWriter(mirror.Node); writer != nil && writer.getSequence() != 0 && writer.describeProblem() == "" {
+			workingCount++
+		}
+	}
+	return workingCount >= record.Majority() && record.SignersHash == view.Archive.SignersHash
+}
+
+// waitForCopy lets the command at sequence, which the repository has, survive the loss of the repository.
+// It returns true once a majority of the mirrors has the command or no majority works, and false after timeout.
+func (s *mirrorSet) waitForCopy(ctx context.Context, sequence uint64, timeout time.Duration) bool {
+	s.requestWrite(sequence)
+	return s.changed.waitUntil(ctx, timeout, func() bool {
+		view := s.term.state.View()
+		return s.getMirroredSequence(view) >= sequence || !s.hasWorkingMajority(view)
+	})
+}
+
+// waitUntilStored returns nil once isStored holds for sequence, and working mirrors have it or are slow.
 func (s *mirrorSet) waitUntilStored(ctx context.Context, sequence uint64) error {
 	if s.isStored(sequence) {
+		timedOutAt := s.copyTimedOutAt.Load()
+		isPaused := timedOutAt != nil && time.Since(*timedOutAt) < creationCopyPause
+		if !isPaused && !s.waitForCopy(ctx, sequence, creationCopyTimeout) && ctx.Err() == nil {
+			s.copyTimedOutAt.Store(new(time.Now()))
+		}
 		return nil
 	}
 	if s.awaitedSequence.raise(sequence) {

@@ -41,22 +41,28 @@ func startMirroredCluster(t *testing.T, storageNodeCount int) *mirroredCluster {
 	c := &mirroredCluster{}
 	startCluster(t, 3, func(started *testCluster) {
 		c.testCluster = started
-		var replicas []wire.ReplicaID
-		for index := range storageNodeCount {
-			added := &mirrorNode{name: fmt.Sprintf("storage-%d", index+1), dataDirectory: t.TempDir()}
-			c.startMirrors(added)
-			c.mirrors, replicas = append(c.mirrors, added), append(replicas, wire.NewReplicaID(added.endpoint.ID(), 1))
-		}
-		for index := range storageNodeCount - 2 {
-			id := wire.PartitionID(index)
-			assignment := placement.Assignment{Partition: id, Target: replicas[index:][:3]}
-			assignment.Range = wire.GetInitialRange(id, testPartitionCount)
-			c.storage.partitions = append(c.storage.partitions, &placement.Partition{Assignment: assignment})
-		}
+		c.addMirrors(storageNodeCount)
 	})
 	c.waitForPins(c.nodes...)
 	c.waitForMirrors()
 	return c
+}
+
+func (c *mirroredCluster) addMirrors(storageNodeCount int) {
+	c.storage.mutex.Lock()
+	defer c.storage.mutex.Unlock()
+	var replicas []wire.ReplicaID
+	for index := range storageNodeCount {
+		added := &mirrorNode{name: fmt.Sprintf("storage-%d", index+1), dataDirectory: c.t.TempDir()}
+		c.startMirrors(added)
+		c.mirrors, replicas = append(c.mirrors, added), append(replicas, wire.NewReplicaID(added.endpoint.ID(), 1))
+	}
+	for index := range storageNodeCount - 2 {
+		id := wire.PartitionID(index)
+		assignment := placement.Assignment{Partition: id, Target: replicas[index:][:3]}
+		assignment.Range = wire.GetInitialRange(id, testPartitionCount)
+		c.storage.partitions = append(c.storage.partitions, &placement.Partition{Assignment: assignment})
+	}
 }
 
 func (c *mirroredCluster) startMirrors(nodes ...*mirrorNode) {

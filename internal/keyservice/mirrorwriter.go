@@ -33,10 +33,13 @@ type mirrorWriter struct {
 	conflict atomic.Pointer[string]
 }
 
+func (s *mirrorSet) openMirror(node wire.NodeID) archive.Archive {
+	return archive.Archive{Repository: mirrors.NewClient(s.term.Endpoint, node), Cluster: s.term.Settings.ClusterID}
+}
+
 func (s *mirrorSet) startWriter(node wire.NodeID) *mirrorWriter {
 	ctx, stop := context.WithCancel(s.term.ctx)
-	w := &mirrorWriter{set: s, node: node, stop: stop}
-	w.archive = archive.Archive{Repository: mirrors.NewClient(s.term.Endpoint, node), Cluster: s.term.Settings.ClusterID}
+	w := &mirrorWriter{set: s, node: node, archive: s.openMirror(node), stop: stop}
 	w.checkedAt.Store(new(time.Now()))
 	w.writtenAt.Store(new(time.Now()))
 	s.term.logic.Go(func() {
@@ -44,6 +47,7 @@ func (s *mirrorSet) startWriter(node wire.NodeID) *mirrorWriter {
 			err := w.writeMirror(ctx)
 			w.writer.Store(nil)
 			w.lastError.Store(&err)
+			s.changed.Broadcast()
 		}
 	})
 	return w
@@ -81,7 +85,7 @@ func (w *mirrorWriter) writeMirror(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { fail(w.set.term.maintainBase(ctx, writer, &advanced, publish)) })
 	loops.Go(func() { fail(w.checkTail(ctx, writer)) })
-	fail(writeSegments(ctx, writer, w.set.awaitedSequence.Load, publish, func(time.Time) {}))
+	fail(writeSegments(ctx, writer, w.set.getRequestedSequence, &w.set.writeRequested, publish, func(time.Time) {}))
 	loops.Wait()
 	return context.Cause(ctx)
 }
@@ -113,8 +117,7 @@ func (w *mirrorWriter) resolveDivergence(ctx context.Context) error {
 	}
 	view := t.state.View()
 	if record, marked := view.Archive.Mirrors, t.getMarkedGeneration(); marked > record.Generation || (marked == record.Generation && record.IsRequired) {
-		w.conflict.Store(new(fmt.Sprintf("every key node was rolled back, and the key archive's mirrors may have users that they lack; "+
-			"recover with 'shredstore key-service recover' or, to give those users up, delete the directory %s on each storage node", mirrorapi.DirectoryName)))
+		w.conflict.Store(new(errMirrorConflict.Error()))
 		return nil
 	}
 	if !t.replica.logic.IsHistoryVerified.Load() || !t.logic.IsServing() || t.archiver.isFailing() {

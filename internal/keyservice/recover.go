@@ -75,7 +75,7 @@ type RecoveryConfig struct {
 	// ListStorageAddresses, if set, reads the controller's archived document. Those nodes are
 	// asked for a mirror if the named ones do not suffice, since they may have replaced them.
 	ListStorageAddresses func(document []byte) []string
-	// AllowsMissingMirrors accepts the newest archive that was read instead of ErrMirrorsMissing.
+	// AllowsMissingMirrors accepts the newest archive that was read instead of ErrMirrorsMissing, and the repository instead of ErrForked.
 	AllowsMissingMirrors bool
 	// IsDrill means that the key service may be running, and that the repository must open by itself unless Mirrors is set.
 	IsDrill bool
@@ -105,6 +105,10 @@ type Recovery struct {
 	Mirror string `json:"mirror,omitempty"`
 	// LacksMirrors means that the recovery needed AllowsMissingMirrors.
 	LacksMirrors bool `json:"lacks_mirrors,omitempty"`
+	// NeedsAdoption means that the state may lack a restore or recovery of a partition.
+	NeedsAdoption bool `json:"needs_adoption,omitempty"`
+	// ForkedMirror names a mirror of a recovery from an outdated archive, whose changes are given up.
+	ForkedMirror string `json:"forked_mirror,omitempty"`
 }
 
 // Recover rebuilds one key node's state from the key archive or a newer mirror, and checks that its
@@ -177,13 +181,18 @@ func prepareDirectory(ctx context.Context, search *archiveSearch) (Recovery, err
 		IsUnconfirmed:       restored.IsUnconfirmed,
 		Mirror:              search.newest.mirror,
 		LacksMirrors:        mirrorsErr != nil,
+		// A rollback within one epoch, or the loss of the last files, cannot be detected, so the flags decide.
+		NeedsAdoption: config.AllowsGap || config.AllowsRollback || (mirrorsErr != nil && !search.isRepositoryEndKnown()),
+	}
+	if search.fork != nil {
+		recovery.ForkedMirror = search.fork.location
 	}
 	for _, signer := range view.ListSigners() {
 		recovery.Members = append(recovery.Members, signer.Name)
 	}
 	return recovery, file.Update(func(record *membership.NodeRecord) {
 		*record = membership.NewRecoveredRecord(view, directory, config.SealStore)
-		record.Origin.MayLackChanges = restored.UnusedFile != "" || restored.IsUnconfirmed
+		record.Origin.MayLackChanges = recovery.NeedsAdoption
 	})
 }
 

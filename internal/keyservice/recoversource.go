@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +19,19 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/mirrors"
 )
 
-// drillLagTimeout is how long a drill lets the repository of a running cluster catch up with a mirror.
-const drillLagTimeout = 2 * time.Second
+const (
+	// drillLagTimeout is how long a drill lets the repository of a running cluster catch up with a mirror.
+	drillLagTimeout = 2 * time.Second
+	// extentTimeout bounds the listing of a repository that could not be restored.
+	extentTimeout = 30 * time.Second
+)
 
 // ErrMirrorsMissing means that a recovery would lose users whose creation was acknowledged.
-var ErrMirrorsMissing = fmt.Errorf("users were created while the repository was failing, so the recovery needs "+
+var ErrMirrorsMissing = fmt.Errorf("the repository is unusable, or users were created while it was failing, so the recovery needs "+
 	"a majority of the key archive's mirrors on storage nodes: %w", wire.ErrUnavailable)
+
+// ErrForked means that the repository and a mirror each have changes that the other lacks.
+var ErrForked = fmt.Errorf("it continues a recovery that lacked the last changes of this repository: %w", wire.ErrConflict)
 
 // restoredCopy is the state of one copy of the archive. It is zero if there is none.
 type restoredCopy struct {
@@ -47,8 +55,7 @@ type listedMirror struct {
 	location string
 	archive  archive.Archive
 	node     wire.NodeID
-	end      archive.End
-	hasGap   bool
+	extent   archive.Extent
 	problem  error
 }
 
@@ -58,7 +65,12 @@ type archiveSearch struct {
 	newest        restoredCopy
 	repository    *archive.Archive
 	repositoryErr error
-	listed        []*listedMirror
+	// repositoryExtent is zero if the repository could not be listed. Its Latest may be set only if the restore was incomplete.
+	repositoryExtent archive.Extent
+	listed           []*listedMirror
+	// fork is the newest mirror that failed with ErrForked. isForkAbandoned means that its leader had stopped serving for that reason.
+	fork            *listedMirror
+	isForkAbandoned bool
 }
 
 // findNewest sets s.newest, or fails.
@@ -77,6 +89,7 @@ func (s *archiveSearch) findNewest(ctx context.Context) error {
 			return nil
 		}
 	}
+	s.measureRepository(ctx)
 	// The state in a mirror may name further ones.
 	for {
 		listed := s.listNewMirrors(ctx, s.listNamedLocations())
@@ -91,10 +104,56 @@ func (s *archiveSearch) findNewest(ctx context.Context) error {
 	if s.newest.State == nil {
 		return s.appendProblems(s.repositoryErr)
 	}
+	if s.fork != nil && !s.isForkAbandoned && !s.AllowsMissingMirrors {
+		return fmt.Errorf("mirror %s: %w", s.fork.location, ErrForked)
+	}
+	if err := s.checkLaterFiles(); err != nil {
+		return s.appendProblems(err)
+	}
 	if s.IsDrill && len(s.Mirrors) == 0 && s.newest.mirror != "" {
 		return s.checkRepositoryEnd(ctx)
 	}
 	return nil
+}
+
+// measureRepository sets s.repositoryExtent. It must precede the restore of any mirror.
+func (s *archiveSearch) measureRepository(ctx context.Context) {
+	if s.repositoryErr == nil && s.newest.UnusedFile == "" {
+		s.repositoryExtent = archive.Extent{End: archive.GetEnd(s.newest.State.View()), IsUnconfirmed: s.newest.IsUnconfirmed}
+	} else if s.repository != nil {
+		ctx, cancel := context.WithTimeout(ctx, extentTimeout)
+		defer cancel()
+		s.repositoryExtent, _ = s.repository.FindExtent(ctx) // s.repositoryErr has the reason.
+	}
+}
+
+// isRepositoryEndKnown reports whether the repository shows how far it was written, even if it cannot be restored.
+func (s *archiveSearch) isRepositoryEndKnown() bool {
+	return s.repositoryErr == nil || (s.repositoryExtent.End != archive.End{} && !s.repositoryExtent.IsUnconfirmed && !errors.Is(s.repositoryErr, archive.ErrRolledBack))
+}
+
+// checkLaterFiles fails with archive.ErrGap, or sets s.newest.UnusedFile, if a copy with a gap or damage reaches beyond s.newest.
+func (s *archiveSearch) checkLaterFiles() error {
+	latest, location := s.repositoryExtent, "the repository"
+	for _, mirror := range s.listed {
+		// The other mirrors of a running cluster keep growing.
+		isCompared := !errors.Is(mirror.problem, ErrForked) && (!s.IsDrill || mirror.location == s.newest.mirror)
+		if isCompared && mirror.extent.Latest.Compare(latest.Latest) > 0 {
+			latest, location = mirror.extent, "mirror "+mirror.location
+		}
+	}
+	end := archive.GetEnd(s.newest.State.View())
+	if latest.Latest.Compare(end) <= 0 {
+		if s.newest.mirror != "" {
+			s.newest.UnusedFile = ""
+		}
+		return nil
+	}
+	if s.newest.UnusedFile = cmp.Or(s.newest.UnusedFile, latest.LatestFile); s.AllowsGap {
+		return nil
+	}
+	return fmt.Errorf("%s has files up to sequence %d of incarnation %d, but no copy that was read is intact beyond sequence %d of incarnation %d: %w",
+		location, latest.Latest.Sequence, latest.Latest.Incarnation, end.Sequence, end.Incarnation, archive.ErrGap)
 }
 
 // restoreCopy replaces s.newest with the state in source, unless that fails.
@@ -105,6 +164,9 @@ func (s *archiveSearch) restoreCopy(ctx context.Context, source *archive.Archive
 	restored.directory, restored.mirror = directory, mirror
 	if err == nil && restored.IsUnconfirmed && !s.AllowsRollback {
 		err = archive.ErrRolledBack
+	}
+	if err == nil && s.repositoryExtent.End.IsBeyondOrigin(restored.State.View()) {
+		err, s.isForkAbandoned = ErrForked, restored.State.View().Archive.Conflict != ""
 	}
 	if err == nil {
 		s.newest, restored = restored, s.newest
@@ -123,14 +185,15 @@ func (s *archiveSearch) listNamedLocations() []string {
 	return locations
 }
 
-// listFallbackAddresses returns every storage node, unless s.newest suffices. A copy from before the first choice of mirrors does not.
+// listFallbackAddresses returns every storage node, unless s.newest suffices. A copy from before the first choice
+// of mirrors does not, nor one without the repository, since other mirrors may have replaced those that it names.
 func (s *archiveSearch) listFallbackAddresses() []string {
 	if s.newest.State == nil || s.ListStorageAddresses == nil {
 		return nil
 	}
 	view := s.newest.State.View()
-	predatesMirrors := view.Version >= wire.ClusterVersion5 && len(view.Archive.Mirrors.Nodes) == 0
-	if _, err := s.checkRestored(s.newest.Restored); err == nil && s.checkMirrorMajority() == nil && !predatesMirrors {
+	predatesMirrors := len(view.Archive.Mirrors.Nodes) == 0
+	if _, err := s.checkRestored(s.newest.Restored); err == nil && s.checkMirrorMajority() == nil && !predatesMirrors && s.isRepositoryEndKnown() {
 		return nil
 	}
 	return s.ListStorageAddresses(s.newest.controller.Document)
@@ -162,7 +225,7 @@ func (s *archiveSearch) listMirror(ctx context.Context, mirror *listedMirror) (e
 	}
 	descriptor, err := mirrors.ReadDescriptor(ctx, mirror.archive.Repository)
 	if mirror.node = descriptor.Node; err == nil {
-		mirror.end, mirror.hasGap, err = mirror.archive.FindEnd(ctx)
+		mirror.extent, err = mirror.archive.FindExtent(ctx)
 	}
 	return err
 }
@@ -172,17 +235,22 @@ func (s *archiveSearch) restoreNewestMirror(ctx context.Context, listed []*liste
 	// A mirror with a gap is valid up to it, but does not count toward a majority.
 	options := s.RestoreOptions
 	options.AllowsGap = true
-	slices.SortStableFunc(listed, func(left, right *listedMirror) int { return right.end.Compare(left.end) })
+	slices.SortStableFunc(listed, func(left, right *listedMirror) int { return right.extent.End.Compare(left.extent.End) })
 	for _, mirror := range listed {
+		end := mirror.extent.End
+		if s.fork != nil && end.Incarnation == s.fork.extent.End.Incarnation {
+			mirror.problem = ErrForked
+		}
 		if mirror.problem != nil {
 			continue
 		}
-		if s.newest.State != nil && (mirror.end.Compare(archive.GetEnd(s.newest.State.View())) <= 0 || s.doesRepositoryFollow(ctx, mirror.end)) {
+		if s.newest.State != nil && (end.Compare(archive.GetEnd(s.newest.State.View())) <= 0 || s.doesRepositoryFollow(ctx, end)) {
 			return
 		}
 		if mirror.problem = s.restoreCopy(ctx, &mirror.archive, mirror.location, options); mirror.problem == nil {
-			s.newest.UnusedFile = ""
 			return
+		} else if errors.Is(mirror.problem, ErrForked) {
+			s.fork = mirror
 		}
 	}
 }
@@ -193,7 +261,7 @@ func (s *archiveSearch) doesRepositoryFollow(ctx context.Context, end archive.En
 		return false
 	}
 	for startedAt := time.Now(); time.Since(startedAt) < drillLagTimeout && waitForEvent(ctx, segmentInterval/2, nil); {
-		if current, _, err := s.repository.FindEnd(ctx); err == nil && current.Compare(end) >= 0 {
+		if current, err := s.repository.FindExtent(ctx); err == nil && current.End.Compare(end) >= 0 {
 			return true
 		}
 	}
@@ -202,22 +270,26 @@ func (s *archiveSearch) doesRepositoryFollow(ctx context.Context, end archive.En
 
 // checkRepositoryEnd fails if s.newest has recorded a later end of the repository than that has now.
 func (s *archiveSearch) checkRepositoryEnd(ctx context.Context) error {
-	end, _, err := s.repository.FindEnd(ctx)
+	extent, err := s.repository.FindExtent(ctx)
+	end := extent.End
 	if recorded := s.newest.State.View().Archive.Sequence; err == nil && end.Sequence < recorded && !s.AllowsRollback {
 		return fmt.Errorf("it ends at sequence %d, but mirror %s shows that it held %d: %w", end.Sequence, s.newest.mirror, recorded, archive.ErrRolledBack)
 	}
 	return err
 }
 
-// checkMirrorMajority fails if s.newest may lack a creation that was acknowledged on the mirrors' account.
+// checkMirrorMajority fails if s.newest may lack a creation that was acknowledged on the mirrors' account, or
+// if only the mirrors can show where the archive ended.
 func (s *archiveSearch) checkMirrorMajority() error {
 	record, marked := &s.newest.State.View().Archive.Mirrors, s.SealStore.GetMirrorGeneration()
-	if marked == 0 || record.Generation > marked {
+	if (marked == 0 || record.Generation > marked) && s.isRepositoryEndKnown() {
 		return nil
 	}
 	readCount := 0
 	for _, node := range listMirrorNodes(record.MirrorPlan) {
-		if slices.ContainsFunc(s.listed, func(mirror *listedMirror) bool { return mirror.node == node && mirror.problem == nil && !mirror.hasGap }) {
+		if slices.ContainsFunc(s.listed, func(mirror *listedMirror) bool {
+			return mirror.node == node && mirror.problem == nil && !mirror.extent.HasGap()
+		}) {
 			readCount++
 		}
 	}
@@ -239,7 +311,7 @@ func (s *archiveSearch) appendProblems(err error) error {
 		}
 		if mirror.problem != nil {
 			fmt.Fprintf(&problems, "; mirror %s: %v", mirror.location, mirror.problem)
-		} else if mirror.hasGap {
+		} else if mirror.extent.HasGap() {
 			fmt.Fprintf(&problems, "; mirror %s has a gap", mirror.location)
 		}
 	}

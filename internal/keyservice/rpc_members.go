@@ -19,6 +19,7 @@ func (c leaderCall) acceptReport(report erasure.Report) (driver.ReportReply, err
 	if err := c.checkCandidate(report.SigningKey); err != nil {
 		return driver.ReportReply{}, err
 	}
+	c.mirrorComparison.observeReport(report)
 	return c.logic.AcceptReport(c.ctx, report)
 }
 

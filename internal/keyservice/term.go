@@ -30,6 +30,8 @@ type term struct {
 
 	archiver archiver
 	mirrors  mirrorSet
+	// mirrorComparison precedes the writes of both.
+	mirrorComparison mirrorComparison
 	// receiptSlots holds one element for each call that is building receipts.
 	receiptSlots chan struct{}
 
@@ -39,7 +41,7 @@ type term struct {
 
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {
 	t := &term{replica: r, logic: logic, ctx: logic.Context, state: logic.State, receiptSlots: newReceiptSlots(), electedAt: time.Now()}
-	t.mirrors.term = t
+	t.mirrors.term, t.mirrorComparison.term = t, t
 	t.archiver.initialize(t)
 	return t, pacing.NewEpochSchedule(r.scheduler, t.state.Tree().Shape())
 }
@@ -50,6 +52,7 @@ func (t *term) Start() bool {
 	if !t.retryUntilDone("store initial access key", t.storeInitialAccessKey) {
 		return false
 	}
+	t.mirrorComparison.start()
 	t.archiver.start()
 	if !t.archiver.startServing() {
 		return false

@@ -1,5 +1,5 @@
 /*
- * The key archive's repository and mirrors, and a recovery from them, as implemented by
+ * The key archive's repository and mirrors, a recovery from them and a rollback of all key nodes, as implemented by
  * internal/keyservice/{mirror*,recoversource}.go. Comments name the corresponding Go code.
  *
  * Raft is abstracted to one committed log, and each copy of the archive to the length of
@@ -103,6 +103,45 @@ inline checkRecoveries() {
 	assert(newest >= oldestOpenable)
 }
 
+#ifdef BUG_COMPARE_WITH_ONE_MIRROR
+#define MIN_COMPARED_COUNT 1
+#else
+#define MIN_COMPARED_COUNT 2
+#endif
+#define MAX(left, right) (left > right -> left : right)
+/* mirrorComparison.compareHistory. */
+#ifdef BUG_VERIFY_BY_REPOSITORY
+#define IS_VERIFIED true
+#else
+#define IS_VERIFIED (marked < generationAt[restored] || (marked == generationAt[restored] && \
+	COUNT(readNodes & nodesAt[restored]) >= MIN_COMPARED_COUNT && (readNodes & nodesAt[restored] & HOLDERS(restored + 1)) == 0))
+#endif
+
+hidden byte restored, absentHost, marked;
+
+/*
+ * Every key node restarts on a prefix that the repository does not exceed. Two members report
+ * their marks, and any subset of the mirrors answers.
+ */
+inline checkRollbacks() {
+	for (restored : repository .. committed) {
+		for (absentHost : 0 .. 2) {
+#ifdef BUG_READ_ONE_MARK
+			marked = mark[absentHost];
+#else
+			marked = MAX(mark[(absentHost + 1) % 3], mark[(absentHost + 2) % 3]);
+#endif
+			for (readNodes : 0 .. (1 << NODE_COUNT) - 1) {
+				/* P2: only a state that has every acknowledged user is verified. */
+				assert(!IS_VERIFIED || restored >= acknowledged)
+			}
+		}
+	};
+	/* Without a rollback, all mirrors verify the state. */
+	restored = committed; readNodes = (1 << NODE_COUNT) - 1;
+	assert(IS_VERIFIED)
+}
+
 /* A deposed leader may still write to a former mirror. */
 #define NODE_STEPS(n) \
 	:: d_step { mirror[n] < committed -> mirror[n]++ } \
@@ -122,5 +161,6 @@ active proctype Cluster() {
 	:: d_step { repository == committed || (isRequired && IS_MARKED && IS_MIRRORED(committed)) -> acknowledged = committed }
 	:: d_step { IS_RELEASED -> oldestOpenable = committed }
 	:: d_step { checkRecoveries() }
+	:: d_step { checkRollbacks() }
 	od
 }

@@ -20,7 +20,7 @@ var mirrorModel []byte
 var deadlineModel []byte
 
 func TestArchiveMirrorModel(t *testing.T) {
-	const userLost = `assertion violated .*newest>=acknowledged`
+	const userLost, rollbackMissed = `assertion violated .*newest>=acknowledged`, `assertion violated .*(marked<|restored>=acknowledged)`
 	model := mirrorModel
 	if harness.IsLongRun() {
 		model = append([]byte("#define MAX_SEQUENCE 4\n"), model...)
@@ -31,6 +31,9 @@ func TestArchiveMirrorModel(t *testing.T) {
 		"RECOVER_FROM_ONE_MIRROR":   userLost,
 		"NEW_NODES_KEEP_GENERATION": userLost,
 		"CLEAN_DURING_OUTAGE":       userLost,
+		"VERIFY_BY_REPOSITORY":      rollbackMissed,
+		"COMPARE_WITH_ONE_MIRROR":   rollbackMissed,
+		"READ_ONE_MARK":             rollbackMissed,
 		"MARK_BEFORE_MIRRORS":       `assertion violated \(acceptCount==3`,
 		"RELEASE_WITHOUT_MIRRORS":   `assertion violated \(newest>=oldestOpenable`,
 	} {

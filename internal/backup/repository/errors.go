@@ -55,6 +55,11 @@ func ClassifyError(err error) ErrorClass {
 // lock or a read-only mount forbid the call. Repeating the call is useless until an operator intervenes.
 func IsDenied(err error) bool { return err != nil && findCause(err) == causeDenied }
 
+// IsThrottled reports whether err is an answer that asks the client to retry, and never comes from a file's content.
+func IsThrottled(err error) bool {
+	return err != nil && (findCause(err) == causeThrottled || findCause(err) == causeTransient)
+}
+
 // failureCause is why one attempt at a request failed.
 type failureCause int
 

@@ -136,11 +136,15 @@ func (s *failureStreak) allowRetry(cause failureCause, stallTimeout time.Duratio
 // backoff. If it gives up on a transient error, the result wraps wire.ErrUnavailable.
 func retryRequest(ctx context.Context, attempt func(context.Context) error) error {
 	var streak failureStreak
+	var previousErr error
 	for stallTimeout := minStallTimeout; ; {
 		monitor, err := runAttempt(ctx, stallTimeout, attempt)
-		if err == nil || ctx.Err() != nil {
+		if err != nil && ctx.Err() != nil && IsThrottled(previousErr) {
+			return errors.Join(err, previousErr) // The interrupted attempt does not say why ctx expired.
+		} else if err == nil || ctx.Err() != nil {
 			return err
 		}
+		previousErr = err
 		cause := findCause(err)
 		if !cause.isRetried() && !errors.Is(err, errRetryable) {
 			return err

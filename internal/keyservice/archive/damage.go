@@ -25,7 +25,8 @@ func (a Archive) hasDamageFlag(ctx context.Context) bool {
 }
 
 // classifyRead fails with wire.ErrCorrupt if read fails before and after the repository has answered
-// for another file. Storage with checksums of its own reports damage only as a read error.
+// for another file. Storage with checksums of its own reports damage only as a read error. Throttling
+// is no damage, although it applies to each prefix separately.
 func (a Archive) classifyRead(ctx context.Context, read func(context.Context) error) error {
 	attemptRead := func(timeout time.Duration) (isFinal bool, _ error) {
 		readCtx, cancel := context.WithTimeout(ctx, timeout)
@@ -41,7 +42,7 @@ func (a Archive) classifyRead(ctx context.Context, read func(context.Context) er
 		return err
 	}
 	isFinal, err := attemptRead(secondReadTimeout)
-	if !isFinal {
+	if !isFinal && !repository.IsThrottled(err) {
 		err = fmt.Errorf("a file is unreadable although the repository answers: %w: %w", wire.ErrCorrupt, err)
 	}
 	return err

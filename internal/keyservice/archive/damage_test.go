@@ -2,9 +2,13 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -116,5 +120,13 @@ func TestUnreadableFileIsReplaced(t *testing.T) {
 		faulty.failureCount = 1000
 		leader.scrubArchive()
 		leader.requireRepairByNextWriter(6)
+	}
+}
+
+func TestThrottledReadIsNoDamage(t *testing.T) {
+	throttled := minio.ErrorResponse{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
+	err := startArchive(t).archive.classifyRead(t.Context(), func(context.Context) error { return errors.Join(throttled, context.DeadlineExceeded) })
+	if class := repository.ClassifyError(err); class != repository.ClassUnavailable {
+		t.Fatalf("error %v has class %d, expected ClassUnavailable", err, class)
 	}
 }

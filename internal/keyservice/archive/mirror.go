@@ -46,12 +46,55 @@ func (e End) Compare(other End) int {
 	return cmp.Or(cmp.Compare(e.Incarnation, other.Incarnation), cmp.Compare(e.Sequence, other.Sequence))
 }
 
-// FindEnd returns, from a listing, how far Restore would reach, and whether files follow a gap there.
-func (a Archive) FindEnd(ctx context.Context) (end End, hasGap bool, _ error) {
+// IsBeyondOrigin reports whether e is in an earlier incarnation than view, and has commands that the recovery which
+// started that incarnation lacked. The two histories have then forked.
+func (e End) IsBeyondOrigin(view *state.View) bool {
+	origin := End{view.Archive.OriginIncarnation, view.Archive.OriginSequence}
+	return origin.Incarnation != 0 && e.Incarnation < view.Incarnation && e.Compare(origin) > 0
+}
+
+// Extent is how far an archive reaches, according to a listing.
+type Extent struct {
+	// End is how far Restore would reach, and Latest how far the files do. They differ after a gap.
+	End, Latest End
+	// LatestFile ends at Latest.
+	LatestFile string
+	// IsUnconfirmed is as in Restored.
+	IsUnconfirmed bool
+}
+
+// HasGap reports whether files follow a missing one.
+func (e Extent) HasGap() bool { return e.Latest.Compare(e.End) > 0 }
+
+// FindExtent lists the archive. If that has no complete base, it returns the extent with wire.ErrNotFound.
+func (a Archive) FindExtent(ctx context.Context) (Extent, error) {
 	found, err := a.listFiles(ctx)
 	if err == nil && found.manifest.kind == 0 {
 		err = fmt.Errorf("it has no complete base: %w", wire.ErrNotFound)
 	}
-	_, hasGap = found.findUnusedFile()
-	return End{found.manifest.incarnation, found.end.Sequence}, hasGap, err
+	extent := Extent{End: End{found.manifest.incarnation, found.end.Sequence}, IsUnconfirmed: found.isUnconfirmed}
+	for _, stored := range found.files {
+		if end := (End{stored.incarnation, stored.end.Sequence}); stored.kind != KindBasePart && end.Compare(extent.Latest) > 0 {
+			extent.Latest, extent.LatestFile = end, stored.getName(a.Cluster)
+		}
+	}
+	return extent, err
+}
+
+// CheckAncestry fails with ErrDiverged if the archive has commands that source lacks. It changes nothing.
+func (a Archive) CheckAncestry(ctx context.Context, source Source) error {
+	found, err := a.listFiles(ctx)
+	if err != nil {
+		return err
+	}
+	return source.checkAncestry(found)
+}
+
+// CheckEmpty fails with ErrDiverged if the archive has any base or segment.
+func (a Archive) CheckEmpty(ctx context.Context) error {
+	found, err := a.listFiles(ctx)
+	if err == nil && len(found.files) > 0 {
+		return fmt.Errorf("the archive has %d files: %w", len(found.files), ErrDiverged)
+	}
+	return err
 }

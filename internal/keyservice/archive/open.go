@@ -110,9 +110,7 @@ func (s Source) checkAncestry(found listing) error {
 // isNewerThanOrigin reports whether a recovery from stored would reach further than the one that
 // started the incarnation of view. Files after a gap do not count: RestoreOptions.AllowsGap gave them up.
 func isNewerThanOrigin(stored chain, view *state.View) bool {
-	origin := file{incarnation: view.Archive.OriginIncarnation, end: state.HistoryPosition{Sequence: view.Archive.OriginSequence}}
-	return origin.incarnation != 0 && stored.manifest.incarnation < view.Incarnation &&
-		compareEnds(file{incarnation: stored.manifest.incarnation, end: stored.end}, origin) > 0
+	return End{stored.manifest.incarnation, stored.end.Sequence}.IsBeyondOrigin(view)
 }
 
 // isRolledBack reports whether no complete base or segment of found holds the command

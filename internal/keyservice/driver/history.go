@@ -8,7 +8,7 @@ import (
 )
 
 var errUnverifiedHistory = fmt.Errorf("every key node has restarted, and the key archive has not yet shown that their data directories are current; "+
-	"mount the repository or, if it is lost, run 'shredstore key-service confirm-archive': %w", wire.ErrUnavailable)
+	"mount the repository and start the storage nodes or, if the repository is lost, run 'shredstore key-service confirm-archive': %w", wire.ErrUnavailable)
 
 // CheckHistory fails with wire.ErrUnavailable while the state may lack users, requests, cancellations and
 // holds. Until then t must not create a user, call one unknown, or describe a schedule.

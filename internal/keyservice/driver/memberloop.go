@@ -62,14 +62,14 @@ func (n *Node) ReportStoreTimeout(ctx context.Context, replica *Replica, timeout
 	n.ReportProblem(ctx, "access the seal store", timeout)
 	member := erasure.Member{Replica: n.Record.Get().Replica, Store: n.Store, Clock: n}
 	report := member.BuildFailureReport(timeout)
-	replica.describeHistory(&report, replica.Group.GetState().View())
+	n.describeHistory(&report, replica, replica.Group.GetState().View())
 	_, err := n.Network.SendReport(ctx, report)
 	n.ReportProblem(ctx, "report to the leader", err)
 }
 
-func (r *Replica) describeHistory(report *erasure.Report, view *state.View) {
-	report.IsHistoryRestricted = r.isHistoryRestricted()
-	if r.IsHistoryVerified.Load() {
+func (n *Node) describeHistory(report *erasure.Report, replica *Replica, view *state.View) {
+	report.IsHistoryRestricted, report.MirrorGeneration = replica.isHistoryRestricted(), n.Store.GetMirrorGeneration()
+	if replica.IsHistoryVerified.Load() {
 		report.VerifiedMark = view.Mark
 	}
 }
@@ -81,7 +81,7 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 	if view.Incarnation == l.Record.Get().Incarnation {
 		report.ExpiredPosition = l.feed.ObservePosition(view.GetFeedPosition(view.RevocationCount), l.GetMonotonicTime())
 	}
-	l.replica.describeHistory(&report, view)
+	l.describeHistory(&report, l.replica, view)
 	if report.Problem != "" {
 		l.ReportProblem(ctx, "seal round", errors.New(report.Problem))
 	}

@@ -37,6 +37,8 @@ type Report struct {
 	HasFormerCopy bool `json:"has_former_copy,omitempty"`
 	// WriteCount is the result of seal.Store.WriteCount. Release 0.3.0 omits it.
 	WriteCount uint64 `json:"write_count,omitempty"`
+	// MirrorGeneration is the result of seal.Store.GetMirrorGeneration. It is zero below wire.ClusterVersion5.
+	MirrorGeneration uint64 `json:"mirror_generation,omitempty"`
 	// IsCatchingUp means that the member is in recovery or is loading its keys. Release 0.3.0 omits it.
 	IsCatchingUp bool `json:"is_catching_up,omitempty"`
 	// WallTimeMillis is the member's clock, or zero from release 0.2.0.

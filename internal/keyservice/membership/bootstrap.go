@@ -15,8 +15,13 @@ import (
 type Origin struct {
 	Incarnation uint64                `json:"incarnation"`
 	Mark        state.HistoryPosition `json:"mark"`
-	// MayLackChanges means that the recovery has given up changes that the archive once had, as after a gap.
+	// MayLackChanges means that the recovery may have given up changes that the archive once had, as after a gap.
 	MayLackChanges bool `json:"may_lack_changes,omitempty"`
+}
+
+// hasSameState ignores MayLackChanges, which follows the flags of each host's recovery.
+func (o Origin) hasSameState(other Origin) bool {
+	return o.Incarnation == other.Incarnation && o.Mark == other.Mark
 }
 
 // Offer is a node's readiness to bootstrap a Raft group on Origin.
@@ -71,7 +76,7 @@ func (r *NodeRecord) DecideBootstrap(own *Offer, statuses []PeerStatus) *Bootstr
 	hasLeader := false
 	for _, status := range statuses {
 		hasLeader = hasLeader || status.HasLeader
-		if other := status.Bootstrap; other != nil && other.Origin == own.Origin && (latest == nil || other.Incarnation > latest.Incarnation) {
+		if other := status.Bootstrap; other != nil && other.Origin.hasSameState(own.Origin) && (latest == nil || other.Incarnation > latest.Incarnation) {
 			latest = other
 		}
 	}
@@ -94,12 +99,14 @@ func (b *Bootstrap) canAdmit(candidate Candidate) bool {
 
 func (r *NodeRecord) collectOffers(own *Offer, statuses []PeerStatus) *Bootstrap {
 	candidates := map[wire.NodeID]Candidate{own.Candidate.Member.Node: own.Candidate}
+	origin := own.Origin
 	for _, status := range statuses {
-		if status.Offer != nil && status.Offer.Origin == own.Origin && status.Offer.Objection == "" {
+		if status.Offer != nil && status.Offer.Origin.hasSameState(own.Origin) && status.Offer.Objection == "" {
 			candidates[status.Offer.Candidate.Member.Node] = status.Offer.Candidate
+			origin.MayLackChanges = origin.MayLackChanges || status.Offer.Origin.MayLackChanges
 		}
 	}
-	bootstrap := &Bootstrap{Origin: own.Origin, Incarnation: own.Origin.Incarnation + 1}
+	bootstrap := &Bootstrap{Origin: origin, Incarnation: own.Origin.Incarnation + 1}
 	for _, peer := range r.Peers {
 		if candidate, found := candidates[peer.ID()]; found {
 			bootstrap.InitialMembers = append(bootstrap.InitialMembers, candidate.Member)

@@ -76,12 +76,12 @@ func (s *simulator) findNewestArchive() archive.Archive {
 	if len(s.mirrors) == 0 {
 		return newest
 	}
-	newestEnd, _, _ := newest.FindEnd(context.Background()) // After an error it ends at zero.
+	newestExtent, _ := newest.FindExtent(context.Background()) // After an error it ends at zero.
 	skipped := drawElement(s, s.mirrors)
 	for _, source := range s.mirrors {
 		candidate := archive.Archive{Repository: &source.memoryRepository, Cluster: clusterID}
-		if end, _, err := candidate.FindEnd(context.Background()); source != skipped && err == nil && end.Compare(newestEnd) > 0 {
-			newest, newestEnd = candidate, end
+		if extent, err := candidate.FindExtent(context.Background()); source != skipped && err == nil && extent.End.Compare(newestExtent.End) > 0 {
+			newest, newestExtent = candidate, extent
 		}
 	}
 	return newest
