@@ -19,7 +19,7 @@ An independent test of the [merge by stamps](stamps.md) found three faults. The 
 | | Inexact coverage after every comparison | `export`, or a refused discard, would make `recover` leave more objects. So the discard names its replicas in a second comparison, after the confirmation. |
 | Order | Giving the null version another sequence | Only a gateway has the key for that |
 
-The model now has all of these. With the earlier check of the order, 24 of 3,000 seeds failed. Its first form discarded a random replica, and noticed the missing coverage in only 1 of 3,000 seeds; it now discards the last one.
+The model now has all of these, and passed 20,000 seeds once. With the earlier check of the order, 24 of 3,000 seeds failed. Its first form discarded a random replica, and noticed the missing coverage in only 1 of 3,000 seeds; it now discards the last one.
 
 A dropped version left a tombstone with its `restore` stamp. Once an earlier deletion can drop it, that tombstone would hide a write between the two, so it now has the stamp of the write.
 
