@@ -33,7 +33,8 @@ Outdated rules and slow clocks then only delay an expiry. [docs/gateway.md](../d
 - The due time and the date of the marker were first one value. A rule with a past date gives the time of the write, which the lower bound of the cluster time has not reached when the next read arrives. They are separate.
 - The first guard for missing replicas kept every retained record with chunks, also those of a released hold. `TestRecoveryReappliesTheHoldsAndReleasesThatTheSurvivorMissed` failed. Such records now have a flag.
 - They then appeared in `hold export` of a user who was not held. Scans return them only during a hold.
-- Reading an expired object with versioning now needs room for a put, so a full disk would have failed reads and listings. The version stays instead.
+- Reading an expired object with versioning now needs room for a put, so a full disk would have failed reads and listings. The version stayed instead, even one whose value had been dropped, and its GET panicked. Such a request now gets 503.
+- Below cluster version 5 the marker of an expiry had no hint, so it later counted as a client's and stayed. It now has `SourceFixed` without a time, which 0.5.0 accepts.
 - The repeated read after a newer config looked unnecessary. Without it, a record that was read before a pass and judged after it counts as never expiring, once. One repeat remains.
 - A version that was due when it was written first waited for the next read. It then survived the removal of a default, although its PUT had announced a past time, and `TestBucketDefaults` failed once. Such a write now expires it.
 - Moving a version whose value had been dropped lost that flag, because the code took only a passed time of 0.5.0 for final.
@@ -52,6 +53,9 @@ Outdated rules and slow clocks then only delay an expiry. [docs/gateway.md](../d
 **The rejected history.** A checker had seen 412 for a conditional PUT while DeleteBucketLifecycle uncovered a default with a past date. In 0.5.0 the defaults did not apply to a version without a stored time, so the
 bucket's objects expired one by one as its pass reached them. `TestUncoveredDefaultAppliesToAllObjectsAtOnce` got that 412 in both of its runs on 0.5.0, and passes now. The second rejected history was not kept.
 The other way to a 412 after a 404 was OBJECT-54. Neither remains, because a 404 follows a committed deletion, and the condition reads the same log.
+
+**Markers that 0.5.0 kept.** In 400 random buckets, an independent tester found seven with a marker that only 0.5.0 kept. Each followed a PutObjectTagging that had been refused with 405, and no version was left below it.
+A refused request changes no version, so the removal is what the manual states.
 
 ## Cost
 

@@ -77,3 +77,28 @@ func TestSlowClockBackdatesNoErasureAfterARestartOfAllKeyNodes(t *testing.T) {
 		}
 	})
 }
+
+func TestStepOfAllClocksMisdatesNoWrite(t *testing.T) {
+	const userID = "halina"
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		ctx, client := c.t.Context(), c.newS3Client(0)
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		writeObject := func(name string) time.Time {
+			c.waitUntil("the write succeeds", func() error { return client.Put(ctx, userID, name, nil) })
+			return *testutil.RequireValue(client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(userID), Key: &name})).LastModified
+		}
+		var previousDate time.Time
+		for index, offset := range []time.Duration{10 * time.Minute, 0, -5 * time.Second, 0} {
+			forEach(c.listMachines(wire.AllRoles), func(m *machine) { m.clock.SetWallOffset(offset) })
+			time.Sleep(8 * time.Second)
+			if date, now := writeObject(fmt.Sprint("new-", index)), time.Now().Add(offset); now.Sub(date).Abs() > 2*time.Second {
+				c.t.Errorf("at offset %s a new object is dated %s, expected %s", offset, date, now)
+			}
+			date := writeObject("note")
+			if !date.After(previousDate) {
+				c.t.Errorf("at offset %s an overwrite is dated %s, expected a date after %s", offset, date, previousDate)
+			}
+			previousDate = date
+		}
+	})
+}

@@ -9,7 +9,7 @@ import (
 // with the uvarint Raft index that it reflects.
 const (
 	// MethodWrite takes a batch of commands and returns one Status for each. If the batch has a
-	// BatchHeader.TimeMillis, the uvarint time that it got precedes them.
+	// BatchHeader.TimeMillis, the uvarint time that it got precedes them. That is CommitTime if its records got different times.
 	MethodWrite = wire.StorageMethodBase + iota
 	// MethodGet takes a sequence of GetRequest and returns a GetReply for each.
 	MethodGet

@@ -6,3 +6,6 @@ import "github.com/harbornote/shredstore/internal/clustertime"
 func (c *Client) GetClusterInterval() (clustertime.Interval, error) {
 	return c.placement.GetClusterInterval()
 }
+
+// RequestClusterTime has the cluster time fetched again soon. It never blocks.
+func (c *Client) RequestClusterTime() { c.placement.RequestRefresh() }

@@ -21,3 +21,14 @@ func RetryOverload(ctx context.Context, operation func() error) error {
 		}
 	}
 }
+
+// RetryOverloadUnlessFull is RetryOverload for work that must not wait for disk space. It returns wire.ErrDiskFull at once.
+func RetryOverloadUnlessFull(ctx context.Context, operation func() error) (err error) {
+	_ = RetryOverload(ctx, func() error {
+		if err = operation(); errors.Is(err, wire.ErrDiskFull) {
+			return nil
+		}
+		return err
+	})
+	return err
+}

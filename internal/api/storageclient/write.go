@@ -147,11 +147,27 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (_ stora
 	} else if err != nil {
 		return 0, err
 	}
-	commit.CommittedAtMillis = command.CommittedAtMillis
 	for _, upload := range commit.Uploads {
 		upload.MarkCommitted()
 	}
+	commit.CommittedAtMillis = command.CommittedAtMillis
+	if commit.CommittedAtMillis == storageapi.CommitTime {
+		commit.CommittedAtMillis = c.fetchCommitTime(ctx, commit, revision)
+	}
 	return revision, nil
+}
+
+// fetchCommitTime returns the CommittedAtMillis of commit, whose batch had several times. If the record at revision
+// cannot be read any more, it returns the cluster time, because the commit has succeeded.
+func (c *Client) fetchCommitTime(ctx context.Context, commit *storageapi.Commit, revision storageapi.Revision) int64 {
+	for index := range commit.Mutations {
+		if mutation := &commit.Mutations[index]; mutation.Attributes.ModifiedMillis == storageapi.CommitTime {
+			if result, err := c.Get(ctx, commit.User, mutation.Key); err == nil && result.Record.Revision == revision {
+				return result.Record.Attributes.ModifiedMillis
+			}
+		}
+	}
+	return c.getBatchTime()
 }
 
 func (c *Client) describeConfigChange(ctx context.Context, user wire.StorageID) error {

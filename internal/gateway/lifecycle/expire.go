@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/expiry"
+	"github.com/harbornote/shredstore/internal/expiry/legacy"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
 )
 
@@ -75,10 +76,6 @@ func expireIfDue(r *userdata.Request, rules *userdata.ExpiryRules, stored *userd
 		return false, err
 	}
 	err = commitExpiry(r, rules)
-	// A full disk must not fail reads, so the version stays until its marker has room. One that release 0.5.0 has hidden cannot.
-	if errors.Is(err, wire.ErrDiskFull) && !rules.Legacy.AppliesTo(&stored.Expiry) {
-		return false, nil
-	}
 	return err == nil, err
 }
 
@@ -159,9 +156,7 @@ func planExpirationMarker(r *userdata.Request, current *userdata.Record, markerA
 	if replacesNullVersion := valueAt == markerAt && current.VersionID == (envelope.ID{}); !replacesNullVersion {
 		marker.VersionID = userdata.GetSortPrefix(^marker.Sequence)
 	}
-	if r.GetClusterVersion() >= wire.ClusterVersion5 {
-		marker.Expiry = expiry.ConvertToHint(storageapi.Expiry{At: markerAt, Source: storageapi.SourceFixed}, true)
-	}
+	marker.Expiry = legacy.ConvertHint(expiry.ConvertToHint(storageapi.Expiry{At: markerAt, Source: storageapi.SourceFixed}, true), r.GetClusterVersion())
 	return r.PutRecord(&marker)
 }
 
@@ -230,7 +225,7 @@ func PlanMarkerRetention(r *userdata.Request, version *userdata.Record) error {
 		return err
 	}
 	retained := current.Expiry
-	if retained.IsHint && retained.Source == storageapi.SourceFixed {
+	if retained.IsHint && retained.Source == storageapi.SourceFixed || isLegacyExpirationMarker(&current) {
 		err = scheduleRecord(r, &current)
 		retained = current.Expiry
 	} else if !clearLegacyMarkerTime(r, &current, &retained) {

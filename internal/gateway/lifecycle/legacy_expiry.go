@@ -1,6 +1,8 @@
 package lifecycle
 
 import (
+	"time"
+
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/expiry"
@@ -27,4 +29,17 @@ func clearLegacyMarkerTime(r *userdata.Request, current *userdata.Record, stored
 	}
 	// The new revision also makes a concurrent writer of release 0.5.0 read the older versions again.
 	return hasMarkerTime || r.GetClusterVersion() < wire.ClusterVersion5
+}
+
+// isLegacyExpirationMarker reports whether stored is a result of planExpirationMarker from below wire.ClusterVersion5.
+// Such a marker has no time, by which release 0.5.0 would remove it above an older version.
+func isLegacyExpirationMarker(stored *userdata.Record) bool {
+	return stored.IsCurrentMarker() && stored.Expiry.Source == storageapi.SourceFixed && !stored.Expiry.IsHint && !stored.Expiry.HasTimes()
+}
+
+// evaluateLegacyExpirationMarker returns the schedule that marker would have if it had been stored with its time.
+func evaluateLegacyExpirationMarker(rules *userdata.ExpiryRules, marker *userdata.Record) expiry.Schedule {
+	hint := marker.Expiry
+	hint.At = max(time.UnixMilli(marker.ModifiedMillis).Unix(), hint.NotBefore)
+	return rules.Evaluate(&marker.Record, marker.Key.Kind, &hint)
 }

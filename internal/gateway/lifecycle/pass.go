@@ -225,7 +225,7 @@ func (p *bucketPass) startBatch(batch []scheduledRecord, commit func(*userdata.R
 // startWorker skips a record with a damaged value. Its expiry waits for a repair or for `damage delete`.
 func (p *bucketPass) startWorker(work func(*userdata.Request) error) {
 	p.workers.Go(func() error {
-		err := storageclient.RetryOverload(p.ctx, func() error { return p.backend.RunForUser(p.ctx, p.bucket, work) })
+		err := storageclient.RetryOverloadUnlessFull(p.ctx, func() error { return p.backend.RunForUser(p.ctx, p.bucket, work) })
 		if err == nil || errors.Is(err, wire.ErrCorrupt) {
 			progress.Report(p.ctx)
 			return nil

@@ -35,6 +35,9 @@ func MayExpire(r *userdata.Request, stored *userdata.Record) bool {
 
 // evaluateRecord returns the schedule of a record. It needs the tags only if needsTags says so.
 func evaluateRecord(r *userdata.Request, rules *userdata.ExpiryRules, stored *userdata.Record) expiry.Schedule {
+	if isLegacyExpirationMarker(stored) {
+		return evaluateLegacyExpirationMarker(rules, stored)
+	}
 	schedule := rules.Evaluate(&stored.Record, stored.Key.Kind, &stored.Expiry)
 	if stored.IsVersion() && rules.Legacy.AppliesTo(&stored.Expiry) {
 		return rules.Legacy.AdjustSchedule(schedule, rules.Rules, stored.Record, stored.Key.Kind, stored.Expiry, r.EstimateClusterTime().Unix())

@@ -158,7 +158,7 @@ func expireListedRecords(r *userdata.Request, keys []string) (expiredCount int64
 			return 0, cmp.Or(workers.Wait(), err, ctx.Err())
 		}
 		workers.Go(func() error {
-			return storageclient.RetryOverload(ctx, func() error {
+			return storageclient.RetryOverloadUnlessFull(ctx, func() error {
 				isExpired, err := userdata.Serve(ctx, r.Store, r.Bucket, func(worker *userdata.Request) (bool, error) { return expireListedRecord(worker, key) })
 				progress.Report(ctx)
 				if isExpired {

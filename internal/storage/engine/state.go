@@ -28,7 +28,7 @@ type BatchOutcome struct {
 	EntryIndex uint64
 	// Statuses omits trailing successes.
 	Statuses []byte
-	// TimeMillis is the State.TimeMillis of the batch, or zero if its header had no time.
+	// TimeMillis is the time in the reply to the batch, or zero if its header had no time.
 	TimeMillis int64
 }
 
@@ -50,7 +50,8 @@ type State struct {
 	// RecordsDeletions is set by storageapi.CommandRecordDeletions.
 	RecordsDeletions bool
 	// TimeMillis is the time of the last dated batch, in Unix milliseconds. See AdvanceTime.
-	TimeMillis int64
+	TimeMillis  int64
+	futureDates futureDates
 	// DefaultsGeneration is the highest argument of storageapi.CommandSetDefaultsGeneration.
 	DefaultsGeneration int64
 	Stamps             StampHistory
@@ -65,14 +66,6 @@ type State struct {
 
 func newState(descriptor placement.Descriptor) State {
 	return State{Descriptor: descriptor, Sessions: make(map[uint64]BatchOutcome), Pins: make(map[uint64]Pin), Uploads: make(map[uint64]wire.StorageID)}
-}
-
-// AdvanceTime sets TimeMillis from the time in a batch's header. It does not go backward when the leader changes.
-// Only a step of over wire.MaxClockOffset sets it back, because that is a correction of the cluster's clocks.
-func (s *State) AdvanceTime(batchMillis int64) {
-	if lagMillis := s.TimeMillis - batchMillis; lagMillis < 0 || lagMillis > wire.MaxClockOffset.Milliseconds() {
-		s.TimeMillis = batchMillis
-	}
 }
 
 // RecordSession stores a session, evicting the least recently used one if there

@@ -17,6 +17,8 @@ const (
 	extensionDefaults byte = 3
 	// extensionStamps has State.Stamps. It needs wire.ClusterVersion5.
 	extensionStamps byte = 4
+	// extensionFutureDates has State.futureDates. It needs wire.ClusterVersion5.
+	extensionFutureDates byte = 5
 )
 
 func (s *State) encodeExtensions(buffer []byte) []byte {
@@ -32,6 +34,9 @@ func (s *State) encodeExtensions(buffer []byte) []byte {
 	if !s.Stamps.isZero() {
 		buffer = s.Stamps.encode(append(buffer, extensionStamps))
 	}
+	if s.HasFutureDates() {
+		buffer = s.futureDates.encode(append(buffer, extensionFutureDates))
+	}
 	return buffer
 }
 
@@ -46,6 +51,8 @@ func (s *State) decodeExtensions(decoder *wire.Decoder) error {
 			s.DefaultsGeneration = int64(decoder.Uvarint())
 		case extensionStamps:
 			s.Stamps = decodeStampHistory(decoder)
+		case extensionFutureDates:
+			s.futureDates = decodeFutureDates(decoder)
 		default:
 			return fmt.Errorf("replica state has the unknown extension %d: %w", tag, wire.ErrCorrupt)
 		}

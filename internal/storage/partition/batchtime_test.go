@@ -87,13 +87,66 @@ func TestPartitionTimeSurvivesSnapshotsAndRetries(t *testing.T) {
 	})
 }
 
-func TestPartitionTimeFollowsCorrectionOfAllClocks(t *testing.T) {
+func (c *testCluster) getModifiedMillis(keyNumber int) int64 {
+	return testutil.RequireValue(c.client.Get(c.t.Context(), newUser(1), newKey(keyNumber))).Record.Attributes.ModifiedMillis
+}
+
+func TestCorrectionOfAllClocksAffectsOnlyKeysWithFutureDates(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		c := newTestCluster(t, 1, newSmallConfig())
-		nowMillis := time.Now().UnixMilli()
-		c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis + time.Hour.Milliseconds()}, 1)
-		c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis}, 1)
-		c.expectModifiedMillis(1, nowMillis)
+		const overwritten, deleted, expired, created = 1, 2, 3, 4
+		for _, offset := range []time.Duration{5 * time.Second, 10 * time.Minute, 365 * 24 * time.Hour} {
+			c := newTestCluster(t, 1, newSmallConfig())
+			_, followers := c.findLeader()
+			c.stopNode(followers[0])
+			nowMillis := time.Now().Truncate(time.Second).UnixMilli()
+			futureMillis := nowMillis + offset.Milliseconds()
+			for _, keyNumber := range []int{overwritten, deleted, expired} {
+				c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: futureMillis}, keyNumber)
+			}
+			c.commit(storageapi.Commit{User: newUser(1), IgnoreConfig: true, Mutations: []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: newKey(deleted)}}})
+			c.commit(newPut(newUser(1), newKey(expired), []byte("a marker without a date")))
+			c.retireLog()
+			c.startNode(followers[0])
+			c.transferLeadership(followers[0])
+
+			for second := range int64(3) {
+				for _, keyNumber := range []int{overwritten, deleted, expired} {
+					c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis + second*1000}, keyNumber)
+					c.expectModifiedMillis(keyNumber, futureMillis+(second+1)*1000)
+				}
+			}
+			// Many writes in one second take no key further ahead.
+			for range 10 {
+				c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis + 3000}, overwritten)
+				c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis + 3000}, created)
+			}
+			c.expectModifiedMillis(created, nowMillis+3000)
+			lastMillis := c.getModifiedMillis(overwritten)
+			if lastMillis < futureMillis+4000 || lastMillis > futureMillis+5000 {
+				t.Fatalf("offset %s: the date is %d ms after the first, expected 4000 to 5000", offset, lastMillis-futureMillis)
+			}
+			// The clocks reach the second of that date, and then pass every date.
+			c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: lastMillis + 500}, overwritten)
+			c.expectModifiedMillis(overwritten, lastMillis+1000)
+			c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: lastMillis + 2000}, overwritten)
+			c.expectModifiedMillis(overwritten, lastMillis+2000)
+		}
+	})
+}
+
+func TestWriteFollowsTheFutureDateOfARestoredRecord(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		source, target := newTestCluster(t, 1, newSmallConfig()), newTestCluster(t, 1, newSmallConfig())
+		futureMillis := time.Now().Add(time.Hour).UnixMilli()
+		source.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: futureMillis}, 1)
+		stream, _ := source.exportPartition(0)
+		target.expectImport(export.ImportOptions{}, export.ImportSummary{RestoredObjects: 1}, stream)
+		commit := newDatedPut(1)
+		testutil.RequireValue(target.client.Commit(t.Context(), &commit))
+		if commit.CommittedAtMillis/1000 <= futureMillis/1000 {
+			t.Fatalf("CommittedAtMillis = %d, expected a later second than that of %d", commit.CommittedAtMillis, futureMillis)
+		}
+		target.expectModifiedMillis(1, commit.CommittedAtMillis)
 	})
 }
 

@@ -20,7 +20,8 @@ type Applier struct {
 	entry       *statemachine.Entry
 	decoder     storageapi.BatchDecoder
 	statuses    []byte
-	// timeMillis is the time of the current batch, or zero if its header has none.
+	// timeMillis is the time of the current batch, or zero if its header has none. It is storageapi.CommitTime once
+	// a record of the batch has got another date.
 	timeMillis int64
 	// isFillCommit means that the current commit copies records of a backup into a re-created partition.
 	isFillCommit bool
@@ -94,7 +95,7 @@ func (a *Applier) applyBatch() (uint64, error) {
 		return a.entry.Index, nil
 	}
 	if header.TimeMillis != 0 {
-		state.AdvanceTime(header.TimeMillis)
+		state.AdvanceTime(header.TimeMillis, a.entry.Index)
 		a.timeMillis = state.TimeMillis
 	}
 	for a.decoder.Next() {

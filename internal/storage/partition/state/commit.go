@@ -12,7 +12,7 @@ import (
 )
 
 // applyCommit checks everything before it changes anything. A commit without
-// conditions, blobs or prefixes never reads the index, unless its user is held.
+// conditions, blobs or prefixes never reads the index, unless its user is held or dates are in the future.
 func (a *Applier) applyCommit(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	for _, condition := range command.Conditions {
 		if isMet, err := a.checkCondition(command.User, condition); !isMet || err != nil {
@@ -197,8 +197,8 @@ func (a *Applier) applyPut(command *storageapi.Command, index int, payloadRevisi
 		Revision: revision, Expiry: mutation.Expiry, Pointer: values.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
 		Meta: mutation.Meta, Attributes: mutation.Attributes,
 	}
-	if entry.Attributes.ModifiedMillis == storageapi.CommitTime {
-		entry.Attributes.ModifiedMillis = a.timeMillis
+	if err := a.setDate(command.User, mutation.Key, &entry); err != nil {
+		return err
 	}
 	entry.Expiry.PayloadRevision = payloadRevision
 	switch mutation.Operation {
@@ -213,7 +213,7 @@ func (a *Applier) applyPut(command *storageapi.Command, index int, payloadRevisi
 }
 
 func (a *Applier) replaceRecord(user wire.StorageID, key []byte, entry *engine.Entry) error {
-	if err := a.retainRecord(user, key, entry.Revision); err != nil {
+	if err := errors.Join(a.recordDate(user, key, entry), a.retainRecord(user, key, entry.Revision)); err != nil {
 		return err
 	}
 	a.transaction.Put(user, key, entry)
