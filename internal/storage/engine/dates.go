@@ -81,7 +81,8 @@ func (s *State) RecordDeletedDate(user wire.StorageID, key []byte, deleted *Entr
 	kept := slices.DeleteFunc(slices.Clone(s.futureDates.deleted), func(date deletedDate) bool {
 		return date.keyHash == keyHash || date.millis/secondMillis < s.TimeMillis/secondMillis
 	})
-	s.futureDates.deleted = append(kept[max(len(kept)+1-maxDeletedDates, 0):], deletedDate{keyHash, deleted.Attributes.ModifiedMillis})
+	kept = append(kept, deletedDate{keyHash, deleted.Attributes.ModifiedMillis})
+	s.futureDates.deleted = kept[max(len(kept)-maxDeletedDates, 0):]
 }
 
 // ChooseDate returns the date of a write of key, whose entry is replaced. That is TimeMillis, unless the key has a future date.
