@@ -33,7 +33,7 @@ The price is 15 s for each task that meets a chunk which is really lost.
 
 ## Evidence
 
-Each of the three tests in test/simulation/merge_test.go failed before its fix.
+Each of the three tests in test/simulation/merge_test.go failed before its fix. The busy test then passed 48 of 48 runs, which alone would prove little.
 
 ## Limits
 
