@@ -197,16 +197,17 @@ func (l location) call(ctx context.Context, sent request, document any) (http.He
 // retryAttempts repeats attempt, which transfers up to sizeBytes, after a failure of the
 // network or a server. Each attempt must be safe after an unknown outcome of the last.
 func retryAttempts(ctx context.Context, sizeBytes int64, attempt func(context.Context) error) error {
-	for attemptIndex := 0; ; attemptIndex++ {
-		attemptContext, cancel := context.WithTimeout(ctx, minAttemptTimeout+time.Duration(sizeBytes/minBytesPerSecond)*time.Second)
-		err := attempt(attemptContext)
-		cancel()
+	attemptCount := 0
+	return retryBackoff.Retry(ctx, func() error {
+		attemptCount++
+		ctx, cancel := context.WithTimeout(ctx, minAttemptTimeout+time.Duration(sizeBytes/minBytesPerSecond)*time.Second)
+		defer cancel()
+		return attempt(ctx)
+	}, func(err error) bool {
 		failure, isStatus := errors.AsType[*statusError](err)
 		isPermanent := isStatus && failure.status < http.StatusInternalServerError && failure.status != http.StatusTooManyRequests &&
 			failure.Code != "RequestTimeout" && failure.Code != "BadDigest" && failure.Code != codeClockSkew || hasStatus(err, http.StatusNotImplemented)
-		isResult := err == nil || errors.Is(err, errDiffers) || errors.Is(err, errIncomplete) || errors.Is(err, errDiffersFromListing)
-		if isResult || isPermanent || attemptIndex+1 == maxAttemptCount || retryBackoff.Sleep(ctx, attemptIndex) != nil {
-			return err
-		}
-	}
+		isResult := errors.Is(err, errDiffers) || errors.Is(err, errIncomplete) || errors.Is(err, errDiffersFromListing)
+		return !isResult && !isPermanent && attemptCount < maxAttemptCount
+	})
 }

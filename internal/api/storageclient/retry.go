@@ -14,21 +14,12 @@ var retryBackoff = wait.Backoff{MinDelay: 2 * time.Millisecond, MaxDelay: 64 * t
 // RetryOverload repeats operation with backoff while it fails with
 // wire.ErrOverloaded. It suits background work, which should yield to clients.
 func RetryOverload(ctx context.Context, operation func() error) error {
-	for attempt := 0; ; attempt++ {
-		err := operation()
-		if !errors.Is(err, wire.ErrOverloaded) || retryBackoff.Sleep(ctx, attempt) != nil {
-			return err
-		}
-	}
+	return retryBackoff.Retry(ctx, operation, func(err error) bool { return errors.Is(err, wire.ErrOverloaded) })
 }
 
 // RetryOverloadUnlessFull is RetryOverload for work that must not wait for disk space. It returns wire.ErrDiskFull at once.
-func RetryOverloadUnlessFull(ctx context.Context, operation func() error) (err error) {
-	_ = RetryOverload(ctx, func() error {
-		if err = operation(); errors.Is(err, wire.ErrDiskFull) {
-			return nil
-		}
-		return err
+func RetryOverloadUnlessFull(ctx context.Context, operation func() error) error {
+	return retryBackoff.Retry(ctx, operation, func(err error) bool {
+		return errors.Is(err, wire.ErrOverloaded) && !errors.Is(err, wire.ErrDiskFull)
 	})
-	return err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/bench"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (
@@ -110,17 +111,8 @@ func (c *cluster) readLogTail() []byte {
 
 // retryUntilSuccess returns the last error of attempt if ctx ends first.
 func retryUntilSuccess(ctx context.Context, attempt func() error) error {
-	for {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(200 * time.Millisecond):
-		}
-	}
+	const delay = 200 * time.Millisecond
+	return wait.Backoff{MinDelay: delay, MaxDelay: delay}.Retry(ctx, attempt, nil)
 }
 
 // configureS3 points config at the service on every node, with a random

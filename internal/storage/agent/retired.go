@@ -19,10 +19,10 @@ const (
 	storeVerdictTimeout = 10 * time.Second
 	// minReadErrorDuration is how long reads must fail before the node gives up a store that no partition depends on.
 	minReadErrorDuration = 10 * time.Second
-	// The delay after an inconclusive inspection doubles between these bounds, because each restarts the node's replicas.
-	minInspectionDelay = 15 * time.Second
-	maxInspectionDelay = time.Hour
 )
+
+// inspectionBackoff spaces inconclusive inspections, because each restarts the node's replicas.
+var inspectionBackoff = wait.Backoff{MinDelay: 15 * time.Second, MaxDelay: time.Hour}
 
 // errInspectionDue ends a session, because an endpoint can serve only one open store.
 var errInspectionDue = errors.New("a partition may need a retired store")

@@ -14,13 +14,14 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/partition"
 	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // copyVerdictTimeout bounds the delay of the next heartbeat.
 const copyVerdictTimeout = 2 * time.Second
 
-// The delay after a save has failed with ENOSPC doubles between these bounds, because each attempt fills the disk.
-const minSaveRetryDelay, maxSaveRetryDelay = 5 * time.Second, 10 * time.Minute
+// saveBackoff spaces the saves that fail with ENOSPC, because each attempt fills the disk.
+var saveBackoff = wait.Backoff{MinDelay: 5 * time.Second, MaxDelay: 10 * time.Minute}
 
 // errSavePostponed means that a replica stays stored until the disk has space for its export.
 var errSavePostponed = errors.New("the disk has no space for a returned replica")
@@ -87,7 +88,7 @@ func (m *inactiveReplicaManager) saveReplica(replica placement.ReturnedReplica) 
 		m.saveRetryDelay = 0
 		return err
 	}
-	m.saveRetryDelay = min(max(2*m.saveRetryDelay, minSaveRetryDelay), maxSaveRetryDelay)
+	m.saveRetryDelay = saveBackoff.GetNextDelay(m.saveRetryDelay)
 	m.nextSaveTime = time.Now().Add(m.saveRetryDelay)
 	m.logger.Error("postponing the export of a returned replica; free space on the node's disk",
 		"partition", replica.Partition, "retry_delay", m.saveRetryDelay, "error", err)

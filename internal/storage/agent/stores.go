@@ -187,7 +187,7 @@ func (s *storeSet) postponeInspection(retired *store, failure error) {
 		retired.failedFingerprint = s.computeFingerprint(retired)
 		return
 	}
-	retired.retryDelay = min(max(2*retired.retryDelay, minInspectionDelay), maxInspectionDelay)
+	retired.retryDelay = inspectionBackoff.GetNextDelay(retired.retryDelay)
 	retired.retryAt = time.Now().Add(retired.retryDelay)
 }
 

@@ -32,12 +32,12 @@ const (
 	maxNodeCopyingBytes = 24 * blobapi.MaxChunkBytes
 	// inFlightDelay lets the third copy of a recent chunk arrive from its gateway.
 	inFlightDelay = 500 * time.Millisecond
-	// A task is repeated at the same generation only after a delay, which for a removal doubles each time.
-	minTaskDelay = 500 * time.Millisecond
-	maxTaskDelay = 16 * time.Second
 	// maxConcurrentRemovals bounds the unassigned replicas of one disk that are being compared or removed.
 	maxConcurrentRemovals = 8
 )
+
+// taskBackoff spaces the repetitions of a task at the same generation. Only the delay of a removal doubles.
+var taskBackoff = wait.Backoff{MinDelay: 500 * time.Millisecond, MaxDelay: 16 * time.Second}
 
 // task is a replica's synchronization or removal. Only the heartbeat's goroutine starts one.
 type task struct {
@@ -82,7 +82,7 @@ func (r *replica) startSynchronization(order blobapi.SyncOrder) {
 	r.startTask(order.Generation, func(environment *repairEnvironment) {
 		previous := r.state.GetReport()
 		r.state.Synchronize(order, environment)
-		r.task.delay = minTaskDelay
+		r.task.delay = taskBackoff.MinDelay
 		if r.state.GetReport().SyncedGeneration != previous.SyncedGeneration {
 			sendSignal(r.disk.store.heartbeatRequests)
 		}
@@ -103,7 +103,7 @@ func (d *disk) startRemovals() {
 			continue
 		}
 		r.startTask(assignment.Volume.Generation, func(environment *repairEnvironment) {
-			r.task.delay = min(max(2*r.task.delay, minTaskDelay), maxTaskDelay)
+			r.task.delay = taskBackoff.GetNextDelay(r.task.delay)
 			if r.verifyDamagedChunks() != nil || r.readErrors.isPending() || !r.state.PrepareRemoval(environment) {
 				return
 			}

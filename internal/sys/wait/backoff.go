@@ -41,6 +41,23 @@ func (b Backoff) GetDelay(attemptIndex int) time.Duration {
 	return delay
 }
 
+// GetNextDelay returns the nominal delay that follows previous, or MinDelay if previous is 0.
+// It serves callers that keep the delay between attempts instead of sleeping.
+func (b Backoff) GetNextDelay(previous time.Duration) time.Duration {
+	return min(max(2*previous, b.MinDelay), b.MaxDelay)
+}
+
+// Retry calls attempt until it succeeds or isRetryable returns false for its error, or until ctx
+// ends. It returns the result of the last attempt. A nil isRetryable accepts every error.
+func (b Backoff) Retry(ctx context.Context, attempt func() error, isRetryable func(error) bool) error {
+	for attemptIndex := 0; ; attemptIndex++ {
+		err := attempt()
+		if err == nil || (isRetryable != nil && !isRetryable(err)) || b.Sleep(ctx, attemptIndex) != nil {
+			return err
+		}
+	}
+}
+
 // Sleep returns ctx.Err() after GetDelay(attemptIndex), or as soon as ctx ends.
 func (b Backoff) Sleep(ctx context.Context, attemptIndex int) error {
 	return Sleep(ctx, b.GetDelay(attemptIndex))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -41,5 +42,44 @@ func TestBackoffSleepEndsWithItsContext(t *testing.T) {
 	cancel()
 	if err := (Backoff{MinDelay: time.Hour, MaxDelay: time.Hour}).Sleep(ctx, 0); !errors.Is(err, context.Canceled) {
 		t.Errorf("error = %v, expected %v", err, context.Canceled)
+	}
+}
+
+func TestNextDelayFollowsTheSchedule(t *testing.T) {
+	backoff := Backoff{MinDelay: time.Second, MaxDelay: 5 * time.Second}
+	var delay time.Duration
+	for attemptIndex := range 5 {
+		delay = backoff.GetNextDelay(delay)
+		if expected := backoff.GetDelay(attemptIndex); delay != expected {
+			t.Errorf("delay %d = %v, expected %v", attemptIndex, delay, expected)
+		}
+	}
+}
+
+func TestRetryReturnsTheResultOfTheLastAttempt(t *testing.T) {
+	errTransient, errPermanent := errors.New("transient"), errors.New("permanent")
+	isTransient := func(err error) bool { return errors.Is(err, errTransient) }
+	for name, testCase := range map[string]struct {
+		results          []error
+		isRetryable      func(error) bool
+		expectedDuration time.Duration
+	}{
+		"success":         {[]error{errTransient, errTransient, nil}, isTransient, 3 * time.Second},
+		"permanent error": {[]error{errTransient, errPermanent}, isTransient, time.Second},
+		"timeout":         {slices.Repeat([]error{errPermanent}, 4), nil, 10 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			startedAt, attemptCount := time.Now(), 0
+			err := Backoff{MinDelay: time.Second, MaxDelay: time.Minute}.Retry(ctx, func() error {
+				attemptCount++
+				return testCase.results[attemptCount-1]
+			}, testCase.isRetryable)
+			isLastResult := attemptCount == len(testCase.results) && errors.Is(err, testCase.results[attemptCount-1])
+			if duration := time.Since(startedAt); !isLastResult || duration != testCase.expectedDuration {
+				t.Errorf("%s: error = %v after %d attempts and %v, expected %+v", name, err, attemptCount, duration, testCase)
+			}
+		})
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (
@@ -97,6 +98,7 @@ func (s *Scrubber) RequestScrub() {
 func (s *Scrubber) Run(ctx context.Context) {
 	progress := s.LoadProgress()
 	s.config.DamagedRecords.Set(float64(progress.LastDamagedCount))
+	backoff := wait.Backoff{MinDelay: s.config.MinDelay, MaxDelay: max(maxScrubRetryDelay, s.config.MinDelay)}
 	// The first delay also lets the replicas start.
 	for retryDelay := s.config.MinDelay; ; s.SaveProgress(&progress) {
 		delay := min(max(time.Until(progress.DueAt), retryDelay), 2*s.config.Interval)
@@ -113,7 +115,7 @@ func (s *Scrubber) Run(ctx context.Context) {
 		}
 		if len(progress.Unfinished) > 0 && time.Now().Before(progress.DueAt) {
 			s.retryUnfinishedRanges(ctx, &progress)
-			retryDelay = min(2*retryDelay, max(maxScrubRetryDelay, s.config.MinDelay))
+			retryDelay = backoff.GetNextDelay(retryDelay)
 		} else if s.ScrubRecords(ctx, &progress, s.SaveProgress) {
 			progress = ScrubProgress{DueAt: s.drawScrubTime(), LastDamagedCount: progress.DamagedCount, Unfinished: progress.Unfinished}
 			retryDelay = s.config.MinDelay
