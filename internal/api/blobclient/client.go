@@ -94,10 +94,7 @@ func (c *Client) confirmLoss(ctx context.Context, usedMap *blobapi.Map, volume b
 		return nil
 	}
 	oldest := time.Now().Add(-refreshInterval)
-	recent, err := c.watcher.WaitForMap(ctx, mapTimeout, func(candidate *blobapi.Map) bool {
-		published := c.watcher.current.Load()
-		return published.Map == candidate && published.fetchedAt.After(oldest)
-	})
+	recent, err := c.watcher.waitForFetch(ctx, mapTimeout, func(fetched fetchedMap) bool { return fetched.fetchedAt.After(oldest) })
 	hasReturned := func(disk blobapi.DiskID) bool { return !recent.GetDisk(disk).IsGone }
 	if err == nil && (recent.GetVolume(volume.ID).Members != volume.Members || slices.ContainsFunc(gone, hasReturned)) {
 		return errDisksChanged

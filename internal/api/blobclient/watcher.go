@@ -9,17 +9,14 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
-	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const (
-	pollInterval = time.Second
-	// storagePollInterval is long because heartbeat replies announce changes.
-	storagePollInterval = time.Minute
-	minFetchInterval    = 20 * time.Millisecond
-	fetchTimeout        = 30 * time.Second
+	minFetchInterval = 20 * time.Millisecond
+	fetchTimeout     = 30 * time.Second
 	// refreshInterval is the time between the fetches of WaitForMap.
 	refreshInterval = 100 * time.Millisecond
 )
@@ -27,58 +24,49 @@ const (
 // Watcher keeps a node's map of volumes current. The map stays usable while the
 // controller is unreachable. It is safe for concurrent use.
 type Watcher struct {
-	endpoint        *transport.Endpoint
-	controller      transport.Caller
-	logger          *slog.Logger
-	current         atomic.Pointer[publishedMap]
-	refreshRequests chan struct{}
+	endpoint   *transport.Endpoint
+	controller transport.Caller
+	logger     *slog.Logger
+	poller     *placement.Poller[fetchedMap]
 	// areDisksFull is from the latest blobapi.Update.
 	areDisksFull atomic.Bool
 }
 
-type publishedMap struct {
+type fetchedMap struct {
 	*blobapi.Map
 	// fetchedAt is the start of the last fetch that returned or confirmed the map.
 	fetchedAt time.Time
-	// replaced is closed by the next such fetch.
-	replaced chan struct{}
 }
 
 // NewWatcher returns a watcher whose map is empty until Run has fetched one.
 func NewWatcher(endpoint *transport.Endpoint, controller transport.Caller, logger *slog.Logger) *Watcher {
-	w := &Watcher{endpoint: endpoint, controller: controller, logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), refreshRequests: make(chan struct{}, 1)}
-	w.current.Store(&publishedMap{Map: new(blobapi.Map), replaced: make(chan struct{})})
-	return w
+	return &Watcher{
+		endpoint: endpoint, controller: controller, logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		poller: placement.NewPoller(fetchedMap{Map: new(blobapi.Map)}),
+	}
 }
 
 // GetMap returns the current map with one atomic load.
-func (w *Watcher) GetMap() *blobapi.Map { return w.current.Load().Map }
+func (w *Watcher) GetMap() *blobapi.Map { return w.poller.GetValue().Map }
 
 // RequestRefresh has the watcher fetch changes soon. It never blocks.
-func (w *Watcher) RequestRefresh() {
-	select {
-	case w.refreshRequests <- struct{}{}:
-	default:
-	}
-}
+func (w *Watcher) RequestRefresh() { w.poller.RequestRefresh() }
 
 // WaitForMap returns the first map for which isAcceptable is true, and fetches changes
 // frequently until then. After timeout it returns the current map and wire.ErrUnavailable.
 func (w *Watcher) WaitForMap(ctx context.Context, timeout time.Duration, isAcceptable func(*blobapi.Map) bool) (*blobapi.Map, error) {
-	current := w.current.Load()
-	if isAcceptable(current.Map) {
-		return current.Map, nil
+	return w.waitForFetch(ctx, timeout, func(fetched fetchedMap) bool { return isAcceptable(fetched.Map) })
+}
+
+func (w *Watcher) waitForFetch(ctx context.Context, timeout time.Duration, isAcceptable func(fetchedMap) bool) (*blobapi.Map, error) {
+	if current := w.poller.GetValue(); isAcceptable(current) {
+		return current.Map, nil // The common case allocates no timer.
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for ; !isAcceptable(current.Map); current = w.current.Load() {
-		w.RequestRefresh()
-		select {
-		case <-current.replaced:
-		case <-time.After(refreshInterval):
-		case <-ctx.Done():
-			return current.Map, fmt.Errorf("a newer map of volumes is %w: %w", wire.ErrUnavailable, ctx.Err())
-		}
+	current, err := w.poller.WaitForValue(ctx, refreshInterval, isAcceptable)
+	if err != nil {
+		return w.GetMap(), fmt.Errorf("a newer map of volumes is %w: %w", wire.ErrUnavailable, err)
 	}
 	return current.Map, nil
 }
@@ -86,32 +74,19 @@ func (w *Watcher) WaitForMap(ctx context.Context, timeout time.Duration, isAccep
 // RefreshMap waits at most timeout for a fetch that starts after the call.
 func (w *Watcher) RefreshMap(ctx context.Context, timeout time.Duration) error {
 	calledAt := time.Now()
-	_, err := w.WaitForMap(ctx, timeout, func(*blobapi.Map) bool { return w.current.Load().fetchedAt.After(calledAt) })
+	_, err := w.waitForFetch(ctx, timeout, func(fetched fetchedMap) bool { return fetched.fetchedAt.After(calledAt) })
 	return err
 }
 
 // Run fetches changes until ctx ends. The cluster must be at wire.ClusterVersion2.
 func (w *Watcher) Run(ctx context.Context) {
-	for ctx.Err() == nil {
-		interval := pollInterval
-		if err := w.fetchUpdates(ctx); err != nil {
-			w.logger.Debug("fetching the map of volumes failed", "error", err)
-		} else if w.endpoint.Role() == wire.RoleStorage {
-			interval = storagePollInterval
-		}
-		_ = wait.Sleep(ctx, minFetchInterval)
-		select {
-		case <-w.refreshRequests:
-		case <-time.After(interval):
-		case <-ctx.Done():
-		}
-	}
+	w.poller.Run(ctx, w.endpoint.Role(), minFetchInterval, w.logger.With("map", "volumes"), w.fetchUpdates)
 }
 
 // fetchUpdates publishes a map only after its last page, because an earlier page
 // lacks the volumes that changed most recently.
 func (w *Watcher) fetchUpdates(ctx context.Context) error {
-	previous := w.current.Load()
+	previous := w.poller.GetValue()
 	next, startedAt := previous.Map, time.Now()
 	for hasMore := true; hasMore; {
 		callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
@@ -131,7 +106,6 @@ func (w *Watcher) fetchUpdates(ctx context.Context) error {
 		}
 		next, hasMore = next.ApplyUpdate(&update), update.HasMore
 	}
-	w.current.Store(&publishedMap{Map: next, fetchedAt: startedAt, replaced: make(chan struct{})})
-	close(previous.replaced)
+	w.poller.Publish(fetchedMap{Map: next, fetchedAt: startedAt})
 	return nil
 }

@@ -16,11 +16,8 @@ import (
 )
 
 const (
-	pollInterval = time.Second
-	// storagePollInterval is long because heartbeat replies announce changes.
-	storagePollInterval = time.Minute
-	minFetchInterval    = 50 * time.Millisecond
-	fetchTimeout        = 30 * time.Second
+	minFetchInterval = 50 * time.Millisecond
+	fetchTimeout     = 30 * time.Second
 )
 
 // WatcherConfig configures a Watcher.
@@ -44,25 +41,18 @@ type WatcherConfig struct {
 // Watcher keeps a node's Map and its endpoint's directory current. The map stays
 // usable while the controller is unreachable. It is safe for concurrent use.
 type Watcher struct {
-	config          WatcherConfig
-	client          *Client
-	current         atomic.Pointer[publishedMap]
-	clusterVersion  atomic.Uint32
-	bucketDefaults  atomic.Pointer[adminapi.BucketDefaultsState]
-	ruleHistory     atomic.Pointer[fetchedRuleHistory]
-	clusterClock    clustertime.Follower
-	clockOutlier    outlierState
-	refreshRequests chan struct{}
-	processID       uint64
+	config         WatcherConfig
+	client         *Client
+	poller         *Poller[*Map]
+	clusterVersion atomic.Uint32
+	bucketDefaults atomic.Pointer[adminapi.BucketDefaultsState]
+	ruleHistory    atomic.Pointer[fetchedRuleHistory]
+	clusterClock   clustertime.Follower
+	clockOutlier   outlierState
+	processID      uint64
 	// needsJoin starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
 	needsJoin bool
-}
-
-type publishedMap struct {
-	placement *Map
-	// replaced is closed once a newer map is current.
-	replaced chan struct{}
 }
 
 // NewWatcher returns a watcher whose map is empty until Run has fetched one.
@@ -79,22 +69,15 @@ func NewWatcher(config WatcherConfig) *Watcher {
 // NewStaticWatcher returns a watcher without a controller, for tests. Its map
 // changes only through SetAssignments, and Run must not be called.
 func NewStaticWatcher(partitionCount int, assignments ...Assignment) *Watcher {
-	watcher := &Watcher{refreshRequests: make(chan struct{}, 1)}
+	watcher := &Watcher{poller: NewPoller(&Map{initialPartitionCount: partitionCount})}
 	watcher.clusterVersion.Store(uint32(wire.MaxClusterVersion))
-	watcher.publishMap(&Map{initialPartitionCount: partitionCount})
 	watcher.SetAssignments(assignments...)
 	return watcher
 }
 
 // SetAssignments adds or replaces assignments in the map of a static watcher.
 func (w *Watcher) SetAssignments(assignments ...Assignment) {
-	w.publishMap(w.GetMap().applyUpdate(&Update{Assignments: assignments}, w.config.Self.Role))
-}
-
-func (w *Watcher) publishMap(next *Map) {
-	if previous := w.current.Swap(&publishedMap{placement: next, replaced: make(chan struct{})}); previous != nil {
-		close(previous.replaced)
-	}
+	w.poller.Publish(w.GetMap().applyUpdate(&Update{Assignments: assignments}, w.config.Self.Role))
 }
 
 // GetSelf returns the description of this node.
@@ -107,51 +90,21 @@ func (w *Watcher) GetClusterVersion() wire.ClusterVersion {
 }
 
 // GetMap returns the current map with one atomic load. It never returns nil.
-func (w *Watcher) GetMap() *Map { return w.current.Load().placement }
+func (w *Watcher) GetMap() *Map { return w.poller.GetValue() }
 
 // RequestRefresh has the watcher fetch changes soon. Call it when the map seems
 // out of date. It never blocks, and frequent calls are coalesced.
-func (w *Watcher) RequestRefresh() {
-	select {
-	case w.refreshRequests <- struct{}{}:
-	default:
-	}
-}
+func (w *Watcher) RequestRefresh() { w.poller.RequestRefresh() }
 
 // WaitForMap returns the first map for which isAcceptable is true, such as
 // (*Map).IsComplete, and fetches changes frequently until then.
 func (w *Watcher) WaitForMap(ctx context.Context, isAcceptable func(*Map) bool) (*Map, error) {
-	for {
-		current := w.current.Load()
-		if isAcceptable(current.placement) {
-			return current.placement, nil
-		}
-		w.RequestRefresh()
-		select {
-		case <-current.replaced:
-		case <-time.After(2 * minFetchInterval):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
+	return w.poller.WaitForValue(ctx, 2*minFetchInterval, isAcceptable)
 }
 
 // Run fetches changes until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
-	for ctx.Err() == nil {
-		interval := pollInterval
-		if err := w.fetchUpdate(ctx); err != nil {
-			w.config.Logger.Debug("placement update failed", "error", err)
-		} else if w.config.Self.Role == wire.RoleStorage {
-			interval = storagePollInterval
-		}
-		time.Sleep(minFetchInterval)
-		select {
-		case <-w.refreshRequests:
-		case <-time.After(interval):
-		case <-ctx.Done():
-		}
-	}
+	w.poller.Run(ctx, w.config.Self.Role, minFetchInterval, w.config.Logger.With("map", "placement"), w.fetchUpdate)
 }
 
 func (w *Watcher) fetchUpdate(ctx context.Context) error {
@@ -196,7 +149,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		for _, id := range update.RemovedNodes {
 			w.config.Endpoint.DenyPeer(id)
 		}
-		w.publishMap(current.applyUpdate(&update, w.config.Self.Role))
+		w.poller.Publish(current.applyUpdate(&update, w.config.Self.Role))
 	}
 	if update.IsCallerUnknown || w.needsJoin {
 		err = w.client.AdmitNode(ctx, w.config.Self)
