@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -23,23 +22,6 @@ const (
 
 // ErrNotAdopted means that a blob must be copied instead.
 var ErrNotAdopted = errors.New("the chunks of the blob cannot be adopted")
-
-// outageTimer gives all operations that one outage affects a single timeout.
-type outageTimer struct {
-	mutex                   sync.Mutex
-	startedAt, lastFailedAt time.Time
-}
-
-// recordFailure returns how long the outage has lasted.
-func (o *outageTimer) recordFailure(now time.Time) time.Duration {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if now.Sub(o.lastFailedAt) > outageResetDelay {
-		o.startedAt = now
-	}
-	o.lastFailedAt = now
-	return now.Sub(o.startedAt)
-}
 
 // adoption implements storageapi.Upload for chunks that an earlier incarnation has written.
 type adoption struct {
@@ -137,7 +119,7 @@ func (c *Client) retryAdoption(ctx context.Context, step func() error) error {
 		if err == nil || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if !wire.IsTransient(err) || c.adoptionOutage.recordFailure(time.Now()) > adoptionOutageTimeout {
+		if !wire.IsTransient(err) || c.adoptionOutage.RecordFailure(time.Now(), outageResetDelay) > adoptionOutageTimeout {
 			return fmt.Errorf("%w: %s", ErrNotAdopted, err.Error())
 		}
 		_ = wait.Sleep(ctx, adoptionRetryDelay)

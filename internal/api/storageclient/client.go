@@ -18,6 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/clock"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 const requestTimeout = 10 * time.Second
@@ -37,8 +38,9 @@ type Client struct {
 	observer       *observer
 	hasLostHistory atomic.Bool
 	// volumes is nil on a node that reads and writes no blobs.
-	volumes        *blobclient.Client
-	adoptionOutage outageTimer
+	volumes *blobclient.Client
+	// adoptionOutage gives all adoptions that one outage affects a single timeout.
+	adoptionOutage wait.OutageTimer
 	// adoptions maps a blobapi.UploadID to its *adoption until that is committed or aborted.
 	adoptions sync.Map
 	// abortCount counts the aborts of uploads that are in progress.

@@ -58,7 +58,7 @@ func (a *agent) assessStores(ctx context.Context, query placement.StoreQuery) (p
 }
 
 // readErrorTimer measures a series of sessions that ended with read errors.
-type readErrorTimer struct{ firstAt, lastAt time.Time }
+type readErrorTimer struct{ wait.OutageTimer }
 
 // measureDuration records failure, and returns the length of the series that it belongs to.
 func (t *readErrorTimer) measureDuration(failure error, now time.Time) time.Duration {
@@ -66,11 +66,7 @@ func (t *readErrorTimer) measureDuration(failure error, now time.Time) time.Dura
 	if !errors.Is(failure, syscall.EIO) {
 		return 0
 	}
-	if now.Sub(t.lastAt) > maxGap {
-		t.firstAt = now
-	}
-	t.lastAt = now
-	return now.Sub(t.firstAt)
+	return t.RecordFailure(now, maxGap)
 }
 
 // shouldRetire reports whether failure, which ended a session, justifies continuing with an empty store. A read error

@@ -3,6 +3,7 @@ package wait
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 )
 
@@ -61,4 +62,22 @@ func (b Backoff) Retry(ctx context.Context, attempt func() error, isRetryable fu
 // Sleep returns ctx.Err() after GetDelay(attemptIndex), or as soon as ctx ends.
 func (b Backoff) Sleep(ctx context.Context, attemptIndex int) error {
 	return Sleep(ctx, b.GetDelay(attemptIndex))
+}
+
+// OutageTimer measures a series of failures across retries. It is safe for concurrent use.
+type OutageTimer struct {
+	mutex                   sync.Mutex
+	startedAt, lastFailedAt time.Time
+}
+
+// RecordFailure returns how long the outage has lasted. A failure that follows the previous
+// one by more than maxGap starts a new outage.
+func (o *OutageTimer) RecordFailure(now time.Time, maxGap time.Duration) time.Duration {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if now.Sub(o.lastFailedAt) > maxGap {
+		o.startedAt = now
+	}
+	o.lastFailedAt = now
+	return now.Sub(o.startedAt)
 }
