@@ -123,7 +123,7 @@ var methodGroups = []methodGroup{
 	}},
 	{"takeovers and pings", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodRequestTakeover, storageapi.MethodPing}},
 	{"generation of the defaults", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodFetchDefaultsGeneration}},
-	{"check of an observed entry", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodCheckObservedEntry}},
+	{"check of an observed entry", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodCheckObservedEntry, storageapi.MethodListSplitEntries}},
 	{"observed entries", wire.RoleGateway, wire.RoleStorage, []wire.Method{storageapi.MethodListObservedEntries}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
 	{"writing the key archive's mirror", wire.RoleStorage, wire.RoleKey, []wire.Method{mirrorapi.MethodPut, mirrorapi.MethodDelete}},

@@ -10,6 +10,9 @@ const (
 	// MethodCheckObservedEntry is served by any replica. It takes the partition and a CommittedEntry, and
 	// returns a boolean that is true if the replica's history excludes that entry.
 	MethodCheckObservedEntry
+	// MethodListSplitEntries is served by any storage node. It takes a partition, and returns the parent and the
+	// CommittedEntry of each split that led to it, as far as the node has applied them since its start.
+	MethodListSplitEntries
 )
 
 // committedEntryTag starts a reply that has a CommittedEntry. Any other starts with an index, which is not zero.

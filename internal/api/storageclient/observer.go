@@ -41,7 +41,7 @@ func (c *Client) listObservedEntries(_ context.Context, _ transport.Peer, reques
 		if stored, exists := c.routes.Load(wire.PartitionID(decoder.Uint32())); exists {
 			r := stored.(*route)
 			r.mutex.Lock()
-			observed = r.observed
+			observed = chooseLaterEntry(r.observed, r.splitEntry)
 			r.mutex.Unlock()
 		}
 		reply = observed.Append(reply)
@@ -54,6 +54,14 @@ func (c *Client) listObservedEntries(_ context.Context, _ transport.Peer, reques
 func (r *route) observeEntryLocked(ctx context.Context, node wire.NodeID, entry storageapi.CommittedEntry) error {
 	if r.client.observer == nil || entry.Index == 0 {
 		return nil
+	}
+	if r.observed.Index == 0 {
+		r.mutex.Unlock()
+		err := r.observeSplitEntries(ctx, node)
+		r.mutex.Lock()
+		if err != nil {
+			return err
+		}
 	}
 	var checked storageapi.CommittedEntry
 	for r.observed != checked && r.observed.Incarnation == entry.Incarnation && r.observed.Term < entry.Term {
@@ -73,6 +81,31 @@ func (r *route) observeEntryLocked(ctx context.Context, node wire.NodeID, entry 
 		return fmt.Errorf("node %s answered in term %d, expected at least %d: %w", node, entry.Term, r.observed.Term, wire.ErrUnavailable)
 	}
 	return nil
+}
+
+// observeSplitEntries records the entries that created the partition. Without them, a parent whose replica was rolled
+// back could elect a leader that lacks its split, and so the partition's entries too.
+func (r *route) observeSplitEntries(ctx context.Context, node wire.NodeID) error {
+	reply, err := r.client.endpoint.Call(ctx, node, transport.LaneControl, storageapi.MethodListSplitEntries, storageapi.AppendPartition(nil, r.partition))
+	if err != nil {
+		// The request itself has been served, so no error may claim that it had no effect.
+		return fmt.Errorf("list the splits of partition %d on node %s: %s: %w", r.partition, node, err.Error(), wire.ErrUnavailable)
+	}
+	decoder := wire.NewDecoder(reply)
+	for decoder.Remaining() > 0 && decoder.Err() == nil {
+		parent, entry := r.client.getRoute(wire.PartitionID(decoder.Uint32())), storageapi.DecodeCommittedEntry(decoder)
+		parent.mutex.Lock()
+		parent.splitEntry = chooseLaterEntry(parent.splitEntry, entry)
+		parent.mutex.Unlock()
+	}
+	return decoder.Err()
+}
+
+func chooseLaterEntry(first, second storageapi.CommittedEntry) storageapi.CommittedEntry {
+	if first.Incarnation < second.Incarnation || first.Incarnation == second.Incarnation && first.IsBefore(second) {
+		return second
+	}
+	return first
 }
 
 func (r *route) checkObservedEntry(ctx context.Context, node wire.NodeID, observed storageapi.CommittedEntry) error {

@@ -35,6 +35,8 @@ type route struct {
 	seen storageapi.PartitionPosition
 	// observed is the latest entry in any reply to a gateway.
 	observed storageapi.CommittedEntry
+	// splitEntry is the latest entry of the partition that created one from which the gateway has a reply.
+	splitEntry storageapi.CommittedEntry
 }
 
 // leaderReply is a leader's answer.

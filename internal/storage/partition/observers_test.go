@@ -146,3 +146,18 @@ func TestGatewayRefusesPartitionThatLostAnObservedEntry(t *testing.T) {
 		f.expectUnavailable(observer)
 	})
 }
+
+func TestGatewayThatUsesOnlyTheChildObservesTheSplit(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		const parent, child = 0, 1
+		f := &observerFixture{testCluster: newChunkFileCluster(t, Config{})}
+		f.finishSplit(f.beginSplit(parent, child, newUser(1)))
+		f.client = f.addGateway("observer")
+		f.commit(newPut(newUser(1), newKey(1), []byte("new")))
+		query := &storageclient.ObserverQuery{Controller: f, Endpoint: f.nodes[0].config.Endpoint}
+		entries := query.CollectObservedEntries(t.Context(), []wire.PartitionID{parent, child})
+		if len(entries[parent]) != 1 || len(entries[child]) != 1 || !entries[parent][0].IsBefore(entries[child][0]) {
+			t.Fatalf("entries = %+v, expected the parent's split and a later entry of the child", entries)
+		}
+	})
+}

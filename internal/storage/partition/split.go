@@ -76,6 +76,7 @@ func (r *replica) applySplit(entry *multiraft.Entry) error {
 		Partition: split.child, Replica: r.id, PreferredLeader: wire.NodeID(r.leader.Load()),
 		isFirstStart: !entry.IsCatchingUp, silentVoters: entry.SilentVoters,
 	}
+	r.recordSplitEntry(split.child, entry.Term, entry.Index)
 	// StartReplica may start the child before startChild does.
 	s.pendingChildren.Store(split.child, child)
 	err = r.partition.Split(engine.Split{
