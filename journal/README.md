@@ -60,6 +60,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Review of the data path after the speed work](data-path-review.md)
 - [Stamps and coverage](stamps.md)
 - [The packages of storage and replication](storage-packages.md)
+- [Restores, forced discards and the order of versions in a merge](merge-order.md)
+- [Lifecycle rules and volumes in the merge of returned replicas](merged-expiry.md)
 
 ## Backups and restores
 
@@ -133,6 +135,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The minimum cluster version is 4](minimum-cluster-version.md)
 - [Safeguards for operators: STATUS-14, DISK-38, LOAD-14, stop approvals and refusals to start](operator-safeguards.md)
 - [One queue for all tests](test-scheduling.md)
+- [Which repeated mechanisms became one](repeated-mechanisms.md)
 
 ## Bugs
 
@@ -373,6 +376,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-57: an uncommitted deletion in a deposed leader blocked the recovery of the object](RESTORE-57-uncommitted-deletion-blocks-recovery.md)
 - [RESTORE-58: a second `returned recover` ended the migration of an unwritten user](RESTORE-58-second-recover-ends-migration.md)
 - [RESTORE-59: a restore undid requests that followed its start by up to 30 s](RESTORE-59-start-precedes-the-job.md)
+- [RESTORE-65: a restore undoes writes that precede its late start](RESTORE-65-writes-before-a-late-start.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)
