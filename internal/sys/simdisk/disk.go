@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -40,6 +41,8 @@ type Disk struct {
 	condition Condition
 	// unsynced holds the files that a power loss would change, by inode number.
 	unsynced map[uint64]*unsyncedFile
+	// trackedCount is the number of entries ever added to unsynced.
+	trackedCount int
 }
 
 // New returns a healthy disk.
@@ -67,6 +70,8 @@ type undoRecord struct {
 }
 
 type unsyncedFile struct {
+	// sequence orders the files, so that a seed determines what a power loss undoes.
+	sequence int
 	// handle keeps the inode from being reused.
 	handle  *os.File
 	records []*undoRecord
@@ -79,7 +84,8 @@ func formatDescriptorPath(file *os.File) string { return fmt.Sprint("/proc/self/
 func (d *Disk) trackFileLocked(file *file) (_ *unsyncedFile, err error) {
 	tracked := d.unsynced[file.inode]
 	if tracked == nil {
-		tracked = &unsyncedFile{}
+		d.trackedCount++
+		tracked = &unsyncedFile{sequence: d.trackedCount}
 		if tracked.handle, err = os.OpenFile(formatDescriptorPath(file.handle), os.O_RDWR, 0); err != nil {
 			return nil, err
 		}
@@ -137,7 +143,8 @@ func (d *Disk) LosePower(random *rand.Rand) (err error) {
 	losesAll := random.IntN(2) == 0
 	random = rand.New(rand.NewPCG(random.Uint64(), 0))
 	drawLoss := func() bool { return losesAll || random.IntN(2) == 0 }
-	for _, tracked := range d.unsynced {
+	compareSequences := func(left, right *unsyncedFile) int { return left.sequence - right.sequence }
+	for _, tracked := range slices.SortedFunc(maps.Values(d.unsynced), compareSequences) {
 		err = errors.Join(err, tracked.undoChanges(drawLoss), tracked.handle.Close())
 	}
 	clear(d.unsynced)
