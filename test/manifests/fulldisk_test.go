@@ -85,6 +85,13 @@ func TestErasureFreesFullDisksAndVersionedDeleteWorks(t *testing.T) {
 		restores = append(restores, node.FillDisk(0))
 	}
 	harness.WaitUntil(t, "a store has met the full disk", func() error {
+		// The rest of the erased bytes may be freed only now, which would end the fault.
+		for _, node := range nodes {
+			if freedBytes := measureFreeBytes(t, node); freedBytes > 0 {
+				t.Logf("filling the %d bytes that %s has freed", freedBytes, node.Name)
+				node.FillDisk(0)
+			}
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, _ = singleAttempt.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &userIDs[5], Key: aws.String("0")})
