@@ -136,6 +136,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Safeguards for operators: STATUS-14, DISK-38, LOAD-14, stop approvals and refusals to start](operator-safeguards.md)
 - [One queue for all tests](test-scheduling.md)
 - [Which repeated mechanisms became one](repeated-mechanisms.md)
+- [What the redesigns of 0.6.0 cost](cost-of-redesigns.md)
 
 ## Bugs
 

@@ -28,3 +28,20 @@ The detector's first six reports were false. It learns that a message is sent be
 A build with the detector now makes no direct calls.
 
 A rolling upgrade under load writes about 28 GB, so it reserves 11 cores. It has no disk of its own.
+
+## Runs
+
+`.ci/run` from a fresh clone on 32 cores. Other jobs shared the machine in each run.
+
+| Commit | Time | Failed tests | Cause |
+|---|---|---|---|
+| 336ecaa5 | 18 min 35 s | 4 | Two outdated expectations; a real-time test under the race detector; a merge that [did not wait for a returned volume](merged-expiry.md) |
+| 7d3eadce | 12 min 49 s | 1 | A leader took an answer of its earlier term for an acknowledgment (24811042) |
+| 74db01cc | 12 min 10 s | 1 | An outdated expectation |
+| 4a70c515 | 11 min 40 s | 2 | Two tests that fail by chance, below |
+
+- `TestPowerLossKeepsWhatIsSyncedAndAnyPartOfTheRest` missed an outcome, because map iteration decided which file got which random draw.
+- `TestErasureFreesFullDisksAndVersionedDeleteWorks` waited in vain for a store to meet its full disk. Reclamation can free space after the test has filled the disks, as it did in 17 of 30 runs, by up to 52 MB.
+  The test now fills them again, and passed those 30 runs. Before, 1 of 14 had not ended after 50 s, where the others took 36.
+
+Ten green runs in a row have not been shown.
