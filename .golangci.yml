@@ -56,7 +56,7 @@ linters:
             - { pkg: github.com/harbornote/shredstore/internal/storage$, desc: roles never import each other }
             - { pkg: github.com/harbornote/shredstore/internal/storage/, desc: roles never import each other }
         key-service-logic:
-          files: ["**/internal/keyservice/{accesskeys,driver,erasure,leases,lookup,membership,pacing,pending,requests,schedule,events,state}/**", "!$test"]
+          files: ["**/internal/keyservice/{accesskeys,driver,erasure,leases,lookup,membership,pacing,pending,schedule,events,state}/**", "!$test"]
           deny:
             - { pkg: os, desc: the simulation runs this package without I/O }
             - { pkg: net, desc: the simulation runs this package without I/O }
@@ -125,7 +125,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - { path: _test\.go, linters: [funlen, forbidigo] }
-      - path-except: internal/(keyservice/(accesskeys|driver|erasure|leases|lookup|membership|pacing|pending|requests|schedule|events|state)|replication/multiraft/core)/
+      - path-except: internal/(keyservice/(accesskeys|driver|erasure|leases|lookup|membership|pacing|pending|schedule|events|state)|replication/multiraft/core)/
         linters: [forbidigo]
 
 formatters:

@@ -97,5 +97,5 @@ func (c leaderCall) storeApprovedKey(request keyapi.AdminKeyRequest, approvers [
 		}
 		details["gateway_token"] = token.GetID()
 	}
-	return c.logic.Requests.RecordEvent(c.ctx, keyapi.Event{Type: adminapi.EventAccessKeyCreated, Details: details})
+	return c.logic.RecordEvent(c.ctx, keyapi.Event{Type: adminapi.EventAccessKeyCreated, Details: details})
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/requests"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -113,7 +113,7 @@ func (s *fenceScan) eraseOrphans() error {
 	}
 	s.Logger.Info("requesting again the erasures that the recovery lost", "erasure_count", len(subjects))
 	for batch := range slices.Chunk(subjects, keyapi.MaxBatchUserCount) {
-		if err := s.logic.Requests.RequestErasures(s.ctx, requests.Request{RequestTerms: state.RequestTerms{Origin: state.OriginFence}}, batch); err != nil {
+		if err := s.logic.RequestErasures(s.ctx, driver.Request{RequestTerms: state.RequestTerms{Origin: state.OriginFence}}, batch); err != nil {
 			return err
 		}
 	}

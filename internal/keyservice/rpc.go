@@ -51,7 +51,7 @@ func onLeader[Request, Reply any](
 			}
 			if hasIdentity && requirement != withoutRoot {
 				ctx = wire.WithRequestIdentity(ctx, identity)
-				defer func() { err = t.Requests.CommitOutcome(ctx, err) }()
+				defer func() { err = t.CommitOutcome(ctx, err) }()
 			}
 			reply, err = handle(leaderCall{term: t.Services.(*term), ctx: ctx, peer: peer}, request)
 			return err

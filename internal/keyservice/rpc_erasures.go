@@ -20,7 +20,7 @@ func (c leaderCall) describeErasure(subject wire.Subject) (keyapi.Erasure, state
 		erasure.State = keyapi.ErasureComplete
 	} else if !found && err == nil {
 		var waiting adminapi.Erasure
-		waiting, err = c.logic.Requests.DescribeErasure(subject)
+		waiting, err = c.logic.DescribeErasure(subject)
 		// An erasure that has started meanwhile counts as pending, since its tombstone was not read.
 		if !waiting.State.HasStarted() {
 			erasure.State, erasure.DueAt = keyapi.ParseErasureState(waiting.State), waiting.DueAt

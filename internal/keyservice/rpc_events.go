@@ -21,7 +21,7 @@ var archivedEventTypes = []string{
 }
 
 func (c leaderCall) recordEvent(event keyapi.Event) (struct{}, error) {
-	err := c.logic.Requests.RecordEvent(c.ctx, event)
+	err := c.logic.RecordEvent(c.ctx, event)
 	if err == nil && slices.Contains(archivedEventTypes, event.Type) {
 		err = c.waitUntilChangeIsArchived()
 	}

@@ -46,7 +46,7 @@ func (c leaderCall) recordDestruction(signingKey receipt.PublicKey) (struct{}, e
 func (c leaderCall) confirmNode(request keyapi.ConfirmRequest) (struct{}, error) {
 	// A confirmation takes effect in the leader's memory, so it is checked before and not in Apply.
 	if identity, hasIdentity := wire.GetRequestIdentity(c.ctx); hasIdentity {
-		isRepeated, err := c.logic.Requests.FindOutcome(c.ctx)
+		isRepeated, err := c.logic.FindOutcome(c.ctx)
 		if err = cmp.Or(err, c.state.View().CheckAccessKey(identity.AccessKeyID)); isRepeated || err != nil {
 			return struct{}{}, err
 		}

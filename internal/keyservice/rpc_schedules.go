@@ -26,33 +26,33 @@ func (n *node) registerScheduleHandlers() {
 	submitErasures := transport.AcceptRequestIdentity(onLeader(n, withRootUnderLease, leaderCall.submitErasures))
 	n.Endpoint.Handle(keyapi.MethodSubmitErasures, gateways, gateCalls(maxErasureCallCount, submitErasures))
 	handleJSON(n, keyapi.MethodCancelErasures, gateways, func(c leaderCall, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
-		return c.logic.Requests.CancelErasures(c.ctx, cancellation)
+		return c.logic.CancelErasures(c.ctx, cancellation)
 	})
 	handleJSON(n, keyapi.MethodChangeHolds, gateways, func(c leaderCall, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
-		return c.logic.Requests.ChangeHolds(c.ctx, change)
+		return c.logic.ChangeHolds(c.ctx, change)
 	})
 	handleJSON(n, keyapi.MethodGetSchedules, gateways, leaderCall.getSchedules)
 	handleJSON(n, keyapi.MethodAbortClosure, gateways, func(c leaderCall, abandoned keyapi.AbandonedClosure) (struct{}, error) {
-		return struct{}{}, c.logic.Requests.AbortClosure(c.ctx, abandoned)
+		return struct{}{}, c.logic.AbortClosure(c.ctx, abandoned)
 	})
 	handleJSON(n, keyapi.MethodFindOutcome, gateways, func(c leaderCall, identity wire.RequestIdentity) (bool, error) {
-		return c.logic.Requests.FindRecentOutcome(c.ctx, identity)
+		return c.logic.FindRecentOutcome(c.ctx, identity)
 	})
 	// onLeader stores the error of the handler.
 	handleJSON(n, keyapi.MethodCommitOutcome, gateways, func(_ leaderCall, refusal wire.Refusal) (struct{}, error) { return struct{}{}, refusal.Err() })
 	handleJSON(n, keyapi.MethodListSchedules, gateways, func(c leaderCall, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
-		page, err := c.logic.Requests.ListSchedules(query)
+		page, err := c.logic.ListSchedules(query)
 		return page, cmp.Or(err, c.logic.CheckHistory())
 	})
 	handleJSON(n, keyapi.MethodListHeld, wire.RoleKey, func(c leaderCall, cursor string) (keyapi.HeldPage, error) {
-		page, err := c.logic.Requests.ListHeld(cursor)
+		page, err := c.logic.ListHeld(cursor)
 		return page, cmp.Or(err, c.logic.CheckHistory())
 	})
 	handleJSON(n, keyapi.MethodUpdateErasurePolicy, gateways, func(c leaderCall, change keyapi.PolicyChange) (adminapi.ErasurePolicy, error) {
 		if err := c.logic.CheckHistory(); err != nil {
 			return adminapi.ErasurePolicy{}, err
 		}
-		return c.logic.Requests.UpdatePolicy(c.ctx, change)
+		return c.logic.UpdatePolicy(c.ctx, change)
 	})
 	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, leaderCall.recordEvent)
 	handleJSON(n, keyapi.MethodListEvents, gateways, leaderCall.listEvents)
@@ -61,7 +61,7 @@ func (n *node) registerScheduleHandlers() {
 
 // getSchedules needs a current history unless every erasure has started, since only a tombstone is permanent.
 func (c leaderCall) getSchedules(userIDs []string) (keyapi.SchedulePage, error) {
-	page, err := c.logic.Requests.GetSchedules(userIDs)
+	page, err := c.logic.GetSchedules(userIDs)
 	if err == nil && slices.ContainsFunc(page.Schedules, func(schedule keyapi.Schedule) bool { return !schedule.State.HasStarted() }) {
 		err = c.logic.CheckHistory()
 	}
@@ -74,7 +74,7 @@ func (c leaderCall) submitErasures(payload []byte) ([]byte, error) {
 	if err := json.Unmarshal(payload, &submission); err != nil {
 		return nil, fmt.Errorf("decode erasure submission: %w", wire.ErrInvalid)
 	}
-	erasures, err := c.logic.Requests.SubmitErasures(c.ctx, submission)
+	erasures, err := c.logic.SubmitErasures(c.ctx, submission)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func (c leaderCall) submitErasures(payload []byte) ([]byte, error) {
 
 func (c leaderCall) listEvents(query keyapi.EventQuery) (adminapi.EventsResponse, error) {
 	for deadline := time.Now().Add(min(query.Wait, keyapi.MaxReceiptWait)); ; {
-		page, err := c.logic.Requests.ListEvents(query.Cursor)
+		page, err := c.logic.ListEvents(query.Cursor)
 		if err != nil || len(page.Events) > 0 || time.Now().After(deadline) || !waitForEvent(c.ctx, eventPollInterval, nil) {
 			return page, err
 		}

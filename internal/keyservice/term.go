@@ -87,5 +87,5 @@ func (t *term) retryUntilDone(activity string, attempt func() error) bool {
 
 // propose applies command at most once if ctx carries the identity of a request.
 func (t *term) propose(ctx context.Context, command state.Command) (any, error) {
-	return t.logic.Requests.ProposeOnce(ctx, command)
+	return t.logic.ProposeOnce(ctx, command)
 }

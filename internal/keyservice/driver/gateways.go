@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -12,8 +13,13 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-// minFeedInterval bounds each gateway's request rate during an erasure wave.
-const minFeedInterval = 25 * time.Millisecond
+const (
+	// minFeedInterval bounds each gateway's request rate during an erasure wave.
+	minFeedInterval = 25 * time.Millisecond
+	// gatewayTimeout ends one attempt of a client that waits for an unresponsive gateway's lease.
+	gatewayTimeout      = 5 * time.Second
+	gatewayPollInterval = 5 * time.Millisecond
+)
 
 // RenewLease registers holder if needed, and returns the revocations and access keys that
 // it lacks, after waiting up to request.Wait for some. It needs WithRoot.
@@ -46,4 +52,19 @@ func (t *Term) RenewLease(ctx context.Context, holder state.LeaseHolder, request
 // getExpiredPosition returns a feed position that every valid lease includes. An election does not reset it.
 func (t *Term) getExpiredPosition() uint64 {
 	return t.Members.GetExpiredPosition(t.State.View(), t.replica.Record.Get().Replica)
+}
+
+// waitForGateways returns nil once every gateway has applied the revocation feed up to position, or has lost
+// its lease. It reports a timeout as wire.ErrOverloaded, which clients retry.
+func (t *Term) waitForGateways(ctx context.Context, position uint64) error {
+	deadline := t.replica.GetMonotonicTime() + gatewayTimeout
+	for !t.Leases.IsFeedApplied(t.State.View(), position) && t.getExpiredPosition() < position {
+		if t.replica.GetMonotonicTime() > deadline {
+			return fmt.Errorf("a gateway has not confirmed feed position %d, and its lease has not expired: %w", position, wire.ErrOverloaded)
+		}
+		if !t.replica.Wait(ctx, gatewayPollInterval) {
+			return NewCanceledError(ctx)
+		}
+	}
+	return nil
 }

@@ -66,7 +66,7 @@ type Network interface {
 	ListPartitions() iter.Seq2[wire.PartitionID, wire.StorageID]
 	// CommitFences returns nil once the partition of batch has committed every fence.
 	CommitFences(ctx context.Context, batch pending.FenceBatch) error
-	// SetHolds is as in requests.Host.
+	// SetHolds returns one error per user, which is nil once the partition has committed the change.
 	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
 	// AddPeers makes peers reachable.
 	AddPeers(peers []wire.NamedAddress)

@@ -9,7 +9,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
-	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -69,7 +68,7 @@ func (t *Term) collectShares(view *state.View) []seal.Share {
 	return collection.shares
 }
 
-// openRoot sets t.Unlocked and t.Requests.
+// openRoot sets t.Unlocked.
 func (t *Term) openRoot() (err error) {
 	shares := t.collectShares(t.State.View())
 	defer seal.DestroyShares(shares)
@@ -78,7 +77,6 @@ func (t *Term) openRoot() (err error) {
 	defer t.replica.unlockMutex.Unlock()
 	if err = t.Context.Err(); err == nil {
 		t.Unlocked, err = lookup.Unlock(t.State, shares)
-		t.Requests = &requests.Leader{Host: requestHost{t, t.replica}, State: t.State, Unlocked: t.Unlocked}
 	}
 	return err
 }

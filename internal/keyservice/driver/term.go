@@ -13,13 +13,13 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/pacing"
-	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 const membershipInterval = 100 * time.Millisecond
 
-// Term is one period of leadership. Everything that holds the root belongs to it.
+// Term is one period of leadership. It takes each erasure from its request to its receipt, and
+// everything that holds the root belongs to it. It is safe for concurrent use.
 type Term struct {
 	*erasure.Leader
 	Number uint64
@@ -29,9 +29,8 @@ type Term struct {
 	Services Services
 	Members  *membership.Tracker
 	Leases   *leases.Table
-	// Unlocked and Requests are set before Services.Start.
+	// Unlocked is set before Services.Start.
 	Unlocked *lookup.Unlocked
-	Requests *requests.Leader
 	// UnreachableUser is set to a user whose fence or hold has failed.
 	UnreachableUser atomic.Pointer[wire.StorageID]
 
@@ -43,6 +42,9 @@ type Term struct {
 	schedule  EpochSchedule
 	creations creationQueue
 	backlog   pacing.RemovalBacklog
+
+	// retriedHoldPosition is the maxPosition of the last confirmHolds.
+	retriedHoldPosition uint64
 
 	storeCopies   copyTable
 	gatewayClocks clustertime.Table

@@ -9,7 +9,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
-	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -96,7 +95,7 @@ func (g *gateway) createUser(u *user) {
 
 func (g *gateway) eraseUser(u *user) {
 	g.callForUser(u, driver.WithRootUnderLease, func(ctx context.Context, t *term) error {
-		return t.logic.Requests.RequestErasures(ctx, requests.Request{}, t.unlocked.DeriveSubjects([]string{u.id}))
+		return t.logic.RequestErasures(ctx, driver.Request{}, t.unlocked.DeriveSubjects([]string{u.id}))
 	}, func(reply acknowledgement) {
 		if reply.State != keyapi.UserErased {
 			failSimulation(errBroken, "%s is %s when her erasure is acknowledged", u.id, reply.State)

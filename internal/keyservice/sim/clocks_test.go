@@ -8,7 +8,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
-	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
@@ -22,10 +21,10 @@ func (s *simulator) checkLeaderTimes(leader *driver.Term) {
 		}
 	}
 	s.checkLeaderClusterTime(leader)
-	immediate := requireValue(leader.Requests.BuildCommand(requests.Request{}, nil))
+	immediate := requireValue(leader.BuildCommand(driver.Request{}, nil))
 	requireMajorityTime("the time of a request", time.UnixMilli(immediate.RequestedAtMillis))
 	terms := state.RequestTerms{Origin: state.OriginCaller, Timing: schedule.Timing{Closure: 1}}
-	if delayed, err := leader.Requests.BuildCommand(requests.Request{RequestTerms: terms}, nil); !errors.Is(err, wire.ErrUnavailable) {
+	if delayed, err := leader.BuildCommand(driver.Request{RequestTerms: terms}, nil); !errors.Is(err, wire.ErrUnavailable) {
 		requireNoError(err)
 		requireMajorityTime("the start of a delay", time.UnixMilli(delayed.Terms.Now.UpcomingMillis))
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/accesskeys"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
-	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -74,7 +73,7 @@ func (s *simulator) getMajorityTime() time.Time {
 	return times[len(times)/2]
 }
 
-func (r *racer) sendStep(ctx context.Context, leader *requests.Leader) (adminapi.Schedule, error) {
+func (r *racer) sendStep(ctx context.Context, leader *driver.Term) (adminapi.Schedule, error) {
 	change := keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: raceKey.ID}, Users: []string{r.id}}
 	var page keyapi.SchedulePage
 	var err error
@@ -84,7 +83,7 @@ func (r *racer) sendStep(ctx context.Context, leader *requests.Leader) (adminapi
 		if errors.Is(err, wire.ErrStale) && r.wasDue {
 			err = wire.ErrUnavailable // The request was already due and is not archived, so the caller gets 503 and repeats it.
 		} else if err == nil && erasures[0].State.HasStarted() {
-			err = leader.Host.WaitUntilArchived(ctx) // A recovery may lose a request that was already due.
+			err = leader.WaitUntilArchived(ctx) // A recovery may lose a request that was already due.
 		}
 		return adminapi.Schedule{}, err
 	case stepCancel:
@@ -111,7 +110,7 @@ func (s *simulator) advanceRace(r *racer, tooLateCounts map[bool]int) {
 		if r.step != step {
 			return adminapi.Schedule{}, wire.ErrUnavailable // A closed connection delivers no old request.
 		}
-		return r.sendStep(ctx, t.logic.Requests)
+		return r.sendStep(ctx, t.logic)
 	}, func(outcome adminapi.Schedule, err error) {
 		if requireNoError(err); r.step != step {
 			return
@@ -161,7 +160,7 @@ func (s *simulator) scanFences(racers []*racer) {
 				fenced = append(fenced, r.subject)
 			}
 		}
-		if err = t.logic.Requests.RequestErasures(ctx, requests.Request{RequestTerms: state.RequestTerms{Origin: state.OriginFence}}, fenced); err == nil {
+		if err = t.logic.RequestErasures(ctx, driver.Request{RequestTerms: state.RequestTerms{Origin: state.OriginFence}}, fenced); err == nil {
 			_, err = t.logic.Propose(ctx, &state.FinishFenceScan{})
 		}
 		return struct{}{}, err
@@ -179,7 +178,7 @@ func (s *simulator) startRacers(duration time.Duration) (racers []*racer) {
 	isArchived := false
 	callLeader(s.gateways[0].host, driver.WithRoot, func(ctx context.Context, t *term) (struct{}, error) {
 		requireValue(t.logic.Propose(ctx, requireValue(accesskeys.BuildCreation(t.unlocked.SubjectKey(), raceKey, t.GetWallTime()))))
-		return struct{}{}, t.logic.Requests.Host.WaitUntilArchived(ctx)
+		return struct{}{}, t.logic.WaitUntilArchived(ctx)
 	}, func(struct{}, error) { isArchived = true })
 	s.runUntil("the access key is archived", func() bool { return isArchived })
 	return racers

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
@@ -15,20 +16,11 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
-	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 var startTime = time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
-
-// stoppedHost suffices to build the command of an immediate erasure.
-type stoppedHost struct{ requests.Host }
-
-func (stoppedHost) GetWallTime() time.Time          { return startTime }
-func (stoppedHost) GetMonotonicTime() time.Duration { return 0 }
-func (stoppedHost) ListWallTimes() []time.Time      { return nil }
-func (stoppedHost) ListGatewayTimes() []time.Time   { return nil }
 
 // fixture is one replica after genesis, with the root and every seal store.
 type fixture struct {
@@ -99,8 +91,16 @@ func (f *fixture) buildCreation(userIDs ...string) *state.CreateUsers {
 }
 
 func (f *fixture) buildErasure(userIDs ...string) *state.RequestErasures {
-	leader := requests.Leader{Host: stoppedHost{}, State: f.State, Unlocked: f.unlocked}
-	return testutil.RequireValue(leader.BuildCommand(requests.Request{}, f.unlocked.DeriveSubjects(userIDs)))
+	command := &state.RequestErasures{RequestedAtMillis: startTime.UnixMilli()}
+	if f.View().Version >= wire.ClusterVersion2 {
+		command.Terms = &state.RequestTerms{}
+	}
+	for _, subject := range f.unlocked.DeriveSubjects(userIDs) {
+		if user := testutil.RequireValue(f.unlocked.DescribeUser(subject)); user.State != keyapi.UserErased {
+			command.Targets = append(command.Targets, state.ErasureTarget{Subject: subject, StorageID: user.StorageID})
+		}
+	}
+	return command
 }
 
 // buildEpoch leaves no epoch in flight, so each one is built on the applied state.

@@ -1,18 +1,14 @@
 package state_test
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/accesskeys"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
-	"github.com/harbornote/shredstore/internal/keyservice/requests"
 	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -138,65 +134,6 @@ func TestPagesOfAnySizeListEachEventOnce(t *testing.T) {
 		if !slices.EqualFunc(paged, all, func(left, right state.Event) bool { return left.Next == right.Next && left.Type == right.Type }) {
 			t.Errorf("pages of %d hold %v, expected %v", limit, paged, all)
 		}
-	}
-}
-
-// reportingHost is a leader whose own clock is the first of wallTimes.
-type reportingHost struct {
-	requests.Host
-	wallTimes, gatewayTimes []time.Time
-}
-
-func (h *reportingHost) GetWallTime() time.Time                 { return h.wallTimes[0] }
-func (*reportingHost) GetMonotonicTime() time.Duration          { return time.Hour }
-func (h *reportingHost) ListWallTimes() []time.Time             { return h.wallTimes }
-func (h *reportingHost) ListGatewayTimes() []time.Time          { return h.gatewayTimes }
-func (*reportingHost) WaitForPredecessor(context.Context) error { return nil }
-func (*reportingHost) WaitForFirstReports(context.Context) bool { return false }
-
-func TestOneWrongClockInABareMajorityDatesNoRequest(t *testing.T) {
-	f, nowMillis := newScheduleFixture(t), startTime.UnixMilli()
-	for _, offset := range []time.Duration{480 * time.Hour, -480 * time.Hour} {
-		for wrongIndex := range f.View().Majority() {
-			host := &reportingHost{wallTimes: slices.Repeat([]time.Time{startTime}, f.View().Majority()), gatewayTimes: []time.Time{startTime}}
-			leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked}
-			host.wallTimes[wrongIndex] = startTime.Add(offset)
-			if actual := testutil.RequireValue(leader.BuildCommand(requests.Request{}, nil)).RequestedAtMillis; actual != nowMillis {
-				t.Errorf("RequestedAtMillis = %d with clock %d off by %s, expected %d", actual, wrongIndex, offset, nowMillis)
-			}
-		}
-	}
-}
-
-func TestErasureThatNoClockConfirmsIsRefusedInsteadOfBackdated(t *testing.T) {
-	f, slowTime := newScheduleFixture(t), startTime.Add(-72*time.Hour)
-	f.requireAccepted(&state.RaiseVersion{Version: wire.ClusterVersion5})
-	bareMajority := slices.Repeat([]time.Time{startTime}, f.View().Majority())
-	bareMajority[0] = slowTime
-	ctx := wire.WithRequestIdentity(t.Context(), wire.RequestIdentity{ID: wire.RequestID{1}})
-	for name, host := range map[string]*reportingHost{
-		"no gateway has reported":        {wallTimes: bareMajority},
-		"no other key node has reported": {wallTimes: []time.Time{slowTime}, gatewayTimes: []time.Time{startTime}},
-	} {
-		leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked}
-		if err := leader.RequestErasures(ctx, requests.Request{}, nil); !errors.Is(err, wire.ErrUnavailable) {
-			t.Errorf("%s: error = %v, expected %v", name, err, wire.ErrUnavailable)
-		}
-	}
-}
-
-func TestOneFastClockInABareMajorityStartsNoDelay(t *testing.T) {
-	f := newScheduleFixture(t)
-	host := &reportingHost{wallTimes: slices.Repeat([]time.Time{startTime}, f.View().Majority()), gatewayTimes: []time.Time{startTime}}
-	host.wallTimes[1] = startTime.Add(time.Hour)
-	leader := requests.Leader{Host: host, State: f.State, Unlocked: f.unlocked}
-	change := keyapi.UsersChange{Actor: keyapi.Actor{AccessKeyID: "key"}, Users: []string{"halina"}}
-	_, submitErr := leader.SubmitErasures(t.Context(), keyapi.ErasureSubmission{UsersChange: change, Delay: time.Hour})
-	var reduction keyapi.PolicyChange
-	reduction.MinimumDelaySeconds = new(int64(0))
-	_, policyErr := leader.UpdatePolicy(t.Context(), reduction)
-	if !errors.Is(submitErr, wire.ErrUnavailable) || !errors.Is(policyErr, wire.ErrUnavailable) {
-		t.Errorf("SubmitErasures = %v and UpdatePolicy = %v, expected %v", submitErr, policyErr, wire.ErrUnavailable)
 	}
 }
 

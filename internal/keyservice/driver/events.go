@@ -1,4 +1,4 @@
-package requests
+package driver
 
 import (
 	"context"
@@ -18,27 +18,27 @@ const (
 )
 
 // RecordEvent answers keyclient.Client.RecordEvent.
-func (l *Leader) RecordEvent(ctx context.Context, event keyapi.Event) error {
-	if err := l.requireVersion("the event log"); err != nil {
+func (t *Term) RecordEvent(ctx context.Context, event keyapi.Event) error {
+	if err := t.requireVersion("the event log"); err != nil {
 		return err
 	}
 	if err := event.Subjects.Validate(); err != nil {
 		return err
 	}
-	command := &state.RecordEvent{Event: event, AtMillis: l.getTimestampMillis()}
+	command := &state.RecordEvent{Event: event, AtMillis: t.getTimestampMillis()}
 	command.Subjects = nil // They have a limit of their own, and a replica of release 0.5.0 would omit them.
 	if sizeBytes := len(state.Encode(command)); event.Type == "" || sizeBytes > maxEventBytes {
 		return fmt.Errorf("event of %d bytes has no type or exceeds %d bytes: %w", sizeBytes, maxEventBytes, wire.ErrInvalid)
 	}
-	if l.State.View().Version >= wire.ClusterVersion5 {
+	if t.State.View().Version >= wire.ClusterVersion5 {
 		command.Subjects = event.Subjects
 	}
-	_, err := l.ProposeOnce(ctx, command)
+	_, err := t.ProposeOnce(ctx, command)
 	return err
 }
 
 // ListEvents returns the next page of events, which is empty only at the end of the log.
-func (l *Leader) ListEvents(cursor string) (page adminapi.EventsResponse, err error) {
+func (t *Term) ListEvents(cursor string) (page adminapi.EventsResponse, err error) {
 	after, err := events.ParseCursor(cursor)
 	if err != nil {
 		return page, err
@@ -46,7 +46,7 @@ func (l *Leader) ListEvents(cursor string) (page adminapi.EventsResponse, err er
 	var listed []state.Event
 	for previous := (events.Cursor{Position: ^uint64(0)}); len(listed) == 0 && after != previous && err == nil; {
 		previous = after
-		listed, after, err = l.State.ListEvents(after, maxEventPageCount)
+		listed, after, err = t.State.ListEvents(after, maxEventPageCount)
 	}
 	page = adminapi.EventsResponse{Events: make([]adminapi.Event, len(listed)), Cursor: after.String()}
 	for index := 0; index < len(listed) && err == nil; index++ {
@@ -58,7 +58,7 @@ func (l *Leader) ListEvents(cursor string) (page adminapi.EventsResponse, err er
 		if entry := event.Entry; entry != nil {
 			described.Subject, described.DueAt = hex.EncodeToString(entry.Subject[:]), convertTime(entry.DueAtMillis)
 			described.ReferenceHash = hex.EncodeToString(entry.Reference.Hash)
-			err = l.openReferences(entry.Subject, sealedReference{entry.Reference, &described.Reference})
+			err = t.openReferences(entry.Subject, sealedReference{entry.Reference, &described.Reference})
 		}
 	}
 	return page, err

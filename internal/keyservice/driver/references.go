@@ -1,4 +1,4 @@
-package requests
+package driver
 
 import (
 	"fmt"
@@ -25,19 +25,19 @@ type inspectedUser struct {
 }
 
 // hashReference returns nil for an empty reference.
-func (l *Leader) hashReference(subject wire.Subject, reference string) []byte {
+func (t *Term) hashReference(subject wire.Subject, reference string) []byte {
 	if reference == "" {
 		return nil
 	}
-	sum := l.Unlocked.SubjectKey().Sum(referenceHashLabel, subject[:], []byte(reference))
+	sum := t.Unlocked.SubjectKey().Sum(referenceHashLabel, subject[:], []byte(reference))
 	return sum[:referenceHashBytes]
 }
 
 // inspectUser encrypts reference under the user's key, so that the erasure destroys it.
-func (l *Leader) inspectUser(subject wire.Subject, reference string) (user inspectedUser, err error) {
-	key, userState, err := l.Unlocked.LookupUser(subject)
+func (t *Term) inspectUser(subject wire.Subject, reference string) (user inspectedUser, err error) {
+	key, userState, err := t.Unlocked.LookupUser(subject)
 	defer key.Destroy()
-	user.state, user.reference.Hash = userState, l.hashReference(subject, reference)
+	user.state, user.reference.Hash = userState, t.hashReference(subject, reference)
 	if err != nil || userState != keyapi.UserExists {
 		return user, err
 	}
@@ -56,12 +56,12 @@ type sealedReference struct {
 }
 
 // openReferences leaves the texts empty once the erasure of subject has started.
-func (l *Leader) openReferences(subject wire.Subject, references ...sealedReference) error {
+func (t *Term) openReferences(subject wire.Subject, references ...sealedReference) error {
 	references = slices.DeleteFunc(references, func(reference sealedReference) bool { return len(reference.Ciphertext) < keymem.NonceSize })
 	if len(references) == 0 {
 		return nil
 	}
-	key, userState, err := l.Unlocked.LookupUser(subject)
+	key, userState, err := t.Unlocked.LookupUser(subject)
 	defer key.Destroy()
 	if err != nil || userState != keyapi.UserExists {
 		return err

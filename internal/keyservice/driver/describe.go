@@ -1,7 +1,8 @@
-package requests
+package driver
 
 import (
 	"encoding/hex"
+	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -12,7 +13,7 @@ import (
 
 // describeRecord describes a user who has no tombstone, except for Existed.
 // dropped are the requests that the current call has cancelled.
-func (l *Leader) describeRecord(subject wire.Subject, record *schedule.Record, dropped ...schedule.Request) (keyapi.Schedule, error) {
+func (t *Term) describeRecord(subject wire.Subject, record *schedule.Record, dropped ...schedule.Request) (keyapi.Schedule, error) {
 	described := keyapi.Schedule{IsClosed: record.IsClosed(), CancelledClosure: record.CancelledClosure, Schedule: adminapi.Schedule{
 		Erasure:     adminapi.Erasure{Subject: hex.EncodeToString(subject[:]), State: adminapi.ErasureNotRequested, DueAt: convertTime(record.GetDueMillis())},
 		CancelledAt: convertTime(record.CancelledAtMillis), CancelledAccessKeys: record.CancelledKeyIDs,
@@ -52,7 +53,7 @@ func (l *Leader) describeRecord(subject wire.Subject, record *schedule.Record, d
 	case record.CancelledAtMillis != 0:
 		described.State = adminapi.ErasureCancelled
 	}
-	return described, l.openReferences(subject, references...)
+	return described, t.openReferences(subject, references...)
 }
 
 func describeRequest(request schedule.Request) adminapi.ScheduledRequest {
@@ -63,9 +64,9 @@ func describeRequest(request schedule.Request) adminapi.ScheduledRequest {
 }
 
 // applyTombstone sets the State and Existed of erasure if subject has a tombstone.
-func (l *Leader) applyTombstone(subject wire.Subject, erasure *adminapi.Erasure) (found bool, err error) {
-	view := l.State.View()
-	tombstone, found, err := l.State.GetTombstone(subject)
+func (t *Term) applyTombstone(subject wire.Subject, erasure *adminapi.Erasure) (found bool, err error) {
+	view := t.State.View()
+	tombstone, found, err := t.State.GetTombstone(subject)
 	if found {
 		if erasure.State, erasure.Existed = adminapi.ErasurePending, tombstone.Existed(); tombstone.HasReceipt(view) {
 			erasure.State = adminapi.ErasureComplete
@@ -75,43 +76,43 @@ func (l *Leader) applyTombstone(subject wire.Subject, erasure *adminapi.Erasure)
 }
 
 // describeSchedule reads the tombstone last, so a concurrent start cannot hide a request.
-func (l *Leader) describeSchedule(subject wire.Subject) (described keyapi.Schedule, err error) {
-	record, err := l.State.GetSchedule(subject)
+func (t *Term) describeSchedule(subject wire.Subject) (described keyapi.Schedule, err error) {
+	record, err := t.State.GetSchedule(subject)
 	if err != nil {
 		return described, err
 	}
-	if described, err = l.describeRecord(subject, &record); err != nil {
+	if described, err = t.describeRecord(subject, &record); err != nil {
 		return described, err
 	}
-	if described.Existed, err = l.State.Tree().Contains(subject); err == nil {
-		_, err = l.applyTombstone(subject, &described.Erasure)
+	if described.Existed, err = t.State.Tree().Contains(subject); err == nil {
+		_, err = t.applyTombstone(subject, &described.Erasure)
 	}
 	return described, err
 }
 
 // DescribeErasure returns the state of the erasure of subject, without a User. It has a
 // DueAt only while it waits.
-func (l *Leader) DescribeErasure(subject wire.Subject) (adminapi.Erasure, error) {
+func (t *Term) DescribeErasure(subject wire.Subject) (adminapi.Erasure, error) {
 	erasure := adminapi.Erasure{Subject: hex.EncodeToString(subject[:])}
-	if isErased, err := l.applyTombstone(subject, &erasure); isErased || err != nil {
+	if isErased, err := t.applyTombstone(subject, &erasure); isErased || err != nil {
 		return erasure, err
 	}
-	described, err := l.describeSchedule(subject)
+	described, err := t.describeSchedule(subject)
 	return described.Erasure, err
 }
 
 // GetSchedules answers keyclient.Client.GetSchedules.
-func (l *Leader) GetSchedules(userIDs []string) (page keyapi.SchedulePage, err error) {
+func (t *Term) GetSchedules(userIDs []string) (page keyapi.SchedulePage, err error) {
 	if err := keyapi.ValidateUserIDs(userIDs...); err != nil {
 		return page, err
 	}
-	if view := l.State.View(); view.Version >= wire.ClusterVersion5 { // The records are at least as new.
+	if view := t.State.View(); view.Version >= wire.ClusterVersion5 { // The records are at least as new.
 		page.Position = view.GetPosition()
 	}
 	page.Schedules = make([]keyapi.Schedule, len(userIDs))
-	subjects := l.Unlocked.DeriveSubjects(userIDs)
+	subjects := t.Unlocked.DeriveSubjects(userIDs)
 	for _, index := range state.OrderBySubject(subjects) {
-		if page.Schedules[index], err = l.describeSchedule(subjects[index]); err != nil {
+		if page.Schedules[index], err = t.describeSchedule(subjects[index]); err != nil {
 			break
 		}
 	}
@@ -139,9 +140,9 @@ func visitPage(listRecords recordLister, cursor string, visit func(*state.Subjec
 }
 
 // ListSchedules answers keyclient.Client.ListSchedules.
-func (l *Leader) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.SchedulePage, err error) {
+func (t *Term) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.SchedulePage, err error) {
 	var selected []state.SubjectSchedule
-	page.Cursor, err = visitPage(l.State.ListActiveSchedules, query.Cursor, func(listed *state.SubjectSchedule) {
+	page.Cursor, err = visitPage(t.State.ListActiveSchedules, query.Cursor, func(listed *state.SubjectSchedule) {
 		if (query.ListsHolds && listed.IsHeld()) || (!query.ListsHolds && listed.IsScheduled()) {
 			selected = append(selected, *listed)
 		}
@@ -149,8 +150,8 @@ func (l *Leader) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.Schedule
 	page.Schedules = make([]keyapi.Schedule, len(selected))
 	for index := 0; index < len(selected) && err == nil; index++ {
 		subject := selected[index].Subject
-		if page.Schedules[index], err = l.describeRecord(subject, &selected[index].Record); err == nil {
-			page.Schedules[index].Existed, err = l.State.Tree().Contains(subject)
+		if page.Schedules[index], err = t.describeRecord(subject, &selected[index].Record); err == nil {
+			page.Schedules[index].Existed, err = t.State.Tree().Contains(subject)
 		}
 	}
 	return page, err
@@ -158,16 +159,25 @@ func (l *Leader) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.Schedule
 
 // ListHeld answers keyclient.Client.ListHeld. The position is read first, so any later
 // change overrides the page in a partition.
-func (l *Leader) ListHeld(cursor string) (page keyapi.HeldPage, err error) {
-	page.Sequence = l.State.View().GetPosition()
-	page.Cursor, err = visitPage(l.State.ListEverHeld, cursor, func(listed *state.SubjectSchedule) {
+func (t *Term) ListHeld(cursor string) (page keyapi.HeldPage, err error) {
+	page.Sequence = t.State.View().GetPosition()
+	page.Cursor, err = visitPage(t.State.ListEverHeld, cursor, func(listed *state.SubjectSchedule) {
 		switch {
 		case listed.IsStarted:
 		case listed.IsHeld():
 			page.Held = append(page.Held, listed.Hold.StorageID)
-		case !listed.HasUnconfirmedHold(): // ConfirmHolds passes on the other releases once they are archived.
+		case !listed.HasUnconfirmedHold(): // confirmHolds passes on the other releases once they are archived.
 			page.Released = append(page.Released, listed.Hold.StorageID)
 		}
 	})
 	return page, err
+}
+
+func parseCursor(cursor string) (after wire.Subject, err error) {
+	decoded, err := hex.DecodeString(cursor)
+	if err != nil || (len(decoded) != 0 && len(decoded) != len(after)) {
+		return after, fmt.Errorf("%.80q is not a cursor of schedules: %w", cursor, wire.ErrInvalid)
+	}
+	copy(after[:], decoded)
+	return after, nil
 }

@@ -1,4 +1,4 @@
-package requests
+package driver
 
 import (
 	"cmp"
@@ -9,56 +9,56 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-// ProposeOnce is Host.Propose for the command of the request whose wire.RequestIdentity ctx
+// ProposeOnce is Propose for the command of the request whose wire.RequestIdentity ctx
 // carries. If a copy of that request came first, command changes nothing.
-func (l *Leader) ProposeOnce(ctx context.Context, command state.Command) (any, error) {
+func (t *Term) ProposeOnce(ctx context.Context, command state.Command) (any, error) {
 	identity, found := wire.GetRequestIdentity(ctx)
 	if !found {
-		return l.Host.Propose(ctx, command)
+		return t.Propose(ctx, command)
 	}
-	return l.proposeWithTime(ctx, &state.ApplyOnce{Request: identity, Command: command})
+	return t.proposeWithTime(ctx, &state.ApplyOnce{Request: identity, Command: command})
 }
 
-func (l *Leader) proposeWithTime(ctx context.Context, command *state.ApplyOnce) (_ any, err error) {
-	if command.Now, err = l.agreeOnTime(); err != nil {
+func (t *Term) proposeWithTime(ctx context.Context, command *state.ApplyOnce) (_ any, err error) {
+	if command.Now, err = t.agreeOnTime(); err != nil {
 		// PassedMillis stays zero, so that this node's clock alone expires no outcome.
-		command.Now.UpcomingMillis = l.Host.GetWallTime().UnixMilli()
+		command.Now.UpcomingMillis = t.replica.GetWallTime().UnixMilli()
 	}
 	// An event follows its change, which may have taken longer than wire.MaxRequestAge.
 	_, isEvent := command.Command.(*state.RecordEvent)
 	if err := command.Request.CheckAge(cmp.Or(command.Now.PassedMillis, command.Now.UpcomingMillis)); err != nil && !isEvent {
 		return nil, err
 	}
-	return l.Host.Propose(ctx, command)
+	return t.Propose(ctx, command)
 }
 
 // FindOutcome reports whether a copy of the request of ctx came first, and returns its refusal.
-func (l *Leader) FindOutcome(ctx context.Context) (found bool, _ error) {
+func (t *Term) FindOutcome(ctx context.Context) (found bool, _ error) {
 	identity, found := wire.GetRequestIdentity(ctx)
 	if !found {
 		return false, nil
 	}
-	outcome, found, err := l.State.GetRequestOutcome(identity.ID)
+	outcome, found, err := t.State.GetRequestOutcome(identity.ID)
 	return found, cmp.Or(err, outcome.Refusal.Err())
 }
 
 // FindRecentOutcome answers keyclient.Client.FindOutcome. It refuses a copy whose outcome may have expired.
-func (l *Leader) FindRecentOutcome(ctx context.Context, identity wire.RequestIdentity) (found bool, _ error) {
-	found, err := l.FindOutcome(wire.WithRequestIdentity(ctx, identity))
-	return found, cmp.Or(err, identity.CheckAge(l.getTimestampMillis()))
+func (t *Term) FindRecentOutcome(ctx context.Context, identity wire.RequestIdentity) (found bool, _ error) {
+	found, err := t.FindOutcome(wire.WithRequestIdentity(ctx, identity))
+	return found, cmp.Or(err, identity.CheckAge(t.getTimestampMillis()))
 }
 
 // CommitOutcome takes the error with which the request of ctx ended, and returns the one to send.
 // It stores a final outcome that needed no command, since a late copy might need one.
-func (l *Leader) CommitOutcome(ctx context.Context, requestErr error) error {
+func (t *Term) CommitOutcome(ctx context.Context, requestErr error) error {
 	identity, found := wire.GetRequestIdentity(ctx)
 	// Every copy of an invalid request is invalid, and the message may quote a user ID.
 	if !found || !wire.IsFinalOutcome(requestErr) || errors.Is(requestErr, wire.ErrInvalid) {
 		return requestErr
 	}
-	found, err := l.FindOutcome(ctx)
+	found, err := t.FindOutcome(ctx)
 	if !found && err == nil {
-		_, err = l.proposeWithTime(ctx, &state.ApplyOnce{Request: identity, Refusal: wire.EncodeRefusal(requestErr)})
+		_, err = t.proposeWithTime(ctx, &state.ApplyOnce{Request: identity, Refusal: wire.EncodeRefusal(requestErr)})
 	}
 	return cmp.Or(err, requestErr)
 }

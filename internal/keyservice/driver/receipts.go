@@ -1,0 +1,52 @@
+package driver
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/pending"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
+)
+
+// erasureStepInterval is also the time for which fences accumulate.
+const erasureStepInterval = 50 * time.Millisecond
+
+// runErasures takes every accepted erasure from its removal to its receipt.
+func (t *Term) runErasures() {
+	for t.waitForPredecessorLeases(t.Context) == nil && t.replica.Wait(t.Context, erasureStepInterval) {
+		view := t.State.View()
+		confirmed, expired := t.Leases.CollectLeases(view)
+		commands, err := t.Step(view, max(confirmed, t.getExpiredPosition()))
+		t.reportProblem("advance erasures", err)
+		if len(expired) > 0 {
+			commands = append(commands, &state.DropLeases{IDs: expired})
+		}
+		t.Erasures.FollowSplits(t.replica.Network.ListPartitions())
+		for _, batch := range t.Erasures.StartFences() {
+			t.replica.Go(func() { t.commitFences(batch) })
+		}
+		for _, command := range commands {
+			t.RetryUntilDone("advance erasures", func() error {
+				if _, err := t.Propose(t.Context, command); wire.IsTransient(err) {
+					return err
+				}
+				return nil // A rejected command is obsolete.
+			})
+		}
+		if age, blocker := t.DescribeOldestErasure(); age >= erasure.OverdueTimeout {
+			t.reportProblem("issue overdue receipt", fmt.Errorf("an erasure request is %s old and waits for %s; "+
+				"fences and the key archive's repository no longer delay it", age.Round(time.Second), blocker))
+		}
+	}
+}
+
+func (t *Term) commitFences(batch pending.FenceBatch) {
+	err := t.replica.Network.CommitFences(t.Context, batch)
+	if err != nil {
+		t.UnreachableUser.Store(new(batch.StorageIDs[0]))
+	}
+	t.Erasures.FinishFence(batch, err == nil)
+	t.reportProblem("fence users", err)
+}
