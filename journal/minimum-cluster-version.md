@@ -23,9 +23,9 @@ The check passes if no key node answers, since that is a restart of all nodes. S
 ## What stays
 
 - Gates in log replay, `InitialVersion` checks, and the readers of old formats.
-- About 25 checks in the key service of the version in its own state. That version follows the controller's, by up to a second after a restart of all nodes.
-  The key leader could raise it before it serves. But a recovered controller accepts the untagged policy files of 0.2.0 only while the key service shows version 1, and
-  needs a serving key leader to verify tagged ones. Removing the checks needs another authenticated record of the recovered archive's version.
+- One gate in the key service, which replaced 22 checks of the version in its own state. That version follows the controller's, by up to a second after a restart of all nodes.
+  The key leader cannot raise it by itself: a recovered controller accepts the untagged policy files of 0.2.0 only while the key service shows version 1, and
+  needs an open root to verify tagged ones. So below version 4 a term answers only those calls, and writes the key archive, whose formats keep their checks.
 
 ## The first mixed cluster
 

@@ -46,7 +46,7 @@ func (t *term) addGeneration(chain pki.AuthorityChain) (pki.AuthorityChain, erro
 }
 
 func (t *term) maintainAuthority() {
-	for isLeading := t.Token.Secret != nil; isLeading; isLeading = waitForEvent(t.ctx, authorityCheckInterval, nil) {
+	for isLeading := t.Token.Secret != nil && t.logic.WaitForMinVersion(); isLeading; isLeading = waitForEvent(t.ctx, authorityCheckInterval, nil) {
 		t.reportProblem(t.ctx, "rotate the authority", t.advanceAuthority())
 	}
 }
@@ -56,8 +56,6 @@ func (t *term) advanceAuthority() (err error) {
 	view, now := t.state.View(), t.scheduler.GetWallTime().UTC()
 	chain := view.Credentials.Authorities
 	switch trust := t.Endpoint.GetCredentials().GetTrust(); {
-	case view.Version < wire.ClusterVersion2:
-		return nil
 	case chain == nil:
 		return t.initializeCredentials(now)
 	case trust.GetGeneration() > chain.GetGeneration():
@@ -97,9 +95,6 @@ func (t *term) initializeCredentials(now time.Time) (err error) {
 // getCredentials fails with wire.ErrUnavailable until they are initialized.
 func (t *term) getCredentials() (*state.Credentials, error) {
 	view := t.state.View()
-	if err := view.Version.Require(wire.ClusterVersion2, "managing join tokens"); err != nil {
-		return nil, err
-	}
 	if view.Credentials.Authorities == nil {
 		return nil, fmt.Errorf("the key leader has not recorded the join tokens yet: %w", wire.ErrUnavailable)
 	}

@@ -62,19 +62,6 @@ func TestNodeWithoutItsSealKeyDestroysNothingUnconfirmed(t *testing.T) {
 	})
 }
 
-func TestNoAutomaticReplacementBeforeTheUpgradeIsComplete(t *testing.T) {
-	virtualtime.Run(t, func(t *testing.T) {
-		c := startCluster(t, 3, func(c *testCluster) { c.settings.InitialVersion = wire.ClusterVersion1 })
-		c.waitUntilHealthy(c.nodes...)
-		c.stopNodes(c.nodes[0])
-		nodeFaults["empty data directory and seal store"](c, c.nodes[0])
-		c.startNodes(c.nodes[0])
-		c.waitForWaitingNode("during an upgrade")
-		c.confirmNode(c.nodes[0])
-		c.waitUntilHealthy(c.nodes...)
-	})
-}
-
 func TestAbandonedStoreIsReportedUntilItIsDestroyed(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		c := startCluster(t, 3)

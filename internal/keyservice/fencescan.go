@@ -25,7 +25,7 @@ type fenceScan struct {
 // scanFences requests the lost erasures again, if the state is a recovered one.
 // Each pass handles the partitions that answer.
 func (t *term) scanFences() error {
-	if !t.state.View().NeedsFenceScan {
+	if !t.state.View().NeedsFenceScan || !t.logic.WaitForMinVersion() {
 		return nil
 	}
 	for ranges := []wire.Range{{}}; len(ranges) > 0; {

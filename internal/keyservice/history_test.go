@@ -91,10 +91,10 @@ func TestLeaderAcceptsOnlyAVerifiedMarkOfItsOwnHistory(t *testing.T) {
 	})
 }
 
-func TestAssumedHistoryStartsNoErasure(t *testing.T) {
+func TestUnverifiedHistoryStartsNoErasure(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		c, started := startCluster(t, 1), make(chan *node, 1)
-		storageID, directory := c.createUser("halina"), c.settings.BackupRepository
+		storageID, scheduledStorageID, directory := c.createUser("halina"), c.createUser("marek"), c.settings.BackupRepository
 		testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
 		c.stopNodes(c.nodes...)
 		testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
@@ -104,10 +104,9 @@ func TestAssumedHistoryStartsNoErasure(t *testing.T) {
 		c.requireLive("halina", storageID)
 		leader := (<-started).current.Load().logic.GetTerm()
 		member := leader.State.View().Members[0]
-		// A member of release 0.4.0 reports neither VerifiedMark nor IsHistoryRestricted.
+		// Only a VerifiedMark verifies the history, and the absence of IsHistoryRestricted does not.
 		testutil.RequireValue(leader.AcceptReport(c.ctx, erasure.Report{Replica: member.Replica, SigningKey: member.Signer.PublicKey}))
-		testutil.RequireNoError(t, leader.CheckHistory())
-		scheduledStorageID := c.createUser("marek")
+		requireErrorClass(t, leader.CheckHistory(), wire.ErrUnavailable)
 
 		// The schedule of marek is committed but not archived, and becomes due during its call.
 		scheduled := newSubmission(c.accessKey.ID, []string{"marek"})

@@ -85,7 +85,7 @@ func (n *node) registerPeerHandlers(owner *storeOwner) {
 	transport.HandleJSON(n.Endpoint, methodJoin, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))
 	handleJSON(n, methodRecordDestruction, withCandidates, leaderCall.recordDestruction)
 	handleJSON(n, keyapi.MethodSaveControllerState, wire.RoleKey, leaderCall.saveControllerState)
-	handleJSON(n, keyapi.MethodGetControllerState, wire.RoleKey, leaderCall.getControllerState)
+	transport.HandleJSON(n.Endpoint, keyapi.MethodGetControllerState, wire.RoleKey, onLeader(n, driver.WithRootAtAnyVersion, leaderCall.getControllerState))
 	handleJSON(n, keyapi.MethodCheckAccessKey, wire.RoleKey, leaderCall.checkAccessKey)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -20,7 +21,7 @@ const (
 	eventPollInterval = 50 * time.Millisecond
 )
 
-// registerScheduleHandlers also registers the other RPCs of wire.ClusterVersion2 that need the root.
+// registerScheduleHandlers also registers the RPCs of the event log and of authentication tags.
 func (n *node) registerScheduleHandlers() {
 	const gateways = wire.RoleGateway
 	submitErasures := transport.AcceptRequestIdentity(onLeader(n, withRootUnderLease, leaderCall.submitErasures))
@@ -56,7 +57,7 @@ func (n *node) registerScheduleHandlers() {
 	})
 	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, leaderCall.recordEvent)
 	handleJSON(n, keyapi.MethodListEvents, gateways, leaderCall.listEvents)
-	handleJSON(n, keyapi.MethodComputeTag, wire.RoleKey, leaderCall.computeTag)
+	transport.HandleJSON(n.Endpoint, keyapi.MethodComputeTag, wire.RoleKey, onLeader(n, driver.WithRootAtAnyVersion, leaderCall.computeTag))
 }
 
 // getSchedules needs a current history unless every erasure has started, since only a tombstone is permanent.

@@ -66,11 +66,11 @@ func (c leaderCall) wrapUserKeys(userIDs []string, cipher *keymem.Cipher) ([]loo
 	results := make([]lookupResult, len(userIDs))
 	for _, index := range state.OrderBySubject(subjects) {
 		key, userState, err := c.unlocked.LookupUser(subjects[index])
-		if err == nil && userState == keyapi.UserUnknown {
-			userState, err = c.getMissingUserState()
-		}
 		if err != nil {
 			return nil, err
+		}
+		if userState == keyapi.UserUnknown && c.logic.CheckHistory() != nil {
+			userState = keyapi.UserUnverified // An error would fail every lookup of the batch.
 		}
 		if results[index].userState = userState; userState == keyapi.UserExists {
 			results[index].wrapped = cipher.Wrap(key.Key, keymem.GenerateNonce(), []byte(userIDs[index]))
@@ -81,15 +81,6 @@ func (c leaderCall) wrapUserKeys(userIDs []string, cipher *keymem.Cipher) ([]loo
 		}
 	}
 	return results, nil
-}
-
-// getMissingUserState avoids an error where gateways allow it, because that fails every lookup of the batch.
-func (c leaderCall) getMissingUserState() (keyapi.UserState, error) {
-	err := c.logic.CheckHistory()
-	if err != nil && c.state.View().Version >= wire.ClusterVersion4 {
-		return keyapi.UserUnverified, nil
-	}
-	return keyapi.UserUnknown, err
 }
 
 // getLiveUserState returns the state of a user whose key the caller has just found.
@@ -103,7 +94,7 @@ func (c leaderCall) getLiveUserState(subject wire.Subject) (keyapi.UserState, er
 		return keyapi.UserSuspended, err
 	case record.IsClosed():
 		return keyapi.UserClosed, err
-	case record.IsHoldPending() && c.state.View().Version >= wire.ClusterVersion4:
+	case record.IsHoldPending():
 		return keyapi.UserHoldPending, err
 	}
 	return keyapi.UserExists, err

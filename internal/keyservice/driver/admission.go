@@ -15,7 +15,7 @@ const backlogTimeout = 5 * time.Second
 // proposeTombstones is ProposeOnce for a command that writes tombstones, and returns the subjects that it skipped.
 // It fails with wire.ErrOverloaded, and changes nothing, if the backlog stays too long for command.
 func (t *Term) proposeTombstones(ctx context.Context, command *state.RequestErasures) (skipped []wire.Subject, err error) {
-	if err := t.checkVerifiedHistory(); err != nil {
+	if err := t.CheckHistory(); err != nil {
 		return nil, err
 	}
 	reservation := t.backlog.Enqueue(len(command.Targets))

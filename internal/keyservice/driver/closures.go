@@ -1,17 +1,15 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 // AbortClosure answers keyclient.Client.AbortClosure.
 func (t *Term) AbortClosure(ctx context.Context, abandoned keyapi.AbandonedClosure) error {
-	err := cmp.Or(keyapi.ValidateUserIDs(abandoned.User), t.State.View().Version.Require(wire.ClusterVersion4, "aborting a bucket's deletion"))
+	err := keyapi.ValidateUserIDs(abandoned.User)
 	if err == nil {
 		subject := t.Unlocked.DeriveSubjects([]string{abandoned.User})[0]
 		_, err = t.Propose(ctx, &state.AbortClosure{Subject: subject, Closure: abandoned.Closure})

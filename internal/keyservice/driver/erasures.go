@@ -26,15 +26,10 @@ type Request struct {
 func (t *Term) BuildCommand(request Request, subjects []wire.Subject) (_ *state.RequestErasures, err error) {
 	view := t.State.View()
 	requestedAtMillis := t.getTimestampMillis()
-	if view.Version >= wire.ClusterVersion4 {
-		if now, err := t.agreeOnTime(); err == nil && now.UpcomingMillis-requestedAtMillis > wire.MaxClockOffset.Milliseconds() {
-			request.MaxRequestMillis = now.UpcomingMillis
-		}
+	if now, err := t.agreeOnTime(); err == nil && now.UpcomingMillis-requestedAtMillis > wire.MaxClockOffset.Milliseconds() {
+		request.MaxRequestMillis = now.UpcomingMillis
 	}
-	command := &state.RequestErasures{AccessKeyID: request.AccessKeyID, RequestedAtMillis: requestedAtMillis}
-	if view.Version >= wire.ClusterVersion2 {
-		command.Terms = &request.RequestTerms
-	}
+	command := &state.RequestErasures{AccessKeyID: request.AccessKeyID, RequestedAtMillis: requestedAtMillis, Terms: &request.RequestTerms}
 	var dueAtMillis int64
 	if request.Origin == state.OriginCaller && view.Schedules.NeedsAgreedTime(request.Timing) {
 		if request.Now, err = t.agreeOnDueTime(request.Timing); err == nil {
@@ -96,8 +91,6 @@ func (t *Term) RequestErasures(ctx context.Context, request Request, subjects []
 			continue
 		case err != nil:
 			return err
-		case command.Terms == nil:
-			request.AccessKeyID = "" // The first command has charged it for the skipped subjects too.
 		}
 		subjects = skipped
 	}
@@ -117,17 +110,11 @@ func (t *Term) proposeErasures(ctx context.Context, command *state.RequestErasur
 // SubmitErasures answers keyclient.Client.SubmitErasures.
 func (t *Term) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]adminapi.Erasure, error) {
 	request := Request{AccessKeyID: submission.Actor.AccessKeyID, Reference: submission.Reference}
-	request.Source, request.Timing.Closure = submission.Actor.Source, submission.Closure
+	request.Source, request.Timing.Closure, request.Suspends = submission.Actor.Source, submission.Closure, submission.Suspends
 	if !submission.NotBefore.IsZero() {
 		request.Timing.NotBeforeMillis = max(submission.NotBefore.UnixMilli(), 1)
 	}
 	err := validateChange(submission.UsersChange)
-	if err == nil && (request.Timing != schedule.Timing{} || request.Reference != "") {
-		err = t.requireVersion("an erasure with a schedule or a reference")
-	}
-	if request.Suspends = submission.Suspends; err == nil && request.Suspends {
-		err = t.State.View().Version.Require(wire.ClusterVersion3, "a suspension")
-	}
 	if err == nil && submission.Delay > 0 {
 		var now schedule.AgreedTime
 		now, err = t.agreeOnDelayStart()
@@ -183,8 +170,4 @@ func validateChange(change keyapi.UsersChange) error {
 		return fmt.Errorf("reference has %d bytes, limit is %d: %w", len(change.Reference), adminapi.MaxReferenceBytes, wire.ErrInvalid)
 	}
 	return keyapi.ValidateUserIDs(change.Users...)
-}
-
-func (t *Term) requireVersion(operation string) error {
-	return t.State.View().Version.Require(wire.ClusterVersion2, operation)
 }

@@ -19,9 +19,6 @@ const (
 
 // RecordEvent answers keyclient.Client.RecordEvent.
 func (t *Term) RecordEvent(ctx context.Context, event keyapi.Event) error {
-	if err := t.requireVersion("the event log"); err != nil {
-		return err
-	}
 	if err := event.Subjects.Validate(); err != nil {
 		return err
 	}

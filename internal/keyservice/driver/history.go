@@ -16,20 +16,8 @@ var errUnverifiedHistory = fmt.Errorf("every key node has restarted, and the key
 	"mount the repository and start the storage nodes or, if the repository is lost, run 'shredstore key-service confirm-archive': %w", wire.ErrUnavailable)
 
 // CheckHistory fails with wire.ErrUnavailable while the state may lack users, requests, cancellations and
-// holds. Until then t must not create a user, call one unknown, or describe a schedule.
+// holds. Until then t must not create a user, call one unknown, describe a schedule or start an erasure.
 func (t *Term) CheckHistory() error {
-	if t.replica.isHistoryRestricted() {
-		return errUnverifiedHistory
-	}
-	return nil
-}
-
-func (r *Replica) isHistoryRestricted() bool {
-	return !r.IsHistoryVerified.Load() && !r.isHistoryAssumed.Load()
-}
-
-// checkVerifiedHistory is CheckHistory for the start of an erasure, which is irreversible.
-func (t *Term) checkVerifiedHistory() error {
 	if !t.replica.IsHistoryVerified.Load() {
 		return errUnverifiedHistory
 	}

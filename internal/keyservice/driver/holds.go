@@ -17,7 +17,7 @@ const holdRetryInterval = time.Second
 
 // ChangeHolds answers keyclient.Client.ChangeHolds.
 func (t *Term) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (page keyapi.SchedulePage, err error) {
-	if err := cmp.Or(t.requireVersion("a hold"), validateChange(request.UsersChange)); err != nil {
+	if err := validateChange(request.UsersChange); err != nil {
 		return page, err
 	}
 	change, storageIDs, err := t.buildChange(request.UsersChange, t.Unlocked.DeriveSubjects(request.Users))
@@ -79,7 +79,7 @@ func (t *Term) updatePartitions(ctx context.Context, update holdUpdate, position
 			err = fmt.Errorf("the change of a hold is pending, because a partition is %w: %v", wire.ErrUnavailable, failure) //nolint:errorlint // Only the class above may match.
 		}
 	}
-	if len(unconfirmed) > 0 && update.hasNewHolds && t.State.View().Version >= wire.ClusterVersion4 {
+	if len(unconfirmed) > 0 && update.hasNewHolds {
 		// Otherwise a deletion that waits for the partition would commit before the hold.
 		_, restrictionErr := t.Propose(ctx, &state.RestrictUsers{Users: unconfirmed})
 		err = errors.Join(err, restrictionErr)

@@ -68,8 +68,8 @@ func (n *Node) ReportStoreTimeout(ctx context.Context, replica *Replica, timeout
 }
 
 func (n *Node) describeHistory(report *erasure.Report, replica *Replica, view *state.View) {
-	report.IsHistoryRestricted, report.MirrorGeneration = replica.isHistoryRestricted(), n.Store.GetMirrorGeneration()
-	if replica.IsHistoryVerified.Load() {
+	report.IsHistoryRestricted, report.MirrorGeneration = !replica.IsHistoryVerified.Load(), n.Store.GetMirrorGeneration()
+	if !report.IsHistoryRestricted {
 		report.VerifiedMark = view.Mark
 	}
 }
@@ -112,9 +112,6 @@ func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isS
 	}
 	if reply.IsServing {
 		l.replica.lacksStoredShares.Store(reply.LacksStoredShares)
-		if !reply.IsHistoryRestricted {
-			l.replica.isHistoryAssumed.Store(true)
-		}
 	}
 	if reply.MayRelocate {
 		l.ReportProblem(ctx, "move the seal store", l.Store.Relocate(l.recordStoreCopy))

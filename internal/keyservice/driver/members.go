@@ -44,9 +44,6 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 	}
 	if slices.Contains(group.Voters, report.Replica) {
 		t.acceptVerifiedMark(report.VerifiedMark)
-		if !report.IsHistoryRestricted && report.VerifiedMark.Sequence == 0 {
-			t.replica.isHistoryAssumed.Store(true)
-		}
 	}
 	if !group.IsRootOpen {
 		return ReportReply{}, nil
@@ -62,13 +59,14 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 		return ReportReply{}, err
 	}
 	_ = t.Services.WaitForArchive(ctx, report.AwaitedSequence, erasure.ReportInterval) // The reply says how far it is.
+	isHistoryVerified := t.replica.IsHistoryVerified.Load()
 	return ReportReply{
 		IsServing:           group.IsFullVoter(t.State.View(), report.Replica),
 		StoreApproval:       approval,
 		ArchivedSequence:    t.GetArchivedSequence(),
 		ReleasedSequence:    t.GetReleasedSequence(),
-		IsHistoryVerified:   t.replica.IsHistoryVerified.Load(),
-		IsHistoryRestricted: t.replica.isHistoryRestricted(),
+		IsHistoryVerified:   isHistoryVerified,
+		IsHistoryRestricted: !isHistoryVerified,
 		LacksStoredShares:   t.Members.CheckStoredShares(t.State.View()) != nil,
 	}, nil
 }
@@ -88,10 +86,8 @@ func (t *Term) AdmitCandidate(ctx context.Context, candidate membership.Candidat
 }
 
 // RecordDestruction accepts a key node's report that it has reset a seal store.
-func (t *Term) RecordDestruction(ctx context.Context, signingKey receipt.PublicKey) (err error) {
-	if t.State.View().Version >= wire.ClusterVersion2 {
-		_, err = t.Propose(ctx, &state.RecordDestruction{SigningKeys: []receipt.PublicKey{signingKey}})
-	}
+func (t *Term) RecordDestruction(ctx context.Context, signingKey receipt.PublicKey) error {
+	_, err := t.Propose(ctx, &state.RecordDestruction{SigningKeys: []receipt.PublicKey{signingKey}})
 	return err
 }
 

@@ -33,9 +33,6 @@ type Replica struct {
 	// IsHistoryVerified means that the key nodes were not all rolled back: since this replica
 	// started, it has compared the state with the key archive, or shared a history with a member that knew.
 	IsHistoryVerified atomic.Bool
-	// isHistoryAssumed means that the key service has not stopped since it had a member of release
-	// 0.4.0, which serves every history and cannot tell whether it is verified.
-	isHistoryAssumed atomic.Bool
 	// lacksStoredShares is the last ReportReply.LacksStoredShares.
 	lacksStoredShares atomic.Bool
 
@@ -91,7 +88,10 @@ type Requirement uint8
 const (
 	// WithoutRoot confirms the leadership with a majority.
 	WithoutRoot Requirement = iota
-	// WithRoot also waits until the term serves.
+	// WithRootAtAnyVersion also waits until the term serves. It is for the calls that a recovered
+	// controller makes before it raises the cluster version.
+	WithRootAtAnyVersion
+	// WithRoot also needs wire.MinClusterVersion.
 	WithRoot
 	// WithRootUnderLease is WithRoot, but a valid leader lease replaces the confirmation.
 	WithRootUnderLease
@@ -120,7 +120,7 @@ func (r *Replica) Serve(ctx context.Context, requirement Requirement, handle fun
 // acquireTerm makes a follower too check that its leader is alive.
 func (r *Replica) acquireTerm(ctx context.Context, requirement Requirement) (*Term, error) {
 	t := r.current.Load()
-	if requirement == WithRootUnderLease && t != nil && t.useLeaderLease() && t.IsServing() && t.users.acquire() {
+	if requirement == WithRootUnderLease && t != nil && t.useLeaderLease() && t.meetsRequirement(requirement) && t.users.acquire() {
 		return t, nil
 	}
 	if err := r.Group.ConfirmLeadership(ctx); err != nil {
@@ -128,10 +128,17 @@ func (r *Replica) acquireTerm(ctx context.Context, requirement Requirement) (*Te
 	}
 	isUsable := func() bool {
 		t = r.current.Load()
-		return t != nil && (t.IsServing() || (requirement == WithoutRoot && t.State.View().Incarnation == r.Record.Get().Incarnation))
+		return t != nil && t.meetsRequirement(requirement)
 	}
 	if (!isUsable() && !r.termChanged.WaitUntil(ctx, r, termTimeout, isUsable)) || !t.users.acquire() {
 		return nil, ErrNotServing
 	}
 	return t, nil
+}
+
+func (t *Term) meetsRequirement(requirement Requirement) bool {
+	if requirement == WithoutRoot {
+		return t.State.View().Incarnation == t.replica.Record.Get().Incarnation
+	}
+	return t.IsServing() && (requirement == WithRootAtAnyVersion || t.hasMinVersion())
 }

@@ -93,7 +93,7 @@ func (t *Term) buildSelector(cancellation keyapi.Cancellation, subject wire.Subj
 
 // CancelErasures answers keyclient.Client.CancelErasures.
 func (t *Term) CancelErasures(ctx context.Context, cancellation keyapi.Cancellation) (page keyapi.SchedulePage, err error) {
-	if err := cmp.Or(t.requireVersion("a cancellation"), validateChange(cancellation.UsersChange)); err != nil {
+	if err := validateChange(cancellation.UsersChange); err != nil {
 		return page, err
 	}
 	selectsReference := cancellation.RequestReference != nil
@@ -115,7 +115,7 @@ func (t *Term) CancelErasures(ctx context.Context, cancellation keyapi.Cancellat
 	if err != nil {
 		return page, err
 	}
-	coversAllUsers := len(cancellation.Users) == 0 && t.State.View().Version >= wire.ClusterVersion4
+	coversAllUsers := len(cancellation.Users) == 0
 	for index, subject := range subjects {
 		change.Targets[index].SelectedHash = t.buildSelector(cancellation, subject).ReferenceHash
 	}

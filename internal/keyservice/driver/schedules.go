@@ -26,7 +26,7 @@ const (
 func (t *Term) runSchedules() {
 	for delay := scheduleInterval; t.replica.Wait(t.Context, delay); {
 		startedAt, startedTotal := t.replica.GetMonotonicTime(), t.State.View().Schedules.StartedTotal
-		if err := t.checkVerifiedHistory(); err != nil {
+		if err := t.CheckHistory(); err != nil {
 			t.reportProblem("create users and start erasures", err)
 		} else if t.IsServing() {
 			t.reportProblem("start due erasures", t.startDueErasures(t.Context))
@@ -75,10 +75,7 @@ func (t *Term) UpdatePolicy(ctx context.Context, change keyapi.PolicyChange) (po
 			return policy, fmt.Errorf("minimum erasure delay of %d s is not between 0 and %.0f days: %w", *seconds, schedule.MaxMinimumDelay.Hours()/24, wire.ErrInvalid)
 		}
 		command := &state.UpdateErasurePolicy{Actor: change.Actor, MinimumDelayMillis: new(*seconds * 1000)}
-		if err = t.requireVersion("a minimum erasure delay"); err == nil {
-			command.Now, err = t.agreeOnDelayStart()
-		}
-		if err == nil {
+		if command.Now, err = t.agreeOnDelayStart(); err == nil {
 			_, err = t.ProposeOnce(ctx, command)
 		}
 		if err == nil {

@@ -31,7 +31,7 @@ func (c *copyTable) getCopy(replica wire.ReplicaID) committedCopy {
 func (t *Term) takeApproval(ctx context.Context, report erasure.Report) (membership.StoreApproval, error) {
 	approval, view := t.Members.TakeApproval(report.Replica), t.State.View()
 	approval.MayRelocate = approval.MayRelocate && report.HasStoreFailure
-	if !approval.MayRelocate || view.Version < wire.ClusterVersion3 {
+	if !approval.MayRelocate {
 		return approval, nil
 	}
 	copied := state.StoreCopy{SigningKey: report.SigningKey, WriteCount: report.WriteCount, Replica: report.Replica, Incarnation: view.Incarnation}

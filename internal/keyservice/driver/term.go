@@ -86,6 +86,9 @@ func (t *Term) lead() {
 	if !t.RetryUntilDone("open root", t.openRoot) || !t.Services.Start() {
 		return
 	}
+	if !t.WaitForMinVersion() {
+		return
+	}
 	t.replica.Logger.Info("leading the key service", "term", t.Number, "epoch", t.State.View().Epoch)
 	t.Go(t.runSequencer)
 	t.Go(t.runErasures)
@@ -176,10 +179,22 @@ func (t *Term) raiseVersion() (err error) {
 	return err
 }
 
+// WaitForMinVersion returns false if the term ends before the state has reached wire.MinClusterVersion.
+// The state is below it only from a restart or a recovery of an older release's data until the controller has
+// raised it. Apart from the key archive's writer, nothing that proposes runs until then, so none of it checks older versions.
+func (t *Term) WaitForMinVersion() bool {
+	for !t.hasMinVersion() && t.Context.Err() == nil {
+		t.replica.ControlChanged.WaitUntil(t.Context, t.replica, NoTimeout, t.hasMinVersion)
+	}
+	return t.Context.Err() == nil
+}
+
+func (t *Term) hasMinVersion() bool { return t.State.View().Version >= wire.MinClusterVersion }
+
 // GetGroupStatus returns what decisions about members need beyond the state.
 func (t *Term) GetGroupStatus() membership.GroupStatus {
 	group := t.replica.Group
-	return membership.GroupStatus{Voters: group.GetStatus().Voters, ControllerVoters: group.ListControllerVoters(), IsRootOpen: t.IsServing()}
+	return membership.GroupStatus{Voters: group.GetStatus().Voters, ControllerVoters: group.ListControllerVoters(), IsRootOpen: t.meetsRequirement(WithRoot)}
 }
 
 // maintainMembership moves the Raft membership to the members in the state, and

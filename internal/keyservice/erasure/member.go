@@ -35,20 +35,20 @@ type Report struct {
 	HasStoreFailure bool `json:"has_store_failure,omitempty"`
 	// HasFormerCopy is the result of seal.Store.HasFormerCopy.
 	HasFormerCopy bool `json:"has_former_copy,omitempty"`
-	// WriteCount is the result of seal.Store.WriteCount. Release 0.3.0 omits it.
+	// WriteCount is the result of seal.Store.WriteCount.
 	WriteCount uint64 `json:"write_count,omitempty"`
 	// MirrorGeneration is the result of seal.Store.GetMirrorGeneration. It is zero below wire.ClusterVersion5.
 	MirrorGeneration uint64 `json:"mirror_generation,omitempty"`
-	// IsCatchingUp means that the member is in recovery or is loading its keys. Release 0.3.0 omits it.
+	// IsCatchingUp means that the member is in recovery or is loading its keys.
 	IsCatchingUp bool `json:"is_catching_up,omitempty"`
-	// WallTimeMillis is the member's clock, or zero from release 0.2.0.
+	// WallTimeMillis is the member's clock.
 	WallTimeMillis int64 `json:"wall_time_millis,omitempty"`
-	// ExpiredPosition is the result of leases.FeedHistory.ObservePosition. Release 0.4.0 omits it.
+	// ExpiredPosition is the result of leases.FeedHistory.ObservePosition.
 	ExpiredPosition uint64 `json:"expired_position,omitempty"`
 	// VerifiedMark is the end of the member's history, or zero unless the member knows that
-	// the key nodes were not all rolled back. Release 0.4.0 omits it.
+	// the key nodes were not all rolled back.
 	VerifiedMark state.HistoryPosition `json:"verified_mark,omitzero"`
-	// IsHistoryRestricted means that the member would create no user if it led. Release 0.4.0 omits it.
+	// IsHistoryRestricted means that the history is not verified. Without it, release 0.5.0 assumes that it is.
 	IsHistoryRestricted bool `json:"is_history_restricted,omitempty"`
 	// Problem is the failure that ended the member's step.
 	Problem string `json:"problem,omitempty"`

@@ -44,10 +44,9 @@ func (u *Unlocked) BuildCreation(userIDs []string, subjects []wire.Subject, now 
 			candidates = append(candidates, subject)
 		}
 	}
-	version := u.state.View().Version
 	update, err := u.keyring.BuildObservedInsert(candidates, func(subject wire.Subject, key keymem.UserKey) {
 		index := creation.firstIndexes[subject]
-		creation.listingEntries[index] = encodeListingEntry(subject, key, userIDs[index], version)
+		creation.listingEntries[index] = encodeListingEntry(subject, key, userIDs[index])
 	}, predecessors...)
 	if err == nil && len(update.Users) > 0 {
 		entries := slices.DeleteFunc(slices.Clone(creation.listingEntries), func(entry []byte) bool { return entry == nil })

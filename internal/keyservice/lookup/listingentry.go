@@ -9,8 +9,8 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
-// From wire.ClusterVersion3 on, a listing entry is the subject's prefix, listingFormat, and the
-// zero-padded user ID under AES-GCM. An entry of format 1 has neither format byte nor tag, so its
+// A listing entry is the subject's prefix, listingFormat, and the
+// zero-padded user ID under AES-GCM. An entry of format 1, from below wire.ClusterVersion3, has neither format byte nor tag, so its
 // length tells it apart.
 const (
 	listingFormat       = 2
@@ -23,13 +23,10 @@ const (
 // listingNonce is constant, because each user key encrypts one user ID.
 var listingNonce = make([]byte, keymem.NonceSize)
 
-func encodeListingEntry(subject wire.Subject, key keymem.UserKey, userID string, version wire.ClusterVersion) []byte {
+func encodeListingEntry(subject wire.Subject, key keymem.UserKey, userID string) []byte {
 	padded := make([]byte, (len(userID)+listingPaddingBytes-1)/listingPaddingBytes*listingPaddingBytes)
 	copy(padded, userID)
 	entry := append(make([]byte, 0, listingHeaderBytes+len(padded)+keymem.TagSize), subject[:listingSubjectBytes]...)
-	if version < wire.ClusterVersion3 {
-		return append(entry, applyFormat1Keystream(key, padded)...)
-	}
 	entry = append(entry, listingFormat)
 	cipher := key.DeriveCipher(listingLabel, entry)
 	defer cipher.Destroy()

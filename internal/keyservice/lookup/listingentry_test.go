@@ -13,11 +13,13 @@ import (
 func TestListingEntriesOfBothFormatsDecode(t *testing.T) {
 	key := keymem.UserKey{Key: keymem.GenerateKey()}
 	defer key.Destroy()
-	for _, version := range []wire.ClusterVersion{wire.ClusterVersion2, wire.ClusterVersion3} {
-		for length := 1; length <= keyapi.MaxUserIDBytes; length++ {
-			expected := strings.Repeat("u", length)
-			if actual := decodeListingEntry(encodeListingEntry(wire.Subject{1}, key, expected, version), key); actual != expected {
-				t.Errorf("cluster version %d: user ID = %q, expected %q", version, actual, expected)
+	for length := 1; length <= keyapi.MaxUserIDBytes; length++ {
+		expected := strings.Repeat("u", length)
+		padded := append([]byte(expected), make([]byte, (listingPaddingBytes-length%listingPaddingBytes)%listingPaddingBytes)...)
+		format1Entry := append(make([]byte, listingSubjectBytes), applyFormat1Keystream(key, padded)...)
+		for index, entry := range [][]byte{format1Entry, encodeListingEntry(wire.Subject{1}, key, expected)} {
+			if actual := decodeListingEntry(entry, key); actual != expected {
+				t.Errorf("format %d: user ID = %q, expected %q", index+1, actual, expected)
 			}
 		}
 	}
@@ -26,7 +28,7 @@ func TestListingEntriesOfBothFormatsDecode(t *testing.T) {
 func TestModifiedListingEntryDoesNotDecrypt(t *testing.T) {
 	key := keymem.UserKey{Key: keymem.GenerateKey()}
 	defer key.Destroy()
-	entry := encodeListingEntry(wire.Subject{1}, key, "halina", wire.ClusterVersion3)
+	entry := encodeListingEntry(wire.Subject{1}, key, "halina")
 	for index := range entry {
 		modified := bytes.Clone(entry)
 		modified[index] ^= 1

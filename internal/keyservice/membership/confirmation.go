@@ -29,9 +29,6 @@ func (t *Tracker) checkAutomaticReplacement(view *state.View, candidate Candidat
 	if candidate.RecordedKey == outgoing.Signer.PublicKey {
 		return fmt.Errorf("key node %s has its data directory, but its seal store is missing or lacks its key", outgoing.Signer.Name)
 	}
-	if view.Version < wire.ClusterVersion2 {
-		return fmt.Errorf("key node %s lacks its seal store during an upgrade", outgoing.Signer.Name)
-	}
 	count := t.countOtherMembers(view, outgoing, func(health Health) bool { return health.HasShare })
 	if count < view.Majority() && !outgoing.IsUnconfirmed {
 		return fmt.Errorf("key node %s lacks its seal store, and %d other confirmed stores are available, expected %d",
@@ -155,5 +152,5 @@ func BuildDestructionRecord(view *state.View, name string) (state.Command, error
 	if len(command.SigningKeys) == 0 {
 		return nil, fmt.Errorf("key node %q has no abandoned seal store: %w", name, wire.ErrNotFound)
 	}
-	return command, view.Version.Require(wire.ClusterVersion2, "recording the destruction of a seal store")
+	return command, nil
 }

@@ -115,11 +115,6 @@ func (t *Tracker) decideReplacement(view *state.View, group GroupStatus, candida
 	if sameName != nil && sameName.Signer.PublicKey != signer.PublicKey && t.GetHealth(sameName).HasStoredShare {
 		return JoinDecision{}, nil, fmt.Errorf("key node %s reported another seal store moments ago: %w", signer.Name, wire.ErrConflict)
 	}
-	if signer.SealStore == receipt.StoreEmulatedTPM {
-		if err := view.Version.Require(wire.ClusterVersion2, "a new key node with an emulated TPM"); err != nil {
-			return JoinDecision{}, nil, err
-		}
-	}
 	// An administrator who passes --replaces confirms the new store with it.
 	if sameName != nil {
 		isConfirmed, err := t.awaitConfirmation(candidate, t.checkAutomaticReplacement(view, candidate, outgoing))
@@ -136,7 +131,7 @@ func (t *Tracker) decideReplacement(view *state.View, group GroupStatus, candida
 	}
 	return JoinDecision{}, &state.ReplaceMember{
 		Outgoing: outgoing.Signer, Incoming: candidate.Member, RequestedAtMillis: t.clock.GetWallTime().UnixMilli(),
-		NeedsGrant: view.Version >= wire.ClusterVersion4,
+		NeedsGrant: true,
 	}, nil
 }
 

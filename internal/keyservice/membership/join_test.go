@@ -93,7 +93,6 @@ func TestDecisionsAboutACandidate(t *testing.T) {
 	}{
 		"both disks lost":       {func(*joinFixture) {}, "unconfirmed"},
 		"data directory intact": {func(f *joinFixture) { f.candidate.RecordedKey = f.view.Members[0].Signer.PublicKey }, "awaits confirmation"},
-		"during an upgrade":     {func(f *joinFixture) { f.view.Version = 0 }, "awaits confirmation"},
 		"two others unconfirmed": {func(f *joinFixture) {
 			f.view.Members[1].IsUnconfirmed, f.view.Members[2].IsUnconfirmed = true, true
 		}, "awaits confirmation"},
@@ -119,11 +118,7 @@ func TestDecisionsAboutACandidate(t *testing.T) {
 		"a departed voter remains": {func(f *joinFixture) {
 			f.group.Voters = []wire.ReplicaID{f.view.Members[0].Replica, newMember("x", 8).Replica}
 		}, "refused"},
-		"another name": {func(f *joinFixture) { f.candidate.Member, f.candidate.Replaces = newMember("f", 9), "a" }, "confirmed"},
-		"emulator during an upgrade": {func(f *joinFixture) {
-			f.view.Version, f.candidate.Member, f.candidate.Replaces = 0, newMember("f", 9), "a"
-			f.candidate.Member.Signer.SealStore = receipt.StoreEmulatedTPM
-		}, "refused"},
+		"another name":              {func(f *joinFixture) { f.candidate.Member, f.candidate.Replaces = newMember("f", 9), "a" }, "confirmed"},
 		"own store":                 {func(f *joinFixture) { f.offerStoreOf(0) }, "rejoins"},
 		"own store without its key": {func(f *joinFixture) { f.offerStoreOf(0); f.candidate.KeyIDs = nil }, "reset"},
 		"another member's store":    {func(f *joinFixture) { f.offerStoreOf(1) }, "refused"},

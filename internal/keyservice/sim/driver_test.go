@@ -102,15 +102,16 @@ func TestRemovedNodeGetsNoShare(t *testing.T) {
 	})
 }
 
-func TestNoDestructionIsRecordedDuringAnUpgrade(t *testing.T) {
+func TestTermChangesNothingBelowTheMinimumVersion(t *testing.T) {
 	runScenario(t, func(s *simulator) {
-		s.clusterVersion = wire.ClusterVersion1
-		s.startWithUsers()
-		requireNoError(s.callAndWait(func(ctx context.Context, t *term) error {
-			return t.logic.RecordDestruction(ctx, t.disk.record.SigningKey)
-		}))
-		if len(s.oracle.newest.DestroyedKeys) > 0 {
-			failSimulation(errBroken, "a command that release 0.2.0 cannot apply was committed")
+		s.clusterVersion = wire.MinClusterVersion - 1
+		created := s.addUser()
+		s.runUntil("the root is open", func() bool { return s.findLeader() != nil && s.findLeader().logic.IsServing() })
+		s.runFor(5 * time.Second)
+		if view := s.oracle.newest; created.creationSequence != 0 || len(view.Leases) > 0 || s.findLeader().logic.GetGroupStatus().IsRootOpen {
+			failSimulation(errBroken, "the term serves with %d leases at cluster version %d", len(view.Leases), view.Version)
 		}
+		s.clusterVersion, created.isErasureRequested = wire.MinClusterVersion, true
+		s.waitUntilSettled()
 	})
 }

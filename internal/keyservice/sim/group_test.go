@@ -47,6 +47,9 @@ func (r *replica) Propose(termNumber uint64, command state.Command, done func(st
 		}
 		r.deposeOnEpoch(r.node)
 	}
+	if replacement, isReplacement := command.(*state.ReplaceMember); isReplacement && r.omitsGrants {
+		replacement.NeedsGrant = false
+	}
 	r.oracle.pipelineCounts.countProposal(r.state, command)
 	data := state.Encode(command)
 	r.oracle.findings.AddCommand(data)

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
-
-	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func (g *gateway) servesUser(u *user) bool {
@@ -162,15 +160,15 @@ func TestOutgoingMemberApprovesItsReplacement(t *testing.T) {
 	})
 }
 
-// Below wire.ClusterVersion4 a replacement has no grant, so only the wait for the archive protects it.
+// A replacement that began below wire.ClusterVersion4 has no grant, so only the wait for the archive protects it.
 func TestRecoveryForgetsNoShareHolder(t *testing.T) {
-	checkRecoveryDuringReplacement(t, wire.ClusterVersion3)
-	checkRecoveryDuringReplacement(t, wire.ClusterVersion4)
+	checkRecoveryDuringReplacement(t, true)
+	checkRecoveryDuringReplacement(t, false)
 }
 
-func checkRecoveryDuringReplacement(t *testing.T, version wire.ClusterVersion) {
+func checkRecoveryDuringReplacement(t *testing.T, omitsGrants bool) {
 	runScenario(t, func(s *simulator) {
-		s.clusterVersion = version
+		s.omitsGrants = omitsGrants
 		erased := s.startWithUsers()
 		s.faults.archiveDownUntil = s.now + 4*time.Second
 		incoming := s.startReplacementWithTwoDown()

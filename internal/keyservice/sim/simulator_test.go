@@ -77,6 +77,8 @@ type simulator struct {
 	users          []*user
 	oracle         *oracle
 	clusterVersion wire.ClusterVersion
+	// omitsGrants clears state.ReplaceMember.NeedsGrant.
+	omitsGrants bool
 	// deadProcesses still have suspended tasks.
 	deadProcesses []*process
 	// isAdministratorAbsent stops confirmNodes.
