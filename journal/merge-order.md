@@ -23,9 +23,22 @@ The model now has all of these, and passed 20,000 seeds once. With the earlier c
 
 A dropped version left a tombstone with its `restore` stamp. Once an earlier deletion can drop it, that tombstone would hide a write between the two, so it now has the stamp of the write.
 
+## A restore after a client's deletion
+
+A restore overwrites the tombstones of the versions that it adds. So that their deletions still outranked a returned replica's writes, it was a new write of all versions once a client had touched the object.
+In the simulation, that brought back a version which only the replica had deleted.
+
+| Option | Outcome |
+|---|---|
+| Every version keeps its stamps | A replica's write would replace a restored null version although a client had deleted it later, and a replica's deletion would drop a version that was deleted again and then restored. |
+| `Apply` finds the tombstone, and stamps that version with the restore | Not deterministic: each replica purges its own tombstones. |
+| The importer marks that version, and `Apply` stamps it | Needs a reserved stamp in the log and in staged records. It would also hide the writes of an incarnation between the deletion and the restore. |
+| That version takes the stamp of its tombstone | Chosen. It outranks exactly what the deletion did, and changes no format. |
+
 ## Limits
 
 - In one random run, 3 of 400 objects came back whose versions had been deleted by ID under release 0.4.0, after the restore. That release returned 204 for an absent version and committed nothing, so no later release can know of the request.
   A reduced case returns the version with 0.4.0, and not with 0.5.0, which stores a tombstone. The only alternative is to leave every returned write of such a partition.
-- A restore that adds an object after a client has deleted one of its versions in the new partition is a new write of all of them, and so outranks a replica's deletion of another.
+- After `discard --missing` the partition purges its tombstones, and a tombstone of release 0.5.0 has no stamp. Nothing then tells which versions a client has deleted, so a restore is a new write of all of them.
+  A replica's deletion of one is ignored, which keeps a version too many. Keeping the stamps would instead drop a version that was restored on purpose.
 - A forced discard through the API records nothing, unless a dry run with `discarded_ids` precedes it.

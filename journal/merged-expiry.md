@@ -31,11 +31,27 @@ its replica is listed and `status` is healthy before that. Nothing was lost, and
 The merge now repeats the read of a missing or unavailable chunk during its first 15 s. A wait in the controller could not tell a disk that has yet to report from one that will not.
 The price is 15 s for each task that meets a chunk which is really lost.
 
+## A lagging replica was merged before the one that had relaxed a rule
+
+Two simulated cases lost an acknowledged object at the rule's midnight. In one, the lagging replica had the object and the backup had the rule. In the other, which the first fix would have missed, the
+lagging replica had the rule, and the object was written after the restore.
+
+| Option | Outcome |
+|---|---|
+| The 7 days only for a merged version that is already due | Rejected: a version that becomes due an hour after the merge is lost just the same, and only a gateway can evaluate a void hint. |
+| The 7 days for each version that a single replica adds | Chosen. The newest of a majority has every committed change of the rules, so its versions get none. |
+| Leave a single replica's settings if their rules differ | Rejected: when only one disk returns, they would all have to be set by hand. |
+| Rewrite the hints of all the bucket's versions before its config | Rejected: not atomic with the config, and it misses later writes. |
+| An unencrypted time in the config, before which nothing in the bucket expires | Chosen for rules that a single replica changes. Later changes of the settings keep it. |
+
+The first scenario used a rule that was due at once, and failed with the fix too: the lagging replica had already committed the expiry. Both now cross a midnight between the loss and the merge.
+
 ## Evidence
 
-Each of the three tests in test/simulation/merge_test.go failed before its fix. The busy test then passed 48 of 48 runs, which alone would prove little.
+Each of these cases has a test in test/simulation/merge_test.go that failed before its fix. The busy test then passed 48 of 48 runs, which alone would prove little.
 
 ## Limits
 
-- A lagging replica may lack the change that relaxed a rule. If it is merged before the newer one returns, its versions expire by the rule that it had. The manual says to merge after the last disk.
+- If the replica that has relaxed a rule returns more than 7 days after a lagging one was merged, the outdated rule has applied by then. No bound is right for a disk that may never return.
+- A majority proves the rules of its own incarnation only. It gets no 7 days although the replicas of a later lost incarnation may still be missing.
 - Between the restore and the merge, new writes expire by the backup's rules, which clients can read and change.

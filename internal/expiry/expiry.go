@@ -29,6 +29,8 @@ type Rules struct {
 	Versioning Versioning
 	// NoncurrentDays, unless zero, applies to a noncurrent version for which no rule has a period.
 	NoncurrentDays int
+	// NotBefore is the earliest time that the rules give any version, like storageapi.Expiry.NotBefore for one.
+	NotBefore int64
 	// Source and the generations name the rules in a hint. DefaultsGeneration is zero for a bucket's own rules.
 	Source                               storageapi.RuleSource
 	BucketGeneration, DefaultsGeneration int64
@@ -57,6 +59,7 @@ func (r *Rules) Evaluate(record *envelope.Record, kind envelope.Kind, stored *st
 	isFixed, isMarker := hint.HasTimes() || hint.HasNoValue, kind == envelope.KindCurrent && record.DeleteMarker
 	hint.Source, hint.BucketGeneration, hint.DefaultsGeneration = r.Source, r.BucketGeneration, r.DefaultsGeneration
 	changedAt := r.getChangeTime(&record.Summary, stored)
+	hint.NotBefore = max(stored.NotBefore, r.NotBefore)
 	r.CompleteTimes(record, kind, &hint, changedAt)
 	switch {
 	case isFixed:
@@ -71,6 +74,7 @@ func (r *Rules) Evaluate(record *envelope.Record, kind envelope.Kind, stored *st
 	default:
 		schedule.DueAt = hint.At
 	}
+	hint.NotBefore = stored.NotBefore // A version that never expires then needs no hint.
 	schedule.Expiry = ConvertToHint(hint, isMarker)
 	return schedule
 }

@@ -23,9 +23,14 @@ var mergeRequest = client.BackupRequest{Operation: client.BackupRestore, FromRet
 
 // loseAndRestorePartitions restarts all storage nodes on empty directories, and restores the backup with backupID.
 func (c *cluster) loseAndRestorePartitions(backupID string) {
-	nodes := c.listMachines(wire.RoleStorage)
 	c.waitForRepair()
-	forEach(nodes, (*machine).losePower)
+	forEach(c.listMachines(wire.RoleStorage), (*machine).losePower)
+	c.restoreOnEmptyDirectories(backupID)
+}
+
+// restoreOnEmptyDirectories is loseAndRestorePartitions for storage nodes that are down.
+func (c *cluster) restoreOnEmptyDirectories(backupID string) {
+	nodes := c.listMachines(wire.RoleStorage)
 	for _, m := range nodes {
 		testutil.RequireNoError(c.t, os.Rename(m.config.DataDirectory, m.config.DataDirectory+".unmounted"))
 	}
@@ -52,10 +57,14 @@ func (c *cluster) remountDataDirectory(m *machine) {
 
 // setExpirationYear gives userID one rule, which expires all objects on 1 January of year.
 func (c *cluster) setExpirationYear(userID string, year int) {
+	c.setExpirationDate(userID, time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC))
+}
+
+func (c *cluster) setExpirationDate(userID string, date time.Time) {
 	testutil.RequireValue(c.newS3Client(0).PutBucketLifecycleConfiguration(c.t.Context(), &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: &userID, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
 			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("")},
-			Expiration: &types.LifecycleExpiration{Date: new(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC))},
+			Expiration: &types.LifecycleExpiration{Date: &date},
 		}}},
 	}))
 }
@@ -104,7 +113,9 @@ func TestRuleOfOneSideOfAMergeExpiresTheObjectsOfTheOther(t *testing.T) {
 		putObjectsAndRules(earlyWriters, lateWriters)
 		c.loseAndRestorePartitions(backupID)
 		putObjectsAndRules(lateWriters, earlyWriters)
-		c.remountDataDirectory(c.listMachines(wire.RoleStorage)[0])
+		for _, m := range c.listMachines(wire.RoleStorage)[:2] { // Only a majority proves that no newer rule is missing.
+			c.remountDataDirectory(m)
+		}
 		c.runJob(mergeRequest)
 		for _, userIDs := range [][]string{earlyWriters, lateWriters} {
 			if _, err := s3Client.Get(ctx, userIDs[0], "note"); harness.GetErrorCode(err) != "NoSuchKey" {
@@ -144,6 +155,100 @@ func TestMergeWaitsForTheVolumesOfAReturnedDisk(t *testing.T) {
 		}
 		if merged, err := s3Client.Get(ctx, userID, name); err != nil || !bytes.Equal(merged, body) {
 			c.t.Errorf("GET of the merged object = %d bytes, %v, expected %d bytes", len(merged), err, len(body))
+		}
+	})
+}
+
+// A cluster with laggingLayout reaches firstMidnight one minute after its start.
+var (
+	laggingLayout = layout{storageNodeCount: 3, partitionCount: 1, startDelay: 24*time.Hour - time.Minute}
+	firstMidnight = time.Date(2000, time.January, 2, 0, 0, 0, 0, time.UTC)
+)
+
+// checkMergeOfALaggingReplica lets one replica miss the request that postpones the rule of userID for firstMidnight, and loses all partitions.
+// It merges that replica before a newer one, and expects the object name, which either callback writes, after each merge.
+func (c *cluster) checkMergeOfALaggingReplica(backupID, userID, name string, runBeforeLag, runAfterRestore func()) {
+	c.waitForRepair()
+	nodes := c.listMachines(wire.RoleStorage)
+	if nodes[0].name == c.listPartitions()[0].PreferredLeader {
+		slices.Reverse(nodes)
+	}
+	runBeforeLag()
+	time.Sleep(time.Second) // The follower syncs its log meanwhile.
+	nodes[0].kill()
+	c.setExpirationYear(userID, futureYear)
+	forEach(nodes[1:], (*machine).losePower)
+	c.restoreOnEmptyDirectories(backupID)
+	runAfterRestore()
+	time.Sleep(time.Until(firstMidnight))
+	for _, m := range nodes[:2] {
+		c.remountDataDirectory(m)
+		c.runJob(mergeRequest)
+		time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.
+		if _, err := c.newS3Client(0).Get(c.t.Context(), userID, name); err != nil {
+			c.t.Fatalf("GET after the merge of the replica of %s = %v, expected the object", m.name, err)
+		}
+	}
+	head, err := c.newS3Client(0).HeadObject(c.t.Context(), &s3.HeadObjectInput{Bucket: &userID, Key: &name})
+	if expected := fmt.Sprint(futureYear); err != nil || head.Expiration == nil || !strings.Contains(*head.Expiration, expected) {
+		c.t.Errorf("HEAD after both merges = %+v, %v, expected an expiration in %s", head, err, expected)
+	}
+}
+
+func TestVersionOfALaggingReplicaOutlivesTheRuleOfTheBackup(t *testing.T) {
+	const userID, name = "halina", "thesis"
+	simulate(t, laggingLayout, func(c *cluster) {
+		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), userID))
+		c.setExpirationDate(userID, firstMidnight)
+		putObject := func() {
+			testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), userID, name, []byte("text")))
+		}
+		c.checkMergeOfALaggingReplica(c.createQuietBackup(), userID, name, putObject, func() {})
+	})
+}
+
+func TestWriteAfterARestoreOutlivesTheRuleOfALaggingReplica(t *testing.T) {
+	const userID, name = "halina", "thesis"
+	simulate(t, laggingLayout, func(c *cluster) {
+		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), userID))
+		putObject := func() {
+			testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), userID, name, []byte("text")))
+		}
+		c.checkMergeOfALaggingReplica(c.createQuietBackup(), userID, name, func() { c.setExpirationDate(userID, firstMidnight) }, putObject)
+	})
+}
+
+func TestRestoreAfterADeletionKeepsTheReturnedDeletionOfAnotherVersion(t *testing.T) {
+	const userID, name = "halina", "thesis"
+	simulate(t, layout{storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		ctx, s3Client := c.t.Context(), c.newS3Client(0)
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		testutil.RequireValue(s3Client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+			Bucket: new(userID), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+		}))
+		emptyBackupID, versionIDs := c.createQuietBackup(), make([]string, 4)
+		for index := range versionIDs {
+			input := &s3.PutObjectInput{Bucket: new(userID), Key: new(name), Body: strings.NewReader("text")}
+			versionIDs[index] = *testutil.RequireValue(s3Client.PutObject(ctx, input)).VersionId
+		}
+		deleteVersions := func(indexes ...int) {
+			for _, index := range indexes {
+				testutil.RequireValue(s3Client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(userID), Key: new(name), VersionId: &versionIDs[index]}))
+			}
+		}
+		fullBackupID := c.createQuietBackup()
+		deleteVersions(0, 2)
+		c.loseAndRestorePartitions(emptyBackupID)
+		deleteVersions(1, 2) // The restore undoes both, and so also the earlier deletion of version 2.
+		c.runJob(client.BackupRequest{Operation: client.BackupRestore, BackupID: fullBackupID, Users: []string{userID}})
+		c.remountDataDirectory(c.listMachines(wire.RoleStorage)[0])
+		c.runJob(mergeRequest)
+		var listedIDs []string
+		for _, version := range testutil.RequireValue(s3Client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: new(userID)})).Versions {
+			listedIDs = append(listedIDs, *version.VersionId)
+		}
+		if slices.Reverse(listedIDs); !slices.Equal(listedIDs, versionIDs[1:]) {
+			c.t.Errorf("versions after the merge = %v, expected %v", listedIDs, versionIDs[1:])
 		}
 	})
 }

@@ -8,12 +8,14 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// The tags of the parts that precede the ciphertext. None starts a ciphertext, because its Meta is longer than two bytes.
+// The tags of the parts that precede the ciphertext. None starts a ciphertext, because its Meta is longer than three bytes.
 const (
 	// migrationProgressTag precedes a MigrationProgress.
 	migrationProgressTag = 1
 	// needsPassTag stands for ConfigValue.NeedsPass, and comes first.
 	needsPassTag = 2
+	// graceEndTag precedes ConfigValue.GraceEnd, which comes second.
+	graceEndTag = 3
 )
 
 // MigrationProgress is the part of a config that changes without its settings. It is stored
@@ -32,6 +34,9 @@ type ConfigValue struct {
 	// NeedsPass means that a merge, which cannot decrypt Settings, has replaced the bucket's lifecycle rules or versioning
 	// state, and that no gateway has stored the new expiry hints yet. It needs wire.ClusterVersion5.
 	NeedsPass bool
+	// GraceEnd, unless zero, is the Unix time before which no rule expires a version of the bucket. A merge sets it if
+	// a missing replica may have replaced the merged rules. It needs wire.ClusterVersion5.
+	GraceEnd int64
 }
 
 // GetGeneration returns the generation of the bucket's lifecycle rules, or zero if Settings is malformed.
@@ -47,6 +52,11 @@ func (v ConfigValue) GetGeneration() int64 {
 func ParseConfigValue(value []byte) (parsed ConfigValue) {
 	history, remainder, err := storageapi.SplitConfig(value)
 	ciphertext, needsPass := bytes.CutPrefix(remainder, []byte{needsPassTag})
+	if graceEnd, hasGraceEnd := bytes.CutPrefix(ciphertext, []byte{graceEndTag}); hasGraceEnd && err == nil {
+		decoder := wire.NewDecoder(graceEnd)
+		parsed.GraceEnd = int64(decoder.Uvarint())
+		ciphertext, err = graceEnd[decoder.Offset():], decoder.Err()
+	}
 	if progress, hasProgress := bytes.CutPrefix(ciphertext, []byte{migrationProgressTag}); hasProgress && err == nil {
 		decoder := wire.NewDecoder(progress)
 		decoder.Uvarint() // Release 0.5.0 stored a revision here.
@@ -65,6 +75,9 @@ func (v ConfigValue) Encode() []byte {
 	var prefix []byte
 	if v.NeedsPass {
 		prefix = []byte{needsPassTag}
+	}
+	if v.GraceEnd != 0 {
+		prefix = wire.AppendUvarint(append(prefix, graceEndTag), uint64(v.GraceEnd))
 	}
 	if v.Progress != (MigrationProgress{}) {
 		prefix = wire.AppendBytes(wire.AppendBool(append(prefix, migrationProgressTag, 0), v.Progress.IsEnded), []byte(v.Progress.Run))

@@ -121,7 +121,8 @@ func (im *importer) commitUnlessChanged(ctx context.Context, object *importedObj
 		}
 		// Adding an object must neither hide a newer copy in a returned replica, nor a client's deletion from it.
 		object.commit.IsInternal = false
-		if filledIndex != 0 && object.mustBeAbsent && state.KnowsChangesAfter(filledIndex) && !isChangedAfter(filledIndex) {
+		if filledIndex != 0 && object.mustBeAbsent && state.KnowsChangesAfter(filledIndex) && canKeepStamps(object, records, filledIndex) {
+			setRestoredStamps(object, records)
 			object.commit.MarkInternal(storageapi.RestoredRevision)
 		}
 		return nil

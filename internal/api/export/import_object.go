@@ -191,6 +191,9 @@ func (im *importer) startNextCommit(ctx context.Context, object *importedObject)
 		if object.staging == nil {
 			object.staging = NewStaging(im.options.Target, object.commit.User, im.commit)
 		}
+		if err := im.setStagedStamps(object); err != nil {
+			return err
+		}
 		object.commitBytes = 0
 		return object.staging.StagePuts(ctx, &object.commit)
 	}

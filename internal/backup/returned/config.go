@@ -33,6 +33,11 @@ func (m *Merge) mergeConfig(ctx context.Context, item *object) error {
 	case replacesSettings:
 		merged = returned
 		merged.NeedsPass = hasOtherRules || current.NeedsPass || returned.NeedsPass
+		merged.GraceEnd = max(current.GraceEnd, returned.GraceEnd)
+		if hasOtherRules && !m.IsNewestOfMajority {
+			// A missing replica may have replaced these rules, which would also expire the writes since the restore.
+			merged.GraceEnd = m.getGraceEnd()
+		}
 		commit.IsInternal, commit.Mutations = true, []storageapi.Mutation{storageapi.NewConfigStamp(item.records[0].Attributes.Stamps)}
 	case !errors.Is(outcome, errNothingNew) && !errors.Is(outcome, errRecovered) && !errors.Is(outcome, export.ErrUnordered):
 		return outcome

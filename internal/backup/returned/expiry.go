@@ -7,7 +7,8 @@ import (
 )
 
 // adjustExpiry makes the version that put stores expire by the partition's rules, whose passes have not visited it. If the
-// replica's rules were not merged, the version gets export.RestoreGracePeriod, in which a client can set them again.
+// replica's rules were not merged, or a missing replica may have newer ones, the version gets export.RestoreGracePeriod,
+// in which a client can set them again or that replica can return.
 func (m *Merge) adjustExpiry(user wire.StorageID, put *storageapi.Mutation) {
 	stored, now := put.Expiry, m.startTime.Unix()
 	stored.PayloadRevision = 0
@@ -16,9 +17,8 @@ func (m *Merge) adjustExpiry(user wire.StorageID, put *storageapi.Mutation) {
 	if put.Operation != storageapi.OperationPut || storageapi.IsUploadKey(put.Key) || fixed.HasTimes() || fixed.HasNoValue || isHiddenByLegacyRelease {
 		return
 	}
-	if _, lacksRules := m.usersWithUnmergedRules.Load(user); lacksRules {
-		// The cluster time follows a step of all clocks only after seconds, so the local clock may be the later one.
-		stored.NotBefore = max(now, m.Storage.GetClock().Now().Unix()) + int64(export.RestoreGracePeriod.Seconds())
+	if _, lacksRules := m.usersWithUnmergedRules.Load(user); lacksRules || !m.IsNewestOfMajority {
+		stored.NotBefore = m.getGraceEnd()
 	} else if stored != (storageapi.Expiry{}) {
 		return // A hint names its rules, and is void under any others.
 	}
@@ -26,4 +26,10 @@ func (m *Merge) adjustExpiry(user wire.StorageID, put *storageapi.Mutation) {
 	put.Expiry = storageapi.Expiry{
 		IsHint: true, SupersededAt: now, NotBefore: stored.NotBefore, ChangedAtMillis: stored.ChangedAtMillis, PayloadRevision: put.Expiry.PayloadRevision,
 	}
+}
+
+// getGraceEnd returns the Unix time at which an export.RestoreGracePeriod ends that begins now.
+func (m *Merge) getGraceEnd() int64 {
+	// The cluster time follows a step of all clocks only after seconds, so the local clock may be the later one.
+	return max(m.startTime.Unix(), m.Storage.GetClock().Now().Unix()) + int64(export.RestoreGracePeriod.Seconds())
 }

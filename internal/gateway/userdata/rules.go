@@ -25,6 +25,7 @@ type bucketRules struct {
 	bucketFlags CachedBucketFlags
 	lifecycle   []expiry.Rule
 	history     legacy.History
+	graceEnd    int64
 }
 
 // ExpiryRules are the rules in effect for one bucket.
@@ -65,7 +66,7 @@ func (r *Request) LoadExpiryRules() (ExpiryRules, error) {
 	rules := ExpiryRules{
 		Rules: expiry.Rules{
 			Lifecycle: own.lifecycle, Versioning: own.bucketFlags.getVersioning(), NoncurrentDays: r.Settings.NoncurrentVersionDays,
-			Source: storageapi.SourceBucketRules, BucketGeneration: own.history.Generations.GetGeneration(),
+			Source: storageapi.SourceBucketRules, BucketGeneration: own.history.Generations.GetGeneration(), NotBefore: own.graceEnd,
 		},
 		ConfigRevision: own.bucketFlags.ConfigRevision, AreApplied: !isApplying,
 		Legacy: legacy.State{Bucket: own.history, Defaults: defaults.History, DefaultRules: defaults.Lifecycle, IsApplyingRules: isApplying},
@@ -86,7 +87,7 @@ func (r *Request) loadBucketRules(bucketFlags CachedBucketFlags) (*bucketRules, 
 		if err != nil {
 			return nil, err
 		}
-		own = &bucketRules{user, config.CachedFlags, config.Lifecycle, config.GetRuleHistory()}
+		own = &bucketRules{user, config.CachedFlags, config.Lifecycle, config.GetRuleHistory(), config.stored.GraceEnd}
 		if len(own.lifecycle) <= maxCachedRuleCount && !own.history.Replaced.HasRules() {
 			slot.Store(own)
 		}

@@ -38,6 +38,9 @@ func (a *Applier) stampCommit(command *storageapi.Command, revision uint64) (err
 	for index := 0; index < len(command.Mutations) && err == nil && !isPlain && !a.isFillCommit; index++ {
 		switch mutation := &command.Mutations[index]; {
 		case !mutation.Attributes.Stamps.IsZero():
+			if isRestoredCurrentWithID(mutation) {
+				err = a.moveNullTombstone(command.User, mutation.Key, revision)
+			}
 		case mutation.Operation == storageapi.OperationPut:
 			err = a.stampPut(command, mutation, revision)
 		case mutation.Operation == storageapi.OperationDelete && !command.IsInternal && len(mutation.Key) == storageapi.ObjectIDBytes:
@@ -46,6 +49,16 @@ func (a *Applier) stampCommit(command *storageapi.Command, revision uint64) (err
 		}
 	}
 	return err
+}
+
+// isRestoredCurrentWithID reports whether mutation restores a current version other than the null one.
+func isRestoredCurrentWithID(mutation *storageapi.Mutation) bool {
+	isCurrentPut := mutation.Operation == storageapi.OperationPut && len(mutation.Key) == storageapi.ObjectIDBytes
+	if !isCurrentPut || mutation.Expiry.PayloadRevision != storageapi.RestoredRevision {
+		return false
+	}
+	label, _, _ := storageapi.SplitVersionLabel(mutation.Key, mutation.Meta)
+	return !label.ID.IsNull()
 }
 
 // filterGivenStamps keeps the stamps that a fill, a merge or the restore of an absent object has given to the record at key. Any other commit is a new write.
