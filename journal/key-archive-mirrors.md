@@ -45,6 +45,28 @@ A seal round relies on the mirrors only after 12 hours, because it makes the rep
 | Users of an outage that began on 0.5.0 were lost | An archive below version 5 has no mirrors | Such a recovery asks every storage node, and the first mirrors of a failing repository are required at once | |
 | `--allow-rollback` required no adoption | Every rollback is detected | The flags decide, and any initial member's suffices | |
 
+## A recovery from an outdated copy while the storage nodes are stopped
+
+A copy of the repository from after the last seal round opens, and no mark exists if the repository never failed. `recover` then succeeded without a mirror. The first base of the new
+incarnation deleted the earlier one from each mirror, with the only copy of the users created since the copy. `TestRecoveryFromAnOutdatedCopyWaitsForTheMirrors` reproduces that.
+
+| Option | Result |
+|---|---|
+| `recover` always needs two mirrors or `--storage-lost` | Rejected. Restarted storage nodes have no certificate until a key leader runs, and the documented recovery after the loss of every disk would need a new flag. |
+| Only keep the mirrors' files | Not enough. The next seal round destroys the keys that open them, and a lost erasure request or hold is ignored meanwhile. It remains as a second guard, for a mirror that returns late. |
+| Merge the mirror's users into the new incarnation | Rejected. Both histories may have created the same user, and the old root would have to stay openable across receipts. |
+| The recovered leader finishes the comparison before it serves or writes | Chosen. The new incarnation has then acknowledged nothing, so a second `recover` loses nothing. It reuses the comparison of a cold start. |
+
+Wrong guesses:
+
+- Any file beyond the origin proves an outdated repository. Mirrors and the repository write on separate timers, so a mirror is often one segment ahead. The leader decodes such segments, and ignores epochs,
+  seal rounds and leases. An unacknowledged creation in the last segment cannot be told from an acknowledged one, and costs a second `recover`.
+- Known users can be served meanwhile, as after a cold start. One of them may have an erasure request that only a mirror has, so all keys are withheld.
+- The leader's peers include every storage node. A rebuilt controller names only those that have registered, so three emptied former mirrors would have passed. The leader reads the archived list of nodes.
+
+No receipt can be lost this way, because its seal round makes every earlier copy unopenable. The release of seal rounds after 20 hours is unchanged, so a pending erasure still outranks the mirror.
+The Spin model has no second incarnation, and does not cover this.
+
 ## Cost
 
 The leader signs, sends and reads back each file four times instead of once, and each key node keeps 32 MiB more. The mirrors get as many segments as the repository. Sign-ups need no mirror while the repository works

@@ -188,6 +188,9 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 	if recovery.LacksMirrors {
 		fmt.Fprintln(output, "Warning: too few mirrors were read, so users that the repository lacks may be lost.")
 	}
+	if recovery.NeedsMirrorComparison && !o.isCheck {
+		fmt.Fprintln(output, "Too few mirrors were read to show that this repository is current. The key service will serve users once it has read them, so start the storage nodes.")
+	}
 	if recovery.UnusedFile != "" {
 		fmt.Fprintf(output, "Warning: an archive file before %s is missing or damaged, so later changes are lost.\n", recovery.UnusedFile)
 	}

@@ -88,6 +88,8 @@ type Config struct {
 	FS              vfs.FS
 	Exit            func(status int)
 	Storage         Storage
+	// ListStorageNodes, if set, reads the controller's archived document.
+	ListStorageNodes func(document []byte) []placement.Node
 	// StartController, if set, is called for each replica that the node opens.
 	// stop is called before the host closes.
 	StartController func(ControllerConfig) (stop func(), err error)

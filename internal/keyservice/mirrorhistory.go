@@ -24,7 +24,8 @@ var errMirrorConflict = errors.New("every key node was rolled back, and the key 
 	"'shredstore key-service recover' or, to give those users up, delete the directory " + mirrorapi.DirectoryName + " on each storage node")
 
 // mirrorComparison decides, after a restart of all key nodes, whether the state has every user that was acknowledged
-// on the mirrors' account. The repository cannot show that. Until it has succeeded, the term writes neither the
+// on the mirrors' account, or after a recovery that read too few mirrors. The repository cannot show that.
+// Until it has succeeded, the term writes neither the
 // repository nor a mirror, so no seal key is destroyed and no rolled-back history overtakes the real one.
 type mirrorComparison struct {
 	term *term
@@ -60,7 +61,7 @@ func (c *mirrorComparison) start() {
 		c.term.retryUntilDone("compare the state with the key archive's mirrors", func() error {
 			err := c.compareHistory(c.term.ctx)
 			c.term.archiver.updateStatus(func() {
-				if c.term.archiver.mirrorConflict = ""; errors.Is(err, errMirrorConflict) {
+				if c.term.archiver.mirrorConflict = ""; errors.Is(err, errMirrorConflict) || errors.Is(err, errOutdatedRecovery) {
 					c.term.archiver.mirrorConflict = err.Error()
 				}
 			})
@@ -113,6 +114,9 @@ func (c *mirrorComparison) compareHistory(ctx context.Context) error {
 		return fmt.Errorf("fewer than %d seal stores have reported their mirror generation: %w", view.Majority(), wire.ErrUnavailable)
 	case marked < max(record.Generation, view.GetFirstMirrorGeneration()):
 		// A later generation has every user of the marked one, and a recovery has checked those of earlier incarnations.
+		if needsOriginComparison(view) {
+			return c.compareOrigin(ctx, view)
+		}
 		return nil
 	case marked == record.Generation:
 		return c.checkMirrors(ctx, record.Nodes, record.Majority(), func(mirror archive.Archive, ctx context.Context) error {

@@ -148,7 +148,7 @@ func (p *mirrorPlanner) cleanFormerNodes(view *state.View) []wire.NodeID {
 	return record.FormerNodes
 }
 
-// emptyMirrors returns those of nodes that are empty or removed. The next call continues after a timeout.
+// emptyMirrors returns those of nodes that emptyMirror has handled, or that were removed. The next call continues after a timeout.
 func (p *mirrorPlanner) emptyMirrors(nodes []wire.NodeID) []wire.NodeID {
 	ctx, cancel := context.WithTimeout(p.term.ctx, formerMirrorInterval)
 	defer cancel()
@@ -156,6 +156,6 @@ func (p *mirrorPlanner) emptyMirrors(nodes []wire.NodeID) []wire.NodeID {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool {
-		return !p.term.Endpoint.IsDenied(node) && mirrors.DeleteAll(ctx, mirrors.NewClient(p.term.Endpoint, node)) != nil
+		return !p.term.Endpoint.IsDenied(node) && p.emptyMirror(ctx, node) != nil
 	})
 }

@@ -177,7 +177,7 @@ func TestSecondRecoveryDoesNotFollowTheMirrorsOfAnOutdatedOne(t *testing.T) {
 				stopMirrors(c.mirrors...)
 				mount := c.unmountRepository()
 				testutil.RequireNoError(t, os.Rename(directory+".old", directory))
-				testutil.RequireValue(c.recoverAll(RecoveryConfig{}))
+				testutil.RequireValue(c.recoverAll(RecoveryConfig{AllowsMissingMirrors: true}))
 				c.startMirrors(c.mirrors...)
 				c.startNodes(c.nodes...)
 				c.waitForMirrors()

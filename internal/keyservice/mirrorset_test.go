@@ -134,6 +134,7 @@ func TestUserCreatedDuringARepositoryOutageSurvivesARecovery(t *testing.T) {
 		c.loseKeyDirectories()
 		stopMirrors(c.mirrors...)
 		testutil.RequireValue(c.recoverAll(RecoveryConfig{}))
+		c.startMirrors(c.mirrors...)
 		c.startNodes(c.nodes...)
 		c.requireLive("halina", storageID)
 	})

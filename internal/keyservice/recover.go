@@ -105,6 +105,8 @@ type Recovery struct {
 	Mirror string `json:"mirror,omitempty"`
 	// LacksMirrors means that the recovery needed AllowsMissingMirrors.
 	LacksMirrors bool `json:"lacks_mirrors,omitempty"`
+	// NeedsMirrorComparison means that too few mirrors were read, so the key service compares them before it serves users.
+	NeedsMirrorComparison bool `json:"needs_mirror_comparison,omitempty"`
 	// NeedsAdoption means that the state may lack a restore or recovery of a partition.
 	NeedsAdoption bool `json:"needs_adoption,omitempty"`
 	// ForkedMirror names a mirror of a recovery from an outdated archive, whose changes are given up.
@@ -184,6 +186,7 @@ func prepareDirectory(ctx context.Context, search *archiveSearch) (Recovery, err
 		// A rollback within one epoch, or the loss of the last files, cannot be detected, so the flags decide.
 		NeedsAdoption: config.AllowsGap || config.AllowsRollback || (mirrorsErr != nil && !search.isRepositoryEndKnown()),
 	}
+	recovery.NeedsMirrorComparison = search.needsMirrorComparison()
 	if search.fork != nil {
 		recovery.ForkedMirror = search.fork.location
 	}
@@ -193,6 +196,7 @@ func prepareDirectory(ctx context.Context, search *archiveSearch) (Recovery, err
 	return recovery, file.Update(func(record *membership.NodeRecord) {
 		*record = membership.NewRecoveredRecord(view, directory, config.SealStore)
 		record.Origin.MayLackChanges = recovery.NeedsAdoption
+		record.Origin.IsUnverified = recovery.NeedsMirrorComparison
 	})
 }
 

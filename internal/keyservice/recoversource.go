@@ -285,20 +285,32 @@ func (s *archiveSearch) checkMirrorMajority() error {
 	if (marked == 0 || record.Generation > marked) && s.isRepositoryEndKnown() {
 		return nil
 	}
-	readCount := 0
-	for _, node := range listMirrorNodes(record.MirrorPlan) {
-		if slices.ContainsFunc(s.listed, func(mirror *listedMirror) bool {
-			return mirror.node == node && mirror.problem == nil && !mirror.extent.HasGap()
-		}) {
-			readCount++
-		}
-	}
+	readCount := s.countIntactMirrors()
 	if record.Generation < marked {
 		return fmt.Errorf("%w; no copy that was read has mirror generation %d, which the seal store has recorded", ErrMirrorsMissing, marked)
 	} else if readCount < record.Majority() {
 		return fmt.Errorf("%w; %d of %d were read", ErrMirrorsMissing, readCount, len(record.Nodes))
 	}
 	return nil
+}
+
+// countIntactMirrors returns how many of the mirrors that s.newest names were listed without a gap.
+func (s *archiveSearch) countIntactMirrors() (readCount int) {
+	for _, node := range listMirrorNodes(s.newest.State.View().Archive.Mirrors.MirrorPlan) {
+		if slices.ContainsFunc(s.listed, func(mirror *listedMirror) bool {
+			return mirror.node == node && mirror.problem == nil && !mirror.extent.HasGap()
+		}) {
+			readCount++
+		}
+	}
+	return readCount
+}
+
+// needsMirrorComparison reports whether unread mirrors may be ahead of s.newest, and no option has accepted that loss.
+func (s *archiveSearch) needsMirrorComparison() bool {
+	view := s.newest.State.View()
+	isLossAccepted := s.AllowsMissingMirrors || s.newest.UnusedFile != "" || s.newest.IsUnconfirmed || s.fork != nil
+	return view.Version >= wire.ClusterVersion5 && !isLossAccepted && s.countIntactMirrors() < view.Archive.Mirrors.Majority()
 }
 
 // appendProblems adds to err why the named mirrors were not used.

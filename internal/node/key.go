@@ -122,7 +122,7 @@ func (n *instance) runKeyNode(ctx context.Context, disk *diskprobe.Monitor) erro
 			return n.startController(shared, storage)
 		},
 		Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, CheckFirstStart: evidence.checkFirstStart,
-		FS: n.Environment.FS, Exit: n.Environment.Exit,
+		FS: n.Environment.FS, Exit: n.Environment.Exit, ListStorageNodes: controller.ListStorageNodes,
 	}, store)
 }
 

@@ -70,7 +70,7 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 		}
 	}
 	if w.source.IsMirror {
-		w.deleteFiles(ctx, slices.DeleteFunc(slices.Clone(found.files), func(stored file) bool { return stored.incarnation >= w.incarnation }))
+		w.deleteEarlierIncarnations(ctx, found.files, view)
 	}
 	if w.IsOriginal() {
 		w.deleteFiles(ctx, listReplaced(found.files, manifest, view.Archive))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/receipt"
@@ -91,8 +90,7 @@ func (w *Writer) verifyFile(ctx context.Context, stored file) (sizeBytes int, _ 
 		body, signer, err = w.archive.readFile(ctx, stored)
 		return err
 	})
-	if view := w.source.State.View(); err == nil && view.Archive.SignersHash != (receipt.Hash{}) &&
-		view.FindParticipant(signer) == nil && !slices.Contains(view.RetiredKeys, signer) {
+	if view := w.source.State.View(); err == nil && view.Archive.SignersHash != (receipt.Hash{}) && !isKnownSigner(view, signer) {
 		err = ErrUnauthenticated
 	}
 	if errors.Is(err, wire.ErrCorrupt) {

@@ -17,9 +17,11 @@ type Origin struct {
 	Mark        state.HistoryPosition `json:"mark"`
 	// MayLackChanges means that the recovery may have given up changes that the archive once had, as after a gap.
 	MayLackChanges bool `json:"may_lack_changes,omitempty"`
+	// IsUnverified means that the recovery read too few mirrors to rule out an outdated repository.
+	IsUnverified bool `json:"unverified,omitempty"`
 }
 
-// hasSameState ignores MayLackChanges, which follows the flags of each host's recovery.
+// hasSameState ignores MayLackChanges and IsUnverified, which depend on each host's recovery.
 func (o Origin) hasSameState(other Origin) bool {
 	return o.Incarnation == other.Incarnation && o.Mark == other.Mark
 }
@@ -104,6 +106,7 @@ func (r *NodeRecord) collectOffers(own *Offer, statuses []PeerStatus) *Bootstrap
 		if status.Offer != nil && status.Offer.Origin.hasSameState(own.Origin) && status.Offer.Objection == "" {
 			candidates[status.Offer.Candidate.Member.Node] = status.Offer.Candidate
 			origin.MayLackChanges = origin.MayLackChanges || status.Offer.Origin.MayLackChanges
+			origin.IsUnverified = origin.IsUnverified || status.Offer.Origin.IsUnverified
 		}
 	}
 	bootstrap := &Bootstrap{Origin: origin, Incarnation: own.Origin.Incarnation + 1}
@@ -146,6 +149,7 @@ func (b *Bootstrap) BuildFirstCommand(current *state.State, now time.Time) (stat
 		initialMembers := &state.Control{Members: b.InitialMembers}
 		return &state.StartIncarnation{
 			Incarnation: b.Incarnation, Addresses: ListPeers(initialMembers), AtMillis: now.UnixMilli(), MayLackChanges: b.Origin.MayLackChanges,
+			IsOriginUnverified: b.Origin.IsUnverified,
 		}, nil
 	}
 	root, sealedRoot, err := erasure.GenerateRoot(current.Cluster(), b.InitialMembers)

@@ -24,6 +24,8 @@ type ArchiveRecord struct {
 	// last recovery started.
 	OriginIncarnation uint64 `json:"origin_incarnation,omitempty"`
 	OriginSequence    uint64 `json:"origin_sequence,omitempty"`
+	// IsOriginUnverified means that the last recovery read too few mirrors to rule out an outdated repository.
+	IsOriginUnverified bool `json:"origin_unverified,omitempty"`
 
 	Identity ArchiveIdentity `json:"identity,omitzero"`
 	Mirrors  MirrorRecord    `json:"mirrors,omitzero"`

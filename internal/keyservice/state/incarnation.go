@@ -66,6 +66,8 @@ type StartIncarnation struct {
 	AtMillis  int64               `json:"at_millis,omitempty"`
 	// MayLackChanges sets keyapi.ControllerState.MayBeOutdated.
 	MayLackChanges bool `json:"may_lack_changes,omitempty"`
+	// IsOriginUnverified sets the field of ArchiveRecord. It needs wire.ClusterVersion5.
+	IsOriginUnverified bool `json:"origin_unverified,omitempty"`
 }
 
 func (c *StartIncarnation) apply(tx *transaction) (any, error) {
@@ -79,6 +81,7 @@ func (c *StartIncarnation) apply(tx *transaction) (any, error) {
 	}
 	control := tx.editControl()
 	control.Archive.OriginIncarnation, control.Archive.OriginSequence = control.Incarnation, tx.View().Mark.Sequence
+	control.Archive.IsOriginUnverified = c.IsOriginUnverified
 	control.startIncarnation(c.Incarnation)
 	control.NeedsFenceScan = true
 	for _, moved := range c.Addresses {

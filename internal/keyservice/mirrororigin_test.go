@@ -1,0 +1,138 @@
+package keyservice
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
+)
+
+// recoverFromOutdatedCopy runs change after copying the repository, and recovers from that copy while the mirrors are stopped.
+func (c *mirroredCluster) recoverFromOutdatedCopy(config RecoveryConfig, change func()) {
+	directory := c.settings.BackupRepository
+	time.Sleep(maxTailCheckAge)
+	synctest.Wait() // No node writes until the virtual clock advances.
+	copyDirectory(c.t, directory, directory+".old")
+	change()
+	c.loseKeyDirectories()
+	stopMirrors(c.mirrors...)
+	testutil.RequireNoError(c.t, os.RemoveAll(directory))
+	testutil.RequireNoError(c.t, os.Rename(directory+".old", directory))
+	testutil.RequireValue(c.recoverAll(config))
+	c.startNodes(c.nodes...)
+}
+
+func (c *mirroredCluster) waitForOutdatedRecovery() {
+	testutil.WaitUntil(c.t, testTimeout, "the leader reports an outdated recovery", func() bool {
+		status := c.getStatus()
+		return !status.RootOpen && strings.Contains(status.Archive.LastError, "read an outdated archive")
+	})
+}
+
+func TestRecoveryFromAnOutdatedCopyWaitsForTheMirrors(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		c.createUser("marek")
+		erasedID := c.createUser("zofia")
+		var storageID wire.StorageID
+		c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
+			storageID = c.createUser("halina")
+			testutil.RequireValue(c.client.ChangeHolds(c.ctx, keyapi.HoldChange{UsersChange: c.newChange("marek"), IsHeld: true}))
+			// Without a fence no seal round follows, and only the mirrors record the request.
+			c.storage.setUnavailable(erasedID.Partition(testPartitionCount))
+			c.requestErasures("zofia")
+		})
+		for range 2 { // The second leader must not trust the first.
+			time.Sleep(comparisonTimeout)
+			for _, userID := range []string{"halina", "zofia"} {
+				ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+				_, err := c.client.LookupKey(ctx, userID)
+				cancel()
+				requireErrorClass(t, err, wire.ErrUnavailable)
+			}
+			leader := c.findLeader()
+			c.stopNodes(leader)
+			c.startNodes(leader)
+		}
+		c.startMirrors(c.mirrors...)
+		c.waitForOutdatedRecovery()
+		c.loseKeyDirectories()
+		testutil.RequireValue(c.recoverAll(RecoveryConfig{Mirrors: c.listMirrorPaths()}))
+		c.startNodes(c.nodes...)
+		testutil.RequireNoError(t, ConfirmArchive(c.ctx, c.settings))
+		c.requireLive("halina", storageID)
+		c.storage.setUnavailable()
+		c.waitForReceipt("zofia")
+		if page := testutil.RequireValue(c.client.ListSchedules(c.ctx, keyapi.ScheduleQuery{ListsHolds: true})); len(page.Schedules) != 1 {
+			t.Errorf("holds after the second recovery = %+v, expected 1", page.Schedules)
+		}
+	})
+}
+
+func TestOutdatedCopyIsFoundInMirrorsThatItDoesNotName(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 6)
+		c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
+			stopMirrors(c.mirrors[:3]...)
+			time.Sleep(2 * mirrorFailureTimeout)
+			c.startMirrors(c.mirrors[:3]...)
+			time.Sleep(4 * formerMirrorInterval)
+			c.ctx = newTestContext(t)
+			c.createUser("halina")
+		})
+		c.startMirrors(c.mirrors[:3]...)
+		time.Sleep(2 * comparisonTimeout)
+		c.startMirrors(c.mirrors[3:]...)
+		c.waitForOutdatedRecovery()
+	})
+}
+
+func TestDeletionOfTheMirrorsAcceptsAnOutdatedRecovery(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		c.recoverFromOutdatedCopy(RecoveryConfig{}, func() { c.createUser("halina") })
+		c.startMirrors(c.mirrors...)
+		c.waitForOutdatedRecovery()
+		for _, path := range c.listMirrorPaths() {
+			testutil.RequireNoError(t, os.RemoveAll(path))
+		}
+		c.waitForMirrors()
+		c.createUser("marek")
+		c.eraseUser("marek")
+	})
+}
+
+func TestRecoveryFromTheCurrentRepositoryContinuesWithTwoMirrors(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		c.createUser("halina")
+		c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {})
+		segments := listSegments(c.mirrors[0].getPath())
+		forged := filepath.Join(filepath.Dir(segments[0]), "manifest-00000000000000999999-00000000-000001")
+		testutil.RequireNoError(t, os.WriteFile(forged, []byte("forged"), 0o600))
+		c.startMirrors(c.mirrors...)
+		c.eraseUser("halina")
+	})
+}
+
+func TestMirrorKeepsTheChangesThatARecoveryGaveUp(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		c.recoverFromOutdatedCopy(RecoveryConfig{AllowsMissingMirrors: true}, func() { c.createUser("halina") })
+		expectedCount := len(listSegments(c.mirrors[0].getPath()))
+		c.startMirrors(c.mirrors...)
+		c.waitForMirrors()
+		time.Sleep(maxTailCheckAge)
+		if count := len(listSegments(c.mirrors[0].getPath())); count != expectedCount || count == 0 {
+			t.Errorf("the mirror has %d segments of the first incarnation, expected %d", count, expectedCount)
+		}
+	})
+}
