@@ -40,15 +40,25 @@ func TestFullDisksServeNoDueVersion(t *testing.T) {
 		}
 		return nil
 	})
-	// The request stores the rule, and may then fail to apply it.
-	_, _ = target.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
-		Bucket: new(userID), LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
-			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("trash/")},
-			Expiration: &types.LifecycleExpiration{Date: new(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))},
-		}}},
-	})
-	_, err := target.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: new(userID)})
+	const ruleID = "trash"
+	putRule := func() error {
+		_, err := target.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+			Bucket: new(userID), LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
+				ID: new(ruleID), Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("trash/")},
+				Expiration: &types.LifecycleExpiration{Date: new(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))},
+			}}},
+		})
+		return err
+	}
+	// The request stores the rule, but must not report success, because it cannot expire the due version.
+	if err := putRule(); !isFullDiskError(err) || harness.GetErrorCode(err) != "SlowDown" {
+		t.Fatalf("the lifecycle PUT ended with %v, expected SlowDown for full disks", err)
+	}
+	stored, err := target.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: new(userID)})
 	harness.RequireNoError(t, err)
+	if len(stored.Rules) != 1 || *stored.Rules[0].ID != ruleID {
+		t.Fatalf("rules = %+v, expected only rule %q", stored.Rules, ruleID)
+	}
 
 	if _, err := target.Get(ctx, userID, "trash/note"); !isFullDiskError(err) {
 		t.Errorf("the read of a due version ended with %v, expected SlowDown", err)
@@ -67,4 +77,5 @@ func TestFullDisksServeNoDueVersion(t *testing.T) {
 		}
 		return nil
 	})
+	harness.WaitUntil(t, "a retry of the lifecycle PUT succeeds", putRule)
 }
