@@ -71,7 +71,7 @@ func TestOverlappingFaultsWhileReplicasMoveAndSplit(t *testing.T) {
 		var operations sync.WaitGroup
 		defer operations.Wait()
 		defer cancel()
-		for step := range 60 {
+		for step := range 74 {
 			c.changeMachine()
 			if step%5 == 0 {
 				c.shuffleMachines(wire.AllRoles)[0].clock.SetWallOffset(c.drawDuration(2*maxSmallOffset) - maxSmallOffset)
