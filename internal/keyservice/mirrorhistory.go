@@ -24,9 +24,9 @@ var errMirrorConflict = errors.New("every key node was rolled back, and the key 
 	"'shredstore key-service recover' or, to give those users up, delete the directory " + mirrorapi.DirectoryName + " on each storage node")
 
 // mirrorComparison decides, after a restart of all key nodes, whether the state has every user that was acknowledged
-// on the mirrors' account, or after a recovery that read too few mirrors. The repository cannot show that.
-// Until it has succeeded, the term writes neither the
-// repository nor a mirror, so no seal key is destroyed and no rolled-back history overtakes the real one.
+// on the mirrors' account. The repository cannot show that, nor that it was current in a recovery that read too few mirrors.
+// Until it has succeeded, the term writes neither the repository nor a mirror, so no seal key is destroyed and no
+// rolled-back history overtakes the real one.
 type mirrorComparison struct {
 	term *term
 	// changed covers generations and result.
