@@ -13,6 +13,23 @@ import (
 // The gateways have no reply of the parent from after the split, and no watermark reveals the rollback.
 // The user's random storage ID is in the child in half of the runs.
 func TestRollbackAcrossASplitLosesNoWriteToTheChild(t *testing.T) {
+	simulateRollbackAcrossSplit(t, func(*cluster, *machine, *machine) {})
+}
+
+// The gateways get their first reply of the child from a node that has not applied the split since its start.
+func TestRollbackAcrossASplitLosesNoWriteAfterARestartOfTheLeader(t *testing.T) {
+	simulateRollbackAcrossSplit(t, func(c *cluster, holder, rolledBack *machine) {
+		gateways := c.listMachines(wire.RoleGateway)
+		c.cutLinks(gateways, []*machine{rolledBack})
+		holder.stop()
+		holder.start()
+		time.Sleep(40 * time.Second)
+		c.restartGateways()
+	})
+}
+
+// simulateRollbackAcrossSplit calls afterSplit between the split and the write that the rollback must not lose.
+func simulateRollbackAcrossSplit(t *testing.T, afterSplit func(c *cluster, holder, rolledBack *machine)) {
 	const userID = "halina"
 	simulate(t, layout{keyNodeCount: 3, partitionCount: 1}, func(c *cluster) {
 		ctx, writer := c.t.Context(), c.newS3Client(0)
@@ -29,6 +46,7 @@ func TestRollbackAcrossASplitLosesNoWriteToTheChild(t *testing.T) {
 		snapshot := rolledBack.copyDataDirectory()
 		testutil.RequireValue(c.admin.SplitPartition(ctx, client.SplitRequest{ID: parent.ID, Generation: parent.Generation}))
 		time.Sleep(2 * time.Second) // The gateways learn of the child.
+		afterSplit(c, holder, rolledBack)
 		testutil.RequireNoError(c.t, writer.Put(ctx, userID, "note", []byte("new")))
 		holder.kill()
 		rolledBack.wipeDataDirectory()

@@ -10,8 +10,7 @@ const (
 	// MethodCheckObservedEntry is served by any replica. It takes the partition and a CommittedEntry, and
 	// returns a boolean that is true if the replica's history excludes that entry.
 	MethodCheckObservedEntry
-	// MethodListSplitEntries is served by any storage node. It takes a partition, and returns the parent and the
-	// CommittedEntry of each split that led to it, as far as the node has applied them since its start.
+	// MethodListSplitEntries is served by any replica. It takes the partition, and returns the Ancestry of its state.
 	MethodListSplitEntries
 )
 
@@ -51,4 +50,31 @@ func DecodeReplyPrefix(decoder *wire.Decoder) (entry CommittedEntry, index uint6
 		return entry, index
 	}
 	return DecodeCommittedEntry(decoder), decoder.Uvarint()
+}
+
+// Ancestor is a partition from whose range another one was split off, directly or in several steps.
+type Ancestor struct {
+	Partition wire.PartitionID
+	// SplitEntry is the entry of that split. The entries of the descendant survive only together with it.
+	SplitEntry CommittedEntry
+}
+
+// Ancestry lists the ancestors of a partition, with its parent last.
+type Ancestry []Ancestor
+
+// Append encodes the list.
+func (a Ancestry) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(buffer, uint64(len(a)))
+	for _, ancestor := range a {
+		buffer = ancestor.SplitEntry.Append(AppendPartition(buffer, ancestor.Partition))
+	}
+	return buffer
+}
+
+// DecodeAncestry reads the output of Ancestry.Append.
+func DecodeAncestry(decoder *wire.Decoder) (ancestry Ancestry) {
+	for range decoder.Count(1) {
+		ancestry = append(ancestry, Ancestor{Partition: wire.PartitionID(decoder.Uint32()), SplitEntry: DecodeCommittedEntry(decoder)})
+	}
+	return ancestry
 }

@@ -92,13 +92,17 @@ func (r *route) observeSplitEntries(ctx context.Context, node wire.NodeID) error
 		return fmt.Errorf("list the splits of partition %d on node %s: %s: %w", r.partition, node, err.Error(), wire.ErrUnavailable)
 	}
 	decoder := wire.NewDecoder(reply)
-	for decoder.Remaining() > 0 && decoder.Err() == nil {
-		parent, entry := r.client.getRoute(wire.PartitionID(decoder.Uint32())), storageapi.DecodeCommittedEntry(decoder)
-		parent.mutex.Lock()
-		parent.splitEntry = chooseLaterEntry(parent.splitEntry, entry)
-		parent.mutex.Unlock()
+	ancestry := storageapi.DecodeAncestry(decoder)
+	if err := decoder.Finish(); err != nil {
+		return err
 	}
-	return decoder.Err()
+	for _, ancestor := range ancestry {
+		ancestorRoute := r.client.getRoute(ancestor.Partition)
+		ancestorRoute.mutex.Lock()
+		ancestorRoute.splitEntry = chooseLaterEntry(ancestorRoute.splitEntry, ancestor.SplitEntry)
+		ancestorRoute.mutex.Unlock()
+	}
+	return nil
 }
 
 func chooseLaterEntry(first, second storageapi.CommittedEntry) storageapi.CommittedEntry {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -91,6 +92,8 @@ type Split struct {
 	// Replica and Voters are those of the child's Origin.
 	Replica wire.ReplicaID
 	Voters  []wire.ReplicaID
+	// RecordsAncestry adds Entry, which must be committed, to the child's State.Ancestry. It needs wire.ClusterVersion5.
+	RecordsAncestry bool
 }
 
 // Split applies split, whose key must be inside the range and above its start. The
@@ -114,9 +117,20 @@ func (p *Partition) Split(split Split) error {
 	upper := lower
 	lower.Range.End, lower.Splits = split.Key, append(slices.Clip(lower.Splits), split.Entry)
 	upper.Range.Start, upper.Splits = split.Key, nil
+	if split.RecordsAncestry {
+		entry := storageapi.CommittedEntry{Incarnation: lower.Incarnation, Term: split.Entry.Term, Index: split.Entry.Index}
+		upper.Ancestry = append(slices.Clip(upper.Ancestry), storageapi.Ancestor{Partition: p.id, SplitEntry: entry})
+	}
 	upper.Origin = &Origin{Term: split.Entry.Term, Replica: split.Replica, Voters: split.Voters}
 	shares := []frozenPartition{newFrozenPartition(p, &lower, p.active), newFrozenPartition(child, &upper, nil)}
 	return p.replaceStates(func(table *tableWriter) error { return writeFrozen(table, shares) }, child)
+}
+
+// GetAncestry returns State.Ancestry, and whether the replica has a state.
+func (p *Partition) GetAncestry() (_ storageapi.Ancestry, exists bool) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.state.Ancestry, p.hasRange && !p.isRemoved
 }
 
 // Rebase makes the replica the start of a new group, at an index above every one

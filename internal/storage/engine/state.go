@@ -41,6 +41,8 @@ type State struct {
 	Fill        storageapi.RecoveryState
 	// Splits lists the entries that split this partition, oldest first.
 	Splits []EntryID
+	// Ancestry lists the splits that created this partition. Copies of a State share the slice, so it is never modified.
+	Ancestry storageapi.Ancestry
 	// Origin is nil unless the replica was derived from another one on this node,
 	// and has applied no entry since.
 	Origin       *Origin

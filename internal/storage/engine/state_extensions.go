@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -19,6 +20,8 @@ const (
 	extensionStamps byte = 4
 	// extensionFutureDates has State.futureDates. It needs wire.ClusterVersion5.
 	extensionFutureDates byte = 5
+	// extensionAncestry has State.Ancestry. It needs wire.ClusterVersion5.
+	extensionAncestry byte = 6
 )
 
 func (s *State) encodeExtensions(buffer []byte) []byte {
@@ -37,6 +40,9 @@ func (s *State) encodeExtensions(buffer []byte) []byte {
 	if s.HasFutureDates() {
 		buffer = s.futureDates.encode(append(buffer, extensionFutureDates))
 	}
+	if len(s.Ancestry) > 0 {
+		buffer = s.Ancestry.Append(append(buffer, extensionAncestry))
+	}
 	return buffer
 }
 
@@ -53,6 +59,8 @@ func (s *State) decodeExtensions(decoder *wire.Decoder) error {
 			s.Stamps = decodeStampHistory(decoder)
 		case extensionFutureDates:
 			s.futureDates = decodeFutureDates(decoder)
+		case extensionAncestry:
+			s.Ancestry = storageapi.DecodeAncestry(decoder)
 		default:
 			return fmt.Errorf("replica state has the unknown extension %d: %w", tag, wire.ErrCorrupt)
 		}

@@ -69,6 +69,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 
 		storageapi.MethodListReferencedVolumes: {wire.RoleKey, s.limits.scans, true, (*replica).serveListReferencedVolumes},
 		storageapi.MethodCheckObservedEntry:    {wire.RoleGateway, s.limits.gets, false, (*replica).serveCheckObservedEntry},
+		storageapi.MethodListSplitEntries:      {wire.RoleGateway, s.limits.gets, false, (*replica).serveListSplitEntries},
 	}
 }
 
@@ -76,7 +77,6 @@ func (s *Server) registerHandlers() {
 	s.config.Endpoint.HandleInline(storageapi.MethodWrite, wire.AllRoles, s.handleWrite)
 	s.config.Endpoint.HandleInline(storageapi.MethodWriteDeletions, wire.AllRoles, s.handleDeletions)
 	s.config.Endpoint.Handle(storageapi.MethodFetchDefaultsGeneration, wire.RoleGateway, s.handleFetchDefaultsGeneration)
-	s.config.Endpoint.Handle(storageapi.MethodListSplitEntries, wire.RoleGateway, s.handleListSplitEntries)
 	for method, handler := range s.listHandlers() {
 		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, method, request) })
 	}
@@ -86,7 +86,6 @@ func (s *Server) removeHandlers() {
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWrite)
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWriteDeletions)
 	s.config.Endpoint.RemoveHandler(storageapi.MethodFetchDefaultsGeneration)
-	s.config.Endpoint.RemoveHandler(storageapi.MethodListSplitEntries)
 	for method := range s.listHandlers() {
 		s.config.Endpoint.RemoveHandler(method)
 	}

@@ -3,13 +3,11 @@ package partition
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // ObserverQuery is storageclient.ObserverQuery.
@@ -97,20 +95,11 @@ func (r *replica) serveCheckObservedEntry(request *wire.Decoder, reply []byte) (
 	return wire.AppendBool(reply, isExcluded), err
 }
 
-// recordSplitEntry keeps the entry that creates child. The child's entries survive only together with it.
-func (r *replica) recordSplitEntry(child wire.PartitionID, term, index uint64) {
-	entry := storageapi.CommittedEntry{Incarnation: r.partition.GetGroupState().IncarnationOrder, Term: term, Index: index}
-	encoded := entry.Append(storageapi.AppendPartition(nil, r.partition.ID()))
-	r.server.splitEntries.Store(child, append(encoded, r.server.getSplitEntries(r.partition.ID())...))
-}
-
-func (s *Server) getSplitEntries(partition wire.PartitionID) []byte {
-	stored, _ := s.splitEntries.Load(partition)
-	encoded, _ := stored.([]byte)
-	return encoded
-}
-
-func (s *Server) handleListSplitEntries(_ context.Context, _ transport.Peer, request []byte) ([]byte, error) {
-	decoder := wire.NewDecoder(request)
-	return slices.Clone(s.getSplitEntries(wire.PartitionID(decoder.Uint32()))), decoder.Finish()
+// serveListSplitEntries serves storageapi.MethodListSplitEntries.
+func (r *replica) serveListSplitEntries(request *wire.Decoder, reply []byte) ([]byte, error) {
+	ancestry, exists := r.partition.GetAncestry()
+	if !exists {
+		return reply, fmt.Errorf("the replica of partition %d has no state: %w", r.partition.ID(), wire.ErrNotLeader)
+	}
+	return ancestry.Append(reply), request.Finish()
 }

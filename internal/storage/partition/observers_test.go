@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -160,4 +161,58 @@ func TestGatewayThatUsesOnlyTheChildObservesTheSplit(t *testing.T) {
 			t.Fatalf("entries = %+v, expected the parent's split and a later entry of the child", entries)
 		}
 	})
+}
+
+func TestGatewayObservesAllAncestorsThroughALeaderThatAppliedNoSplit(t *testing.T) {
+	const grandparent, parent, child = 0, 1, 2
+	splitTwice := func(f *observerFixture) {
+		f.finishSplit(f.beginSplit(grandparent, parent, newUser(1)))
+		f.finishSplit(f.beginSplit(parent, child, newUser(2)))
+	}
+	scenarios := map[string]func(*observerFixture){
+		"restart": func(f *observerFixture) {
+			splitTwice(f)
+			for _, node := range f.nodes {
+				f.waitUntilReplicasMatchMap(node)
+			}
+			for _, node := range f.nodes {
+				f.stopNode(node)
+				f.startNode(node)
+			}
+		},
+		"snapshot": func(f *observerFixture) {
+			absent := f.nodes[2]
+			f.stopNode(absent)
+			splitTwice(f)
+			f.retireLog()
+			f.startNode(absent)
+			f.waitUntilReplicasMatchMap(absent)
+			testutil.WaitUntil(f.t, waitTimeout, "the replica from the snapshot leads", func() bool {
+				for _, node := range f.nodes[:2] {
+					node.server.GetGroup(child).TransferLeadership(absent.replica.Node())
+				}
+				return absent.server.getReplica(child).isLeader.Load()
+			})
+		},
+	}
+	for name, prepareLeader := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
+				f := &observerFixture{testCluster: newChunkFileCluster(t, newSmallConfig())}
+				prepareLeader(f)
+				f.client = f.addGateway("observer")
+				f.commit(newPut(newUser(2), newKey(1), []byte("new")))
+				query := &storageclient.ObserverQuery{Controller: f, Endpoint: f.nodes[0].config.Endpoint}
+				entries := query.CollectObservedEntries(t.Context(), []wire.PartitionID{grandparent, parent})
+				for _, ancestor := range []wire.PartitionID{grandparent, parent} {
+					view := testutil.RequireValue(f.nodes[0].server.getReplica(ancestor).partition.OpenView())
+					split := view.ListSplits()[0]
+					view.Close()
+					if expected := (storageapi.CommittedEntry{Term: split.Term, Index: split.Index}); !slices.Contains(entries[ancestor], expected) {
+						t.Errorf("entries of partition %d = %+v, expected %+v", ancestor, entries[ancestor], expected)
+					}
+				}
+			})
+		})
+	}
 }

@@ -133,8 +133,6 @@ type Server struct {
 	isMaintaining  bool
 	// pendingChildren maps the child of a split to its ReplicaConfig, from before it is stored until its first start.
 	pendingChildren sync.Map
-	// splitEntries maps the child of each split since the start to its reply to storageapi.MethodListSplitEntries.
-	splitEntries sync.Map
 
 	mutex    sync.RWMutex
 	replicas map[wire.PartitionID]*replica

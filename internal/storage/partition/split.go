@@ -22,10 +22,16 @@ type splitEntry struct {
 	child      wire.PartitionID
 	generation uint32
 	key        wire.StorageID
+	// recordsAncestry is engine.Split.RecordsAncestry. It is encoded only if set, since it needs wire.ClusterVersion5.
+	recordsAncestry bool
 }
 
 func (e splitEntry) encode() []byte {
-	return append(wire.AppendUint32(wire.AppendUint32([]byte{splitEntryTag}, uint32(e.child)), e.generation), e.key[:]...)
+	data := append(wire.AppendUint32(wire.AppendUint32([]byte{splitEntryTag}, uint32(e.child)), e.generation), e.key[:]...)
+	if e.recordsAncestry {
+		data = wire.AppendBool(data, true)
+	}
+	return data
 }
 
 func isSplitEntry(entry multiraft.Entry) bool {
@@ -36,6 +42,7 @@ func decodeSplitEntry(data []byte) (splitEntry, error) {
 	decoder := wire.NewDecoder(data[1:])
 	entry := splitEntry{child: wire.PartitionID(decoder.Uint32()), generation: decoder.Uint32()}
 	decoder.Fill(entry.key[:])
+	entry.recordsAncestry = decoder.Remaining() > 0 && decoder.Bool()
 	return entry, decoder.Finish()
 }
 
@@ -51,6 +58,7 @@ func (s *Server) ProposeSplit(partition wire.PartitionID, generation uint32, spl
 		return
 	}
 	entry := splitEntry{child: split.Child, generation: generation, key: split.Range.Start}
+	entry.recordsAncestry = s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion5
 	if descriptor, _ := r.partition.GetDescriptor(); entry.appliesTo(descriptor) && !r.isProposingSplit.Swap(true) {
 		r.group.Propose(multiraft.Proposal{Data: entry.encode(), Done: func(any, error) {
 			r.isProposingSplit.Store(false)
@@ -76,11 +84,11 @@ func (r *replica) applySplit(entry *multiraft.Entry) error {
 		Partition: split.child, Replica: r.id, PreferredLeader: wire.NodeID(r.leader.Load()),
 		isFirstStart: !entry.IsCatchingUp, silentVoters: entry.SilentVoters,
 	}
-	r.recordSplitEntry(split.child, entry.Term, entry.Index)
 	// StartReplica may start the child before startChild does.
 	s.pendingChildren.Store(split.child, child)
 	err = r.partition.Split(engine.Split{
 		Entry: engine.EntryID{Term: entry.Term, Index: entry.Index}, Key: split.key, Child: split.child, Replica: r.id, Voters: entry.Voters,
+		RecordsAncestry: split.recordsAncestry,
 	})
 	if err != nil {
 		return fmt.Errorf("split partition %d at index %d: %w", r.partition.ID(), entry.Index, err)
