@@ -44,5 +44,17 @@ An independent tester of disks found these.
 
 **A rollback across a split.** An independent tester noticed that a gateway which had written only to a split's child observed nothing of the parent. In the simulation, the rolled-back and the stale replica then elected a leader without the split,
 and one partition stayed unavailable after the holder returned, in 2 of 4 runs. At its first reply from a partition, a gateway now fetches the entries that created it, which costs one round trip
-(`TestGatewayThatUsesOnlyTheChildObservesTheSplit`, `TestRollbackAcrossASplitLosesNoWriteToTheChild`). The node keeps them only in memory, so the gap remains if the child's leader has restarted since the split, or was created by a snapshot,
-and no heartbeat of the rolled-back node has reached the controller since then either.
+(`TestGatewayThatUsesOnlyTheChildObservesTheSplit`, `TestRollbackAcrossASplitLosesNoWriteToTheChild`).
+
+At first a node kept those entries only in memory, so the gap remained if the child's leader had restarted since the split, or came from a snapshot. In the simulation, with a restart of the leader and of the gateways after the split,
+one partition stayed unavailable for good (`TestRollbackAcrossASplitLosesNoWriteAfterARestartOfTheLeader`). The split now appends its entry to the child's replicated state, after those of the earlier ancestors, and the map in memory is gone.
+`TestGatewayObservesAllAncestorsThroughALeaderThatAppliedNoSplit` covers two generations, after a restart and after a snapshot. The state grows by about 15 bytes for each ancestor, and no request does more work.
+
+| Option | Outcome |
+|---|---|
+| Take the entry from the child's `Origin`, or from its log's base | The first applied entry clears the origin, compaction moves the base, and neither names the parent. |
+| Take it from the `Splits` of the parent's state | The child's leader need not have a replica of the parent. |
+| Take it from the placement map | The map has a generation, but no log position by which a voter could judge a candidate. |
+| Let each replica check the cluster version when it applies the split | Replicas would differ, and release 0.5.0 cannot read the new state. A flag in the split's entry decides for all. |
+
+A split from below cluster version 5 is not recorded. That version is enabled only while every storage node sends heartbeats, and their watermarks reveal a rollback to an earlier time.

@@ -33,7 +33,39 @@ And after a step of under 15 minutes, all writes shared the partition's maximum.
 | A partition clock that runs at half speed until it is right | After an error of a year, every new object is misdated for two. |
 | Raise the time of the whole batch | Unrelated keys get future dates, and pass them on. |
 | Add a second for each write, without a bound | A key that is written often runs further ahead. The bound is the time that the old clocks would show. |
-| Keep a deleted key's date in its tombstone | Replicas purge tombstones at different times, so they would diverge. The state keeps 256 such dates. |
+| Keep a deleted key's date in its tombstone | Replicas purge tombstones at different times, so they would diverge. The state kept the last 256 such dates at first; see below. |
 | Ignore an `If-Modified-Since` in the future | The 304 returns once the clocks reach that date. |
 
-**Limits.** The order is lost for a key whose future date has left those 256, or was written by release 0.5.0, which keeps it encrypted.
+## Future dates of deleted keys
+
+The state kept the future dates of only its last 256 deleted records. The deletion of a version by its ID lost the date too, if an earlier version became current.
+
+- **Fix:** the index keeps such a date in an entry of its own, under the user and the object ID, and the list in the state is gone. Snapshots and splits carry the entry, and it goes with the user's other entries at an erasure.
+- **Test:** `TestWriteFollowsTheFutureDateOfEveryReplacedRecord` deletes 300 keys and reverts one, and then writes them through a leader that came from a snapshot.
+- **Cost:** none while no date is in the future. Until then, a write of a current version makes three lookups in place of one. An entry stays after its date has passed, so there is at most one for each object that had a future date. Throughput was not measured.
+
+| Option, rejected on paper | Reason |
+|---|---|
+| Fold the evicted dates into one maximum | Every new key of the partition would get that date, which can be a year ahead, and would keep it through its overwrites. |
+| One maximum for each user | The same for that user's new keys. |
+
+## Future dates of release 0.5.0
+
+Such a date is only in the encrypted summary, so a partition cannot follow it even if it reads the entry.
+
+- **Fix, where the gateway reads the previous version anyway** (a versioned bucket, or a condition): it dates the write a second after that date. The partition sees the new date, and keeps the order from then on.
+- **Test:** `TestWriteFollowsTheEncryptedFutureDateOfTheVersionThatItRead` in internal/gateway/objects. No test writes the record with release 0.5.0 itself.
+
+**No fix exists for a write that reads nothing.** Take two histories, in which a plain PUT at time T replaces a version of release 0.5.0. In the first, that version is dated F, after T, and a client has cached it. In the second, it is dated before T,
+and a client fetches the new version at time F. Both clients later send `If-Modified-Since: F`. The first needs 200, and the second 304. The histories differ only in the ciphertext that the PUT has replaced, so something must decrypt it first.
+
+| Option, rejected on paper | Reason |
+|---|---|
+| Read the previous version in each PUT | It adds a round trip to every write, for as long as any record of 0.5.0 exists. |
+| Decrypt every summary before version 5 is enabled | The upgrade would wait for a scan of all objects, with every user's key. Gateways below version 5 keep writing such dates during the scan. |
+| Store the date in the attributes when a GET sees it | A read would write, and a client that cached the date before the upgrade is still not covered. |
+| Answer 304 only for the exact date | S3 answers 304 for any later date, and clients that send their own time rely on that. |
+| Do so only for dates up to 15 minutes after the upgrade | A signature limits a gateway's clock only against the client's, and SDKs adopt the server's time. |
+
+**Limits.** The order is lost if a deletion or a plain PUT replaces a future date of release 0.5.0. It is also lost for a key that was deleted while the clocks were still ahead, because no partition can know then that the date is in the future.
+To keep it, every deletion would have to leave a permanent entry. A time of the last deletion for each user would bound that, but would give future dates to that user's unrelated keys. Neither was built.

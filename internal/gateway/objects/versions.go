@@ -81,7 +81,7 @@ func planNewVersion(r *userdata.Request, version *userdata.Record, condition mod
 	}
 	now, bucketFlags := r.GetWriteTime(), r.Transaction.BucketFlags
 	version.ModifiedMillis, version.VersionID = now.UnixMilli(), envelope.ID{}
-	version.Attributes = storageapi.WriteAttributes{ModifiedMillis: storageapi.CommitTime}
+	version.Attributes = storageapi.WriteAttributes{ModifiedMillis: chooseModifiedMillis(&previous, now, r.GetClusterVersion())}
 	if !bucketFlags.IsVersioned() {
 		return lifecycle.PutScheduledRecord(r, version)
 	}

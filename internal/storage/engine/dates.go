@@ -1,9 +1,6 @@
 package engine
 
 import (
-	"hash/fnv"
-	"slices"
-
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -12,8 +9,6 @@ const (
 	secondMillis = 1000
 	// maxLeaderLagMillis is the most by which a new leader's time may be behind without a step of the clocks.
 	maxLeaderLagMillis = secondMillis
-	// maxDeletedDates bounds futureDates.deleted.
-	maxDeletedDates = 256
 )
 
 // futureDates keeps the dates of each key increasing while some may be later than State.TimeMillis, as after a backward
@@ -25,14 +20,6 @@ type futureDates struct {
 	leadMillis int64
 	// secondIndex is the first entry in the current second of State.TimeMillis.
 	secondIndex uint64
-	// deleted has the future dates of the last deleted records, oldest first. Tombstones cannot keep them, because each
-	// replica purges those at its own time. Copies of a State share the slice, so it is never modified.
-	deleted []deletedDate
-}
-
-type deletedDate struct {
-	keyHash uint64
-	millis  int64
 }
 
 // AdvanceTime sets TimeMillis from the time in the header of the batch at entryIndex.
@@ -59,7 +46,7 @@ func computeLeadMillis(dateMillis, nowMillis int64) int64 {
 	return (dateMillis/secondMillis - nowMillis/secondMillis + 1) * secondMillis
 }
 
-// HasFutureDates reports whether a write needs ChooseDate, and a deletion RecordDeletedDate.
+// HasFutureDates reports whether a write needs Transaction.ChooseDate and Transaction.RecordReplacedDate.
 func (s *State) HasFutureDates() bool { return s.futureDates.latestMillis != 0 }
 
 // RecordDate notes the date of a record that is stored. One that was restored may be in the future.
@@ -72,33 +59,51 @@ func (s *State) RecordDate(dateMillis int64) {
 	}
 }
 
-// RecordDeletedDate notes the date of deleted, the entry at key, if the next write of key must follow it.
-func (s *State) RecordDeletedDate(user wire.StorageID, key []byte, deleted *Entry) {
-	if !s.isFutureDate(deleted) {
-		return
+// newReplacedDateKey returns the key of the entry of KindHold with the latest future date that the record at recordKey
+// had and no longer has. A tombstone cannot keep that date, because each replica purges those at its own time.
+func newReplacedDateKey(recordKey []byte) []byte { return append([]byte{'t'}, recordKey...) }
+
+// getReplacedDate returns the date at newReplacedDateKey, or zero.
+func (t Transaction) getReplacedDate(user wire.StorageID, key []byte) (dateMillis int64, _ error) {
+	entry, err := t.GetEntry(KindHold, user, newReplacedDateKey(key))
+	if err != nil || entry.Revision == 0 {
+		return 0, err
 	}
-	keyHash := hashKey(user, key)
-	kept := slices.DeleteFunc(slices.Clone(s.futureDates.deleted), func(date deletedDate) bool {
-		return date.keyHash == keyHash || date.millis/secondMillis < s.TimeMillis/secondMillis
-	})
-	kept = append(kept, deletedDate{keyHash, deleted.Attributes.ModifiedMillis})
-	s.futureDates.deleted = kept[max(len(kept)-maxDeletedDates, 0):]
+	decoder := wire.NewDecoder(entry.Inline)
+	dateMillis = int64(decoder.Uvarint())
+	return dateMillis, finishDecoding(decoder, "replaced date")
 }
 
-// ChooseDate returns the date of a write of key, whose entry is replaced. That is TimeMillis, unless the key has a future date.
-func (s *State) ChooseDate(user wire.StorageID, key []byte, replaced *Entry) int64 {
-	var previousMillis int64
-	if s.isFutureDate(replaced) {
-		previousMillis = replaced.Attributes.ModifiedMillis
+// RecordReplacedDate keeps a future date of the record at key, unless successor, which is about to replace that
+// record, has one that is as late. A tombstone and the delete marker of an expiry have no date, and a version that
+// becomes current again has an earlier one.
+func (t Transaction) RecordReplacedDate(user wire.StorageID, key []byte, successor *Entry) error {
+	replaced, err := t.Get(user, key)
+	dateMillis := replaced.Attributes.ModifiedMillis
+	if err != nil || dateMillis <= successor.Attributes.ModifiedMillis || !t.GetState().isFutureDate(&replaced) {
+		return err
 	}
-	keyHash := hashKey(user, key)
-	for _, date := range s.futureDates.deleted {
-		if date.keyHash == keyHash {
-			previousMillis = max(previousMillis, date.millis)
-		}
+	recordedMillis, err := t.getReplacedDate(user, key)
+	if err == nil && dateMillis > recordedMillis {
+		entry := Entry{Revision: successor.Revision, Inline: wire.AppendUvarint(nil, uint64(dateMillis))}
+		t.PutEntry(KindHold, user, newReplacedDateKey(key), &entry)
 	}
-	nextMillis := min(previousMillis+secondMillis, s.TimeMillis+s.futureDates.leadMillis)
-	return max(s.TimeMillis, previousMillis, nextMillis)
+	return err
+}
+
+// ChooseDate returns the date of a write of key. That is State.TimeMillis, unless the key has or had a future date.
+func (t Transaction) ChooseDate(user wire.StorageID, key []byte) (dateMillis int64, _ error) {
+	state := t.GetState()
+	replaced, err := t.Get(user, key)
+	if err != nil {
+		return 0, err
+	}
+	previousMillis, err := t.getReplacedDate(user, key)
+	if state.isFutureDate(&replaced) {
+		previousMillis = max(previousMillis, replaced.Attributes.ModifiedMillis)
+	}
+	nextMillis := min(previousMillis+secondMillis, state.TimeMillis+state.futureDates.leadMillis)
+	return max(state.TimeMillis, previousMillis, nextMillis), err
 }
 
 // isFutureDate reports whether the date of entry is after TimeMillis, or is in its second although entry was written earlier.
@@ -107,26 +112,11 @@ func (s *State) isFutureDate(entry *Entry) bool {
 	return dateMillis > s.TimeMillis || isEarlierWrite && dateMillis/secondMillis == s.TimeMillis/secondMillis
 }
 
-func hashKey(user wire.StorageID, key []byte) uint64 {
-	hash := fnv.New64a()
-	hash.Write(user[:])
-	hash.Write(key)
-	return hash.Sum64()
-}
-
 func (f *futureDates) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(f.latestMillis)), uint64(f.leadMillis))
-	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, f.secondIndex), uint64(len(f.deleted)))
-	for _, date := range f.deleted {
-		buffer = wire.AppendUvarint(wire.AppendUint64(buffer, date.keyHash), uint64(date.millis))
-	}
-	return buffer
+	return wire.AppendUvarint(buffer, f.secondIndex)
 }
 
 func decodeFutureDates(decoder *wire.Decoder) futureDates {
-	future := futureDates{latestMillis: int64(decoder.Uvarint()), leadMillis: int64(decoder.Uvarint()), secondIndex: decoder.Uvarint()}
-	for range decoder.Count(1) {
-		future.deleted = append(future.deleted, deletedDate{decoder.Uint64(), int64(decoder.Uvarint())})
-	}
-	return future
+	return futureDates{latestMillis: int64(decoder.Uvarint()), leadMillis: int64(decoder.Uvarint()), secondIndex: decoder.Uvarint()}
 }

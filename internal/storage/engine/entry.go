@@ -29,7 +29,8 @@ const (
 	KindRetained
 	// KindUpload is an Upload.
 	KindUpload
-	// KindHold is a Hold under the empty key, and the entries at firstWriteKey, configStampsKey and newLastDeletionKey.
+	// KindHold is a Hold under the empty key, and the entries at firstWriteKey, configStampsKey, newLastDeletionKey
+	// and newReplacedDateKey.
 	KindHold
 )
 

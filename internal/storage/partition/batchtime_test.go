@@ -134,6 +134,38 @@ func TestCorrectionOfAllClocksAffectsOnlyKeysWithFutureDates(t *testing.T) {
 	})
 }
 
+func TestWriteFollowsTheFutureDateOfEveryReplacedRecord(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		const reverted, deletedCount, created = 0, 300, 301
+		c := newTestCluster(t, 1, newSmallConfig())
+		_, followers := c.findLeader()
+		c.stopNode(followers[0])
+		futureMillis := time.Now().Add(time.Hour).UnixMilli()
+		for keyNumber := range deletedCount + 1 {
+			c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: futureMillis}, keyNumber)
+		}
+		// The deletion of a version by its ID makes an earlier version current.
+		earlierVersion := newDatedPut(reverted)
+		earlierVersion.Mutations[0].Attributes.ModifiedMillis = time.Now().Add(-time.Hour).UnixMilli()
+		c.commit(earlierVersion)
+		for keyNumber := 1; keyNumber <= deletedCount; keyNumber++ {
+			c.commit(newDelete(newUser(1), newKey(keyNumber)))
+		}
+		c.retireLog()
+		c.startNode(followers[0])
+		c.transferLeadership(followers[0])
+
+		nowMillis := time.Now().Add(time.Second).UnixMilli()
+		for keyNumber := range created + 1 {
+			c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: nowMillis}, keyNumber)
+		}
+		for keyNumber := deletedCount; keyNumber >= reverted; keyNumber-- {
+			c.expectModifiedMillis(keyNumber, futureMillis+1000)
+		}
+		c.expectModifiedMillis(created, nowMillis)
+	})
+}
+
 func TestWriteFollowsTheFutureDateOfARestoredRecord(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		source, target := newTestCluster(t, 1, newSmallConfig()), newTestCluster(t, 1, newSmallConfig())

@@ -16,8 +16,8 @@ func (a *Applier) setDate(user wire.StorageID, key []byte, entry *engine.Entry) 
 		entry.Attributes.ModifiedMillis = a.timeMillis
 		return nil
 	}
-	replaced, err := a.transaction.Get(user, key)
-	entry.Attributes.ModifiedMillis = state.ChooseDate(user, key, &replaced)
+	var err error
+	entry.Attributes.ModifiedMillis, err = a.transaction.ChooseDate(user, key)
 	if entry.Attributes.ModifiedMillis != state.TimeMillis {
 		a.timeMillis = storageapi.CommitTime
 	}
@@ -28,11 +28,9 @@ func (a *Applier) setDate(user wire.StorageID, key []byte, entry *engine.Entry) 
 func (a *Applier) recordDate(user wire.StorageID, key []byte, entry *engine.Entry) error {
 	state := a.transaction.GetState()
 	state.RecordDate(entry.Attributes.ModifiedMillis)
-	// The delete marker of an expiry has no date among its attributes, like a tombstone.
-	if entry.Attributes.ModifiedMillis != 0 || !state.HasFutureDates() {
+	// Only the key of a current version ever gets a new date.
+	if !state.HasFutureDates() || len(key) != storageapi.ObjectIDBytes {
 		return nil
 	}
-	replaced, err := a.transaction.Get(user, key)
-	state.RecordDeletedDate(user, key, &replaced)
-	return err
+	return a.transaction.RecordReplacedDate(user, key, entry)
 }

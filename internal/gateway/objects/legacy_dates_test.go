@@ -1,0 +1,32 @@
+package objects
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/userdata"
+)
+
+func TestWriteFollowsTheEncryptedFutureDateOfTheVersionThatItRead(t *testing.T) {
+	const nowMillis, futureMillis = 1_000_000, 1_600_000
+	for _, test := range []struct {
+		name                           string
+		summaryMillis, attributeMillis int64
+		clusterVersion                 wire.ClusterVersion
+		expected                       int64
+	}{
+		{"encrypted future date", futureMillis, 0, wire.ClusterVersion5, futureMillis + 1000},
+		{"encrypted past date", nowMillis - 1, 0, wire.ClusterVersion5, storageapi.CommitTime},
+		{"date that the partition knows", futureMillis, nowMillis, wire.ClusterVersion5, storageapi.CommitTime},
+		{"no previous version", 0, 0, wire.ClusterVersion5, storageapi.CommitTime},
+		{"cluster without attributes", futureMillis, 0, wire.ClusterVersion4, storageapi.CommitTime},
+	} {
+		var previous userdata.Record
+		previous.ModifiedMillis, previous.Attributes.ModifiedMillis = test.summaryMillis, test.attributeMillis
+		if actual := chooseModifiedMillis(&previous, time.UnixMilli(nowMillis), test.clusterVersion); actual != test.expected {
+			t.Errorf("%s: ModifiedMillis = %d, expected %d", test.name, actual, test.expected)
+		}
+	}
+}
