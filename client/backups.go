@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net/http"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
 
 // ListBackups returns the finished backups, oldest first.
@@ -17,6 +19,9 @@ func (c *Client) ListBackups(ctx context.Context) ([]Backup, error) {
 // RunBackupJob submits a job and waits until it has finished, passing each
 // progress report to observe unless that is nil. A submitted job is durable: it
 // continues if ctx ends and resumes after failures of nodes.
+//
+// The cluster accepts a restore only once it has recorded its start, so the restore undoes no
+// request that follows the first call of observe. The submission is repeated for up to two minutes.
 func (c *Client) RunBackupJob(ctx context.Context, request BackupRequest, observe func(BackupJob)) (BackupJob, error) {
 	if request.RequestID == "" {
 		request.RequestID = rand.Text()
@@ -34,6 +39,11 @@ func (c *Client) RunBackupJob(ctx context.Context, request BackupRequest, observ
 		err = errors.New(job.Error)
 	}
 	return job, err
+}
+
+func isJobNotAccepted(err error) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && refusal.Code == adminapi.JobNotAcceptedCode
 }
 
 // CancelBackupJob ends the job with id, and returns it once none of its tasks can change

@@ -31,6 +31,7 @@ const PathPrefix = "/_shredstore/v1/"
 const (
 	defaultAttemptTimeout = 15 * time.Second
 	defaultRetryTimeout   = 30 * time.Second
+	jobAcceptanceTimeout  = 2 * time.Minute
 	dialTimeout           = 3 * time.Second
 	idleConnectionTimeout = 30 * time.Second
 	maxIdleConnections    = 256
@@ -148,7 +149,8 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 }
 
 func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestBody []byte) ([]byte, error) {
-	deadline := time.Now().Add(c.config.RetryTimeout)
+	startedAt := time.Now()
+	deadline := startedAt.Add(c.config.RetryTimeout)
 	firstIndex, overloadedRound := int(c.preferredIndex.Load()), -1
 	var unavailableErr error
 	for attempt := 0; ; attempt++ {
@@ -174,6 +176,9 @@ func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestB
 		}
 		if request.waitsForCapacity && isOverloaded(err) {
 			deadline, overloadedRound = time.Now().Add(c.config.RetryTimeout), attempt/len(c.endpoints)
+		}
+		if isJobNotAccepted(err) {
+			deadline = startedAt.Add(max(c.config.RetryTimeout, jobAcceptanceTimeout))
 		}
 		if isRoundComplete := (attempt+1)%len(c.endpoints) == 0; !isRoundComplete {
 			continue

@@ -75,7 +75,7 @@ func describeChange(request Request, requestBody []byte) string {
 // mayTakeEffect reports whether an attempt that ended with err can have changed the cluster, or still can.
 func mayTakeEffect(err error) bool {
 	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
-		return refusal.StatusCode >= http.StatusInternalServerError && refusal.Code != adminapi.OutOfOrderCode
+		return refusal.StatusCode >= http.StatusInternalServerError && refusal.Code != adminapi.OutOfOrderCode && !isJobNotAccepted(err)
 	}
 	return !isDialError(err) && !isMisconfigured(err)
 }

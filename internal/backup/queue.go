@@ -101,9 +101,11 @@ func (q *Queue) Submit(submission Submission, now time.Time) (Job, error) {
 		job.Damage, job.IsRepair = q.Damage, len(q.Damage) > 0
 	}
 	if start := submission.Start; start != nil {
-		if !slices.ContainsFunc(q.Jobs, func(other Job) bool { return other.isRestore() && other.ID > start.PrecedingJobID }) {
-			job.State = &JobState{JobID: job.ID, StartIndexes: start.Indexes}
+		later := slices.DeleteFunc(slices.Clone(q.Jobs), func(other Job) bool { return other.ID <= start.PrecedingJobID })
+		if err := job.checkStart(start, later); err != nil {
+			return Job{}, err
 		}
+		job.State = &JobState{JobID: job.ID, StartIndexes: start.Indexes, HasSubmittedStart: true}
 	}
 	q.Jobs = append(slices.Clone(q.Jobs), job)
 	if len(q.Jobs) > maxRecordedJobCount {

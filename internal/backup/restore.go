@@ -144,7 +144,7 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 		}
 	}
 	if r.state.Incarnations != incarnations || (r.state.Phase != phaseImport && r.state.Phase != phaseRepair) {
-		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations, StartIndexes: r.state.StartIndexes}
+		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations, StartIndexes: r.state.StartIndexes, HasSubmittedStart: r.state.HasSubmittedStart}
 	}
 	if !r.job.Request.All {
 		return r.job.listSelectedRanges()

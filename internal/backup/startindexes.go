@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,11 +18,14 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-// A restore undoes no change that follows the start index of its partition. Three rules tie that to what operators see:
+// A restore undoes no change that follows the start index of its partition. From wire.ClusterVersion5 on,
+// three rules make every such index precede the job's existence:
 //
-//  1. The submission carries the indexes of the partitions that answer, so those precede the job's existence.
-//  2. The job commits each further index as it arrives, and never replaces one.
-//  3. Job.IsStarting is true until the committed state has all of them.
+//  1. The submission carries the indexes, and is refused while a partition that should answer does not.
+//  2. The job adds indexes only for re-created partitions, and those precede every write of a client.
+//  3. The job restores nothing if any other partition lacks an index, such as one that seemed lost and has returned.
+//
+// A job from an earlier cluster version reads its indexes itself, and Job.IsStarting is true until it has committed all.
 const (
 	// availableStartTimeout bounds the wait for partitions that may be down or lost.
 	availableStartTimeout = 3 * time.Second
@@ -32,15 +34,6 @@ const (
 	// startHedgeDelay is how long one node of a partition may be silent before the next one is asked too.
 	startHedgeDelay = 200 * time.Millisecond
 )
-
-// Start is where a restore began in the partitions that answered before its submission. It needs wire.ClusterVersion5.
-type Start struct {
-	// Indexes is as JobState.StartIndexes.
-	Indexes map[wire.Range]uint64 `json:"indexes"`
-	// PrecedingJobID is the queue's last job before Indexes were read. If another restore was submitted
-	// after it, the queue drops Indexes, because that restore's imports would count as changes by clients.
-	PrecedingJobID string `json:"preceding_job_id,omitempty"`
-}
 
 // needsStart is false for the jobs that replace nothing that a client has written.
 func (j *Job) needsStart() bool {
@@ -65,32 +58,12 @@ func (j *Job) IsStarting() bool {
 	if j.IsFinished || !j.needsStart() {
 		return false
 	}
-	return j.State == nil || len(listUnstarted(j.listSelectedRanges(), j.State.StartIndexes)) > 0
+	return j.State == nil || !j.State.HasSubmittedStart && len(listUnstarted(j.listSelectedRanges(), j.State.StartIndexes)) > 0
 }
 
 // listUnstarted returns the parts of ranges that have none of indexes.
 func listUnstarted(ranges []wire.Range, indexes map[wire.Range]uint64) []wire.Range {
 	return wire.SubtractRanges(ranges, slices.Collect(maps.Keys(indexes)))
-}
-
-// ReadStart returns the Submission.Start of a restore, or nil if submission needs none or has to wait for another restore.
-func (c *Coordinator) ReadStart(ctx context.Context, submission *Submission, queue *Queue, policy adminapi.Policy) *Start {
-	job := Job{User: submission.User, Selection: submission.Selection}
-	job.ID, job.Request = rand.Text(), submission.Request
-	if !job.needsStart() || queue.findRequest(job.Request.RequestID) != nil || slices.ContainsFunc(queue.ListUnfinished(), Job.isRestore) {
-		return nil
-	}
-	start := &Start{Indexes: map[wire.Range]uint64{}}
-	if len(queue.Jobs) > 0 {
-		start.PrecedingJobID = queue.Jobs[len(queue.Jobs)-1].ID
-	}
-	run := &jobRun{Coordinator: c, job: job, policy: policy, reportProgress: func(adminapi.BackupProgress) {}}
-	// The job reads the indexes that are still missing after an error.
-	_ = run.collectStartIndexes(ctx, run.listServedPartitions(job.listSelectedRanges()), availableStartTimeout, func(indexes map[wire.Range]uint64) error {
-		maps.Copy(start.Indexes, indexes)
-		return nil
-	})
-	return start
 }
 
 // listServedPartitions returns the range of each partition that holds some of ranges and awaits no restore.
@@ -104,6 +77,17 @@ func (r *jobRun) listServedPartitions(ranges []wire.Range) (served []wire.Range)
 	return served
 }
 
+// excludeEmptyPartitions returns the parts of ranges whose partitions are unknown or await no restore.
+func (r *jobRun) excludeEmptyPartitions(ranges []wire.Range) []wire.Range {
+	var empty []wire.Range
+	for _, partition := range r.Cluster.ListOverlapping(wire.Range{}) {
+		if partition.IsEmpty {
+			empty = append(empty, partition.Range)
+		}
+	}
+	return wire.SubtractRanges(ranges, empty)
+}
+
 // beginRestoreOfIntact is beginRestore for the selected partitions that the job will not re-create. It precedes
 // every read of the repository, so that the restore keeps what clients write meanwhile.
 func (r *jobRun) beginRestoreOfIntact(ctx context.Context) (err error) {
@@ -114,7 +98,7 @@ func (r *jobRun) beginRestoreOfIntact(ctx context.Context) (err error) {
 	if !r.job.Request.All {
 		return r.beginRestore(ctx, selected)
 	}
-	if r.state.StartIndexes == nil {
+	if r.state.StartIndexes == nil && !r.state.HasSubmittedStart {
 		// It takes seconds to tell which partitions are lost, so the others begin first.
 		if err := r.commitStartIndexes(ctx, r.listServedPartitions(selected), availableStartTimeout); err != nil && !errors.Is(err, wire.ErrUnavailable) {
 			return err
@@ -146,6 +130,12 @@ func (r *jobRun) beginRestore(ctx context.Context, ranges []wire.Range) error {
 		if err := r.saveStartIndexes(ctx, filling); err != nil {
 			return err
 		}
+	}
+	ranges = listUnstarted(ranges, r.state.StartIndexes)
+	if late := r.excludeEmptyPartitions(ranges); r.state.HasSubmittedStart && len(late) > 0 {
+		// Clients may have written there since the job was accepted, and no index tells those writes from earlier ones.
+		return fmt.Errorf("the partition of range %s was unavailable when the job was accepted, but is not lost; run the command again: %w",
+			late[0], wire.ErrConflict)
 	}
 	return r.commitStartIndexes(ctx, append(r.listServedPartitions(ranges), ranges...), stallTimeout)
 }

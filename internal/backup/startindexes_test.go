@@ -167,27 +167,6 @@ func TestFollowerForwardsTheStartAcrossACutLink(t *testing.T) {
 	}
 }
 
-func TestSubmissionCarriesTheStartUnlessAnotherRestoreMayWriteFirst(t *testing.T) {
-	c, queue := startReplicatedCluster(t), Queue{}
-	c.hasMajority.Store(true)
-	first, second, third := newRestoreSubmission("first"), newRestoreSubmission("second"), newRestoreSubmission("third")
-	testutil.WaitUntil(t, time.Minute, "both partitions answer in time", func() bool {
-		first.Start = c.coordinator.ReadStart(t.Context(), &first, &queue, adminapi.Policy{})
-		return len(first.Start.Indexes) == 2
-	})
-	second.Start = first.Start
-	if job := testutil.RequireValue(queue.Submit(first, c.now)); job.IsStarting() {
-		t.Errorf("the first job has state %+v, expected the indexes of %+v", job.State, first.Start)
-	}
-	if start := c.coordinator.ReadStart(t.Context(), &third, &queue, adminapi.Policy{}); start != nil {
-		t.Errorf("start = %+v during another restore, expected nil", start)
-	}
-	queue.Finish(Outcome{JobID: queue.Jobs[0].ID})
-	if job := testutil.RequireValue(queue.Submit(second, c.now)); !job.IsStarting() {
-		t.Errorf("the second job has state %+v from before the imports of the first, expected none", job.State)
-	}
-}
-
 // splittingCluster splits its only partition at the first attempt to read a start index.
 type splittingCluster struct {
 	*testCluster

@@ -44,6 +44,9 @@ type JobState struct {
 	IsImportComplete bool `json:"import_complete,omitempty"`
 	// StartIndexes holds the applied index of each range's partition when a restore from a backup began.
 	StartIndexes map[wire.Range]uint64 `json:"start_indexes,omitempty"`
+	// HasSubmittedStart means that StartIndexes came with the submission, so the job reads no
+	// later one from a partition that serves users. It needs wire.ClusterVersion5.
+	HasSubmittedStart bool `json:"submitted_start,omitempty"`
 	// Merge is set once a restore from returned replicas may have written. Result then counts only later incarnations.
 	Merge *MergeState `json:"merge,omitempty"`
 	// Damage lists the files that the next backup must replace.

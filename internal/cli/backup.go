@@ -36,6 +36,9 @@ func describeBackupJob(job client.BackupJob) string {
 func runBackupJob(command *cobra.Command, cluster *client.Client, request client.BackupRequest) (client.BackupJob, error) {
 	progress := console.NewProgressLine(command)
 	defer progress.Clear()
+	if request.Operation == client.BackupRestore {
+		progress.Update("restore: not begun; waiting until the cluster accepts the job")
+	}
 	job, err := cluster.RunBackupJob(command.Context(), request, func(job client.BackupJob) { progress.Update("%s", describeBackupJob(job)) })
 	switch {
 	case err == nil || job.ID == "" || job.IsFinished:

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -28,7 +30,10 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 	if err := submission.Validate(); err != nil {
 		return adminapi.BackupJob{}, err
 	}
-	submission.Start = l.readStart(ctx, &submission)
+	var err error
+	if submission.Start, err = l.readStart(ctx, &submission); err != nil {
+		return adminapi.BackupJob{}, err
+	}
 	_, _ = l.fetchClusterTime(ctx) // The last reading stays valid, unless the clocks have stepped since.
 	now := l.getClusterTime()
 	if submission.Request.Operation == adminapi.BackupPrune {
@@ -43,15 +48,29 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 	return l.describeJob(job), err
 }
 
-// readStart returns the Start of submission, or nil.
-func (l *leader) readStart(ctx context.Context, submission *backup.Submission) *backup.Start {
+// readStart returns the Start of submission, or nil if it needs none.
+func (l *leader) readStart(ctx context.Context, submission *backup.Submission) (*backup.Start, error) {
 	if submission.Request.Operation != adminapi.BackupRestore || l.getClusterVersion() < wire.ClusterVersion5 {
-		return nil
+		return nil, nil
+	}
+	// A new leader, and above all a rebuilt one, learns from heartbeats which nodes are up and which partitions exist.
+	if err := wait.Sleep(ctx, time.Until(l.heartbeats.createdAt.Add(contactWindow))); err != nil {
+		return nil, err
 	}
 	snapshot := l.machine.takeSnapshot()
 	store := &backup.Store{Location: l.getRepositoryLocation(snapshot.Policy)}
 	coordinator := backup.Coordinator{Store: store, Endpoint: l.config.Endpoint, Cluster: l}
-	return coordinator.ReadStart(ctx, submission, &snapshot.Jobs, snapshot.Policy)
+	return coordinator.ReadStart(ctx, submission, &snapshot.Jobs, snapshot.Policy, l.listDamagedRanges)
+}
+
+// listDamagedRanges returns the users whose partitions are unknown, or cannot elect a leader.
+func (l *leader) listDamagedRanges() []wire.Range {
+	damage := topology.AssessDamage(l.machine.takeSnapshot().Records, l.assessHealth())
+	ranges := damage.Gaps
+	for _, partition := range slices.Concat(damage.Lost, damage.Unreachable) {
+		ranges = append(ranges, partition.Range)
+	}
+	return ranges
 }
 
 // waitForJob describes a job once it has finished, or after jobWaitTimeout.

@@ -144,6 +144,7 @@ type BackupProgress struct {
 	Phase string `json:"phase"`
 	// IsStarting means that a restore has yet to record its start in some partition, and may undo what
 	// clients write there until then. Once it is false, the restore undoes no later request.
+	// It is always false for a job that was accepted at cluster version 5 or later.
 	IsStarting bool `json:"starting,omitempty"`
 	// DonePartitions and TotalPartitions count the tasks since the job last started.
 	DonePartitions  int `json:"done_partitions"`
@@ -165,6 +166,9 @@ type BackupJob struct {
 	Error  string       `json:"error,omitempty"`
 	Result BackupResult `json:"result"`
 }
+
+// JobNotAcceptedCode is the error code of a POST backup-jobs that has created no job, and may succeed later.
+const JobNotAcceptedCode = "JobNotAccepted"
 
 // CanceledJobError is the whole BackupJob.Error of a canceled job. It is stored and sent as a code, so it must not change.
 const CanceledJobError = "canceled by an administrator"

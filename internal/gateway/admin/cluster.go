@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -49,7 +50,7 @@ func (h *handlers) listClusterRoutes() []model.AdminRoute {
 		forward(http.MethodPost, "partitions/adopt", admin, placement.MethodAdoptReplicas, decodeBody[adminapi.AdoptionRequest]),
 		forward(http.MethodPost, "policy", admin, placement.MethodUpdatePolicy, decodeBody[map[string]int64]),
 		forward(http.MethodGet, "backups", adminOrAudit, placement.MethodListBackups, ignoreBody),
-		forward(http.MethodPost, "backup-jobs", admin, placement.MethodSubmitBackupJob, h.buildSubmission),
+		exposeJobRefusal(forward(http.MethodPost, "backup-jobs", admin, placement.MethodSubmitBackupJob, h.buildSubmission)),
 		forward(http.MethodGet, "backup-jobs/{id}", admin, placement.MethodGetBackupJob, getPathID),
 		forward(http.MethodPost, "backup-cancellations", admin, placement.MethodCancelBackupJob, decodeBody[adminapi.BackupCancellation]),
 		forward(http.MethodPost, "preferred-zone", admin, placement.MethodSetPreferredZone, decodeBody[adminapi.PreferredZoneRequest]),
@@ -100,4 +101,18 @@ func isChange(payload any) bool {
 func decodeBody[Body any](_ context.Context, request *model.AdminRequest) (any, error) {
 	body := new(Body)
 	return body, request.DecodeJSON(body)
+}
+
+// exposeJobRefusal makes route answer a wire.ErrOverloaded with its reason, in place of the generic text of SlowDown.
+func exposeJobRefusal(route model.AdminRoute) model.AdminRoute {
+	handle := route.Handle
+	route.Handle = func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
+		status, response, err := handle(ctx, request)
+		if errors.Is(err, wire.ErrOverloaded) {
+			reason := strings.TrimSuffix(err.Error(), ": "+wire.ErrOverloaded.Error())
+			err = model.NewError(http.StatusServiceUnavailable, adminapi.JobNotAcceptedCode, reason)
+		}
+		return status, response, err
+	}
+	return route
 }
