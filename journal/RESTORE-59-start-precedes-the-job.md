@@ -12,6 +12,8 @@
 2. All partitions are asked at once, and each node of a partition 200 ms after the previous one. A follower forwards the task to its leader.
 3. The job commits each missing index as it arrives. Until it has all, its progress says `starting`. That flag is computed from the committed state, so it is the same after a failover.
 
+[RESTORE-65](RESTORE-65-writes-before-a-late-start.md) later replaced rule 3 from cluster version 5 on, and adopted the second and fourth options below in part.
+
 | Option | Why not |
 |---|---|
 | Only report the start (rule 3) | Operators and scripts take a listed job for a started one, and a cut link would still delay the start by 15 s or more. |

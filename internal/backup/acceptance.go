@@ -6,10 +6,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
+
+// slowStartTimeout is the further wait for the partitions without which a restore is not accepted. A repeated submission
+// starts afresh, so this bounds how slow a partition may be. The whole wait must stay below the gateway's timeout of 15 s.
+const slowStartTimeout = 7 * time.Second
 
 // Start is where a restore began in its partitions, before the job was accepted. It needs wire.ClusterVersion5.
 type Start struct {
@@ -38,18 +43,22 @@ func (c *Coordinator) ReadStart(
 		start.PrecedingJobID = queue.Jobs[len(queue.Jobs)-1].ID
 	}
 	run := &jobRun{Coordinator: c, job: job, policy: policy, reportProgress: func(adminapi.BackupProgress) {}}
-	selected := job.listSelectedRanges()
-	// The indexes that an error leaves missing are examined below.
-	_ = run.collectStartIndexes(ctx, run.listServedPartitions(selected), availableStartTimeout, func(indexes map[wire.Range]uint64) error {
-		maps.Copy(start.Indexes, indexes)
-		return nil
-	})
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	// collectIndexes returns the selected users that still lack an index, which makes the error redundant.
+	collectIndexes := func(ranges []wire.Range, timeout time.Duration) []wire.Range {
+		served := listUnstarted(run.listServedPartitions(ranges), start.Indexes)
+		_ = run.collectStartIndexes(ctx, served, timeout, func(indexes map[wire.Range]uint64) error {
+			maps.Copy(start.Indexes, indexes)
+			return nil
+		})
+		return run.excludeEmptyPartitions(listUnstarted(ranges, start.Indexes))
 	}
-	silent := run.excludeEmptyPartitions(listUnstarted(selected, start.Indexes))
+	silent := collectIndexes(job.listSelectedRanges(), availableStartTimeout)
 	if job.Request.All && len(silent) > 0 {
 		silent = wire.SubtractRanges(silent, listDamaged())
+	}
+	silent = collectIndexes(silent, slowStartTimeout)
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
 	if len(silent) > 0 {
 		return nil, fmt.Errorf("the restore has not begun, because the partition of range %s is unavailable; "+
