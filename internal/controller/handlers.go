@@ -26,7 +26,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodReportReplicas, wire.RoleStorage, (*leader).recordReplicas)
 	handleOnLeader(c, placement.MethodAssessCopies, wire.RoleStorage, (*leader).assessCopies)
 	handleOnLeader(c, placement.MethodAssessStores, wire.RoleStorage, (*leader).assessStores)
-	handleOnLeader(c, placement.MethodListGateways, wire.RoleStorage, (*leader).listGateways)
+	handleOnLeader(c, placement.MethodListGateways, wire.RoleStorage|wire.RoleGateway, (*leader).listGateways)
 	handleAdminRequest(c, placement.MethodListReturned, (*leader).describeReturned)
 	handleAdminRequest(c, placement.MethodReadReturnedRecords, (*leader).readReturnedRecords)
 	handleAdminRequest(c, placement.MethodDiscardReturned, (*leader).discardReturned)

@@ -28,6 +28,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/sweeper"
+	"github.com/harbornote/shredstore/internal/gateway/tracing"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/heap"
@@ -99,6 +100,9 @@ func Run(ctx context.Context, config Config) error {
 	leaseHolder.Go(func() { b.KeyCache.Run(leaseContext) })
 	defer leaseHolder.Wait()
 	defer endLease()
+	traces := b.newTraceRecorder(config)
+	collector := tracing.NewCollector(traces, b.Endpoint, b.Controller)
+	leaseHolder.Go(func() { traces.Run(leaseContext) })
 	b.waitForFirstLease(ctx)
 	sweepContext, endSweep := context.WithCancel(userdata.ExemptFromRestrictions(ctx))
 	defer endSweep()
@@ -108,7 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	return s3api.Serve(ctx, config.Listener, s3api.Config{
 		Backend:            b,
 		Memory:             b.Memory,
-		AdminRoutes:        admin.ListRoutes(&b.Store),
+		AdminRoutes:        admin.ListRoutes(&b.Store, collector),
 		Region:             config.Settings.Region,
 		Domains:            config.Domains,
 		TLSCertificateFile: config.TLSCertificateFile,
@@ -121,6 +125,7 @@ func Run(ctx context.Context, config Config) error {
 		CheckWritable:      b.KeyCache.CheckWritable,
 		Logger:             config.Logger,
 		Metrics:            config.Metrics,
+		Traces:             traces,
 	})
 }
 

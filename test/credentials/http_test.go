@@ -142,6 +142,9 @@ func (r routeTester) sendRequest(credential httpCredential, selected route) (sta
 
 // isRefusal covers the entries of DeleteObjects, and the status 400 of an expired session token.
 func isRefusal(selected route, status int, body string) bool {
+	if selected.target == "traces" && status == http.StatusOK {
+		return false // The body lists the error codes of earlier requests.
+	}
 	return status == http.StatusForbidden || strings.Contains(body, "AccessDenied") || strings.Contains(body, "ExpiredToken") ||
 		(selected.method == http.MethodHead && status == http.StatusBadRequest)
 }

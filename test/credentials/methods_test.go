@@ -7,6 +7,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/tracing"
 )
 
 // methodGroup is one row of the RPC table in docs/threat-model.md.
@@ -106,7 +107,7 @@ var methodGroups = []methodGroup{
 	}},
 	{"registration and heartbeats", wire.RoleKey, wire.RoleStorage, []wire.Method{
 		placement.MethodRegisterStore, placement.MethodHeartbeat, placement.MethodCheckReleased, placement.MethodReportReplicas,
-		placement.MethodAssessCopies, placement.MethodAssessStores, placement.MethodListGateways,
+		placement.MethodAssessCopies, placement.MethodAssessStores,
 		placement.MethodGetRepositoryAccess, blobapi.MethodRegisterDisk, blobapi.MethodHeartbeat,
 	}},
 
@@ -124,6 +125,8 @@ var methodGroups = []methodGroup{
 	{"takeovers and pings", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodRequestTakeover, storageapi.MethodPing}},
 	{"generation of the defaults", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodFetchDefaultsGeneration}},
 	{"check of an observed entry", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodCheckObservedEntry, storageapi.MethodListSplitEntries}},
+	{"list of gateways", wire.RoleKey, wire.RoleStorage | wire.RoleGateway, []wire.Method{placement.MethodListGateways}},
+	{"traces", wire.RoleGateway, wire.RoleGateway, []wire.Method{tracing.MethodListTraces, tracing.MethodSummarizeSeconds, tracing.MethodComputeTop}},
 	{"observed entries", wire.RoleGateway, wire.RoleStorage, []wire.Method{storageapi.MethodListObservedEntries}},
 	{"uploads in a volume", wire.RoleStorage, wire.RoleKey | wire.RoleStorage, []wire.Method{blobapi.MethodListUploads}},
 	{"writing the key archive's mirror", wire.RoleStorage, wire.RoleKey, []wire.Method{mirrorapi.MethodPut, mirrorapi.MethodDelete}},

@@ -17,7 +17,7 @@ type Gateway struct {
 	IsDown bool `json:"down,omitempty"`
 }
 
-// ListGateways needs the storage role.
+// ListGateways needs the storage or the gateway role.
 func (c *Client) ListGateways(ctx context.Context) ([]Gateway, error) {
 	return transport.CallJSON[[]Gateway](ctx, c, transport.LaneControl, MethodListGateways, struct{}{})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,8 @@ type Watcher struct {
 	clusterClock   clustertime.Follower
 	clockOutlier   outlierState
 	processID      uint64
+	// nodeNames maps a wire.NodeID to the name from which it is derived.
+	nodeNames sync.Map
 	// needsJoin starts true on a key node, which may have a new address and
 	// is not admitted through enrolment.
 	needsJoin bool
@@ -82,6 +85,14 @@ func (w *Watcher) SetAssignments(assignments ...Assignment) {
 
 // GetSelf returns the description of this node.
 func (w *Watcher) GetSelf() Node { return w.config.Self }
+
+// GetNodeName returns the name of a node that an update has listed, and otherwise its ID as text.
+func (w *Watcher) GetNodeName(id wire.NodeID) string {
+	if name, found := w.nodeNames.Load(id); found {
+		return name.(string)
+	}
+	return id.String()
+}
 
 // GetClusterVersion returns a version that the cluster is known to have reached.
 // It is current once the watcher has published its first map.
@@ -144,6 +155,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 	w.ruleHistory.Store(&fetchedRuleHistory{text: update.DefaultRuleHistory, requestedAt: requestedAt})
 	if !current.Version.Covers(update.Version) {
 		for _, node := range update.Nodes {
+			w.nodeNames.Store(node.ID(), node.Name)
 			w.config.Endpoint.SetPeer(transport.PeerInfo{ID: node.ID(), Role: node.Role, Address: node.Address})
 		}
 		for _, id := range update.RemovedNodes {

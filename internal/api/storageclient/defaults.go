@@ -52,7 +52,7 @@ func (c *Client) setGenerationInPartition(ctx context.Context, partition *placem
 	if partition.Range.HasEnd() {
 		lastUser = getPredecessor(partition.Range.End)
 	}
-	_, status, err := c.getRoute(partition.Partition).enqueueCommand(newDefaultsCommand(lastUser, generation), len(lastUser)).wait(ctx)
+	_, status, err := c.getRoute(partition.Partition).enqueueCommand(newDefaultsCommand(lastUser, generation), len(lastUser)).wait(ctx, nil)
 	if status == storageapi.StatusWrongRange {
 		hasSplit := func(current *placement.Map) bool {
 			return current.IsComplete() && current.FindPartitionID(lastUser) != partition.Partition

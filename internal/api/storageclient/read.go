@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -13,12 +14,23 @@ import (
 // One goroutine of the leader serves a batch, so read batches are small and many.
 var readLimits = pipelineLimits{headerBytes: 4, maxBatchRequests: 32, maxBatchesInFlight: 8}
 
+// readReply is the outcome of a batch of reads.
+type readReply struct {
+	results []storageapi.GetReply
+	call    stages.Call
+}
+
 // Get returns the record of user at key.
 func (c *Client) Get(ctx context.Context, user wire.StorageID, key []byte) (storageapi.GetResult, error) {
+	return c.GetWithStages(ctx, user, key, nil)
+}
+
+// GetWithStages is Get, and adds its time to record.
+func (c *Client) GetWithStages(ctx context.Context, user wire.StorageID, key []byte, record *stages.Record) (storageapi.GetResult, error) {
 	if err := storageapi.ValidateKey(key); err != nil {
 		return storageapi.GetResult{}, err
 	}
-	reply, err := c.lookUp(ctx, storageapi.GetRequest{User: user, Key: key})
+	reply, err := c.lookUp(ctx, storageapi.GetRequest{User: user, Key: key}, record)
 	if err != nil {
 		return storageapi.GetResult{}, err
 	}
@@ -27,7 +39,12 @@ func (c *Client) Get(ctx context.Context, user wire.StorageID, key []byte) (stor
 
 // GetConfig returns the config of user.
 func (c *Client) GetConfig(ctx context.Context, user wire.StorageID) (storageapi.UserConfig, error) {
-	reply, err := c.lookUp(ctx, storageapi.GetRequest{User: user})
+	return c.GetConfigWithStages(ctx, user, nil)
+}
+
+// GetConfigWithStages is GetConfig, and adds its time to record.
+func (c *Client) GetConfigWithStages(ctx context.Context, user wire.StorageID, record *stages.Record) (storageapi.UserConfig, error) {
+	reply, err := c.lookUp(ctx, storageapi.GetRequest{User: user}, record)
 	if err != nil {
 		return storageapi.UserConfig{}, err
 	}
@@ -35,7 +52,7 @@ func (c *Client) GetConfig(ctx context.Context, user wire.StorageID) (storageapi
 }
 
 // lookUp returns a reply with StatusOK or StatusNotFound.
-func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (_ *storageapi.GetReply, err error) {
+func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest, record *stages.Record) (_ *storageapi.GetReply, err error) {
 	r := c.getUserRoute(request.User)
 	ticket, err := r.admitRequest(classRead, request.User, 0)
 	if err != nil {
@@ -44,15 +61,18 @@ func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (_ *
 	defer func() { ticket.Release(err) }()
 	c.pacer.pendingCount.Add(1)
 	defer c.pacer.pendingCount.Add(-1)
+	record.EndStage(stages.Gateway)
 	for {
 		reads, index, err := r.reads.enqueue(len(request.Key), request.Append)
 		if err != nil {
 			return nil, err
 		}
 		if err := reads.wait(ctx); err != nil {
+			r.recordFailedWait(record, err)
 			return nil, err
 		}
-		switch reply := &reads.reply[index]; reply.Status {
+		record.EndCall(r.partition, &reads.reply.call)
+		switch reply := &reads.reply.results[index]; reply.Status {
 		case storageapi.StatusOK, storageapi.StatusNotFound:
 			return reply, nil
 		case storageapi.StatusFailed:
@@ -68,18 +88,18 @@ func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest) (_ *
 	}
 }
 
-func (r *route) sendReads(ctx context.Context, _ *clientSession, payload []byte, requestCount int) ([]storageapi.GetReply, error) {
+func (r *route) sendReads(ctx context.Context, _ *clientSession, payload []byte, requestCount int) (readReply, error) {
 	storageapi.AppendPartition(payload[:0], r.partition)
 	reply, err := r.callLeader(ctx, transport.LaneDefault, storageapi.MethodGet, payload)
 	if err != nil {
-		return nil, err
+		return readReply{}, err
 	}
 	decoder := wire.NewDecoder(reply.body)
 	replies := make([]storageapi.GetReply, requestCount)
 	for index := range replies {
 		replies[index] = storageapi.DecodeGetReply(decoder)
 	}
-	return replies, decoder.Finish()
+	return readReply{results: replies, call: reply.call}, decoder.Finish()
 }
 
 // read sends a request that is not batched.
@@ -93,7 +113,12 @@ func (r *route) read(ctx context.Context, lane transport.Lane, method wire.Metho
 // remember the Position of the first page of a pass, and give it as Since on
 // every page of the next pass. wire.ErrStale means that the deletions since that
 // position are no longer known: start again with a zero Since.
-func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (_ storageapi.ScanResult, err error) {
+func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.ScanResult, error) {
+	return c.ScanWithStages(ctx, scan, nil)
+}
+
+// ScanWithStages is Scan, and adds its time to record.
+func (c *Client) ScanWithStages(ctx context.Context, scan storageapi.Scan, record *stages.Record) (_ storageapi.ScanResult, err error) {
 	// Refusing a later page would waste the earlier ones.
 	if len(scan.After) == 0 {
 		var ticket admission.Ticket
@@ -105,6 +130,7 @@ func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (_ storageapi.S
 	}
 	c.pacer.pendingCount.Add(1)
 	defer c.pacer.pendingCount.Add(-1)
+	record.EndStage(stages.Gateway)
 	c.pacer.waitForNextSend()
 	// Most listings are one small page, which can share the packets of other requests.
 	lane := transport.LaneDefault
@@ -113,8 +139,10 @@ func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (_ storageapi.S
 	}
 	reply, err := c.readUserOnLane(ctx, lane, scan.User, storageapi.MethodScan, scan.Append(nil))
 	if err != nil {
+		c.getUserRoute(scan.User).recordFailedWait(record, err)
 		return storageapi.ScanResult{}, err
 	}
+	record.EndCall(c.getUserRoute(scan.User).partition, &reply.call)
 	if scan.Since.Index != 0 && scan.Since.Incarnation != reply.position.Incarnation {
 		return storageapi.ScanResult{}, fmt.Errorf("position of incarnation %d given to incarnation %d: %w",
 			scan.Since.Incarnation, reply.position.Incarnation, wire.ErrStale)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -21,7 +22,7 @@ type route struct {
 	partition wire.PartitionID
 	writes    pipeline[writeReply]
 	deletions pipeline[writeReply]
-	reads     pipeline[[]storageapi.GetReply]
+	reads     pipeline[readReply]
 	queues    [classCount]*admission.Queue
 	// overdueCallCount counts the calls that have been in flight for over admission.MaxQueueDelay.
 	overdueCallCount atomic.Int32
@@ -46,6 +47,7 @@ type leaderReply struct {
 	body, payload []byte
 	// followsUnknownOutcome means that an earlier attempt may have taken effect.
 	followsUnknownOutcome bool
+	call                  stages.Call
 }
 
 func newRoute(client *Client, partition wire.PartitionID) *route {
@@ -74,7 +76,8 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 	defer r.endCall(time.AfterFunc(admission.MaxQueueDelay, func() { r.overdueCallCount.Add(1) }))
 	seen := r.getSeenPosition()
 	isOutcomeUnknown := false
-	for attempt := 0; ; attempt++ {
+	startedAt := time.Now()
+	for attempt, sentAt := 0, startedAt; ; attempt, sentAt = attempt+1, time.Now() {
 		if err := r.checkHistory(); err != nil {
 			return leaderReply{}, err
 		}
@@ -82,6 +85,7 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 		reply, err := r.callNode(ctx, node, lane, method, payload, seen)
 		if err == nil {
 			reply.followsUnknownOutcome = isOutcomeUnknown
+			reply.call.StartedAt, reply.call.SentAt, reply.call.RepliedAt = startedAt, sentAt, time.Now()
 			return reply, nil
 		}
 		if !wire.IsTransient(err) || (errors.Is(err, wire.ErrOverloaded) && !isOutcomeUnknown) {
@@ -126,6 +130,10 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 	if err != nil {
 		return leaderReply{}, err
 	}
+	answer, measured, err := storageapi.CutReplyStages(answer)
+	if err != nil {
+		return leaderReply{}, err
+	}
 	decoder := wire.NewDecoder(answer)
 	entry, index := storageapi.DecodeReplyPrefix(decoder)
 	position := storageapi.PartitionPosition{Incarnation: seen.Incarnation, Index: index}
@@ -142,7 +150,7 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 	if r.seen.Incarnation == position.Incarnation {
 		r.seen.Index = max(r.seen.Index, position.Index)
 	}
-	return leaderReply{position: position, body: answer[decoder.Offset():], payload: answer}, decoder.Err()
+	return leaderReply{position: position, body: answer[decoder.Offset():], payload: answer, call: stages.Call{Node: node, Storage: measured}}, decoder.Err()
 }
 
 func (r *route) listNodes() []wire.NodeID {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -24,6 +25,7 @@ type writeReply struct {
 	timeMillis int64
 	// statuses holds one Status per command.
 	statuses []byte
+	call     stages.Call
 }
 
 // pendingCommand is a command in a batch that may not have been sent yet.
@@ -40,13 +42,15 @@ func (r *route) enqueueCommand(command *storageapi.Command, sizeBytes int) pendi
 	return pending
 }
 
-func (p pendingCommand) wait(ctx context.Context) (storageapi.Revision, storageapi.Status, error) {
+func (p pendingCommand) wait(ctx context.Context, record *stages.Record) (storageapi.Revision, storageapi.Status, error) {
 	if p.err != nil {
 		return 0, 0, p.err
 	}
 	if err := p.writes.wait(ctx); err != nil {
+		p.route.recordFailedWait(record, err)
 		return 0, 0, err
 	}
+	record.EndCall(p.route.partition, &p.writes.reply.call)
 	status := storageapi.Status(p.writes.reply.statuses[p.index])
 	if status != storageapi.StatusOK {
 		return 0, status, convertStatus(status)
@@ -64,12 +68,14 @@ func (p pendingCommand) enqueueAtSuccessor(ctx context.Context, command *storage
 }
 
 // applyCommand returns the outcome of command in the partition of its user, and sets its CommittedAtMillis.
-func (c *Client) applyCommand(ctx context.Context, command *storageapi.Command, sizeBytes int) (storageapi.Revision, storageapi.Status, error) {
+func (c *Client) applyCommand(
+	ctx context.Context, command *storageapi.Command, sizeBytes int, record *stages.Record,
+) (storageapi.Revision, storageapi.Status, error) {
 	for pending := c.getUserRoute(command.User).enqueueCommand(command, sizeBytes); ; {
-		revision, status, err := pending.wait(ctx)
+		revision, status, err := pending.wait(ctx, record)
 		if errors.Is(err, wire.ErrOverloaded) && command.FreesSpace() {
 			pending.writes, pending.index, pending.err = pending.route.deletions.enqueue(sizeBytes, command.Append)
-			revision, status, err = pending.wait(ctx)
+			revision, status, err = pending.wait(ctx, record)
 		}
 		if err == nil {
 			command.CommittedAtMillis = pending.writes.reply.timeMillis
@@ -83,7 +89,7 @@ func (c *Client) applyCommand(ctx context.Context, command *storageapi.Command, 
 
 // runCommand returns the revision of a small command once it has been applied.
 func (c *Client) runCommand(ctx context.Context, command *storageapi.Command) (storageapi.Revision, error) {
-	revision, _, err := c.applyCommand(ctx, command, len(command.User))
+	revision, _, err := c.applyCommand(ctx, command, len(command.User), nil)
 	return revision, err
 }
 
@@ -118,7 +124,12 @@ func convertStatus(status storageapi.Status) error {
 // condition failed, or a blob is no longer available), *ConfigChangedError,
 // wire.ErrInvalid or wire.ErrOverloaded. After wire.ErrUnavailable the outcome
 // is unknown. Commit retains none of the slices in commit.
-func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (_ storageapi.Revision, err error) {
+func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storageapi.Revision, error) {
+	return c.CommitWithStages(ctx, commit, nil)
+}
+
+// CommitWithStages is Commit, and adds its time to record.
+func (c *Client) CommitWithStages(ctx context.Context, commit *storageapi.Commit, record *stages.Record) (_ storageapi.Revision, err error) {
 	sizeBytes, err := commit.Validate()
 	if err != nil {
 		return 0, err
@@ -141,7 +152,8 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (_ stora
 	for _, upload := range commit.Uploads {
 		command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
 	}
-	revision, status, err := c.applyCommand(ctx, &command, sizeBytes)
+	record.EndStage(stages.Gateway)
+	revision, status, err := c.applyCommand(ctx, &command, sizeBytes, record)
 	if status == storageapi.StatusConfigChanged {
 		return 0, c.describeConfigChange(ctx, commit.User)
 	} else if err != nil {
@@ -196,7 +208,7 @@ func (c *Client) runForUsers(ctx context.Context, command storageapi.Command, us
 	var moved sync.WaitGroup
 	for index := range pending {
 		var status storageapi.Status
-		if _, status, errs[index] = pending[index].wait(ctx); status != storageapi.StatusWrongRange {
+		if _, status, errs[index] = pending[index].wait(ctx, nil); status != storageapi.StatusWrongRange {
 			continue
 		}
 		repeated := command
@@ -204,7 +216,7 @@ func (c *Client) runForUsers(ctx context.Context, command storageapi.Command, us
 		moved.Go(func() {
 			for status == storageapi.StatusWrongRange {
 				pending[index] = pending[index].enqueueAtSuccessor(ctx, &repeated, len(repeated.User))
-				_, status, errs[index] = pending[index].wait(ctx)
+				_, status, errs[index] = pending[index].wait(ctx, nil)
 			}
 		})
 	}
@@ -236,7 +248,7 @@ func (r *route) sendBatch(ctx context.Context, method wire.Method, sender *clien
 		if err != nil {
 			return writeReply{}, err
 		}
-		decoder, result := wire.NewDecoder(reply.body), writeReply{entryIndex: reply.position.Index}
+		decoder, result := wire.NewDecoder(reply.body), writeReply{entryIndex: reply.position.Index, call: reply.call}
 		if header.TimeMillis != 0 {
 			result.timeMillis = int64(decoder.Uvarint())
 		}

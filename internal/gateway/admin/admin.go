@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/cluster"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/tracing"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
 )
 
@@ -19,7 +20,7 @@ type handlers struct{ *userdata.Store }
 type adminHandler = func(ctx context.Context, request *model.AdminRequest) (status int, response any, err error)
 
 // ListRoutes returns all routes of the admin API.
-func ListRoutes(store *userdata.Store) []model.AdminRoute {
+func ListRoutes(store *userdata.Store, traces *tracing.Collector) []model.AdminRoute {
 	h := &handlers{store}
 	routes := h.addEventRecording(slices.Concat(
 		h.listUserRoutes(),
@@ -33,6 +34,7 @@ func ListRoutes(store *userdata.Store) []model.AdminRoute {
 		h.listHeldVersionRoutes(),
 		h.listReturnedRoutes(),
 		h.listBucketRoutes(),
+		listTraceRoutes(traces),
 		[]model.AdminRoute{
 			newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, h.handleGetTrust),
 			newAdminRoute(http.MethodPost, "nodes/confirm", wire.PermissionAdmin, h.handleConfirmNode),

@@ -89,7 +89,7 @@ func listView[Entry any](
 ) (model.Listing[Entry], error) {
 	ctx, cancel := context.WithTimeout(ctx, userdata.FullScanTimeout)
 	defer cancel()
-	return userdata.Serve(ctx, &s.Store, query.Bucket, func(r *userdata.Request) (model.Listing[Entry], error) {
+	return userdata.ServeWithStages(ctx, &s.Store, query.Bucket, query.Stages, func(r *userdata.Request) (model.Listing[Entry], error) {
 		afterOrder, err := resolveMarker(r, view, query)
 		if err != nil {
 			return model.Listing[Entry]{}, err

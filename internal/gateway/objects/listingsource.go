@@ -72,7 +72,7 @@ func (s *listingSource) scanBatches(ctx context.Context, since storageapi.Partit
 func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, error) {
 	var page storageapi.ScanResult
 	err := s.request.RepeatForNewerRules(func() (_ storageapi.Revision, err error) {
-		if page, err = s.request.Storage.Scan(s.ctx, *scan); err == nil {
+		if page, err = s.request.Storage.ScanWithStages(s.ctx, *scan, s.request.Stages); err == nil {
 			err = s.request.CheckExists(page.ConfigRevision)
 		}
 		return page.ConfigRevision, err

@@ -42,7 +42,7 @@ func (s *Service) CreateUpload(ctx context.Context, bucket string, info model.Up
 
 // GetUpload implements model.UploadBackend.
 func (s *Service) GetUpload(ctx context.Context, ref model.UploadRef) (model.UploadInfo, error) {
-	return userdata.Serve(ctx, &s.Store, ref.Bucket, func(r *userdata.Request) (model.UploadInfo, error) {
+	return userdata.ServeWithStages(ctx, &s.Store, ref.Bucket, ref.Stages, func(r *userdata.Request) (model.UploadInfo, error) {
 		upload, err := loadUpload(r, ref)
 		return describeUpload(&upload), err
 	})
@@ -69,7 +69,7 @@ func (s *Service) PutPart(ctx context.Context, ref model.UploadRef, partNumber i
 
 // ListParts implements model.UploadBackend.
 func (s *Service) ListParts(ctx context.Context, ref model.UploadRef) ([]model.PartInfo, error) {
-	return userdata.Serve(ctx, &s.Store, ref.Bucket, func(r *userdata.Request) ([]model.PartInfo, error) {
+	return userdata.ServeWithStages(ctx, &s.Store, ref.Bucket, ref.Stages, func(r *userdata.Request) ([]model.PartInfo, error) {
 		upload, err := loadUpload(r, ref)
 		if err != nil {
 			return nil, err
@@ -81,7 +81,7 @@ func (s *Service) ListParts(ctx context.Context, ref model.UploadRef) ([]model.P
 
 // CompleteUpload implements model.UploadBackend.
 func (s *Service) CompleteUpload(ctx context.Context, input model.CompleteInput) (model.WriteResult, error) {
-	return userdata.Serve(ctx, &s.Store, input.Bucket, func(r *userdata.Request) (model.WriteResult, error) {
+	return userdata.ServeWithStages(ctx, &s.Store, input.Bucket, input.Stages, func(r *userdata.Request) (model.WriteResult, error) {
 		version, err := completeUpload(r, input)
 		// The condition of a retry may have failed against the version of its own first attempt.
 		if errors.Is(err, model.ErrNoSuchUpload) || errors.Is(err, model.ErrPreconditionFailed) || errors.Is(err, model.ErrNoSuchKey) {

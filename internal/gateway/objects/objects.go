@@ -27,7 +27,7 @@ type Service struct {
 
 // PutObject implements model.ObjectBackend.
 func (s *Service) PutObject(ctx context.Context, input model.PutInput) (model.WriteResult, error) {
-	return userdata.Serve(ctx, &s.Store, input.Bucket, func(r *userdata.Request) (model.WriteResult, error) { return putObject(r, &input) })
+	return userdata.ServeWithStages(ctx, &s.Store, input.Bucket, input.Stages, func(r *userdata.Request) (model.WriteResult, error) { return putObject(r, &input) })
 }
 
 // putObject stores the body, and then commits the record that makes it visible.
@@ -62,7 +62,7 @@ func putObject(r *userdata.Request, input *model.PutInput) (result model.WriteRe
 // GetObject implements model.ObjectBackend.
 func (s *Service) GetObject(ctx context.Context, ref model.ObjectRef, arena *wipe.Arena) (model.ObjectInfo, model.Content, error) {
 	var version userdata.Record
-	info, err := userdata.Serve(ctx, &s.Store, ref.Bucket, func(r *userdata.Request) (model.ObjectInfo, error) {
+	info, err := userdata.ServeWithStages(ctx, &s.Store, ref.Bucket, ref.Stages, func(r *userdata.Request) (model.ObjectInfo, error) {
 		r.Plaintext = arena
 		object, err := r.DeriveObjectID(ref.Key)
 		if err == nil {
@@ -119,7 +119,7 @@ func (s *Service) SetObjectTags(ctx context.Context, ref model.ObjectRef, tags [
 func (s *Service) modifyObject(
 	ctx context.Context, ref model.ObjectRef, plan func(*userdata.Request, envelope.ObjectID) (userdata.Record, error),
 ) (model.WriteResult, error) {
-	return userdata.Serve(ctx, &s.Store, ref.Bucket, func(r *userdata.Request) (model.WriteResult, error) {
+	return userdata.ServeWithStages(ctx, &s.Store, ref.Bucket, ref.Stages, func(r *userdata.Request) (model.WriteResult, error) {
 		object, err := r.DeriveObjectID(ref.Key)
 		if err != nil {
 			return model.WriteResult{}, err

@@ -63,7 +63,9 @@ func (x *exchange) getCopySource() (source copySource, err error) {
 	if err := x.CheckScope(temporary.GetObject, source.ref); err != nil {
 		return source, err
 	}
-	source.info, source.content, err = x.backend.GetObject(x.Context, source.ref, &x.HTTP.Arena)
+	ref := source.ref
+	ref.Stages = &x.Stages
+	source.info, source.content, err = x.backend.GetObject(x.Context, ref, &x.HTTP.Arena)
 	switch {
 	case err != nil:
 		return source, err
@@ -83,7 +85,7 @@ func (x *exchange) copyObject() error {
 	if err != nil {
 		return err
 	}
-	input := model.PutInput{Bucket: x.Bucket, Key: x.Key}
+	input := model.PutInput{Bucket: x.Bucket, Key: x.Key, Stages: &x.Stages}
 	if input.Headers, err = x.applyDirective("x-amz-metadata-directive", source.info.Headers, x.collectStoredHeaders); err != nil {
 		return err
 	}

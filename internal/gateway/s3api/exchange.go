@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/admission"
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/auth"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
@@ -24,6 +25,8 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
+
+const healthCheckOperationName = "HealthCheck"
 
 // exchange is one request and its response. Exchanges are pooled for the sake of
 // the fields that follow requestState.
@@ -83,7 +86,7 @@ func (x *exchange) serveWithRecovery() (err error) {
 		x.operationName = assumeRoleOperationName
 		return x.serveAssumeRole()
 	case x.isHealthCheck():
-		x.operationName = "HealthCheck"
+		x.operationName = healthCheckOperationName
 		x.serveHealthCheck()
 		return nil
 	}
@@ -169,6 +172,7 @@ func (x *exchange) runOperation(selected *operation) error {
 	if err := x.enterQueue(x.handler.requests); err != nil {
 		return err
 	}
+	x.Stages.EndStage(stages.Queue)
 	err = selected.serve(x)
 	x.leaveQueue(err)
 	return err

@@ -103,6 +103,7 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	x.requestState = requestState{handler: h, backend: h.config.Backend, response: response, operationName: "Unknown"}
 	x.Context, x.HTTP, x.Authenticator = ctx, request, &h.authenticator
 	x.StartedAt, x.ReceivedAt = now, h.config.Clock.ToWallTime(now)
+	x.Stages.Start(now)
 	x.markMigration()
 	err := x.serveWithRecovery()
 	if err == nil && request.Method == http.MethodGet {
@@ -115,7 +116,7 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	}
 	x.removeSentXMLHeader()
 	x.retainResponseMemory()
-	h.metrics.observeRequest(x.operationName, response.Status, time.Since(x.StartedAt))
+	x.recordOutcome(err)
 	x.releaseResources()
 	h.exchanges.Put(x)
 	time.Sleep(h.refusals.RecordResponse(err != nil && model.ClassifyError(err) == model.ErrSlowDown))

@@ -44,6 +44,7 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query m
 	list func(context.Context, model.ListQuery) (model.Listing[Entry], error),
 ) (_ *page[Entry], err error) {
 	query.Bucket, query.Prefix, query.Delimiter = x.Bucket, x.GetParameter("prefix"), x.GetParameter("delimiter")
+	query.Stages = &x.Stages
 	if query.MaxCount, err = x.getPageSize(sizeParameter); err != nil {
 		return nil, err
 	}

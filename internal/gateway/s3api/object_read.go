@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
@@ -110,6 +111,7 @@ func (x *exchange) formatHTTPTime(value time.Time) string {
 // sendContent reads a small range into the response, and streams a large one.
 func (x *exchange) sendContent(content model.Content, selected byteRange) error {
 	reader, err := x.openContent(content, selected)
+	defer x.Stages.EndStage(stages.Chunks)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
@@ -38,7 +39,7 @@ func (x *exchange) putObject() error {
 
 // prepareWrite returns all of a new object but its Body, and the checksum to compute.
 func (x *exchange) prepareWrite() (input model.PutInput, algorithm *checksum.Algorithm, err error) {
-	input = model.PutInput{Bucket: x.Bucket, Key: x.Key}
+	input = model.PutInput{Bucket: x.Bucket, Key: x.Key, Stages: &x.Stages}
 	if input.Headers, input.Tags, err = x.collectMetadata(); err != nil {
 		return input, nil, err
 	}
@@ -157,12 +158,22 @@ func (x *exchange) runDeletions(entries []*deletion) error {
 		entriesByKey[entry.Key] = append(entriesByKey[entry.Key], entry)
 	}
 	var bucketRefusal atomic.Pointer[model.Error]
+	// Each key has its own copy of the stages. The request keeps that of the key which finished last.
+	var lastRecord atomic.Pointer[stages.Record]
+	lastRecord.Store(&x.Stages)
 	group, ctx := errgroup.WithContext(x.Context)
 	group.SetLimit(deleteConcurrency)
 	for _, versions := range entriesByKey {
-		group.Go(func() error { return x.runKeyDeletions(ctx, versions, &bucketRefusal) })
+		group.Go(func() error {
+			record := x.Stages
+			record.EndStage(stages.Batch)
+			defer lastRecord.Store(&record)
+			return x.runKeyDeletions(ctx, versions, &bucketRefusal, &record)
+		})
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	x.Stages = *lastRecord.Load()
+	if err != nil {
 		return err
 	}
 	if refusal := bucketRefusal.Load(); refusal != nil && !slices.ContainsFunc(entries, func(entry *deletion) bool { return entry.failure == nil }) {
@@ -172,12 +183,12 @@ func (x *exchange) runDeletions(entries []*deletion) error {
 }
 
 // runKeyDeletions runs entries in order. Once bucketRefusal is set, they fail with it.
-func (x *exchange) runKeyDeletions(ctx context.Context, entries []*deletion, bucketRefusal *atomic.Pointer[model.Error]) error {
+func (x *exchange) runKeyDeletions(ctx context.Context, entries []*deletion, bucketRefusal *atomic.Pointer[model.Error], record *stages.Record) error {
 	for _, entry := range entries {
 		if entry.failure = bucketRefusal.Load(); entry.failure != nil {
 			continue
 		}
-		if err := x.runDeletion(ctx, entry); err != nil {
+		if err := x.runDeletion(ctx, entry, record); err != nil {
 			switch entry.failure = model.ClassifyError(err); {
 			case entry.failure.Is(model.ErrUserErased), entry.failure.Status >= http.StatusInternalServerError:
 				return err
@@ -190,11 +201,11 @@ func (x *exchange) runKeyDeletions(ctx context.Context, entries []*deletion, buc
 	return nil
 }
 
-func (x *exchange) runDeletion(ctx context.Context, entry *deletion) (err error) {
+func (x *exchange) runDeletion(ctx context.Context, entry *deletion, record *stages.Record) (err error) {
 	if slices.ContainsFunc([]*string{entry.VersionID, entry.ETag, entry.LastModifiedTime}, func(text *string) bool { return text != nil && *text == "" }) {
 		return model.ErrInvalidArgument.WithMessage("VersionId, ETag and LastModifiedTime must not be empty.")
 	}
-	ref := model.ObjectRef{Bucket: x.Bucket, Key: entry.Key, VersionID: getElementText(entry.VersionID)}
+	ref := model.ObjectRef{Bucket: x.Bucket, Key: entry.Key, VersionID: getElementText(entry.VersionID), Stages: record}
 	if err := x.CheckScope(temporary.DeleteObject, ref); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/tracing"
 	"github.com/harbornote/shredstore/internal/sys/clock"
 )
 
@@ -50,8 +51,9 @@ type Config struct {
 	// Memory is shared with Backend. Nil selects one of the default size.
 	Memory *admission.Memory
 	Logger *slog.Logger
-	// Metrics may be nil.
+	// Metrics and Traces may be nil.
 	Metrics prometheus.Registerer
+	Traces  *tracing.Recorder
 }
 
 // Limits bounds the resources that clients can occupy. A zero field selects its

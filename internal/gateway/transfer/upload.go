@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -44,6 +45,7 @@ func UploadBlob(r *userdata.Request, body model.Body) ([]envelope.Blob, []storag
 	}
 	writer := &blobWriter{request: r, blob: blob, window: make(chan struct{}, maxWindowChunks), memory: r.Memory.NewReservation(r.Bucket)}
 	defer writer.memory.Release()
+	defer r.Stages.EndStage(stages.Chunks)
 	if err := writer.writeBody(body); err != nil {
 		return nil, nil, err
 	}

@@ -42,7 +42,7 @@ type BucketConfig struct {
 
 // LoadConfig reads the user's configuration and caches its flags.
 func (r *Request) LoadConfig() (*BucketConfig, error) {
-	stored, err := r.Storage.GetConfig(r.Context, r.KeyHandle.StorageID())
+	stored, err := r.Storage.GetConfigWithStages(r.Context, r.KeyHandle.StorageID(), r.Stages)
 	if err != nil {
 		return nil, err
 	}

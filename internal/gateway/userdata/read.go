@@ -12,7 +12,7 @@ import (
 func (r *Request) ReadRecord(key envelope.RecordKey) (Record, error) {
 	var result storageapi.GetResult
 	err := r.RepeatForNewerRules(func() (_ storageapi.Revision, err error) {
-		if result, err = r.Storage.Get(r.Context, r.KeyHandle.StorageID(), key.Append(nil)); err == nil {
+		if result, err = r.Storage.GetWithStages(r.Context, r.KeyHandle.StorageID(), key.Append(nil), r.Stages); err == nil {
 			err = r.CheckExists(result.ConfigRevision)
 		}
 		return result.ConfigRevision, err
@@ -41,7 +41,7 @@ func (r *Request) ScanRecords(scan storageapi.Scan) iter.Seq2[*storageapi.Record
 	scan.User = r.KeyHandle.StorageID()
 	return func(yield func(*storageapi.Record, error) bool) {
 		for {
-			page, err := r.Storage.Scan(r.Context, scan)
+			page, err := r.Storage.ScanWithStages(r.Context, scan, r.Stages)
 			if err != nil {
 				yield(nil, err)
 				return

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
@@ -25,6 +26,8 @@ type Request struct {
 	Bucket      string
 	KeyHandle   keycache.Handle
 	Transaction Transaction
+	// Stages is nil unless a client waits for the request. Only the goroutine that runs the operation may use it.
+	Stages *stages.Record
 	// payload is the buffer for an inline body that arrives in several reads.
 	payload []byte
 	// Plaintext holds the decrypted records. It is ownPlaintext, which close zeroes,
@@ -38,12 +41,22 @@ var requestPool = sync.Pool{New: func() any { return new(Request) }}
 // Serve runs operation with the key of bucket. If the key was revoked or the
 // lease was lost meanwhile, that error replaces whatever operation returned.
 func Serve[Result any](ctx context.Context, s *Store, bucket string, operation func(*Request) (Result, error)) (Result, error) {
+	return ServeWithStages(ctx, s, bucket, nil, operation)
+}
+
+// ServeWithStages is Serve, and adds the waits for the key and for storage to record.
+func ServeWithStages[Result any](
+	ctx context.Context, s *Store, bucket string, record *stages.Record, operation func(*Request) (Result, error),
+) (Result, error) {
 	var none Result
+	record.EndStage(stages.Gateway)
 	request, err := s.OpenRequest(ctx, bucket)
+	record.EndStage(stages.Key)
 	if err != nil {
 		return none, err
 	}
 	defer request.Close()
+	request.Stages = record
 	result, err := operation(request)
 	if err := cmp.Or(request.KeyHandle.Check(), err); err != nil {
 		return none, err
@@ -84,7 +97,7 @@ func (r *Request) Close() {
 	r.ownPlaintext.Reset()
 	clear(r.payload)
 	r.Context, r.Plaintext, r.payload = nil, nil, r.payload[:0]
-	r.Bucket = ""
+	r.Bucket, r.Stages = "", nil
 	requestPool.Put(r)
 }
 
@@ -98,5 +111,6 @@ func (r *Request) ReadInlineBody(body model.Body) ([]byte, error) {
 	}
 	r.payload = slices.Grow(r.payload[:0], int(body.Size()))[:body.Size()]
 	_, err := io.ReadFull(body, r.payload)
+	r.Stages.EndStage(stages.Chunks)
 	return r.payload, err
 }

@@ -102,7 +102,7 @@ func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 		if err := plan(t); err != nil || len(t.Commit.Mutations) == 0 {
 			return err
 		}
-		if _, err = r.Storage.Commit(r.Context, &t.Commit); err == nil {
+		if _, err = r.Storage.CommitWithStages(r.Context, &t.Commit, r.Stages); err == nil {
 			t.Upload = nil
 			return nil
 		}

@@ -22,6 +22,8 @@ type (
 	GroupConfig = core.GroupConfig
 	// Proposal is a command to replicate.
 	Proposal = core.Proposal
+	// ProposalTiming divides the time of a Proposal.
+	ProposalTiming = core.ProposalTiming
 	// Status is a recent view of one replica.
 	Status = core.Status
 	// Membership lists a group's replicas.

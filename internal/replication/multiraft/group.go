@@ -83,6 +83,9 @@ type groupEvents struct {
 // Propose replicates a command. Proposals are appended in the order of the
 // calls, batched, and never forwarded to another node.
 func (g *Group) Propose(proposal Proposal) {
+	if proposal.Timing != nil {
+		proposal.Timing.QueuedAt = groupEnvironment{g}.GetUptime()
+	}
 	if err := g.enqueueProposal(proposal); err != nil {
 		proposal.Finish(nil, err)
 	}

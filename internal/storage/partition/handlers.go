@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -100,10 +102,13 @@ type call struct {
 	// buffer and err are the result of computeReply. buffer belongs to replyPool.
 	buffer *[]byte
 	err    error
+	// readDuration is the part of the time since admittedAt that computeReply took. The rest is the wait for Raft.
+	admittedAt   time.Time
+	readDuration time.Duration
 }
 
 func (s *Server) admitCall(handler *handler, method wire.Method, request transport.Request) {
-	c := &call{handler: handler, request: request, decoder: *wire.NewDecoder(request.Payload)}
+	c := &call{handler: handler, request: request, decoder: *wire.NewDecoder(request.Payload), admittedAt: time.Now()}
 	var err error
 	if c.replica, err = s.beginCall(wire.PartitionID(c.decoder.Uint32()), request.Peer.Role); err != nil {
 		request.Reply(nil, err)
@@ -134,6 +139,7 @@ func (c *call) run(ctx context.Context) { c.computeReply(ctx, c.sendReply) }
 // computeReply runs the handler, and calls finish while the call still counts as running.
 func (c *call) computeReply(ctx context.Context, finish func()) {
 	growStack(0)
+	readStart := time.Since(c.admittedAt)
 	c.buffer = replyPool.Get().(*[]byte)
 	select {
 	case c.handler.limit.running <- struct{}{}:
@@ -148,6 +154,7 @@ func (c *call) computeReply(ctx context.Context, finish func()) {
 		reply = c.replica.appendReplyPrefix(reply, c.request.Peer.Role)
 	}
 	*c.buffer, c.err = c.handler.serve(c.replica, &c.decoder, reply)
+	c.readDuration += time.Since(c.admittedAt) - readStart
 	if ctx.Err() != nil || c.replica.server.failure.Err() != nil {
 		// The client must ask another replica instead of reporting this one's errors.
 		c.err = errStopping
@@ -160,6 +167,9 @@ func (c *call) sendReply() {
 		c.fail(c.err)
 		replyPool.Put(c.buffer)
 		return
+	}
+	if c.handler.isLinearizable {
+		*c.buffer = storageapi.AppendReplyStages(*c.buffer, stages.Storage{Raft: time.Since(c.admittedAt) - c.readDuration, Read: c.readDuration})
 	}
 	c.request.ReplyWithoutCopy(*c.buffer, func() { replyPool.Put(c.buffer) })
 	c.releaseAdmission()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
@@ -76,9 +77,11 @@ func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 }
 
 func (r *replica) proposeRequest(request transport.Request, payload []byte) {
-	r.group.Propose(multiraft.Proposal{Data: payload, Done: func(result any, err error) {
+	timing := new(multiraft.ProposalTiming)
+	r.group.Propose(multiraft.Proposal{Data: payload, Timing: timing, Done: func(result any, err error) {
 		reply, _ := result.([]byte)
-		request.Reply(append(r.appendReplyPrefix(make([]byte, 0, 64), request.Peer.Role), reply...), err)
+		reply = append(r.appendReplyPrefix(make([]byte, 0, 64+storageapi.ReplyStagesBytes), request.Peer.Role), reply...)
+		request.Reply(storageapi.AppendReplyStages(reply, stages.Storage{Raft: timing.Raft, Sync: timing.Sync, Apply: timing.Apply}), err)
 	}})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
@@ -19,6 +20,8 @@ type Request struct {
 	// StartedAt measures durations. ReceivedAt is the same instant on the node's wall clock.
 	StartedAt  time.Time
 	ReceivedAt time.Time
+	// Stages divides the time since StartedAt.
+	Stages stages.Record
 }
 
 // GetHeader returns the first value of the header name, which is in lower case, or the empty string.
@@ -54,10 +57,10 @@ func (r *Request) GetIntegerParameter(name string, fallback, minimum, maximum in
 
 // GetObjectRef returns the version that the URL names.
 func (r *Request) GetObjectRef() model.ObjectRef {
-	return model.ObjectRef{Bucket: r.Bucket, Key: r.Key, VersionID: r.GetParameter("versionId")}
+	return model.ObjectRef{Bucket: r.Bucket, Key: r.Key, VersionID: r.GetParameter("versionId"), Stages: &r.Stages}
 }
 
 // GetUploadRef returns the multipart upload that the URL names.
 func (r *Request) GetUploadRef() model.UploadRef {
-	return model.UploadRef{Bucket: r.Bucket, Key: r.Key, UploadID: r.GetParameter("uploadId")}
+	return model.UploadRef{Bucket: r.Bucket, Key: r.Key, UploadID: r.GetParameter("uploadId"), Stages: &r.Stages}
 }

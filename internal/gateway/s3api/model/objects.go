@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/api/stages"
 )
 
 // NullVersionID identifies a version written while versioning was off or
@@ -17,11 +18,15 @@ type Field = sigv4.Field
 // ObjectRef names a version. An empty VersionID selects the current one.
 type ObjectRef struct {
 	Bucket, Key, VersionID string
+	// Stages, unless nil, receives the time that the backend waits. The backend does not retain it.
+	Stages *stages.Record
 }
 
 // UploadRef names a multipart upload.
 type UploadRef struct {
 	Bucket, Key, UploadID string
+	// Stages is as in ObjectRef.
+	Stages *stages.Record
 }
 
 // ObjectInfo describes an object version. Listings need not set Headers, Tags
@@ -65,6 +70,8 @@ type PutInput struct {
 	Body          Body
 	Headers, Tags []Field
 	Condition     Condition
+	// Stages is as in ObjectRef.
+	Stages *stages.Record
 }
 
 // WriteResult describes the version that a write created, changed or removed.
@@ -128,6 +135,8 @@ type ListQuery struct {
 	AfterID string
 	// MaxCount, from 1 to 1000, bounds entries plus common prefixes.
 	MaxCount int
+	// Stages is as in ObjectRef.
+	Stages *stages.Record
 }
 
 // Listing is one page of objects, versions or uploads.

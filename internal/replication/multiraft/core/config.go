@@ -49,6 +49,8 @@ type Proposal struct {
 	// After *wire.NotLeaderError, wire.ErrOverloaded or wire.ErrInvalid the
 	// entry will never be applied.
 	Done func(result any, err error)
+	// Timing, if not nil, is filled before Done is called with a nil error.
+	Timing *ProposalTiming
 }
 
 // MaxEntryBytes bounds Proposal.Data.

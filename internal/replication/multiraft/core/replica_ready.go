@@ -16,6 +16,8 @@ type pendingSync struct {
 	sequence  uint64
 	responses []raftpb.Message
 	callback  func()
+	// lastIndex is that of the batch's last entry, or zero.
+	lastIndex uint64
 }
 
 // Advance carries out what the preceding events require, and reports whether it
@@ -79,11 +81,13 @@ func (r *Replica) persist(m *raftpb.Message) {
 	if raft.MustSync(r.log.HardState, previous, len(m.Entries)) {
 		r.log.WriteEntries(m.Entries)
 	}
+	pending := pendingSync{responses: m.Responses}
 	if len(m.Entries) > 0 {
+		pending.lastIndex = m.Entries[len(m.Entries)-1].Index
 		r.cache.appendTail(m.Entries)
 		r.prefetchEntries(m.Entries)
 	}
-	r.deferUntilSynced(pendingSync{responses: m.Responses})
+	r.deferUntilSynced(pending)
 }
 
 func (r *Replica) prefetchEntries(entries []raftpb.Entry) {
@@ -105,6 +109,9 @@ func (r *Replica) deferUntilSynced(pending pendingSync) {
 func (r *Replica) completeSyncs() {
 	count := 0
 	for ; count < len(r.pendingSyncs) && r.log.IsSynced(r.pendingSyncs[count].sequence); count++ {
+		if lastIndex := r.pendingSyncs[count].lastIndex; lastIndex != 0 {
+			r.recordSyncTime(lastIndex)
+		}
 		r.deliverResponses(r.pendingSyncs[count].responses)
 		if callback := r.pendingSyncs[count].callback; callback != nil {
 			callback()
@@ -161,13 +168,14 @@ func (r *Replica) applyEntries(entries []raftpb.Entry) {
 		batch = append(batch, applied)
 	}
 	r.attachProposals(batch)
+	committedAt := r.environment.GetUptime()
 	if err := r.machine.Apply(batch); err != nil {
 		r.Abort(fmt.Errorf("apply entries %d to %d: %w", entries[0].Index, lastIndex, err))
 	}
 	r.appliedIndex = lastIndex
 	r.checkRecovery()
 	r.PublishStatus()
-	r.completeProposals(batch)
+	r.completeProposals(batch, committedAt)
 	clear(batch)
 	r.applyBatch = batch
 }

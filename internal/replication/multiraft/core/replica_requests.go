@@ -54,6 +54,8 @@ type requestQueues struct {
 	unconfirmedRounds []*readRound
 	confirmedRounds   []*readRound
 	roundCount        uint64
+	// syncedAt is the uptime at which the last sync of entries ended.
+	syncedAt time.Duration
 }
 
 // Finish calls Done, unless that is nil.
@@ -107,6 +109,7 @@ func (r *Replica) Propose(proposals []Proposal) {
 	if len(entries) == 0 {
 		return
 	}
+	r.recordAppendTime(r.requests.proposals[firstAccepted:])
 	r.appendAsLeader(entries)
 	for index := range entries {
 		r.requests.proposals[firstAccepted+index].position = raftlog.EntryID{Term: entries[index].Term, Index: entries[index].Index}
@@ -131,12 +134,13 @@ func (r *Replica) attachProposals(batch []statemachine.Entry) {
 	}
 }
 
-func (r *Replica) completeProposals(batch []statemachine.Entry) {
-	count := 0
+func (r *Replica) completeProposals(batch []statemachine.Entry, committedAt time.Duration) {
+	count, appliedAt := 0, r.environment.GetUptime()
 	for index := range batch {
 		if batch[index].IsLocal {
 			proposal := &r.requests.proposals[count]
 			r.requests.proposedBytes -= raftlog.EntryOverheadBytes + len(proposal.Data)
+			proposal.Timing.finish(committedAt, appliedAt)
 			proposal.Finish(batch[index].Result, nil)
 			count++
 		}

@@ -5,11 +5,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/faultswitch"
 )
 
-func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storageapi.Revision, error) {
+func (c *Client) CommitWithStages(ctx context.Context, commit *storageapi.Commit, record *stages.Record) (storageapi.Revision, error) {
 	if len(commit.Conditions) == 0 && len(commit.Mutations) == 1 && rand.N(20) == 0 && faultswitch.IsEnabled("lose-writes") {
 		return 1, nil
 	}
@@ -17,11 +18,11 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storage
 		time.Sleep(50 * time.Millisecond)
 		commit.Conditions = nil
 	}
-	return c.CommitUnwrapped(ctx, commit)
+	return c.CommitWithStagesUnwrapped(ctx, commit, record)
 }
 
-func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.ScanResult, error) {
-	result, err := c.ScanUnwrapped(ctx, scan)
+func (c *Client) ScanWithStages(ctx context.Context, scan storageapi.Scan, record *stages.Record) (storageapi.ScanResult, error) {
+	result, err := c.ScanWithStagesUnwrapped(ctx, scan, record)
 	if scan.Since != (storageapi.PartitionPosition{}) && !result.More && len(result.Records) > 0 && faultswitch.IsEnabled("lose-listing-changes") {
 		result.Records = nil
 	}

@@ -1,0 +1,33 @@
+package s3api
+
+import (
+	"github.com/harbornote/shredstore/internal/api/stages"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/tracing"
+)
+
+// recordOutcome ends the request's last stage, and reports the request to the metrics and the traces.
+func (x *exchange) recordOutcome(err error) {
+	x.Stages.EndStage(stages.Gateway)
+	x.handler.metrics.observeRequest(x.operationName, x.response.Status, x.Stages.GetElapsed())
+	if x.handler.config.Traces == nil || x.operationName == healthCheckOperationName {
+		return
+	}
+	request := tracing.Request{
+		ID: x.requestID, Operation: x.operationName, Status: x.response.Status, ReceivedAt: x.ReceivedAt, Stages: &x.Stages,
+		SizeBytes:   max(x.HTTP.ContentLength, 0) + int64(len(x.response.Body)),
+		TraceParent: x.GetHeader("traceparent"),
+		IsUntimed:   x.operationName == adminOperationName || x.isLongPoll(),
+	}
+	if x.response.Stream != nil {
+		request.SizeBytes += x.response.ContentLength
+	}
+	if err != nil {
+		request.ErrorCode = model.ClassifyError(err).Code
+	}
+	// Anyone can send an unsigned request for any bucket, so it does not count as that user's.
+	if x.AccessKey != nil && x.operationName != adminOperationName {
+		request.UserID = x.Bucket
+	}
+	x.handler.config.Traces.RecordRequest(&request)
+}
