@@ -60,10 +60,5 @@ A replica whose log has diverged by a rollback of all disks can reuse a term and
 
 ## An index of changed keys
 
-Change cursors and restore points need the keys that changed after a position. None was built, because nothing reads it yet and each durable form costs every write.
-
-- It must be ordered by revision. A merged or restored record keeps an old stamp, and is still a change.
-- A cursor is the stamp of the partition's last entry. It is valid while the partition's own log covers it, and the tombstone horizon precedes it.
-- Block properties of Pebble [cannot see values](value-storage.md#what-failed).
-- An entry `user revision key` for each write would add an estimated 55 bytes to an index entry of about 150. A flush can write it from its sorted buffer, so `Apply` would pay nothing.
-- Writing it only for users with over 1,024 records would spare most writes, and replace the change log in memory. Smaller users are scanned, as `Scan.Since` does now. Restore points would then need their own set of changed users.
+Change cursors and restore points need the keys that changed after a position. They select by revision, because a merged or restored record keeps an old stamp and is still a change.
+See [the change index](change-index.md).

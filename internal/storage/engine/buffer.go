@@ -102,6 +102,7 @@ func (b *writeBuffer) appendRange(result []keyValue, reader *cursor, lower, uppe
 		return result
 	}
 	b.visitCandidates(reader, func(pair keyValue) {
+		reader.candidateCount++
 		if bytes.Compare(pair.key, lower) < 0 || bytes.Compare(pair.key, upper) >= 0 {
 			return
 		}

@@ -51,24 +51,32 @@ func mergeIntervals(intervals []userInterval) []userInterval {
 // is empty, and which grows under the engine's ingestMutex. Each snapshot of the index keeps the
 // first element that it may lack, so the garbage collector frees those that none needs.
 type ingestion struct {
-	changed []userInterval
-	next    *ingestion
+	// number and earlierIntervalCount count the earlier ingestions and their intervals.
+	number, earlierIntervalCount uint64
+	changed                      []userInterval
+	next                         *ingestion
 }
 
-// listChangesUntil returns the users that were changed from i up to, but without, end.
-func (i *ingestion) listChangesUntil(end *ingestion) (changed []userInterval) {
+// listChangesUntil returns the users within bounds that were changed from i up to, but without, end.
+func (i *ingestion) listChangesUntil(end *ingestion, bounds userInterval) (changed []userInterval) {
 	for ; i != end; i = i.next {
-		changed = append(changed, i.changed...)
+		for _, interval := range i.changed {
+			if interval.first <= bounds.last && bounds.first <= interval.last {
+				changed = append(changed, userInterval{max(interval.first, bounds.first), min(interval.last, bounds.last)})
+			}
+		}
 	}
 	return changed
 }
 
 // tableWriter builds a table from keys in order. It is the only way to change the index, so
-// reclamation learns of every change.
+// reclamation and the change index learn of every change.
 type tableWriter struct {
 	path    string
 	writer  *sstable.Writer
 	changed []userInterval
+	// buffers, unless nil, hold every record of the table.
+	buffers []*writeBuffer
 }
 
 func (t *tableWriter) Set(key, value []byte) error {
@@ -125,9 +133,11 @@ func (e *Engine) ingestTable(fill func(*tableWriter) error) error {
 // ingestWrittenTable requires ingestMutex. It records the changes after an error too,
 // because they may have taken effect.
 func (e *Engine) ingestWrittenTable(table *tableWriter) error {
+	e.zoneMaps.addTable(table)
 	err := e.database.Ingest(context.Background(), []string{table.path})
 	last := e.nextIngestion.Load()
-	last.changed, last.next = table.changed, new(ingestion)
+	last.changed = table.changed
+	last.next = &ingestion{number: last.number + 1, earlierIntervalCount: last.earlierIntervalCount + uint64(len(table.changed))}
 	e.nextIngestion.Store(last.next)
 	e.reclaimer.changedUserCount.Add(int64(len(table.changed)))
 	return err

@@ -22,7 +22,7 @@ const crashKeyCount = 20
 var crashUser = wire.StorageID{1}
 
 // newSnapshot returns a snapshot at index in which every record holds payload.
-func newSnapshot(t *testing.T, partition wire.PartitionID, sinceIndex, index uint64, payload []byte) *export.Reader {
+func newSnapshot(t testing.TB, partition wire.PartitionID, sinceIndex, index uint64, payload []byte) *export.Reader {
 	state := State{AppliedIndex: index}
 	var stream bytes.Buffer
 	writer, err := export.NewWriter(&stream, export.Header{Partition: partition, SinceIndex: sinceIndex, Index: index, ReplicaState: state.encode(nil)})

@@ -94,18 +94,21 @@ type Engine struct {
 	entryCache     *ringcache.Cache
 	lastCacheScope atomic.Uint64
 
-	bufferedBytes atomic.Int64
-	lastFlushAt   atomic.Pointer[time.Time]
-	flushRequests chan struct{}
-	stopFlushes   context.CancelFunc
-	background    sync.WaitGroup
-	// ingestMutex orders all changes to the database. It guards flushErr,
+	bufferedBytes  atomic.Int64
+	lastFlushAt    atomic.Pointer[time.Time]
+	flushRequests  chan struct{}
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup
+	// ingestMutex orders all changes to the database. It guards flushErr and checkpoints,
 	// and precedes the mutexes of the engine and of partitions.
 	ingestMutex   sync.Mutex
 	flushErr      error
 	nextIngestion atomic.Pointer[ingestion]
 	// startedFlushCount grows under ingestMutex, before a flush freezes the buffers.
 	startedFlushCount atomic.Uint64
+	// checkpoints, oldest first, and zoneMaps are the change index.
+	checkpoints []checkpoint
+	zoneMaps    zoneMaps
 
 	indexPrefetches errgroup.Group
 
@@ -133,6 +136,7 @@ func Open(config Config) (*Engine, error) {
 		flushRequests: make(chan struct{}, 1),
 		partitions:    make(map[wire.PartitionID]*Partition),
 		views:         make(map[*View]struct{}),
+		zoneMaps:      zoneMaps{requests: make(chan wire.StorageID, maxZoneMapRequests), byUser: make(map[wire.StorageID]*zoneMap)},
 	}
 	e.indexPrefetches.SetLimit(maxIndexPrefetches)
 	e.nextIngestion.Store(new(ingestion))
@@ -167,14 +171,15 @@ func Open(config Config) (*Engine, error) {
 	}
 	e.reclaimer.live.references = values.NewReferenceTable(e.values)
 	var ctx context.Context
-	ctx, e.stopFlushes = context.WithCancel(context.Background())
+	ctx, e.stopBackground = context.WithCancel(context.Background())
 	e.background.Go(func() { e.runFlushes(ctx) })
+	e.background.Go(func() { e.buildRequestedZoneMaps(ctx) })
 	return e, nil
 }
 
 // Close flushes the buffers and releases the files. No other call may be running.
 func (e *Engine) Close() error {
-	e.stopFlushes()
+	e.stopBackground()
 	e.background.Wait()
 	e.reclaimer.live.reset()
 	return errors.Join(e.indexPrefetches.Wait(), e.Flush(), e.values.Close(), e.database.Close())

@@ -87,7 +87,7 @@ func (l *memoryLog) SetRecycleLimit(int64) error { return nil }
 
 // fixture is an engine with one partition.
 type fixture struct {
-	t         *testing.T
+	t         testing.TB
 	fs        vfs.FS
 	log       *memoryLog
 	engine    *Engine
@@ -96,13 +96,13 @@ type fixture struct {
 	initialPartitionCount int
 }
 
-func newFixture(t *testing.T) *fixture { return openFixture(t, vfs.NewMem(), newMemoryLog()) }
+func newFixture(t testing.TB) *fixture { return openFixture(t, vfs.NewMem(), newMemoryLog()) }
 
 func newMemoryLog() *memoryLog {
 	return &memoryLog{segments: make(map[wal.SegmentID][]byte), activeID: 1}
 }
 
-func openFixture(t *testing.T, fs vfs.FS, log *memoryLog) *fixture {
+func openFixture(t testing.TB, fs vfs.FS, log *memoryLog) *fixture {
 	f := &fixture{t: t, fs: fs, log: log}
 	f.openEngine()
 	t.Cleanup(func() { testutil.RequireNoError(t, f.engine.Close()) })

@@ -104,7 +104,9 @@ func (e *Engine) flushUnlessStartedAfter(flushCount uint64) error {
 	if len(frozen) == 0 {
 		return nil
 	}
-	e.lastFlushAt.Store(new(time.Now()))
+	now := time.Now()
+	e.lastFlushAt.Store(&now)
+	e.addCheckpoint(now)
 	if err := e.ingestTable(func(table *tableWriter) error { return writeFrozen(table, frozen) }); err != nil {
 		e.flushErr = fmt.Errorf("flush index: %w", err)
 		e.config.OnFailure(e.flushErr)
@@ -137,6 +139,7 @@ func writeFrozen(table *tableWriter, frozen []frozenPartition) (err error) {
 	orders := make([][]sortKey, len(frozen))
 	for index, share := range frozen {
 		orders[index] = share.changes.sortChanges()
+		table.buffers = append(table.buffers, share.changes)
 	}
 	for section := firstRangeSection; section < sectionEnd; section++ {
 		for index, share := range frozen {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -88,13 +87,15 @@ func (m *marking) markLiveData(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	changed := []userInterval{{0, math.MaxUint64}}
+	changed := []userInterval{allUsers}
 	if m.snapshot != nil {
-		changed = m.nextIngestion.listChangesUntil(nextIngestion)
+		changed = m.nextIngestion.listChangesUntil(nextIngestion, allUsers)
 	}
+	census := userCensus{engine: m.engine}
 	err = comparison{
 		older: m.snapshot, newer: snapshot, intervals: mergeIntervals(append(changed, m.assignTotals()...)),
 		visit: func(older, newer *snapshotCursor) error {
+			census.addEntry(older, newer)
 			return cmp.Or(m.markEntry(older, newer), m.scannedCount.countEntry(ctx))
 		},
 	}.visitKinds(KindHold)
@@ -110,7 +111,7 @@ func (m *marking) markLiveData(ctx context.Context) error {
 	for _, view := range m.exportViews {
 		err = errors.Join(err, m.markExport(ctx, view))
 	}
-	return err
+	return errors.Join(err, census.finishCensus(ctx))
 }
 
 // assignTotals gives each partition the totals of the previous pass. It returns the ranges of those
@@ -186,13 +187,7 @@ func (m *marking) markEntry(older, newer *snapshotCursor) error {
 
 // markExport keeps the payloads that view has and the pass's snapshot lacks.
 func (m *marking) markExport(ctx context.Context, view *View) error {
-	bounds := newUserInterval(view.GetRange())
-	var changed []userInterval
-	for _, interval := range view.nextIngestion.listChangesUntil(m.nextIngestion) {
-		if interval.first <= bounds.last && bounds.first <= interval.last {
-			changed = append(changed, userInterval{max(interval.first, bounds.first), min(interval.last, bounds.last)})
-		}
-	}
+	changed := view.nextIngestion.listChangesUntil(m.nextIngestion, newUserInterval(view.GetRange()))
 	return comparison{older: view.snapshot, newer: m.snapshot, intervals: mergeIntervals(changed), visit: func(older, newer *snapshotCursor) error {
 		if older != nil && !older.isFenced && !isUnchanged(older, newer) {
 			item, err := older.decodeItem()

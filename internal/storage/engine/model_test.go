@@ -64,7 +64,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				case choice < 188:
 					f.expectScan(drawScan(random, user, key, f.partition.GetAppliedIndex()), models[user])
 				case choice < 190:
-					f.partition.trackChanges(user)
+					testutil.RequireNoError(t, f.engine.buildZoneMap(t.Context(), user))
 				case choice < 195:
 					testutil.RequireNoError(t, f.engine.Flush())
 				case choice < 199:
@@ -86,18 +86,4 @@ func drawScan(random *rand.Rand, user wire.StorageID, key []byte, appliedIndex u
 		scan.Since.Index = appliedIndex - random.Uint64N(min(appliedIndex+1, 100))
 	}
 	return scan
-}
-
-func TestScanForChangesOfLargeUserStopsReadingTheIndex(t *testing.T) {
-	f, user := newFixture(t), wire.StorageID{1}
-	for number := range 2 * maxSkippedEntries {
-		f.put(user, newKey(number), []byte("old"))
-	}
-	scan := storageapi.Scan{User: user, Limit: 10, Since: storageapi.PartitionPosition{Index: f.partition.GetAppliedIndex()}}
-	f.expectScan(scan, nil)
-	f.put(user, newKey(5), []byte("new"))
-	f.expectScan(scan, map[string]modelRecord{string(newKey(5)): {index: math.MaxUint64, payload: []byte("new")}})
-	if _, cursor, err := f.partition.startScan(&scan); err != nil || cursor.iterator != nil {
-		t.Fatalf("the scan opened an index iterator, error = %v", err)
-	}
 }

@@ -37,8 +37,6 @@ type Partition struct {
 	// hasRange is false while the replica waits for its first snapshot.
 	hasRange bool
 	users    map[wire.StorageID]UserState
-	// changeLogs holds the recent changes of large users that are being listed.
-	changeLogs map[wire.StorageID]*changeLog
 	// active shadows frozen, which a flush is writing, and that shadows the
 	// database.
 	active, frozen *writeBuffer
@@ -79,7 +77,7 @@ func (p *Partition) load() error {
 	}
 	defer view.Close()
 	p.discardChanges()
-	p.changeLogs, p.cacheScope = nil, p.engine.lastCacheScope.Add(1)
+	p.cacheScope = p.engine.lastCacheScope.Add(1)
 	p.databaseVersion++
 	p.state, p.hasRange, p.users = view.state, true, make(map[wire.StorageID]UserState)
 	p.state.Sessions, p.state.Uploads = maps.Clone(view.state.Sessions), maps.Clone(view.state.Uploads)

@@ -49,8 +49,8 @@ func (p *Partition) Scan(scan *storageapi.Scan, maxBytes int) (Page, error) {
 		pageBytes += item.GetSizeBytes(scan.IncludeValues)
 		return true
 	})
-	if cursor.skippedCount > maxSkippedEntries {
-		p.trackChanges(scan.User)
+	if cursor.visitedCount >= minLargeUserEntries && !scan.IsRetained {
+		p.engine.zoneMaps.requestBuild(scan.User)
 	}
 	return page, err
 }
@@ -103,9 +103,9 @@ type cursor struct {
 	// objectKey, unless nil, is the index key of the only object that the cursor reads.
 	objectKey []byte
 	// iterator is nil if buffered holds everything.
-	iterator *pebble.Iterator
-	// skippedCount counts the entries older than minRevision.
-	skippedCount int
+	iterator *changeIterator
+	// candidateCount counts the buffered changes that were examined, and visitedCount the entries that were read.
+	candidateCount, visitedCount int
 }
 
 // openCursor requires the partition's lock.
@@ -125,20 +125,17 @@ func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
 	if len(scan.Prefix) >= storageapi.ObjectIDBytes {
 		c.objectKey = upper[:objectKeyBytes]
 	}
-	if log := p.changeLogs[scan.User]; log != nil && kind == KindRecord && scan.Since.Index >= log.startIndex {
-		c.buffered = log.changes.appendRange(nil, c, lower, upper)
-		return c, nil
-	}
 	buffered := p.active.appendRange(nil, c, lower, upper)
-	if len(buffered) > maxBufferedChangesPerScan {
+	if c.candidateCount > maxBufferedChangesPerScan {
 		p.engine.startFlush()
 	}
 	c.buffered = p.frozen.appendRange(buffered, c, lower, upper)
 	if scan.Since.Index != 0 && scan.Since.Index >= p.durableIndex.Load() {
 		return c, nil // The buffers hold every change after the last flush.
 	}
-	var err error
-	c.iterator, err = p.engine.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	nextIngestion := p.engine.nextIngestion.Load()
+	iterator, err := p.engine.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	c.iterator = p.engine.newChangeIterator(iterator, kind.getSection(), nextIngestion, c.minRevision)
 	return c, err
 }
 
@@ -148,8 +145,8 @@ func (c *cursor) visitAndClose(visit func(*Item) bool) error {
 	item := Item{Kind: c.kind, User: c.user}
 	var err error
 	for pair := range c.mergeSources {
+		c.visitedCount++
 		if len(pair.value) == 0 || decodeRevision(pair.value) < c.minRevision {
-			c.skippedCount++
 			continue
 		}
 		item.Key = pair.key[userKeyBytes:]

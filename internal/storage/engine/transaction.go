@@ -128,9 +128,6 @@ func (t Transaction) setEntryValue(kind EntryKind, user wire.StorageID, key, val
 	p := t.partition
 	p.keyScratch = appendEntryKey(p.keyScratch[:0], kind, user, key)
 	t.setValue(p.keyScratch, value)
-	if kind == KindRecord {
-		p.logChange(user, p.keyScratch, value)
-	}
 }
 
 func (t Transaction) setValue(indexKey, value []byte) {

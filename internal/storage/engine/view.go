@@ -123,12 +123,17 @@ func (v *View) openIterator(first wire.StorageID, section section) (*pebble.Iter
 }
 
 // visitSection passes visit each key of section, from those of the user first, that
-// changed after sinceIndex.
+// changed after sinceIndex. It reads little else if that index is recent; see changeindex.go.
 func (v *View) visitSection(first wire.StorageID, section section, sinceIndex uint64, visit func(key, value []byte) error) error {
 	minRevision := getMinRevision(sinceIndex)
-	iterator, err := v.openIterator(first, section)
+	entries, err := v.openIterator(first, section)
 	if err != nil {
 		return err
+	}
+	e := v.partition.engine
+	iterator := e.newChangeIterator(entries, section, v.nextIngestion, minRevision)
+	if sinceIndex != 0 {
+		iterator.users = e.listChangedUsers(v.state.Range, sinceIndex)
 	}
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 		if value := iterator.Value(); minRevision == 0 || decodeRevision(value) >= minRevision {
