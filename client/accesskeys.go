@@ -23,6 +23,9 @@ func (c *Client) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
 // RevokeAccessKey durably revokes the credential accessKeyID (DELETE
 // access-keys/ID). It is idempotent. The error wraps ErrNotFound if the key
 // never existed, and ErrConflict if it is the last with the admin permission.
+//
+// It returns nil only once no gateway accepts the key. If one does not answer, the call waits for the end of its
+// lease, beyond Config.RetryTimeout. A client that revokes its own key cannot wait that long, and gets ErrDenied.
 func (c *Client) RevokeAccessKey(ctx context.Context, accessKeyID string) error {
-	return c.Call(ctx, Request{Method: http.MethodDelete, Path: "access-keys/" + accessKeyID}, nil)
+	return c.Call(ctx, Request{Method: http.MethodDelete, Path: "access-keys/" + accessKeyID, waitsForCapacity: true}, nil)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -28,7 +29,8 @@ func newAccessKeyRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke ACCESS_KEY_ID",
 		Short: "Revoke an access key",
-		Long: `Revoke an access key at once. The erasures that it has scheduled still run, so the command
+		Long: `Revoke an access key at once. If a gateway does not answer, the command waits until its lease
+has ended. The erasures that the key has scheduled still run, so the command
 lists them; 'shredstore erasure cancel --access-key KEY' cancels them.`,
 		Example: "  shredstore access-key revoke SK4ZJ7QW2M5XKD3TRB6N",
 		Args:    cobra.ExactArgs(1),
@@ -51,6 +53,10 @@ lists them; 'shredstore erasure cancel --access-key KEY' cancels them.`,
 				cancel()
 			}
 			if err := cluster.RevokeAccessKey(command.Context(), arguments[0]); err != nil {
+				if isOwnKey && errors.Is(err, client.ErrDenied) {
+					err = fmt.Errorf("%w. If the key is revoked, a gateway that does not answer may still accept it; "+
+						"repeat the command with another admin key to wait for that gateway", err)
+				}
 				return fmt.Errorf("%w. No revocation cancels the erasures that a key has scheduled", err)
 			}
 			if !isOwnKey { // In this order the listing neither delays the revocation nor misses a last request.

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/cli/console"
 )
@@ -38,6 +39,7 @@ func newPolicyCommand() *cobra.Command {
 	flags.Int64("backup-bytes-per-second", 0, "limit of each storage node's repository traffic")
 	flags.Int64("backup-verify-bytes", 0, "about how much is verified each day; 0 selects a thirtieth of the repository, and at least 64 GiB")
 	flags.Duration("minimum-erasure-delay", 0, "least time from any request to its erasure; a reduction takes effect after the old delay")
+	flags.Duration("gateway-lease", 0, "how long gateways serve cached users without the key service, from 30s to 1h; a dead gateway delays receipts and revocations that long")
 	location := flags.String("backup-repository", "", "directory or s3:// URL for later data backups; it must be empty, or a copy of the current repository")
 	flags.String(forgetRepositoryFlag, "", "former repository that status and the alerts should no longer report; nothing is deleted")
 	preferredZone := flags.String("preferred-zone", "", "zone that leads the partitions and the key service while it is up; \"\" removes the preference")
@@ -68,6 +70,10 @@ func collectPolicyChanges(flags *pflag.FlagSet) (changes map[string]int64, usage
 			changes[field+"_seconds"] = int64(duration / time.Second)
 			if duration%time.Second != 0 {
 				usageErr = newUsageError("--%s is %s, expected whole seconds", flag.Name, duration)
+			}
+			// The cluster would refuse it only after the other changes.
+			if flag.Name == "gateway-lease" && (duration < keyapi.DefaultLeaseDuration || duration > keyapi.MaxLeaseDuration) {
+				usageErr = newUsageError("--%s is %s, expected 30s to 1h", flag.Name, duration)
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -10,11 +11,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 )
 
 const forgetRepositoryFlag = "forget-repository"
 
-const minimumDelayField = "minimum_erasure_delay_seconds"
+// The fields of a clusterPolicy that the key service holds.
+const (
+	minimumDelayField = "minimum_erasure_delay_seconds"
+	gatewayLeaseField = "gateway_lease_seconds"
+)
 
 // clusterPolicy joins the settings that the controller and the key service hold.
 type clusterPolicy struct {
@@ -29,6 +35,10 @@ func updatePolicies(command *cobra.Command, cluster *client.Client, changes map[
 	if seconds, isChanged := changes[minimumDelayField]; isChanged {
 		request.MinimumDelaySeconds = &seconds
 		delete(changes, minimumDelayField)
+	}
+	if seconds, isChanged := changes[gatewayLeaseField]; isChanged {
+		request.GatewayLeaseSeconds = &seconds
+		delete(changes, gatewayLeaseField)
 	}
 	var changedFields []string
 	defer func() {
@@ -81,6 +91,10 @@ func printPolicies(output io.Writer, policy clusterPolicy) {
 	fmt.Fprintf(output, "minimum-erasure-delay\t%s", formatPolicySeconds(policy.MinimumDelaySeconds))
 	if policy.ReducedDelaySeconds != nil {
 		fmt.Fprintf(output, " (%s from %s)", formatPolicySeconds(*policy.ReducedDelaySeconds), formatTime(policy.ReductionAt))
+	}
+	fmt.Fprintf(output, "\ngateway-lease\t%s", formatPolicySeconds(cmp.Or(policy.GatewayLeaseSeconds, int64(keyapi.DefaultLeaseDuration.Seconds()))))
+	if policy.FormerGatewayLeaseSeconds != 0 {
+		fmt.Fprintf(output, " (leases of %s may still run)", formatPolicySeconds(policy.FormerGatewayLeaseSeconds))
 	}
 	fmt.Fprintln(output)
 }

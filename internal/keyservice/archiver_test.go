@@ -123,7 +123,10 @@ func TestKeyOfNewUserIsServedOnlyAfterTheWaitForTheArchive(t *testing.T) {
 			_, _ = leaderCall{term: leader, ctx: ctx}.acceptCreations(keyapi.AppendUserIDs(nil, []string{"marek"}))
 		})
 		testutil.WaitUntil(t, testTimeout, "the creation is applied", func() bool { return leader.state.View().UserCount > userCount })
-		testutil.RequireValue(c.lookupStorageID("marek"))
+		testutil.WaitUntil(t, testTimeout, "the key is served", func() bool {
+			_, err := c.lookupStorageID("marek")
+			return err == nil
+		})
 		if lag := time.Since(currentAt); lag < maxCreationLag {
 			t.Errorf("the unarchived key was served with the archive %s behind, expected at least %s", lag, maxCreationLag)
 		}

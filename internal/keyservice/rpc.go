@@ -110,6 +110,7 @@ func (n *node) registerClientHandlers() {
 	handleJSON(n, keyapi.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)
 	handleJSON(n, keyapi.MethodListAccessKeys, gateways, leaderCall.listAccessKeys)
 	handleJSON(n, keyapi.MethodRevokeAccessKey, gateways, leaderCall.revokeAccessKey)
+	handleJSON(n, keyapi.MethodConfirmAccessKeys, gateways, leaderCall.confirmAccessKeys)
 	handleJSON(n, keyapi.MethodConfirmNode, gateways, leaderCall.confirmNode)
 	handleJSON(n, keyapi.MethodGetTrust, everyRole, leaderCall.getTrust)
 	handleJSON(n, keyapi.MethodGetSalts, gateways, leaderCall.getSalts)

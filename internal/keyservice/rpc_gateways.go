@@ -13,13 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-const (
-	// accessKeyTimeout bounds the wait for gateways to learn of an access key change.
-	// The margin allows for clock rates that differ by 5%.
-	accessKeyTimeout      = keyapi.AccessKeyListLifetime + keyapi.AccessKeyListLifetime/20
-	accessKeyPollInterval = 5 * time.Millisecond
-	maxSessionBytes       = 64
-)
+const maxSessionBytes = 64
 
 func (c leaderCall) getLeaseHolder(request keyapi.LeaseRequest) state.LeaseHolder {
 	return state.LeaseHolder{Node: c.peer.ID, Session: string(request.Session), StartedAt: request.StartedAt}
@@ -55,12 +49,7 @@ func (t *term) changeAccessKeys(ctx context.Context, command state.Command) erro
 	if _, err := t.propose(ctx, command); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, accessKeyTimeout)
-	defer cancel()
-	version := t.state.View().AccessKeyVersion
-	for ctx.Err() == nil && !t.logic.Leases.HasAccessKeyVersion(t.state.View(), version) {
-		waitForEvent(ctx, accessKeyPollInterval, nil)
-	}
+	t.logic.PropagateAccessKeys(ctx)
 	return nil
 }
 
@@ -70,6 +59,10 @@ func (c leaderCall) createAccessKey(key wire.AccessKey) (struct{}, error) {
 
 func (c leaderCall) revokeAccessKey(accessKeyID string) (struct{}, error) {
 	return struct{}{}, c.verifyNotFound(c.changeAccessKeys(c.ctx, &state.RevokeAccessKey{ID: accessKeyID}))
+}
+
+func (c leaderCall) confirmAccessKeys(struct{}) (struct{}, error) {
+	return struct{}{}, c.logic.ConfirmAccessKeys(c.ctx)
 }
 
 // verifyNotFound returns err, unless it is wire.ErrNotFound from a state that may have been rolled back.

@@ -88,7 +88,7 @@ var methodGroups = []methodGroup{
 	}},
 	{"access keys and tokens", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodCreateAccessKey, keyapi.MethodListAccessKeys, keyapi.MethodRevokeAccessKey, keyapi.MethodCreateToken,
-		keyapi.MethodListTokens, keyapi.MethodRevokeToken, keyapi.MethodRetireLegacyTokens, keyapi.MethodRotateAuthority,
+		keyapi.MethodListTokens, keyapi.MethodRevokeToken, keyapi.MethodRetireLegacyTokens, keyapi.MethodRotateAuthority, keyapi.MethodConfirmAccessKeys,
 	}},
 	{"administration", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodConfirmNode, placement.MethodGetStatus, placement.MethodGetNode, placement.MethodDrainNode, placement.MethodRemoveNode,

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/receipt"
@@ -42,8 +43,8 @@ func TestArchiveMirrorModel(t *testing.T) {
 }
 
 func TestReceiptDeadlineModel(t *testing.T) {
-	// The lease is the longest that is planned, with its margin.
-	const tick, lease, maxRoundInterval = 15 * time.Minute, time.Hour + 15*time.Minute, 4 * time.Hour
+	const tick, maxRoundInterval = 15 * time.Minute, 4 * time.Hour
+	lease := keyapi.AddClockMargin(keyapi.MaxLeaseDuration) + tick // The division rounds down.
 	const deadlineMissed = `assertion violated \(sinceReturn`
 	tpmInterval := seal.RoundInterval(receipt.StoreTPM)
 	for name, c := range map[string]struct {

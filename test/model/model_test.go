@@ -1,6 +1,6 @@
 // Package model_test checks the Spin models of seal rounds, key node replacement, the key
-// tree's pipeline, scheduled erasure, the key archive's mirrors and the deadline of a receipt
-// exhaustively, and checks that the models detect planted bugs.
+// tree's pipeline, scheduled erasure, the key archive's mirrors, gateway leases and the deadline of a
+// receipt exhaustively, and checks that the models detect planted bugs.
 package model_test
 
 import (

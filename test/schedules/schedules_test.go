@@ -89,7 +89,7 @@ func TestReducedMinimumDelayTakesEffectAfterTheOldOne(t *testing.T) {
 	f.expectCLI("policy --minimum-erasure-delay 0 --json", 0, `"reduced_erasure_delay_seconds": 0`)
 	harness.WaitUntil(t, "the reduction is in force", func() error {
 		policy, err := f.Client.UpdateErasurePolicy(t.Context(), client.ErasurePolicyRequest{})
-		if err == nil && policy != (client.ErasurePolicy{}) {
+		if err == nil && policy != (client.ErasurePolicy{GatewayLeaseSeconds: 30}) {
 			err = fmt.Errorf("policy = %+v", policy)
 		}
 		return err

@@ -31,6 +31,12 @@ var clusterSteps = []step{
 		r.maxMovesPerNode = 5 + r.random.IntN(20)
 		r.runCLI(0, "policy --max-moves-per-node", fmt.Sprint(r.maxMovesPerNode))
 	}},
+	// The steps wait for receipts in real time, so the lease stays short.
+	{name: "change the gateway lease", weight: 0.5, commands: []string{"policy --gateway-lease"}, execute: func(r *run) {
+		if supportsCommand(r.cluster.Executable, "policy --gateway-lease") {
+			r.runCLI(0, "policy --gateway-lease", chooseOne(r, "30s", "31s"))
+		}
+	}},
 }
 
 // requireAllNodes returns the steps of groups, each of which first starts a node that was left down.

@@ -118,9 +118,15 @@ type ErasurePolicy struct {
 	// ReducedDelaySeconds, if set, replaces it at ReductionAt.
 	ReducedDelaySeconds *int64    `json:"reduced_erasure_delay_seconds,omitempty"`
 	ReductionAt         time.Time `json:"reduction_at,omitzero"`
+	// GatewayLeaseSeconds is how long a gateway serves its cached users without the key service.
+	GatewayLeaseSeconds int64 `json:"gateway_lease_seconds,omitempty"`
+	// FormerGatewayLeaseSeconds, unless zero, is a longer lease that may still run.
+	FormerGatewayLeaseSeconds int64 `json:"former_gateway_lease_seconds,omitempty"`
 }
 
 // ErasurePolicyRequest is the body of POST erasure-policy.
 type ErasurePolicyRequest struct {
 	MinimumDelaySeconds *int64 `json:"minimum_erasure_delay_seconds,omitempty"`
+	// GatewayLeaseSeconds is between 30 and 3600.
+	GatewayLeaseSeconds *int64 `json:"gateway_lease_seconds,omitempty"`
 }

@@ -12,15 +12,19 @@ import (
 )
 
 const (
-	// LeaseDuration is how long a granted lease lasts, measured from when the
-	// gateway sent the request.
-	LeaseDuration = 30 * time.Second
+	// DefaultLeaseDuration is also the shortest LeaseReply.Duration.
+	DefaultLeaseDuration = 30 * time.Second
+	// MaxLeaseDuration is the longest. P4 leaves room for it.
+	MaxLeaseDuration = time.Hour
 	// AccessKeyListLifetime is how long after sending a LeaseRequest a gateway may deny that an
 	// access key exists because the reply lacked it. The creation of a key outlasts that time.
 	AccessKeyListLifetime = 5 * time.Second
 	// MaxLeaseWait bounds LeaseRequest.Wait.
 	MaxLeaseWait = 5 * time.Second
 )
+
+// AddClockMargin returns how long duration on a gateway's clock may last on another, whose rate differs by up to 5%.
+func AddClockMargin(duration time.Duration) time.Duration { return duration + duration/20 }
 
 // FeedPosition is an offset in the revocation feed. Each erased user who had a key, each
 // closure and each suspension advances it by one. It never decreases, and a recovery from the
@@ -76,8 +80,10 @@ type LeaseReply struct {
 	// FeedPosition is the next request's Confirmed.
 	Position FeedPosition `json:"position"`
 	// Granted means that Position reaches the leader's read index, so the lease
-	// lasts for LeaseDuration. Otherwise more of the feed remains.
+	// lasts for Duration. Otherwise more of the feed remains.
 	Granted bool `json:"granted"`
+	// Duration counts from when the gateway sent the request. Release 0.5.0 omits it, and grants DefaultLeaseDuration.
+	Duration time.Duration `json:"duration,omitempty"`
 	// IsReadOnly means that a crash of the key nodes would lose every key, so no write may be acknowledged.
 	IsReadOnly bool `json:"is_read_only,omitempty"`
 	// AccessKeys are all valid access keys, with their secrets. They are set

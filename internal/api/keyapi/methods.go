@@ -49,6 +49,8 @@ const (
 	MethodAbortClosure
 	MethodFindOutcome
 	MethodCommitOutcome
+	// MethodConfirmAccessKeys needs wire.ClusterVersion5.
+	MethodConfirmAccessKeys
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

@@ -22,12 +22,19 @@ func (c *Client) ListAccessKeys(ctx context.Context) ([]keyapi.AccessKeyInfo, er
 	return transport.CallJSON[[]keyapi.AccessKeyInfo](ctx, c.leader, transport.LaneDefault, keyapi.MethodListAccessKeys, struct{}{})
 }
 
-// RevokeAccessKey invalidates a key and waits as CreateAccessKey does; an
-// unreachable gateway refuses the key when its lease ends. Retries are
+// RevokeAccessKey invalidates a key and waits as CreateAccessKey does. An unreachable
+// gateway may accept the key until ConfirmAccessKeys succeeds. Retries are
 // idempotent. An unknown ID gives wire.ErrNotFound, and the last key with the
 // admin permission gives wire.ErrConflict.
 func (c *Client) RevokeAccessKey(ctx context.Context, accessKeyID string) error {
 	_, err := transport.CallJSON[struct{}](ctx, c.changes, transport.LaneDefault, keyapi.MethodRevokeAccessKey, accessKeyID)
+	return err
+}
+
+// ConfirmAccessKeys returns nil once every gateway has applied each earlier revocation, or has lost its
+// lease. If that takes over a few seconds, it fails with wire.ErrOverloaded. It needs wire.ClusterVersion5.
+func (c *Client) ConfirmAccessKeys(ctx context.Context) error {
+	_, err := transport.CallJSON[struct{}](ctx, c.leader, transport.LaneDefault, keyapi.MethodConfirmAccessKeys, struct{}{})
 	return err
 }
 

@@ -18,7 +18,8 @@ import (
 // Client calls the key service. It is safe for concurrent use and needs no
 // cleanup.
 type Client struct {
-	leader *transport.LeaderClient
+	endpoint *transport.Endpoint
+	leader   *transport.LeaderClient
 	// changes is leader for the calls that an administrative request makes to change the state.
 	changes     transport.Caller
 	credentials *pki.Credentials
@@ -32,7 +33,7 @@ type Client struct {
 // New returns a client of the key nodes in the directory of endpoint.
 func New(endpoint *transport.Endpoint) *Client {
 	c := &Client{leader: transport.NewLeaderClient(endpoint), credentials: endpoint.GetCredentials(), startedAt: endpoint.GetClock().ReadBootTime()}
-	c.clock = endpoint.GetClock()
+	c.endpoint, c.clock = endpoint, endpoint.GetClock()
 	c.changes = transport.ForwardRequestIdentity(c.leader)
 	c.leasedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeysUnderLease))
 	c.confirmedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeys))

@@ -25,8 +25,8 @@ type KeyInfo struct {
 }
 
 // LookupKey returns the key of userID. It fails with wire.ErrNotFound for an
-// unknown user and wire.ErrErased for an erased one. Concurrent calls are
-// batched. Only gateways may call it.
+// unknown user and wire.ErrErased for an erased one. Concurrent calls are batched. Unlike the other
+// methods, it fails with wire.ErrUnavailable once the leader has answered no lookup for about a second. Only gateways may call it.
 func (c *Client) LookupKey(ctx context.Context, userID string) (KeyInfo, error) {
 	if err := keyapi.ValidateUserIDs(userID); err != nil {
 		return KeyInfo{}, err
@@ -50,14 +50,20 @@ func (c *Client) LookupState(ctx context.Context, userID string) (keyapi.UserSta
 	return info.State, err
 }
 
-func (c *Client) newLookupSender(method wire.Method) func(context.Context, []*lookup) error {
-	return func(ctx context.Context, batch []*lookup) error { return c.sendLookupBatch(ctx, method, batch) }
+func (c *Client) newLookupSender(method wire.Method) batchSender {
+	return func(ctx context.Context, batch []*lookup, isHedge bool) error {
+		if isHedge {
+			// Another connection passes a lost packet, and a new client asks which node leads.
+			return c.sendLookupBatch(ctx, transport.NewLeaderClient(c.endpoint), transport.LaneDefault, method, batch)
+		}
+		return c.sendLookupBatch(ctx, c.leader, transport.LaneControl, method, batch)
+	}
 }
 
 // sendLookupBatch sends the session's public key and the user IDs. The reply
 // holds the leader's public key, the Position and, for each user, a UserState
 // that is followed by the wrapped key if the user has one.
-func (c *Client) sendLookupBatch(ctx context.Context, method wire.Method, batch []*lookup) error {
+func (c *Client) sendLookupBatch(ctx context.Context, leader transport.Caller, lane transport.Lane, method wire.Method, batch []*lookup) error {
 	ephemeralKey := c.exchange.Acquire()
 	defer ephemeralKey.Release()
 	userIDs := make([]string, len(batch))
@@ -65,7 +71,7 @@ func (c *Client) sendLookupBatch(ctx context.Context, method wire.Method, batch 
 		userIDs[index] = request.userID
 	}
 	publicKey := ephemeralKey.PublicKey()
-	reply, err := c.leader.Call(ctx, transport.LaneControl, method, keyapi.AppendUserIDs(publicKey[:], userIDs))
+	reply, err := leader.Call(ctx, lane, method, keyapi.AppendUserIDs(publicKey[:], userIDs))
 	if err != nil {
 		return err
 	}

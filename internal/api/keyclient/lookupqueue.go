@@ -2,6 +2,7 @@ package keyclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,16 +17,9 @@ const (
 	maxLookupBatchCount   = 256
 	maxInFlightBatchCount = 16
 	maxQueuedLookupCount  = 1 << 16
-	// Batches that are not full are spaced by the mean round trip divided by
-	// batchesPerRoundTrip, so a busy leader or network gets fewer and larger ones
-	// (journal/key-lookups.md).
-	batchesPerRoundTrip    = 4
-	minBatchInterval       = time.Millisecond
-	maxBatchInterval       = 4 * time.Millisecond
-	averagedRoundTripCount = 8
-	// lookupAttemptTimeout bounds how long a batch outlives its callers.
-	lookupAttemptTimeout = time.Second
 )
+
+var errLeaderSilent = fmt.Errorf("no key leader answers lookups: %w", wire.ErrUnavailable)
 
 type lookup struct {
 	userID string
@@ -47,10 +41,12 @@ func (l *lookup) deliverResult(info KeyInfo, err error) {
 	close(l.done)
 }
 
+// batchSender delivers a result to every lookup of batch, or returns an error. A hedge should take another path.
+type batchSender func(ctx context.Context, batch []*lookup, isHedge bool) error
+
 // lookupQueue combines concurrent lookups into batches.
 type lookupQueue struct {
-	// sendBatch delivers a result to every lookup of batch, or returns an error.
-	sendBatch func(ctx context.Context, batch []*lookup) error
+	sendBatch batchSender
 	// inFlight holds one element for each batch that is being sent.
 	inFlight chan struct{}
 	// batchFilled ends the dispatcher's delay.
@@ -60,10 +56,10 @@ type lookupQueue struct {
 	waiting       []*lookup
 	isDispatching bool
 	nextBatchAt   time.Time
-	meanRoundTrip time.Duration
+	timing        lookupTiming
 }
 
-func newLookupQueue(sendBatch func(context.Context, []*lookup) error) *lookupQueue {
+func newLookupQueue(sendBatch batchSender) *lookupQueue {
 	return &lookupQueue{sendBatch: sendBatch, inFlight: make(chan struct{}, maxInFlightBatchCount), batchFilled: make(chan struct{}, 1)}
 }
 
@@ -73,15 +69,27 @@ func (q *lookupQueue) lookupKey(ctx context.Context, userID string) (KeyInfo, er
 	if err := q.enqueueLookup(request); err != nil {
 		return KeyInfo{}, err
 	}
-	select {
-	case <-request.done:
-	case <-ctx.Done():
-		if !request.isClaimed.Swap(true) {
-			return KeyInfo{}, fmt.Errorf("look up key: %w: %w", ctx.Err(), wire.ErrUnavailable)
+	for startedAt, timer := time.Now(), time.NewTimer(minLookupTimeout); ; {
+		select {
+		case <-request.done:
+			timer.Stop()
+			return request.info, request.err
+		case <-ctx.Done():
+			request.deliverResult(KeyInfo{}, fmt.Errorf("look up key: %w: %w", ctx.Err(), wire.ErrUnavailable))
+		case <-timer.C:
+			if remaining := time.Until(q.getTiming().getDeadline(startedAt)); remaining > 0 {
+				timer.Reset(remaining)
+			} else {
+				request.deliverResult(KeyInfo{}, errLeaderSilent)
+			}
 		}
-		<-request.done
 	}
-	return request.info, request.err
+}
+
+func (q *lookupQueue) getTiming() *lookupTiming {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return new(q.timing)
 }
 
 func (q *lookupQueue) enqueueLookup(request *lookup) error {
@@ -133,7 +141,7 @@ func (q *lookupQueue) takeBatch() (batch []*lookup, hasMore bool) {
 	count := min(len(q.waiting), maxLookupBatchCount)
 	batch, q.waiting = q.waiting[:count:count], q.waiting[count:]
 	q.isDispatching = len(q.waiting) > 0
-	q.nextBatchAt = time.Now().Add(min(max(q.meanRoundTrip/batchesPerRoundTrip, minBatchInterval), maxBatchInterval))
+	q.nextBatchAt = time.Now().Add(q.timing.getBatchInterval())
 	return batch, q.isDispatching
 }
 
@@ -141,23 +149,39 @@ func (q *lookupQueue) takeBatch() (batch []*lookup, hasMore bool) {
 func (q *lookupQueue) completeBatch(batch []*lookup) {
 	defer func() { <-q.inFlight }()
 	for {
-		if batch = slices.DeleteFunc(batch, (*lookup).isFinished); len(batch) == 0 {
+		// A hedge of the previous attempt may still read batch.
+		if batch = slices.DeleteFunc(slices.Clone(batch), (*lookup).isFinished); len(batch) == 0 {
 			return
 		}
 		q.attemptBatch(batch)
 	}
 }
 
+// attemptBatch sends batch, and sends it again if the answer is late. The first answer ends both calls.
 func (q *lookupQueue) attemptBatch(batch []*lookup) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupAttemptTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), maxLookupTimeout)
 	defer cancel()
 	sentAt := time.Now()
-	if err := q.sendBatch(ctx, batch); err != nil && ctx.Err() == nil {
+	hedge := time.AfterFunc(q.getTiming().getHedgeDelay(), func() {
+		if q.takeHedge() && q.sendBatch(ctx, batch, true) == nil {
+			cancel()
+		}
+	})
+	defer hedge.Stop()
+	err := q.sendBatch(ctx, batch, false)
+	if err == nil || errors.Is(ctx.Err(), context.Canceled) {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.timing.recordAnswer(sentAt)
+	} else if ctx.Err() == nil {
 		for _, request := range batch {
 			request.deliverResult(KeyInfo{}, err)
 		}
 	}
+}
+
+func (q *lookupQueue) takeHedge() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.meanRoundTrip += (time.Since(sentAt) - q.meanRoundTrip) / averagedRoundTripCount
+	return q.timing.takeHedge()
 }

@@ -8,16 +8,19 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 func TestStalledLeaderGetsBoundedBatchesAndEveryLookupItsOwnResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var batchCount atomic.Int64
 		resumed := make(chan struct{})
-		queue := newLookupQueue(func(_ context.Context, batch []*lookup) error {
+		queue := newLookupQueue(func(_ context.Context, batch []*lookup, _ bool) error {
 			batchCount.Add(1)
 			<-resumed
 			for _, request := range batch {
@@ -42,22 +45,88 @@ func TestStalledLeaderGetsBoundedBatchesAndEveryLookupItsOwnResult(t *testing.T)
 	})
 }
 
-func TestBatchIsRepeatedUntilItsCallersCancel(t *testing.T) {
+// delayedLeader answers each batch and each hedge after a delay.
+type delayedLeader struct {
+	delay, hedgeDelay atomic.Int64
+	hedgeCount        atomic.Int64
+}
+
+func (l *delayedLeader) setDelays(delay, hedgeDelay time.Duration) {
+	l.delay.Store(int64(delay))
+	l.hedgeDelay.Store(int64(hedgeDelay))
+}
+
+func (l *delayedLeader) sendBatch(ctx context.Context, batch []*lookup, isHedge bool) error {
+	delay := l.delay.Load()
+	if isHedge {
+		l.hedgeCount.Add(1)
+		delay = l.hedgeDelay.Load()
+	}
+	if err := wait.Sleep(ctx, time.Duration(delay)); err != nil {
+		return wire.ErrUnavailable
+	}
+	for _, request := range batch {
+		request.deliverResult(KeyInfo{}, nil)
+	}
+	return nil
+}
+
+// runWithLeader passes a function that looks up one key and returns how long that took.
+func runWithLeader(t *testing.T, test func(t *testing.T, leader *delayedLeader, lookUpKey func() (time.Duration, error))) {
 	synctest.Test(t, func(t *testing.T) {
-		var attemptCount atomic.Int64
-		queue := newLookupQueue(func(ctx context.Context, _ []*lookup) error {
-			attemptCount.Add(1)
-			<-ctx.Done()
-			return wire.ErrUnavailable
+		var leader delayedLeader
+		queue := newLookupQueue(leader.sendBatch)
+		test(t, &leader, func() (time.Duration, error) {
+			startedAt := time.Now()
+			_, err := queue.lookupKey(t.Context(), "halina")
+			return time.Since(startedAt), err
 		})
-		ctx, cancel := context.WithTimeout(t.Context(), lookupAttemptTimeout*5/2)
-		defer cancel()
-		_, err := queue.lookupKey(ctx, "halina")
-		for range maxInFlightBatchCount {
-			queue.inFlight <- struct{}{} // The last send waits until the batch has ended.
+		if time.Sleep(2 * maxLookupTimeout); len(queue.inFlight) > 0 {
+			t.Errorf("%d batches outlive their callers", len(queue.inFlight))
 		}
-		if !errors.Is(err, context.DeadlineExceeded) || attemptCount.Load() != 3 {
-			t.Fatalf("error = %v after %d attempts, expected a timeout after 3", err, attemptCount.Load())
+	})
+}
+
+func TestLookupFailsWithinASecondWithoutALeader(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, leader *delayedLeader, lookUpKey func() (time.Duration, error)) {
+		leader.setDelays(time.Hour, time.Hour)
+		for range 50 {
+			if duration, err := lookUpKey(); duration >= time.Second || !errors.Is(err, wire.ErrUnavailable) {
+				t.Fatalf("error = %v after %s, expected %v within 1 s", err, duration, wire.ErrUnavailable)
+			}
+		}
+	})
+}
+
+func TestLookupTimeoutFollowsASlowLeader(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, leader *delayedLeader, lookUpKey func() (time.Duration, error)) {
+		leader.setDelays(2*time.Second, 2*time.Second)
+		for startedAt := time.Now(); time.Since(startedAt) < time.Minute; {
+			isMeasured := time.Since(startedAt) > 2*time.Second+recentRoundTripCount*minLookupTimeout
+			if _, err := lookUpKey(); err != nil && isMeasured {
+				t.Fatalf("lookup after %s: %v", time.Since(startedAt), err)
+			}
+		}
+	})
+}
+
+func TestLateBatchesAreHedgedWithinTheBudget(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, leader *delayedLeader, lookUpKey func() (time.Duration, error)) {
+		const lookupCount, stall = 1000, 200 * time.Millisecond
+		leader.setDelays(stall, time.Millisecond)
+		if duration, err := lookUpKey(); err != nil || duration > 2*minHedgeDelay {
+			t.Fatalf("error = %v after %s, expected the answer of the hedge", err, duration)
+		}
+		for index := range lookupCount {
+			leader.setDelays(time.Millisecond, stall)
+			if index%10 == 0 {
+				leader.setDelays(stall, stall)
+			}
+			testutil.RequireValue(lookUpKey())
+		}
+		const minCount = lookupCount / batchesPerHedge
+		if count := leader.hedgeCount.Load(); count < minCount || count > minCount+maxHedgeBurstCount {
+			t.Fatalf("hedgeCount = %d, expected %d to %d", count, minCount, minCount+maxHedgeBurstCount)
 		}
 	})
 }

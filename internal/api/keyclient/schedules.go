@@ -49,7 +49,7 @@ func (c *Client) ListHeld(ctx context.Context, cursor string) (keyapi.HeldPage, 
 // UpdateErasurePolicy applies change, which may be empty, and returns the policy.
 func (c *Client) UpdateErasurePolicy(ctx context.Context, change keyapi.PolicyChange) (adminapi.ErasurePolicy, error) {
 	caller := c.changes
-	if change.MinimumDelaySeconds == nil {
+	if change.ErasurePolicyRequest == (adminapi.ErasurePolicyRequest{}) {
 		caller = c.leader
 	}
 	return transport.CallJSON[adminapi.ErasurePolicy](ctx, caller, transport.LaneDefault, keyapi.MethodUpdateErasurePolicy, change)

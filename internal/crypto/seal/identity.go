@@ -8,10 +8,11 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
-// The number of an identity holds the incarnation, and above it the mirror generation.
+// The number of an identity holds the incarnation, above it the lease mark, and above that the mirror generation.
 const (
-	incarnationBitCount = 24
-	incarnationMask     = 1<<incarnationBitCount - 1
+	incarnationBitCount   = 16
+	mirrorGenerationShift = incarnationBitCount + 8
+	incarnationMask       = 1<<incarnationBitCount - 1
 )
 
 var errNoIdentity = fmt.Errorf("seal store has no signing key: %w", wire.ErrNotFound)

@@ -5,7 +5,7 @@ func (s *Store) GetMirrorGeneration() uint64 {
 	s.recordMutex.RLock()
 	defer s.recordMutex.RUnlock()
 	if current := s.findIdentity(); current != nil {
-		return current.number >> incarnationBitCount
+		return current.number >> mirrorGenerationShift
 	}
 	return 0
 }
@@ -20,6 +20,6 @@ func (s *Store) RaiseMirrorGeneration(generation uint64) error {
 		return nil
 	}
 	return s.writeIdentity(func(identity *record) {
-		identity.number = generation<<incarnationBitCount | identity.number&incarnationMask
+		identity.number = generation<<mirrorGenerationShift | identity.number&(1<<mirrorGenerationShift-1)
 	})
 }

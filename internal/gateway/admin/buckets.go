@@ -48,7 +48,7 @@ func (h *handlers) handleSetDefaults(ctx context.Context, request *model.AdminRe
 	state, err := h.CallDefaultsSwap(ctx, placement.BucketDefaultsSwap{})
 	for isSwapped := false; err == nil && !isSwapped; {
 		if previous := h.ParseStoredDefaults(&state); !reflect.DeepEqual(previous.Lifecycle, defaults.Lifecycle) {
-			if err := h.StartDefaultsGeneration(&state, previous, defaults.Lifecycle); err != nil {
+			if err := h.StartDefaultsGeneration(ctx, &state, previous, defaults.Lifecycle); err != nil {
 				return 0, nil, err
 			}
 		} else {

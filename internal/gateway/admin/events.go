@@ -33,16 +33,19 @@ type recordedRoute struct {
 	describe func(request *model.AdminRequest, response any) (keyapi.Event, error)
 	// findSubjects, if set, returns the users whom the event concerns.
 	findSubjects func(*handlers, context.Context, *model.AdminRequest) (keyapi.SubjectList, error)
+	// revokesAccessKey makes the request succeed only once no gateway accepts the key. That wait can
+	// last for a lease, so it follows the event.
+	revokesAccessKey bool
 }
 
 // recordedRoutes lists the changes that the key service does not log by itself. No
 // detail may be a secret or a user ID.
 var recordedRoutes = map[string]recordedRoute{
 	"POST access-keys":                 {eventType: adminapi.EventAccessKeyCreated, responseFields: []string{"id", "description", "permissions", "daily_erasure_quota"}},
-	"DELETE access-keys/{id}":          {eventType: adminapi.EventAccessKeyRevoked},
+	"DELETE access-keys/{id}":          {eventType: adminapi.EventAccessKeyRevoked, revokesAccessKey: true},
 	"POST tokens":                      {eventType: adminapi.EventTokenCreated, responseFields: []string{"id", "role", "description", "expires_at", "max_uses"}},
 	"DELETE tokens/{id}":               {eventType: adminapi.EventTokenRevoked},
-	"POST tokens/retire-legacy":        {eventType: adminapi.EventLegacyTokensRetired},
+	"POST tokens/retire-legacy":        {eventType: adminapi.EventLegacyTokensRetired, revokesAccessKey: true},
 	"POST authority/rotate":            {eventType: adminapi.EventAuthorityRotated, responseFields: []string{"target_generation"}},
 	"POST nodes/drain":                 {eventType: adminapi.EventNodeDrained, copiesRequest: true},
 	"POST nodes/remove":                {eventType: adminapi.EventNodeRemoved, copiesRequest: true},
@@ -85,7 +88,10 @@ func (h *handlers) addEventRecording(routes []model.AdminRoute) []model.AdminRou
 			if err != nil {
 				return 0, nil, exposeReason(fmt.Errorf("log the event of the completed request: %w", err))
 			}
-			return status, response, nil
+			if recorded.revokesAccessKey && h.GetClusterVersion() >= wire.ClusterVersion5 {
+				err = h.KeyService.ConfirmAccessKeys(ctx)
+			}
+			return status, response, err
 		}
 	}
 	return routes

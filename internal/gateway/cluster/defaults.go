@@ -17,9 +17,16 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// defaultsPropagationTime bounds how long a gateway writes under old defaults. One that
+// defaultsPropagationMargin is added to the longest lease by getDefaultsPropagationTime.
+const defaultsPropagationMargin = 8 * time.Second
+
+// getDefaultsPropagationTime bounds how long a gateway writes under old defaults. One that
 // cannot reach the key nodes to hear of the change loses its lease.
-const defaultsPropagationTime = keyapi.LeaseDuration + 10*time.Second
+func (c *Clients) getDefaultsPropagationTime(ctx context.Context) (time.Duration, error) {
+	policy, err := c.KeyService.UpdateErasurePolicy(ctx, keyapi.PolicyChange{})
+	lease := time.Duration(max(policy.GatewayLeaseSeconds, policy.FormerGatewayLeaseSeconds)) * time.Second
+	return keyapi.AddClockMargin(cmp.Or(lease, keyapi.DefaultLeaseDuration)) + defaultsPropagationMargin, err
+}
 
 // ParsedDefaults caches the rules of one state of the watcher.
 type ParsedDefaults struct {

@@ -20,9 +20,13 @@ import (
 const broadcastTimeout = AdminTimeout / 2
 
 // StartDefaultsGeneration records in state that the lifecycle rules of previous end now, and that next follow.
-func (c *Clients) StartDefaultsGeneration(state *adminapi.BucketDefaultsState, previous *ParsedDefaults, next []expiry.Rule) error {
+func (c *Clients) StartDefaultsGeneration(ctx context.Context, state *adminapi.BucketDefaultsState, previous *ParsedDefaults, next []expiry.Rule) error {
 	if err := c.Placement.CheckClock(); err != nil {
 		return fmt.Errorf("%w: %w", err, wire.ErrUnavailable)
+	}
+	propagationTime, err := c.getDefaultsPropagationTime(ctx)
+	if err != nil {
+		return err
 	}
 	now, version := c.EstimateClusterTime(), c.GetClusterVersion()
 	if !previous.History.CanChange(previous.Lifecycle, next, version) {
@@ -33,7 +37,7 @@ func (c *Clients) StartDefaultsGeneration(state *adminapi.BucketDefaultsState, p
 	if version >= wire.ClusterVersion5 && expiry.MayPostponeExpiry(previous.Lifecycle, next, c.Settings.NoncurrentVersionDays, now) {
 		state.IsStoppingRules = true
 	}
-	state.Sweep = adminapi.LifecycleSweep{RestartAt: now.Add(defaultsPropagationTime).Unix()}
+	state.Sweep = adminapi.LifecycleSweep{RestartAt: now.Add(propagationTime).Unix()}
 	if len(history.Replaced) == 0 {
 		return nil
 	}

@@ -34,7 +34,7 @@ func TestKeyStaysCachedAcrossRenewals(t *testing.T) {
 		first := f.openHandle("halina", nil)
 		first.SetHint(7)
 		first.Close()
-		time.Sleep(10 * keyapi.LeaseDuration)
+		time.Sleep(10 * keyapi.DefaultLeaseDuration)
 		second := f.openHandle("halina", nil)
 		f.expectError("Check", second.Check(), nil)
 		if lookupCount := f.getState().lookupCount; lookupCount != 1 || second.GetHint() != 7 {
@@ -156,7 +156,7 @@ func TestLeaseExpiresWithoutGrant(t *testing.T) {
 			runWithCache(t, testCapacity, func(f *fixture) {
 				handle := f.openHandle("halina", nil)
 				f.updateState(func(s *serviceState) { *s = fault })
-				time.Sleep(keyapi.LeaseDuration + 2*expiryCheckInterval)
+				time.Sleep(keyapi.DefaultLeaseDuration + 2*expiryCheckInterval)
 
 				if f.isReady.Load() || !isDestroyed(handle.key) || f.getState().dropAllCount != 1 {
 					f.t.Error("expected an idle gateway to wipe its keys and names and to report that it is not ready")
@@ -177,7 +177,7 @@ func TestLeaseExpiresWithoutGrant(t *testing.T) {
 func TestResumedProcessWipesBeforeAnswering(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
 		handle := f.openHandle("halina", nil)
-		f.suspendedNanos.Add(int64(keyapi.LeaseDuration))
+		f.suspendedNanos.Add(int64(keyapi.DefaultLeaseDuration))
 		f.expectError("Check", handle.Check(), ErrNoLease)
 		f.expectKeyCount(0)
 	})
@@ -190,7 +190,7 @@ func TestLeaseCountsFromSendTime(t *testing.T) {
 		f.updateState(func(s *serviceState) { s.renewalDelay = time.Second })
 		time.Sleep(renewalWait + time.Second - time.Millisecond)
 		f.updateState(func(s *serviceState) { s.losesReplies = true })
-		f.suspendedNanos.Add(int64(keyapi.LeaseDuration))
+		f.suspendedNanos.Add(int64(keyapi.DefaultLeaseDuration))
 		time.Sleep(2 * time.Millisecond)
 		f.expectError("CheckLease", f.cache.CheckLease(), ErrNoLease)
 		f.expectError("Check", handle.Check(), ErrNoLease)

@@ -1,6 +1,7 @@
 package keycache
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -133,7 +134,7 @@ func (c *Cache) renewLease(ctx context.Context, request *keyapi.LeaseRequest) er
 	defer cancel()
 	sentAt := c.config.ReadClock()
 	request.Wait = 0
-	if time.Duration(c.lease.expiry.Load())-sentAt > keyapi.LeaseDuration/2 {
+	if time.Duration(c.lease.expiry.Load())-sentAt > keyapi.DefaultLeaseDuration/2 {
 		request.Wait = renewalWait
 	}
 	reply, err := c.config.KeyService.RenewLease(ctx, *request)
@@ -147,7 +148,7 @@ func (c *Cache) renewLease(ctx context.Context, request *keyapi.LeaseRequest) er
 	}
 	c.lease.accessKeysExpiry.Store(int64(sentAt + keyapi.AccessKeyListLifetime))
 	if reply.Granted {
-		c.extendLease(sentAt + keyapi.LeaseDuration)
+		c.extendLease(sentAt + cmp.Or(reply.Duration, keyapi.DefaultLeaseDuration))
 	}
 	request.Confirmed, request.AccessKeyVersion = reply.Position, reply.AccessKeyVersion
 	return nil

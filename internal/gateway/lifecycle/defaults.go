@@ -40,7 +40,7 @@ func synchronizeDefaults(r *userdata.Request, generation int64) error {
 	if err != nil || current.GetGeneration() != generation {
 		return err
 	}
-	if err = r.StartDefaultsGeneration(&state, current, current.Lifecycle); err == nil {
+	if err = r.StartDefaultsGeneration(r.Context, &state, current, current.Lifecycle); err == nil {
 		_, _, err = r.SwapDefaults(r.Context, state)
 	}
 	return cmp.Or(err, errDefaultsRenewed)

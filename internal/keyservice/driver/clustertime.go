@@ -18,7 +18,7 @@ func (t *Term) listWallTimes() []time.Time { return t.Members.ListWallTimes(t.St
 
 // ListGatewayTimes returns the current time of each gateway that has recently renewed its lease.
 func (t *Term) ListGatewayTimes() []time.Time {
-	return t.gatewayClocks.ListRecentTimes(keyapi.LeaseDuration, t.replica.GetMonotonicTime())
+	return t.gatewayClocks.ListRecentTimes(keyapi.DefaultLeaseDuration, t.replica.GetMonotonicTime())
 }
 
 // GetClusterInterval returns no reading until a majority has reported to this leader.

@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
@@ -159,7 +160,7 @@ func (t *Term) waitForSuspensions(ctx context.Context, subjects []wire.Subject) 
 		}
 		position = max(position, record.GetSuspensionPosition())
 	}
-	return t.waitForGateways(ctx, position)
+	return t.waitForGateways(ctx, leases.Target{Position: position})
 }
 
 func validateChange(change keyapi.UsersChange) error {

@@ -17,8 +17,8 @@ const (
 	// minFeedInterval bounds each gateway's request rate during an erasure wave.
 	minFeedInterval = 25 * time.Millisecond
 	// gatewayTimeout ends one attempt of a client that waits for an unresponsive gateway's lease.
-	gatewayTimeout      = 5 * time.Second
-	gatewayPollInterval = 5 * time.Millisecond
+	gatewayTimeout = 5 * time.Second
+	pollInterval   = 5 * time.Millisecond
 )
 
 // RenewLease registers holder if needed, and returns the revocations and access keys that
@@ -38,6 +38,9 @@ func (t *Term) RenewLease(ctx context.Context, holder state.LeaseHolder, request
 	t.replica.Wait(ctx, min(wait, minFeedInterval))
 	t.replica.RequestsChanged.WaitUntil(ctx, t.replica, wait-minFeedInterval, func() bool { return leases.HasUpdate(t.State.View(), request) })
 	view := t.State.View()
+	if err := t.Leases.RecordGrant(view, holder); err != nil {
+		return keyapi.LeaseReply{}, err
+	}
 	reply, err := leases.BuildReply(t.State, view, request)
 	if refusal := t.Members.CheckStoredShares(view); refusal != nil {
 		reply.IsReadOnly = true
@@ -50,21 +53,46 @@ func (t *Term) RenewLease(ctx context.Context, holder state.LeaseHolder, request
 }
 
 // getExpiredPosition returns a feed position that every valid lease includes. An election does not reset it.
-func (t *Term) getExpiredPosition() uint64 {
-	return t.Members.GetExpiredPosition(t.State.View(), t.replica.Record.Get().Replica)
+func (t *Term) getExpiredPosition(view *state.View) uint64 {
+	return t.Members.GetExpiredPosition(view, t.replica.Record.Get().Replica)
 }
 
-// waitForGateways returns nil once every gateway has applied the revocation feed up to position, or has lost
-// its lease. It reports a timeout as wire.ErrOverloaded, which clients retry.
-func (t *Term) waitForGateways(ctx context.Context, position uint64) error {
-	deadline := t.replica.GetMonotonicTime() + gatewayTimeout
-	for !t.Leases.IsFeedApplied(t.State.View(), position) && t.getExpiredPosition() < position {
-		if t.replica.GetMonotonicTime() > deadline {
-			return fmt.Errorf("a gateway has not confirmed feed position %d, and its lease has not expired: %w", position, wire.ErrOverloaded)
-		}
-		if !t.replica.Wait(ctx, gatewayPollInterval) {
-			return NewCanceledError(ctx)
+// waitForGateways returns nil once every gateway has applied target or lost its lease. It
+// reports a timeout as wire.ErrOverloaded, which clients retry for as long as it lasts.
+func (t *Term) waitForGateways(ctx context.Context, target leases.Target) error {
+	isApplied := func() bool {
+		view, isKnown := t.getLeaseView()
+		isExpired := target.AccessKeyVersion == 0 && t.getExpiredPosition(view) >= target.Position
+		return isKnown && (isExpired || t.Leases.IsApplied(view, target))
+	}
+	if t.pollUntil(ctx, gatewayTimeout, isApplied) {
+		return nil
+	}
+	if ctx.Err() != nil {
+		return NewCanceledError(ctx)
+	}
+	return fmt.Errorf("a gateway has not confirmed the change, and its lease of up to %s has not expired: %w",
+		t.State.View().LeasePolicy.GetBound(), wire.ErrOverloaded)
+}
+
+// ConfirmAccessKeys answers keyclient.Client.ConfirmAccessKeys.
+func (t *Term) ConfirmAccessKeys(ctx context.Context) error {
+	return t.waitForGateways(ctx, leases.Target{AccessKeyVersion: t.State.View().AccessKeyVersion})
+}
+
+// PropagateAccessKeys returns once every gateway has the current access keys, or
+// no longer denies that a key exists because its list lacks it.
+func (t *Term) PropagateAccessKeys(ctx context.Context) {
+	target := leases.Target{AccessKeyVersion: t.State.View().AccessKeyVersion}
+	t.pollUntil(ctx, keyapi.AddClockMargin(keyapi.AccessKeyListLifetime), func() bool { return t.Leases.IsConfirmed(t.State.View(), target) })
+}
+
+// pollUntil reports whether condition held before timeout passed or ctx ended.
+func (t *Term) pollUntil(ctx context.Context, timeout time.Duration, condition func() bool) bool {
+	for deadline := t.replica.GetMonotonicTime() + timeout; !condition(); {
+		if t.replica.GetMonotonicTime() > deadline || !t.replica.Wait(ctx, pollInterval) {
+			return false
 		}
 	}
-	return nil
+	return true
 }

@@ -78,8 +78,9 @@ func (l *memberLoop) runStep(ctx context.Context) error {
 	changed, view := l.replica.ControlChanged.Subscribe(), l.replica.Group.GetState().View()
 	l.ReportProblem(ctx, "record peers", l.recordPeers(view))
 	report := l.StepMember(&l.member, view, l.releasedSequence)
-	if view.Incarnation == l.Record.Get().Incarnation {
-		report.ExpiredPosition = l.feed.ObservePosition(view.GetFeedPosition(view.RevocationCount), l.GetMonotonicTime())
+	// A store with a higher mark shows that view may assume too short a lease.
+	if view.Incarnation == l.Record.Get().Incarnation && report.LeaseMark <= view.LeasePolicy.PeakMinutes {
+		report.ExpiredPosition = l.feed.ObserveView(view, l.GetMonotonicTime())
 	}
 	l.describeHistory(&report, l.replica, view)
 	if report.Problem != "" {

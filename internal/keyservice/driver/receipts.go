@@ -2,12 +2,12 @@ package driver
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/pending"
-	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 // erasureStepInterval is also the time for which fences accumulate.
@@ -16,18 +16,19 @@ const erasureStepInterval = 50 * time.Millisecond
 // runErasures takes every accepted erasure from its removal to its receipt.
 func (t *Term) runErasures() {
 	for t.waitForPredecessorLeases(t.Context) == nil && t.replica.Wait(t.Context, erasureStepInterval) {
-		view := t.State.View()
-		confirmed, expired := t.Leases.CollectLeases(view)
-		commands, err := t.Step(view, max(confirmed, t.getExpiredPosition()))
-		t.reportProblem("advance erasures", err)
-		if len(expired) > 0 {
-			commands = append(commands, &state.DropLeases{IDs: expired})
+		view, isKnown := t.getLeaseView()
+		if !isKnown {
+			t.restoreLeasePeak()
+			continue
 		}
+		confirmed, leaseCommands := t.Leases.CollectLeases(view)
+		commands, err := t.Step(view, max(confirmed, t.getExpiredPosition(view)))
+		t.reportProblem("advance erasures", err)
 		t.Erasures.FollowSplits(t.replica.Network.ListPartitions())
 		for _, batch := range t.Erasures.StartFences() {
 			t.replica.Go(func() { t.commitFences(batch) })
 		}
-		for _, command := range commands {
+		for _, command := range slices.Concat(commands, leaseCommands) {
 			t.RetryUntilDone("advance erasures", func() error {
 				if _, err := t.Propose(t.Context, command); wire.IsTransient(err) {
 					return err

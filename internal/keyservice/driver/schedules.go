@@ -2,13 +2,9 @@ package driver
 
 import (
 	"context"
-	"fmt"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/adminapi"
-	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -66,26 +62,4 @@ func (t *Term) startDueErasures(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// UpdatePolicy answers keyclient.Client.UpdateErasurePolicy.
-func (t *Term) UpdatePolicy(ctx context.Context, change keyapi.PolicyChange) (policy adminapi.ErasurePolicy, err error) {
-	if seconds := change.MinimumDelaySeconds; seconds != nil {
-		if *seconds < 0 || *seconds > int64(schedule.MaxMinimumDelay.Seconds()) {
-			return policy, fmt.Errorf("minimum erasure delay of %d s is not between 0 and %.0f days: %w", *seconds, schedule.MaxMinimumDelay.Hours()/24, wire.ErrInvalid)
-		}
-		command := &state.UpdateErasurePolicy{Actor: change.Actor, MinimumDelayMillis: new(*seconds * 1000)}
-		if command.Now, err = t.agreeOnDelayStart(); err == nil {
-			_, err = t.ProposeOnce(ctx, command)
-		}
-		if err == nil {
-			err = t.WaitUntilArchived(ctx)
-		}
-	}
-	current := t.State.View().Schedules.Policy
-	policy = adminapi.ErasurePolicy{MinimumDelaySeconds: current.MinimumDelayMillis / 1000, ReductionAt: convertTime(current.ReductionAtMillis)}
-	if current.ReductionAtMillis != 0 {
-		policy.ReducedDelaySeconds = new(current.ReducedDelayMillis / 1000)
-	}
-	return policy, err
 }

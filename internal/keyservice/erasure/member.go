@@ -39,11 +39,13 @@ type Report struct {
 	WriteCount uint64 `json:"write_count,omitempty"`
 	// MirrorGeneration is the result of seal.Store.GetMirrorGeneration. It is zero below wire.ClusterVersion5.
 	MirrorGeneration uint64 `json:"mirror_generation,omitempty"`
+	// LeaseMark is the result of seal.Store.GetLeaseMark.
+	LeaseMark uint8 `json:"lease_mark,omitempty"`
 	// IsCatchingUp means that the member is in recovery or is loading its keys.
 	IsCatchingUp bool `json:"is_catching_up,omitempty"`
 	// WallTimeMillis is the member's clock.
 	WallTimeMillis int64 `json:"wall_time_millis,omitempty"`
-	// ExpiredPosition is the result of leases.FeedHistory.ObservePosition.
+	// ExpiredPosition is the result of leases.FeedHistory.ObserveView.
 	ExpiredPosition uint64 `json:"expired_position,omitempty"`
 	// VerifiedMark is the end of the member's history, or zero unless the member knows that
 	// the key nodes were not all rolled back.
@@ -114,7 +116,7 @@ func (m *Member) completeReport(report Report) Report {
 		report.Problem = cmp.Or(report.Problem, formerCopyProblem)
 	}
 	report.Replica, report.StoreType, report.KeyIDs = m.Replica, m.Store.Type(), ListKeyIDs(m.Store)
-	report.WriteCount = m.Store.WriteCount()
+	report.WriteCount, report.LeaseMark = m.Store.WriteCount(), m.Store.GetLeaseMark()
 	report.WallTimeMillis = m.Clock.GetWallTime().UnixMilli()
 	return report
 }
@@ -145,6 +147,8 @@ func (s *memberStep) run() error {
 		return nil
 	case s.view.IsOutgoing(s.self):
 		return s.approveReplacement()
+	case s.Store.GetLeaseMark() < s.view.LeasePolicy.PeakMinutes:
+		return s.finishChange("record gateway lease", s.Store.RaiseLeaseMark(s.view.LeasePolicy.PeakMinutes))
 	}
 	return s.rotateKey()
 }

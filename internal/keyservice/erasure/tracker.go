@@ -19,7 +19,7 @@ import (
 const (
 	// maxWaitingErasureCount bounds the loaded erasures that are not yet removed
 	// and revoked. The others stay on disk. It covers a wave of 6,667/s for the
-	// duration of two leases.
+	// duration of two default leases.
 	maxWaitingErasureCount = 1 << 19
 )
 
@@ -95,7 +95,7 @@ func (t *Tracker) loadErasures(view *state.View) error {
 func (t *Tracker) releaseWaiting(view *state.View, confirmed uint64) {
 	for now := t.clock.GetMonotonicTime(); len(t.waiting) > 0; t.waiting = t.waiting[1:] {
 		erasure := t.waiting[0]
-		isRevoked := view.GetFeedPosition(erasure.revocationCount) <= confirmed || now-erasure.loadedAt > leases.Expiry
+		isRevoked := view.GetFeedPosition(erasure.revocationCount) <= confirmed || now-erasure.loadedAt > leases.GetExpiry(view)
 		if erasure.sequence >= view.RemovedCount || !isRevoked {
 			return
 		}

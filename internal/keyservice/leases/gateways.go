@@ -17,22 +17,28 @@ import (
 )
 
 const (
-	// Expiry is when the leader considers a lease over. The margin allows
-	// for clock rates that differ by 5%.
-	Expiry = keyapi.LeaseDuration + keyapi.LeaseDuration/20
 	// maxFeedPageCount bounds the revocations of one reply.
 	maxFeedPageCount = 1 << 15
 	// maxFeedLagCount is the lag at which a gateway wipes its cache and skips ahead.
 	maxFeedLagCount = 1 << 20
 )
 
+// GetExpiry returns how long after a renewal the leader considers every lease over.
+func GetExpiry(view *state.View) time.Duration {
+	return keyapi.AddClockMargin(view.LeasePolicy.GetBound())
+}
+
+// Target is a committed point in the revocation feed and in the changes of access keys.
+type Target struct{ Position, AccessKeyVersion uint64 }
+
 type leaseProgress struct {
 	// renewedAt starts at the time when this leader first saw the lease, which is
 	// after every renewal that an earlier leader granted was sent.
-	renewedAt        time.Duration
-	confirmed        uint64
-	accessKeyVersion uint64
-	isExpired        bool
+	renewedAt time.Duration
+	// grantExpiry is GetExpiry at the last grant, whose view may be newer than that of CollectLeases.
+	grantExpiry time.Duration
+	confirmed   Target
+	isExpired   bool
 }
 
 // Table is what one leader knows about the registered gateways. It is safe
@@ -41,13 +47,16 @@ type Table struct {
 	clock  timing.Clock
 	mutex  sync.Mutex
 	leases map[state.LeaseID]*leaseProgress
-	// awaitedSince holds the time of the first IsFeedApplied call for each recent position.
-	awaitedSince map[uint64]time.Duration
+	// awaitedSince holds the time of the first IsApplied call for each recent target.
+	awaitedSince map[Target]time.Duration
+	// policySince is when this leader first saw policySequence in the state.LeasePolicy.
+	policySequence uint64
+	policySince    time.Duration
 }
 
 // NewTable returns the table of a leader that has just been elected.
 func NewTable(clock timing.Clock) *Table {
-	return &Table{clock: clock, leases: map[state.LeaseID]*leaseProgress{}, awaitedSince: map[uint64]time.Duration{}}
+	return &Table{clock: clock, leases: map[state.LeaseID]*leaseProgress{}, awaitedSince: map[Target]time.Duration{}}
 }
 
 func (t *Table) getProgress(id state.LeaseID) *leaseProgress {
@@ -64,72 +73,103 @@ func (t *Table) RenewLease(view *state.View, holder state.LeaseHolder, request k
 	if end := view.GetFeedPosition(view.RevocationCount); uint64(request.Confirmed) > end {
 		return fmt.Errorf("gateway confirmed position %d, but the revocation feed ends at %d: %w", request.Confirmed, end, wire.ErrStale)
 	}
-	id, found := view.FindLease(holder)
-	if !found {
-		return fmt.Errorf("lease of gateway %s: %w", holder.Node, wire.ErrNotFound)
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	progress := t.getProgress(id)
-	if progress.isExpired {
-		return fmt.Errorf("lease of gateway %s is being dropped: %w", holder.Node, wire.ErrUnavailable)
+	progress, err := t.findProgress(view, holder)
+	if err != nil {
+		return err
 	}
 	progress.renewedAt = t.clock.GetMonotonicTime()
-	progress.confirmed = max(progress.confirmed, uint64(request.Confirmed))
-	progress.accessKeyVersion = request.AccessKeyVersion
+	progress.confirmed.Position = max(progress.confirmed.Position, uint64(request.Confirmed))
+	progress.confirmed.AccessKeyVersion = request.AccessKeyVersion
 	return nil
 }
 
-// CollectLeases returns the feed position that every unexpired lease has
-// confirmed, and the leases that must be dropped.
-func (t *Table) CollectLeases(view *state.View) (confirmed uint64, expired []state.LeaseID) {
+func (t *Table) findProgress(view *state.View, holder state.LeaseHolder) (*leaseProgress, error) {
+	id, found := view.FindLease(holder)
+	if !found {
+		return nil, fmt.Errorf("lease of gateway %s: %w", holder.Node, wire.ErrNotFound)
+	}
+	progress := t.getProgress(id)
+	if progress.isExpired {
+		return nil, fmt.Errorf("lease of gateway %s is being dropped: %w", holder.Node, wire.ErrUnavailable)
+	}
+	return progress, nil
+}
+
+// RecordGrant must precede a reply that was built from view. It fails if the lease has been dropped since
+// RenewLease, because a duration that was raised meanwhile would revive it at the gateway.
+func (t *Table) RecordGrant(view *state.View, holder state.LeaseHolder) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	progress, err := t.findProgress(view, holder)
+	if err == nil {
+		progress.grantExpiry = GetExpiry(view)
+	}
+	return err
+}
+
+// CollectLeases returns the feed position that every unexpired lease has confirmed, and the
+// commands that drop the expired leases and lower the bound after a decrease.
+func (t *Table) CollectLeases(view *state.View) (confirmed uint64, commands []state.Command) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	confirmed = math.MaxUint64
-	now := t.clock.GetMonotonicTime()
-	for id, progress := range t.leases {
-		if now-progress.renewedAt > 2*Expiry {
-			delete(t.leases, id)
-		}
-	}
-	maps.DeleteFunc(t.awaitedSince, func(_ uint64, since time.Duration) bool { return now-since > 2*Expiry })
+	now, expiry := t.clock.GetMonotonicTime(), GetExpiry(view)
+	var expired []state.LeaseID
 	for _, lease := range view.Leases {
 		progress := t.getProgress(lease.ID)
-		if progress.isExpired = now-progress.renewedAt > Expiry; progress.isExpired {
-			expired = append(expired, lease.ID)
+		if now-progress.renewedAt > max(expiry, progress.grantExpiry) {
+			progress.isExpired, expired = true, append(expired, lease.ID)
 		} else {
-			confirmed = min(confirmed, progress.confirmed)
+			confirmed = min(confirmed, progress.confirmed.Position)
 		}
 	}
-	return confirmed, expired
+	if len(expired) > 0 {
+		commands = append(commands, &state.DropLeases{IDs: expired})
+	}
+	if t.hasOutlastedBound(view, now) {
+		commands = append(commands, &state.LowerLeaseBound{Sequence: view.LeasePolicy.Sequence})
+	}
+	maps.DeleteFunc(t.leases, func(_ state.LeaseID, progress *leaseProgress) bool {
+		return now-progress.renewedAt > 2*max(expiry, progress.grantExpiry)
+	})
+	maps.DeleteFunc(t.awaitedSince, func(_ Target, since time.Duration) bool { return now-since > 2*expiry })
+	return confirmed, commands
 }
 
-// IsFeedApplied reports whether every gateway that can still serve requests has applied the
-// feed up to position, which must be committed. A gateway that never confirms position has
-// applied it or lost its lease after Expiry, because each later grant carries it.
-func (t *Table) IsFeedApplied(view *state.View, position uint64) bool {
+// hasOutlastedBound reports whether view has a bound above its duration, and every lease that needed it has ended.
+func (t *Table) hasOutlastedBound(view *state.View, now time.Duration) bool {
+	policy := view.LeasePolicy
+	if policy.Sequence != t.policySequence {
+		t.policySequence, t.policySince = policy.Sequence, now
+	}
+	return policy.GetBound() > policy.GetDuration() && now-t.policySince > GetExpiry(view)
+}
+
+// IsConfirmed reports whether every registered gateway has confirmed target.
+func (t *Table) IsConfirmed(view *state.View, target Target) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !slices.ContainsFunc(view.Leases, func(lease state.Lease) bool { return t.getProgress(lease.ID).confirmed < position }) {
+	return !slices.ContainsFunc(view.Leases, func(lease state.Lease) bool {
+		confirmed := t.getProgress(lease.ID).confirmed
+		return confirmed.Position < target.Position || confirmed.AccessKeyVersion < target.AccessKeyVersion
+	})
+}
+
+// IsApplied reports whether every gateway that can still serve requests has applied target. A gateway
+// that never confirms it has applied it or lost its lease after GetExpiry, because each later grant carries it.
+func (t *Table) IsApplied(view *state.View, target Target) bool {
+	if t.IsConfirmed(view, target) {
 		return true
 	}
-	now := t.clock.GetMonotonicTime()
-	if _, isAwaited := t.awaitedSince[position]; !isAwaited {
-		t.awaitedSince[position] = now
-	}
-	return now-t.awaitedSince[position] > Expiry
-}
-
-// HasAccessKeyVersion reports whether every registered gateway has confirmed version.
-func (t *Table) HasAccessKeyVersion(view *state.View, version uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, lease := range view.Leases {
-		if t.getProgress(lease.ID).accessKeyVersion < version {
-			return false
-		}
+	now := t.clock.GetMonotonicTime()
+	if _, isAwaited := t.awaitedSince[target]; !isAwaited {
+		t.awaitedSince[target] = now
 	}
-	return true
+	return now-t.awaitedSince[target] > GetExpiry(view)
 }
 
 // getFeedOffset returns the number of revocations up to position, or false if
@@ -170,7 +210,7 @@ func HasUpdate(view *state.View, request keyapi.LeaseRequest) bool {
 // BuildReply answers a request that RenewLease has accepted, except for the access keys.
 func BuildReply(current *state.State, view *state.View, request keyapi.LeaseRequest) (reply keyapi.LeaseReply, err error) {
 	end := keyapi.FeedPosition(view.GetFeedPosition(view.RevocationCount))
-	reply = keyapi.LeaseReply{Reset: true, Position: end, AccessKeyVersion: view.AccessKeyVersion}
+	reply = keyapi.LeaseReply{Reset: true, Position: end, AccessKeyVersion: view.AccessKeyVersion, Duration: view.LeasePolicy.GetDuration()}
 	if offset, isValid := getFeedOffset(view, request.Confirmed); isValid && view.RevocationCount-offset <= maxFeedLagCount {
 		page, err := readFeedPage(current, view, offset)
 		if err != nil {

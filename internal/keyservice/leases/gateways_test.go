@@ -36,11 +36,11 @@ func TestLeaseHoldsRevocationsBackUntilItIsConfirmedOrDropped(t *testing.T) {
 	requireLeases("after the election", 0, 0)
 	testutil.RequireError(t, renewLease(6), wire.ErrStale)
 	testutil.RequireError(t, table.RenewLease(view, state.LeaseHolder{Node: 7}, keyapi.LeaseRequest{}), wire.ErrNotFound)
-	clock.Now += keyapi.LeaseDuration
+	clock.Now += keyapi.DefaultLeaseDuration
 	testutil.RequireNoError(t, renewLease(3))
-	clock.Now += keyapi.LeaseDuration * 104 / 100
+	clock.Now += keyapi.DefaultLeaseDuration * 104 / 100
 	requireLeases("while the lease of a slower clock lasts", view.GetFeedPosition(3), 0)
-	clock.Now += keyapi.LeaseDuration / 2
+	clock.Now += keyapi.DefaultLeaseDuration / 2
 	requireLeases("after the lease", math.MaxUint64, 1)
 	testutil.RequireError(t, renewLease(3), wire.ErrUnavailable)
 }
@@ -87,9 +87,37 @@ func TestSuspendedUsersAreNotListedAsErased(t *testing.T) {
 func TestFeedCountsAsAppliedOnceAnUnconfirmedLeaseHasEnded(t *testing.T) {
 	clock, view := &timingtest.Clock{}, newLeasedView(1)
 	table := NewTable(clock)
-	for _, clock.Now = range []time.Duration{0, keyapi.LeaseDuration, Expiry + 1} {
-		if actual := table.IsFeedApplied(view, view.GetFeedPosition(1)); actual != (clock.Now > Expiry) {
-			t.Errorf("IsFeedApplied = %t after %s", actual, clock.Now)
+	for _, clock.Now = range []time.Duration{0, keyapi.DefaultLeaseDuration, GetExpiry(view) + 1} {
+		if actual := table.IsApplied(view, Target{Position: view.GetFeedPosition(1)}); actual != (clock.Now > GetExpiry(view)) {
+			t.Errorf("IsApplied = %t after %s", actual, clock.Now)
 		}
+	}
+}
+
+func TestDroppedLeaseIsNotRevivedByALongerGrant(t *testing.T) {
+	clock, view, raisedView := &timingtest.Clock{}, newLeasedView(0), newLeasedView(0)
+	raisedView.LeasePolicy.Duration = time.Hour
+	for _, isGrantFirst := range []bool{false, true} {
+		table := NewTable(clock)
+		testutil.RequireNoError(t, table.RenewLease(view, state.LeaseHolder{}, keyapi.LeaseRequest{}))
+		if isGrantFirst {
+			testutil.RequireNoError(t, table.RecordGrant(raisedView, state.LeaseHolder{}))
+		}
+		clock.Now += time.Minute
+		_, commands := table.CollectLeases(view)
+		if err := table.RecordGrant(raisedView, state.LeaseHolder{}); (len(commands) == 0) != isGrantFirst || (err == nil) != isGrantFirst {
+			t.Errorf("isGrantFirst = %t: commands = %v and error = %v, expected either the drop or the grant", isGrantFirst, commands, err)
+		}
+	}
+}
+
+func TestRestoredPeakDiscardsTheExpiredPosition(t *testing.T) {
+	var history FeedHistory
+	view := newLeasedView(1)
+	history.ObserveView(view, 0)
+	before := history.ObserveView(view, time.Minute)
+	view.LeasePolicy = state.LeasePolicy{Bound: time.Hour, PeakMinutes: 60}
+	if after := history.ObserveView(view, 2*time.Minute); before != view.GetFeedPosition(1) || after != 0 {
+		t.Errorf("expired position = %d and then %d, expected %d and then 0", before, after, view.GetFeedPosition(1))
 	}
 }

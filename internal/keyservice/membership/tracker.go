@@ -143,18 +143,6 @@ func (t *Tracker) CheckStoredShares(view *state.View) error {
 		"and put the stores back or run 'shredstore node confirm'", wire.ErrUnavailable, strings.Join(names, ", "))
 }
 
-// GetExpiredPosition returns the erasure.Report.ExpiredPosition that leader itself or a majority has reached.
-func (t *Tracker) GetExpiredPosition(view *state.View, leader wire.ReplicaID) uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	positions := make([]uint64, len(view.Members))
-	for index, member := range view.Members {
-		positions[index] = t.reports[member.Replica].ExpiredPosition
-	}
-	slices.Sort(positions)
-	return max(t.reports[leader].ExpiredPosition, positions[len(positions)-view.Majority()])
-}
-
 // ListWallTimes returns the current time on the clock of each member that has reported recently.
 func (t *Tracker) ListWallTimes(view *state.View) (times []time.Time) {
 	t.mutex.Lock()

@@ -109,9 +109,10 @@ func (g *gateway) eraseUser(u *user) {
 // gateway follows the lease rules of package keyclient.
 type gateway struct {
 	*host
-	holder    state.LeaseHolder
-	renewals  rpcSlot
-	confirmed keyapi.FeedPosition
+	holder           state.LeaseHolder
+	renewals         rpcSlot
+	confirmed        keyapi.FeedPosition
+	accessKeyVersion uint64
 	// leaseEnd is in the gateway's monotonic time.
 	leaseEnd time.Duration
 	cache    []cachedKey
@@ -142,7 +143,7 @@ func (g *gateway) runTick() {
 }
 
 func (g *gateway) renewLease(acceptReply func(time.Duration) bool) {
-	request, sentAt := keyapi.LeaseRequest{Confirmed: g.confirmed, WallTimeMillis: g.GetWallTime().UnixMilli()}, g.GetMonotonicTime()
+	request, sentAt := keyapi.LeaseRequest{Confirmed: g.confirmed, AccessKeyVersion: g.accessKeyVersion, WallTimeMillis: g.GetWallTime().UnixMilli()}, g.GetMonotonicTime()
 	callLeader(g.host, driver.WithRoot, func(ctx context.Context, t *term) (keyapi.LeaseReply, error) {
 		return t.logic.RenewLease(ctx, g.holder, request)
 	}, func(reply keyapi.LeaseReply, err error) {
@@ -154,9 +155,9 @@ func (g *gateway) renewLease(acceptReply func(time.Duration) bool) {
 
 func (g *gateway) applyLeaseReply(reply keyapi.LeaseReply, sentAt time.Duration) {
 	g.cache = slices.DeleteFunc(g.cache, func(key cachedKey) bool { return reply.Reset || slices.Contains(reply.Revoked, key.storageID) })
-	g.confirmed = reply.Position
+	g.confirmed, g.accessKeyVersion = reply.Position, reply.AccessKeyVersion
 	if reply.Granted {
-		g.leaseEnd = sentAt + keyapi.LeaseDuration
+		g.leaseEnd = sentAt + reply.Duration
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/leases"
 )
 
@@ -77,6 +78,11 @@ func TestDeposedLeaderReleasesNoKeyAfterALoggedRemoval(t *testing.T) {
 		s.runUntil("no gateway has a lease", func() bool { return len(s.oracle.newest.Leases) == 0 })
 		deposed := s.isolateLeader()
 		s.runUntil("a successor serves", func() bool { return s.findLeader() != deposed })
+		// Otherwise the successor's wait for the members' reports would outlast the deposed leader's lease.
+		successor := s.findLeader().logic
+		for _, member := range s.oracle.newest.Members {
+			successor.Members.ObserveReport(s.oracle.newest, successor.GetGroupStatus(), erasure.Report{Replica: member.Replica, SigningKey: member.Signer.PublicKey})
+		}
 		s.storage.downUntil[partition] = 0
 		s.watchAnswers(deposed, driver.WithRootUnderLease, "the removal is logged", func() bool { return s.oracle.newest.LoggedCount > 0 })
 	})

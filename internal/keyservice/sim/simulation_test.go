@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -16,8 +17,8 @@ func isTracingRun() bool { return os.Getenv(seedVariable) != "" && !isLongRun() 
 
 // faultMix gives the mean time between events of each kind. Zero means never.
 type faultMix struct {
-	transientFault, permanentFault, mountSwap, storeDamage, recovery time.Duration
-	deposeProbability                                                float64
+	transientFault, permanentFault, mountSwap, storeDamage, recovery, leaseChange time.Duration
+	deposeProbability                                                             float64
 }
 
 var defaultMix = faultMix{transientFault: 2 * time.Second, permanentFault: 3 * time.Second, recovery: time.Minute, deposeProbability: 0.05}
@@ -61,6 +62,12 @@ func (m faultMix) runScenario(s *simulator) {
 		}
 		if s.drawEvent(m.storeDamage) {
 			drawElement(s, s.nodes).damageSealStore()
+		}
+		if s.drawEvent(m.leaseChange) {
+			s.requestLease(drawElement(s, []time.Duration{keyapi.DefaultLeaseDuration, time.Minute, longLease}))
+			if s.drawChance(0.2) {
+				s.gateways[0].injectOutage(longLease)
+			}
 		}
 		if s.drawEvent(m.recovery) && len(s.oracle.receipted) > 0 {
 			lag := s.drawDuration(maxOutage)

@@ -70,6 +70,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[GrantShare](),
 	// The commands below need wire.ClusterVersion5.
 	reflect.TypeFor[RecordMirrors](),
+	reflect.TypeFor[RaiseLeasePeak](),
+	reflect.TypeFor[LowerLeaseBound](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

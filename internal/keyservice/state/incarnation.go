@@ -89,8 +89,7 @@ func (c *StartIncarnation) apply(tx *transaction) (any, error) {
 			member.Address = moved.Address
 		}
 	}
-	// This lease has no holder. It stands for the registrations in the lost tail.
-	control.Leases = append(control.Leases, Lease{ID: LeaseID(tx.next.Mark.Sequence)})
+	tx.addLostLeases()
 	if control.Version >= wire.ClusterVersion3 {
 		tx.appendEvents(&events.Batch{
 			Type: adminapi.EventKeyServiceRecovered, AtMillis: c.AtMillis, Details: map[string]string{"incarnation": fmt.Sprint(c.Incarnation)},
@@ -114,6 +113,9 @@ func (c *SkipPositions) apply(tx *transaction) (any, error) {
 	skippedCount := max(control.SkippedPositionCount+minSkipCount, timedCount)
 	control.AccessKeyVersion += skippedCount - control.SkippedPositionCount
 	control.SkippedPositionCount = skippedCount
+	if control.Version >= wire.ClusterVersion5 {
+		tx.addLostLeases()
+	}
 	return nil, nil
 }
 

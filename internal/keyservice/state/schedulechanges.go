@@ -198,9 +198,29 @@ type UpdateErasurePolicy struct {
 	Actor              keyapi.Actor        `json:"actor,omitzero"`
 	Now                schedule.AgreedTime `json:"now"`
 	MinimumDelayMillis *int64              `json:"minimum_delay_millis,omitempty"`
+	// GatewayLease, unless zero, is the new LeasePolicy.Duration. It needs wire.ClusterVersion5.
+	GatewayLease time.Duration `json:"gateway_lease,omitempty"`
 }
 
 func (c *UpdateErasurePolicy) apply(tx *transaction) (_ any, err error) {
+	details := map[string]string{}
+	if c.MinimumDelayMillis != nil || c.GatewayLease == 0 {
+		err = c.updateMinimumDelay(tx, details)
+	}
+	if err == nil && c.GatewayLease != 0 {
+		var isChanged bool
+		if isChanged, err = tx.setLeaseDuration(c.GatewayLease); isChanged {
+			details["gateway_lease_seconds"] = strconv.Itoa(int(c.GatewayLease / time.Second))
+		}
+	}
+	if err == nil && len(details) > 0 {
+		tx.appendEvents(&events.Batch{Type: adminapi.EventPolicyChanged, AtMillis: c.Now.PassedMillis, Actor: c.Actor, Details: details})
+	}
+	return nil, err
+}
+
+// updateMinimumDelay adds to details what has changed.
+func (c *UpdateErasurePolicy) updateMinimumDelay(tx *transaction, details map[string]string) (err error) {
 	policy := &tx.next.Schedules.Policy
 	var isChanged bool
 	if c.MinimumDelayMillis != nil {
@@ -209,13 +229,12 @@ func (c *UpdateErasurePolicy) apply(tx *transaction) (_ any, err error) {
 		*policy = schedule.Policy{MinimumDelayMillis: policy.ReducedDelayMillis}
 	}
 	if !isChanged {
-		return nil, err
+		return err
 	}
-	details := map[string]string{"minimum_erasure_delay_seconds": strconv.FormatInt(policy.MinimumDelayMillis/1000, 10)}
+	details["minimum_erasure_delay_seconds"] = strconv.FormatInt(policy.MinimumDelayMillis/1000, 10)
 	if policy.ReductionAtMillis != 0 {
 		details["reduced_erasure_delay_seconds"] = strconv.FormatInt(policy.ReducedDelayMillis/1000, 10)
 		details["reduction_at"] = time.UnixMilli(policy.ReductionAtMillis).UTC().Format(time.RFC3339)
 	}
-	tx.appendEvents(&events.Batch{Type: adminapi.EventPolicyChanged, AtMillis: c.Now.PassedMillis, Actor: c.Actor, Details: details})
-	return nil, nil
+	return nil
 }

@@ -80,6 +80,7 @@ type Control struct {
 	ReceiptCount    uint64 `json:"receipt_count"`
 
 	Leases           []Lease     `json:"leases,omitempty"`
+	LeasePolicy      LeasePolicy `json:"lease_policy,omitzero"`
 	AccessKeys       []AccessKey `json:"access_keys,omitempty"`
 	AccessKeyVersion uint64      `json:"access_key_version"`
 
