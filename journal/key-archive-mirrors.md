@@ -59,8 +59,8 @@ incarnation deleted the earlier one from each mirror, with the only copy of the 
 
 Wrong guesses:
 
-- Any file beyond the origin proves an outdated repository. Mirrors and the repository write on separate timers, so a mirror is often one segment ahead. The leader decodes such segments, and ignores epochs,
-  seal rounds and leases. An unacknowledged creation in the last segment cannot be told from an acknowledged one, and costs a second `recover`.
+- Any file beyond the origin proves an outdated repository. Mirrors and the repository write on separate timers, so a mirror is often one segment ahead. The leader decodes such segments, and ignores the commands
+  whose acknowledgement never waits for the archive. A first list had only epochs, seal rounds and leases, and two tests of `test/backup` stopped on the enrollment of a restarted storage node. An unacknowledged creation in the last segment cannot be told from an acknowledged one, and costs a second `recover`.
 - Known users can be served meanwhile, as after a cold start. One of them may have an erasure request that only a mirror has, so all keys are withheld.
 - The leader's peers include every storage node. A rebuilt controller names only those that have registered, so three emptied former mirrors would have passed. The leader reads the archived list of nodes.
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -41,7 +42,7 @@ func (a Archive) checkOrigin(ctx context.Context, files []file, view *state.View
 		}
 		// The commands in a base, or in a gap, are unknown.
 		isContinuation := stored.kind == KindSegment && stored.incarnation == checked.Incarnation && stored.start.Sequence <= checked.Sequence
-		if !isContinuation || !areCommandsRepeatable(body, checked.Sequence-stored.start.Sequence, view.Archive.OriginSequence) {
+		if !isContinuation || !mayLoseCommands(body, checked.Sequence-stored.start.Sequence, view) {
 			return fmt.Errorf("file %s follows sequence %d of incarnation %d, so %w",
 				stored.getName(a.Cluster), view.Archive.OriginSequence, view.Archive.OriginIncarnation, ErrBeyondOrigin)
 		}
@@ -54,30 +55,39 @@ func isKnownSigner(view *state.View, signer receipt.PublicKey) bool {
 	return view.FindParticipant(signer) != nil || slices.Contains(view.RetiredKeys, signer)
 }
 
-// areCommandsRepeatable reports whether a segment's commands from firstIndex on are all work that a recovered key service
-// repeats by itself, and none shows that the repository once reached beyond originSequence.
-func areCommandsRepeatable(body []byte, firstIndex, originSequence uint64) bool {
+// mayLoseCommands reports whether a recovery from a current repository may lose a segment's commands from firstIndex on.
+func mayLoseCommands(body []byte, firstIndex uint64, view *state.View) bool {
 	commands, err := DecodeSegment(body)
 	if err != nil || firstIndex > uint64(len(commands)) {
 		return false
 	}
-	for _, encoded := range commands[firstIndex:] {
+	return !slices.ContainsFunc(commands[firstIndex:], func(encoded []byte) bool {
 		command, err := state.Decode(encoded)
-		if err != nil {
-			return false
-		}
-		switch command := command.(type) {
-		case *state.CommitEpoch, *state.LogRemovals, *state.OpenRound, *state.PublishSealKey, *state.Cosign, *state.CloseRound,
-			*state.RegisterLease, *state.DropLeases, *state.FinishFenceScan, *state.ConfirmHolds:
-		case *state.RecordArchive:
-			if command.Sequence > originSequence {
-				return false
-			}
-		default:
-			return false
-		}
+		return err != nil || !mayLoseCommand(command, view)
+	})
+}
+
+// mayLoseCommand is true for the commands whose acknowledgement never waits for the archive. If the repository
+// was outdated, a RecordArchive beyond the origin of view follows them within seconds.
+func mayLoseCommand(command state.Command, view *state.View) bool {
+	switch command := command.(type) {
+	case *state.CommitEpoch, *state.LogRemovals, *state.OpenRound, *state.PublishSealKey, *state.Cosign, *state.CloseRound,
+		*state.RegisterLease, *state.DropLeases, *state.FinishFenceScan, *state.ConfirmHolds, *state.RejoinMember,
+		*state.CreateAccessKey, *state.CreateToken:
+		return true
+	case *state.RecordEvent:
+		// An event that waits for the archive does so for the command before it.
+		return true
+	case *state.ApplyOnce:
+		return command.Command == nil || mayLoseCommand(command.Command, view)
+	case *state.EnrollNode:
+		return !slices.ContainsFunc(view.Credentials.Tokens, func(token pki.TokenRecord) bool {
+			return token.MaxUses > 0 && token.GetID() == command.TokenID
+		})
+	case *state.RecordArchive:
+		return command.Sequence <= view.Archive.OriginSequence
 	}
-	return true
+	return false
 }
 
 // deleteEarlierIncarnations deletes them from a mirror, unless they may hold the only copy of a change.
