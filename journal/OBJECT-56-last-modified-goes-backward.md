@@ -67,5 +67,27 @@ and a client fetches the new version at time F. Both clients later send `If-Modi
 | Answer 304 only for the exact date | S3 answers 304 for any later date, and clients that send their own time rely on that. |
 | Do so only for dates up to 15 minutes after the upgrade | A signature limits a gateway's clock only against the client's, and SDKs adopt the server's time. |
 
-**Limits.** The order is lost if a deletion or a plain PUT replaces a future date of release 0.5.0. It is also lost for a key that was deleted while the clocks were still ahead, because no partition can know then that the date is in the future.
-To keep it, every deletion would have to leave a permanent entry. A time of the last deletion for each user would bound that, but would give future dates to that user's unrelated keys. Neither was built.
+A conditional deletion, or one by version ID, reads the date too. It sends it as `ReplacedMillis`, and the partition keeps it like the future date of any deleted key.
+`TestWriteFollowsTheFutureDateOfADeletedLegacyVersion` in test/gateway writes the versions with release 0.5.0 itself.
+
+**Limits.** The order is lost if a plain deletion or a plain PUT replaces a future date of release 0.5.0, or if that release replaced it.
+
+## Keys deleted before the correction
+
+While the clocks are ahead, no partition can know that a date is in the future, so a deletion keeps nothing. The key's next version had an earlier date, and `If-Modified-Since` with the first date got 304.
+
+- **Fix:** at a backward step, the partition notes the range of dates that it has given and that now lie ahead. Each version that it dates before the end of that range stores the range as `EarlierDates`, and counts as modified since any date in it. `Last-Modified` stays correct.
+- The range starts where the clocks landed when they jumped ahead. The partition knows that from the pause between two batches, if it exceeds a minute. Otherwise the range starts at the corrected time.
+- A key that still has a future date is dated after the range, and needs none.
+- **Tests:** `TestDateOfAKeyDeletedBeforeAClockCorrectionValidatesNoLaterVersion` in the simulation, `TestWriteAfterAClockCorrectionCarriesTheDatesOfDeletedVersions` and `TestEarlierDatesCoverEveryDateThatTheTimeHasNotReachedAgain`.
+- **Cost:** no read. 10 bytes for each version that is written before the clocks have caught up, and about 15 in the state. Throughput was not measured.
+
+| Option, rejected on paper | Reason |
+|---|---|
+| Only an upper bound, below which no date gets 304 | After an error of a year, no object of the next year would ever get 304 for its own date. |
+| That bound, but 304 for the version's own date | The deleted version may have had the same date. |
+| A permanent entry for each deletion | The index would grow with every deleted key. |
+| The range in place of the entries for deleted keys | It does not cover restored dates or those of release 0.5.0, and `Last-Modified` would fall for more keys. |
+
+**Limits.** A version whose own date is in the range never gets 304 for that date. `If-Unmodified-Since` and `If-Range` accept that date, although a deleted version may have shared it, as two writes in one second do. If the former did not, a client that reads the date and retries would never succeed.
+The range is part of the partition's state, so a partition that is restored from a backup before the clocks have caught up gives it to no new version.

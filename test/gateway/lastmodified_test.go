@@ -2,12 +2,14 @@ package gateway_test
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -63,5 +65,44 @@ func TestLastModifiedIgnoresTheGatewayClock(t *testing.T) {
 	inListing, inHeader := *listed.Versions[1].LastModified, c.getLastModified("copy", new("null"))
 	if !inListing.Equal(expected) || !inHeader.Equal(expected.Truncate(time.Second)) {
 		t.Fatalf("LastModified = %s in the listing and %s in the header, expected %s", inListing, inHeader, expected)
+	}
+}
+
+// Release 0.5.0 writes the versions, and the upgrade sets all clocks back.
+func TestWriteFollowsTheFutureDateOfADeletedLegacyVersion(t *testing.T) {
+	t.Parallel()
+	executable, clock := filepath.Join(t.TempDir(), "shredstore"), harness.NewWallClock(t)
+	harness.BuildWithWallClock(t, "../..", executable)
+	cluster := harness.Version4Release.Start(t, harness.Options{KeyNodeCount: 3, PartitionCount: 2})
+	conditional, byID := newBucketTest(t, cluster), newBucketTest(t, cluster)
+	byID.setVersioning(byID.gateways[0], types.BucketVersioningStatusEnabled)
+	deletions := map[*bucketTest]*s3.DeleteObjectInput{
+		conditional: {IfMatch: conditional.putBody("note", []byte("first")).ETag},
+		byID:        {VersionId: byID.putBody("note", []byte("first")).VersionId},
+	}
+	conditional.putBody("kept", nil)
+	byID.putBody("kept", nil)
+
+	clock.SetOffset(-10 * time.Minute)
+	cluster.RestartAll(func(node *harness.Node) {
+		node.UseCurrentRelease()
+		node.Command = append([]string{"env", clock.GetEnvironmentEntry(), executable}, node.Command[1:]...)
+	})
+	harness.WaitUntil(t, "the cluster is at version 5", func() error {
+		status, err := cluster.Client.GetStatus(t.Context())
+		return errors.Join(err, wire.ClusterVersion(status.ClusterVersion).Require(wire.ClusterVersion5, "the test"))
+	})
+	// A restarted gateway learns the cluster version before it serves.
+	gateways := cluster.ListNodes(wire.RoleGateway)
+	harness.KillNodes(gateways)
+	cluster.StartNodes(gateways...)
+	for test, deletion := range deletions {
+		test.waitUntilServed()
+		first, err := test.gateways[0].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: test.bucket, Key: new("note")})
+		harness.RequireNoError(t, err)
+		deletion.Bucket, deletion.Key = test.bucket, new("note")
+		test.requireSuccess(test.gateways[0].DeleteObject(t.Context(), deletion))
+		test.putBody("note", []byte("second"))
+		test.requireBody(0, s3.GetObjectInput{Key: new("note"), IfModifiedSince: first.LastModified}, []byte("second"))
 	}
 }

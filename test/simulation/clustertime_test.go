@@ -102,3 +102,42 @@ func TestStepOfAllClocksMisdatesNoWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestDateOfAKeyDeletedBeforeAClockCorrectionValidatesNoLaterVersion(t *testing.T) {
+	const userID, name = "halina", "note"
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		ctx, client := c.t.Context(), c.newS3Client(0)
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		writeAtOffset := func(offset time.Duration) time.Time {
+			forEach(c.listMachines(wire.AllRoles), func(m *machine) { m.clock.SetWallOffset(offset) })
+			time.Sleep(8 * time.Second)
+			c.waitUntil("the write succeeds", func() error { return client.Put(ctx, userID, name, []byte(offset.String())) })
+			return *testutil.RequireValue(client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(userID), Key: new(name)})).LastModified
+		}
+		expectErrorCode := func(input s3.GetObjectInput, expected string) {
+			c.t.Helper()
+			input.Bucket, input.Key = new(userID), new(name)
+			output, err := client.GetObject(ctx, &input)
+			if err == nil {
+				testutil.RequireNoError(c.t, output.Body.Close())
+			}
+			if (err == nil) != (expected == "") || err != nil && harness.GetErrorCode(err) != expected {
+				c.t.Errorf("GetObject returned %v, expected the error code %q", err, expected)
+			}
+		}
+		writeAtOffset(0)
+		deletedDate := writeAtOffset(10 * time.Minute)
+		testutil.RequireValue(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(userID), Key: new(name)}))
+		date := writeAtOffset(0)
+		if time.Since(date).Abs() > 2*time.Second {
+			c.t.Errorf("LastModified = %s, expected %s", date, time.Now())
+		}
+		testutil.RequireValue(client.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: new(userID), Key: new(name)}))
+		expectErrorCode(s3.GetObjectInput{IfModifiedSince: &deletedDate}, "")
+		expectErrorCode(s3.GetObjectInput{IfUnmodifiedSince: &deletedDate}, "PreconditionFailed")
+		for _, since := range []time.Time{date, date.Add(time.Minute), deletedDate.Add(time.Minute)} {
+			expectErrorCode(s3.GetObjectInput{IfModifiedSince: &since}, "NotModified")
+			expectErrorCode(s3.GetObjectInput{IfUnmodifiedSince: &since}, "")
+		}
+	})
+}

@@ -12,14 +12,35 @@ type WriteAttributes struct {
 	// ModifiedMillis is the Unix time in milliseconds at which the partition committed the version. It is zero for
 	// a record of an earlier release, which has a time only in its summary.
 	ModifiedMillis int64
+	// EarlierDates holds the dates from ModifiedMillis on that deleted versions of the key may have had. It is zero
+	// unless the version was written after a backward step of the clocks.
+	EarlierDates DateRange
+	// ReplacedMillis, only in a Mutation, is a future date that the object had in an encrypted summary. The object's
+	// next version gets a later one.
+	ReplacedMillis int64
 	// Stamps order the record among the copies in other logs. Reads do not return them.
 	Stamps Stamps
+}
+
+// DateRange is an inclusive range of Unix times in seconds.
+type DateRange struct{ First, Last int64 }
+
+// Append encodes the range.
+func (r DateRange) Append(buffer []byte) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(r.First)), uint64(r.Last))
+}
+
+// DecodeDateRange reads the output of DateRange.Append.
+func DecodeDateRange(decoder *wire.Decoder) DateRange {
+	return DateRange{First: int64(decoder.Uvarint()), Last: int64(decoder.Uvarint())}
 }
 
 // The flags in the first byte of encoded WriteAttributes.
 const (
 	attributesModifiedFlag byte = 1 << iota
 	attributesStampsFlag
+	attributesEarlierDatesFlag
+	attributesReplacedFlag
 	// attributesFlagLimit exceeds every valid set of flags.
 	attributesFlagLimit
 )
@@ -50,6 +71,14 @@ func (a *WriteAttributes) Append(buffer []byte) []byte {
 		buffer[flagsOffset] |= attributesStampsFlag
 		buffer = a.Stamps.Append(buffer)
 	}
+	if a.EarlierDates != (DateRange{}) {
+		buffer[flagsOffset] |= attributesEarlierDatesFlag
+		buffer = a.EarlierDates.Append(buffer)
+	}
+	if a.ReplacedMillis != 0 {
+		buffer[flagsOffset] |= attributesReplacedFlag
+		buffer = wire.AppendUvarint(buffer, uint64(a.ReplacedMillis))
+	}
 	return buffer
 }
 
@@ -64,6 +93,12 @@ func DecodeWriteAttributes(decoder *wire.Decoder, isPresent bool) (attributes Wr
 	}
 	if flags&attributesStampsFlag != 0 {
 		attributes.Stamps = DecodeStamps(decoder)
+	}
+	if flags&attributesEarlierDatesFlag != 0 {
+		attributes.EarlierDates = DecodeDateRange(decoder)
+	}
+	if flags&attributesReplacedFlag != 0 {
+		attributes.ReplacedMillis = int64(decoder.Uvarint())
 	}
 	return attributes
 }

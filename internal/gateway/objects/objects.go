@@ -81,7 +81,11 @@ func (s *Service) DeleteObject(ctx context.Context, ref model.ObjectRef, conditi
 	return s.modifyObject(ctx, ref, func(r *userdata.Request, object envelope.ObjectID) (userdata.Record, error) {
 		r.Transaction.Commit.IsDeletion = true
 		if ref.VersionID != "" {
-			return planVersionDeletion(r, object, ref.VersionID, condition)
+			deleted, err := planVersionDeletion(r, object, ref.VersionID, condition)
+			if err == nil {
+				keepDeletedDate(&r.Transaction, &deleted, r.GetWriteTime(), r.GetClusterVersion())
+			}
+			return deleted, err
 		}
 		marker := userdata.Record{Key: envelope.RecordKey{Object: object}}
 		if r.Transaction.BucketFlags.IsVersioned() {
@@ -89,8 +93,9 @@ func (s *Service) DeleteObject(ctx context.Context, ref model.ObjectRef, conditi
 			err := planNewVersion(r, &marker, condition)
 			return marker, err
 		}
-		_, err := checkCurrentVersion(r, object, condition)
+		deleted, err := checkCurrentVersion(r, object, condition)
 		r.Transaction.DeleteRecord(marker.Key)
+		keepDeletedDate(&r.Transaction, &deleted, r.GetWriteTime(), r.GetClusterVersion())
 		return userdata.Record{}, err
 	})
 }
@@ -170,7 +175,7 @@ func describeSummary(r *userdata.Request, summary *envelope.Summary) model.Objec
 
 func describeObject(r *userdata.Request, version *userdata.Record) model.ObjectInfo {
 	info := describeSummary(r, &version.Summary)
-	info.LastModified = version.GetLastModified()
+	info.LastModified, info.EarlierDates = version.GetLastModified(), model.DateRange(version.Attributes.EarlierDates)
 	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
 	info.Expiration, info.Revision = version.AnnouncedExpiration, version.Revision
 	info.IsLatest = version.Key.Kind == envelope.KindCurrent

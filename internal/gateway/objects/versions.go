@@ -54,6 +54,7 @@ func FindVersion(r *userdata.Request, object envelope.ObjectID, versionID string
 func checkCondition(r *userdata.Record, condition *model.Condition) error {
 	return condition.Check(&model.ObjectInfo{
 		Digest: model.Digest{ETag: r.ETag}, Size: r.Size, LastModified: r.GetLastModified(), Revision: r.Revision,
+		EarlierDates: model.DateRange(r.Attributes.EarlierDates),
 	})
 }
 

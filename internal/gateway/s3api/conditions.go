@@ -37,19 +37,18 @@ func (x *exchange) parseWriteCondition() (condition model.Condition, err error) 
 // evaluateReadConditions applies RFC 9110 section 13.2.2 to the conditional
 // headers whose names start with prefix. It returns 200, 304 or 412.
 func (x *exchange) evaluateReadConditions(prefix string, info *model.ObjectInfo) (status int) {
-	lastModified := info.LastModified.Truncate(time.Second)
 	if etags := x.GetHeader(prefix + "if-match"); etags != "" {
 		if !model.ContainsETag(etags, info.ETag) {
 			return http.StatusPreconditionFailed
 		}
-	} else if since, ok := x.getTimeHeader(prefix + "if-unmodified-since"); ok && lastModified.After(since) {
+	} else if since, ok := x.getTimeHeader(prefix + "if-unmodified-since"); ok && !info.IsUnmodifiedSince(since) {
 		return http.StatusPreconditionFailed
 	}
 	if etags := x.GetHeader(prefix + "if-none-match"); etags != "" {
 		if model.ContainsETag(strings.ReplaceAll(etags, "W/", ""), info.ETag) {
 			return http.StatusNotModified
 		}
-	} else if since, ok := x.getTimeHeader(prefix + "if-modified-since"); ok && !lastModified.After(since) {
+	} else if since, ok := x.getTimeHeader(prefix + "if-modified-since"); ok && !info.IsModifiedSince(since) {
 		return http.StatusNotModified
 	}
 	return http.StatusOK

@@ -9,6 +9,8 @@ const (
 	secondMillis = 1000
 	// maxLeaderLagMillis is the most by which a new leader's time may be behind without a step of the clocks.
 	maxLeaderLagMillis = secondMillis
+	// minSkippedSeconds is the shortest pause between batches that State.skippedDates records.
+	minSkippedSeconds = 60
 )
 
 // futureDates keeps the dates of each key increasing while some may be later than State.TimeMillis, as after a backward
@@ -20,6 +22,9 @@ type futureDates struct {
 	leadMillis int64
 	// secondIndex is the first entry in the current second of State.TimeMillis.
 	secondIndex uint64
+	// beforeStep holds the dates that were given before the last backward step and that the time had not reached after
+	// it. A key that was deleted before the step may have had any of them.
+	beforeStep storageapi.DateRange
 }
 
 // AdvanceTime sets TimeMillis from the time in the header of the batch at entryIndex.
@@ -33,12 +38,45 @@ func (s *State) AdvanceTime(batchMillis int64, entryIndex uint64) {
 	if batchMillis < previousMillis {
 		future.latestMillis = max(future.latestMillis, previousMillis)
 		future.leadMillis = computeLeadMillis(future.latestMillis, batchMillis)
+		s.recordBackwardStep(previousMillis / secondMillis)
+	} else {
+		s.recordSkippedDates(max(previousMillis, future.latestMillis) / secondMillis)
 	}
 	if batchMillis/secondMillis > future.latestMillis/secondMillis {
 		*future = futureDates{}
 	} else if batchMillis/secondMillis != previousMillis/secondMillis {
 		future.secondIndex = entryIndex
 	}
+}
+
+// recordSkippedDates notes that no date is between lastGiven, in seconds, and TimeMillis. If clocks that jumped over a
+// range are corrected, they return into it only until they have run for its length. So the range for which that lasts
+// longest is kept. The range before the first batch has no known length, and yields to any other.
+func (s *State) recordSkippedDates(lastGiven int64) {
+	skipped, kept := storageapi.DateRange{First: lastGiven + 1, Last: s.TimeMillis/secondMillis - 1}, s.skippedDates
+	if skipped.Last-skipped.First >= minSkippedSeconds && (kept.First <= 1 || 2*skipped.Last-skipped.First > 2*kept.Last-kept.First) {
+		s.skippedDates = skipped
+	}
+}
+
+// recordBackwardStep sets futureDates.beforeStep after a step from previous, in seconds, to TimeMillis.
+func (s *State) recordBackwardStep(previous int64) {
+	now, future := s.TimeMillis/secondMillis, &s.futureDates
+	first := now
+	// The second before skippedDates is no exception, because a write in it would have that date without any step.
+	if skipped := s.skippedDates; now >= skipped.First-1 && now <= skipped.Last {
+		first = skipped.Last + 1
+	}
+	future.beforeStep = storageapi.DateRange{First: first, Last: max(previous, future.beforeStep.Last)}
+	s.skippedDates = storageapi.DateRange{}
+}
+
+// GetEarlierDates returns the WriteAttributes.EarlierDates of a version that is dated dateMillis.
+func (s *State) GetEarlierDates(dateMillis int64) storageapi.DateRange {
+	if beforeStep := s.futureDates.beforeStep; dateMillis/secondMillis <= beforeStep.Last {
+		return beforeStep
+	}
+	return storageapi.DateRange{}
 }
 
 // computeLeadMillis returns the whole seconds that take nowMillis into a later second than that of dateMillis.
@@ -83,9 +121,14 @@ func (t Transaction) RecordReplacedDate(user wire.StorageID, key []byte, success
 	if err != nil || dateMillis <= successor.Attributes.ModifiedMillis || !t.GetState().isFutureDate(&replaced) {
 		return err
 	}
+	return t.KeepReplacedDate(user, key, dateMillis, successor.Revision)
+}
+
+// KeepReplacedDate makes the next write of key follow dateMillis.
+func (t Transaction) KeepReplacedDate(user wire.StorageID, key []byte, dateMillis int64, revision storageapi.Revision) error {
 	recordedMillis, err := t.getReplacedDate(user, key)
 	if err == nil && dateMillis > recordedMillis {
-		entry := Entry{Revision: successor.Revision, Inline: wire.AppendUvarint(nil, uint64(dateMillis))}
+		entry := Entry{Revision: revision, Inline: wire.AppendUvarint(nil, uint64(dateMillis))}
 		t.PutEntry(KindHold, user, newReplacedDateKey(key), &entry)
 	}
 	return err
@@ -102,6 +145,10 @@ func (t Transaction) ChooseDate(user wire.StorageID, key []byte) (dateMillis int
 	if state.isFutureDate(&replaced) {
 		previousMillis = max(previousMillis, replaced.Attributes.ModifiedMillis)
 	}
+	if previousMillis+secondMillis > state.TimeMillis {
+		// The key is dated in the future anyway, so it also follows its versions that were deleted before the step.
+		previousMillis = max(previousMillis, state.futureDates.beforeStep.Last*secondMillis)
+	}
 	nextMillis := min(previousMillis+secondMillis, state.TimeMillis+state.futureDates.leadMillis)
 	return max(state.TimeMillis, previousMillis, nextMillis), err
 }
@@ -114,9 +161,12 @@ func (s *State) isFutureDate(entry *Entry) bool {
 
 func (f *futureDates) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(f.latestMillis)), uint64(f.leadMillis))
-	return wire.AppendUvarint(buffer, f.secondIndex)
+	return f.beforeStep.Append(wire.AppendUvarint(buffer, f.secondIndex))
 }
 
 func decodeFutureDates(decoder *wire.Decoder) futureDates {
-	return futureDates{latestMillis: int64(decoder.Uvarint()), leadMillis: int64(decoder.Uvarint()), secondIndex: decoder.Uvarint()}
+	return futureDates{
+		latestMillis: int64(decoder.Uvarint()), leadMillis: int64(decoder.Uvarint()), secondIndex: decoder.Uvarint(),
+		beforeStep: storageapi.DecodeDateRange(decoder),
+	}
 }

@@ -54,6 +54,8 @@ type State struct {
 	// TimeMillis is the time of the last dated batch, in Unix milliseconds. See AdvanceTime.
 	TimeMillis  int64
 	futureDates futureDates
+	// skippedDates is a range in which no batch was dated, as after a forward step of the clocks.
+	skippedDates storageapi.DateRange
 	// DefaultsGeneration is the highest argument of storageapi.CommandSetDefaultsGeneration.
 	DefaultsGeneration int64
 	Stamps             StampHistory

@@ -18,7 +18,7 @@ const (
 	extensionDefaults byte = 3
 	// extensionStamps has State.Stamps. It needs wire.ClusterVersion5.
 	extensionStamps byte = 4
-	// extensionFutureDates has State.futureDates. It needs wire.ClusterVersion5.
+	// extensionFutureDates has State.futureDates and State.skippedDates. It needs wire.ClusterVersion5.
 	extensionFutureDates byte = 5
 	// extensionAncestry has State.Ancestry. It needs wire.ClusterVersion5.
 	extensionAncestry byte = 6
@@ -37,8 +37,8 @@ func (s *State) encodeExtensions(buffer []byte) []byte {
 	if !s.Stamps.isZero() {
 		buffer = s.Stamps.encode(append(buffer, extensionStamps))
 	}
-	if s.HasFutureDates() {
-		buffer = s.futureDates.encode(append(buffer, extensionFutureDates))
+	if s.HasFutureDates() || s.skippedDates.Last != 0 {
+		buffer = s.skippedDates.Append(s.futureDates.encode(append(buffer, extensionFutureDates)))
 	}
 	if len(s.Ancestry) > 0 {
 		buffer = s.Ancestry.Append(append(buffer, extensionAncestry))
@@ -58,7 +58,7 @@ func (s *State) decodeExtensions(decoder *wire.Decoder) error {
 		case extensionStamps:
 			s.Stamps = decodeStampHistory(decoder)
 		case extensionFutureDates:
-			s.futureDates = decodeFutureDates(decoder)
+			s.futureDates, s.skippedDates = decodeFutureDates(decoder), storageapi.DecodeDateRange(decoder)
 		case extensionAncestry:
 			s.Ancestry = storageapi.DecodeAncestry(decoder)
 		default:

@@ -192,3 +192,47 @@ func TestImportPreservesModifiedMillis(t *testing.T) {
 		target.expectModifiedMillis(1, writtenMillis)
 	})
 }
+
+func TestWriteAfterAClockCorrectionCarriesTheDatesOfDeletedVersions(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		// The partition records a jump of an hour, but not one of 10 s.
+		for _, test := range []struct{ offset, expectedFirst int64 }{{offset: 3600, expectedFirst: 3600}, {offset: 10, expectedFirst: 2}} {
+			c := newTestCluster(t, 1, newSmallConfig())
+			start := time.Now().Unix() + 5
+			expectEarlierDates := func(second int64, expected storageapi.DateRange) {
+				t.Helper()
+				c.proposeDatedBatch(storageapi.BatchHeader{TimeMillis: (start + second) * 1000}, 1)
+				actual := testutil.RequireValue(c.client.Get(t.Context(), newUser(1), newKey(1))).Record.Attributes
+				if actual.EarlierDates != expected || actual.ModifiedMillis != (start+second)*1000 {
+					t.Fatalf("offset %d, second %d after %d: attributes = %+v, expected EarlierDates %v", test.offset, second, start, actual, expected)
+				}
+			}
+			expectEarlierDates(0, storageapi.DateRange{})
+			expectEarlierDates(test.offset, storageapi.DateRange{})
+			leader, _ := c.findLeader()
+			header := storageapi.BatchHeader{TimeMillis: (start + test.offset + 1) * 1000}
+			deletion := storageapi.Command{Kind: storageapi.CommandCommit, Commit: newDelete(newUser(1), newKey(1))}
+			testutil.RequireValue(leader.getReplica().group.ProposeAndWait(t.Context(), deletion.Append(header.Append(nil))))
+
+			expected := storageapi.DateRange{First: start + test.expectedFirst, Last: start + test.offset + 1}
+			expectEarlierDates(2, expected)
+			expectEarlierDates(test.offset, expected)
+			expectEarlierDates(test.offset+2, storageapi.DateRange{})
+		}
+	})
+}
+
+func TestWriteFollowsTheEncryptedDateThatADeletionReported(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, newSmallConfig())
+		futureMillis := time.Now().Add(time.Hour).UnixMilli()
+		for keyNumber, key := range [][]byte{newKey(0), storageapi.NewNoncurrentKey(newKey(1), storageapi.VersionID{1})} {
+			c.commit(newPut(newUser(1), key, []byte("a version without attributes")))
+			deletion := newDelete(newUser(1), key)
+			deletion.Mutations[0].Attributes.ReplacedMillis = futureMillis
+			c.commit(deletion)
+			c.commit(newDatedPut(keyNumber))
+			c.expectModifiedMillis(keyNumber, futureMillis+1000)
+		}
+	})
+}

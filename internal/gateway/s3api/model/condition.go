@@ -32,10 +32,26 @@ func (c *Condition) Check(current *ObjectInfo) error {
 		return nil
 	case c.IfMatch != "" && !ContainsETag(c.IfMatch, current.ETag),
 		c.IfNoneMatch != "" && ContainsETag(strings.ReplaceAll(c.IfNoneMatch, "W/", ""), current.ETag),
-		c.IfMatch == "" && !c.UnmodifiedSince.IsZero() && lastModified.After(c.UnmodifiedSince),
+		c.IfMatch == "" && !c.UnmodifiedSince.IsZero() && !current.IsUnmodifiedSince(c.UnmodifiedSince),
 		!c.LastModified.IsZero() && !lastModified.Equal(c.LastModified),
 		c.Size != nil && *c.Size != current.Size:
 		return ErrPreconditionFailed
 	}
 	return nil
+}
+
+// DateRange is an inclusive range of Unix times in seconds. The zero value is empty.
+type DateRange struct{ First, Last int64 }
+
+// IsModifiedSince evaluates If-Modified-Since. A date that a deleted version may have had does not prove that
+// the client has this one.
+func (i *ObjectInfo) IsModifiedSince(since time.Time) bool {
+	date := since.Unix()
+	return i.LastModified.Unix() > date || i.EarlierDates.Last != 0 && date >= i.EarlierDates.First && date <= i.EarlierDates.Last
+}
+
+// IsUnmodifiedSince evaluates If-Unmodified-Since. The version's own date always passes, or a client that reads
+// the date and retries would never succeed.
+func (i *ObjectInfo) IsUnmodifiedSince(since time.Time) bool {
+	return since.Unix() == i.LastModified.Unix() || !i.IsModifiedSince(since)
 }

@@ -40,6 +40,9 @@ type ObjectInfo struct {
 	Size         int64
 	LastModified time.Time
 	DeleteMarker bool
+	// EarlierDates is set by GetObject. Deleted versions of the key may have had these dates, although they are not
+	// before LastModified. It is zero except after a backward step of the clocks.
+	EarlierDates DateRange
 	// Revision is set by GetObject. It changes with each write to the version.
 	Revision uint64
 	// IsLatest is set by GetObject and ListVersions.

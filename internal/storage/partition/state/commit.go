@@ -149,6 +149,9 @@ func (a *Applier) findPayloadRevision(command *storageapi.Command, mutation *sto
 
 func (a *Applier) applyMutation(command *storageapi.Command, index int, revision uint64) error {
 	user, mutation := command.User, &command.Mutations[index]
+	if err := a.applyReplacedDate(user, mutation, revision); err != nil {
+		return err
+	}
 	payloadRevision, err := a.findPayloadRevision(command, mutation)
 	if err != nil {
 		return err

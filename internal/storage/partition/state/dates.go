@@ -18,6 +18,7 @@ func (a *Applier) setDate(user wire.StorageID, key []byte, entry *engine.Entry) 
 	}
 	var err error
 	entry.Attributes.ModifiedMillis, err = a.transaction.ChooseDate(user, key)
+	entry.Attributes.EarlierDates = state.GetEarlierDates(entry.Attributes.ModifiedMillis)
 	if entry.Attributes.ModifiedMillis != state.TimeMillis {
 		a.timeMillis = storageapi.CommitTime
 	}
@@ -33,4 +34,15 @@ func (a *Applier) recordDate(user wire.StorageID, key []byte, entry *engine.Entr
 		return nil
 	}
 	return a.transaction.RecordReplacedDate(user, key, entry)
+}
+
+// applyReplacedDate moves the WriteAttributes.ReplacedMillis of mutation into the index.
+func (a *Applier) applyReplacedDate(user wire.StorageID, mutation *storageapi.Mutation, revision uint64) error {
+	dateMillis := mutation.Attributes.ReplacedMillis
+	mutation.Attributes.ReplacedMillis = 0
+	if dateMillis == 0 || len(mutation.Key) < storageapi.ObjectIDBytes {
+		return nil
+	}
+	a.transaction.GetState().RecordDate(dateMillis)
+	return a.transaction.KeepReplacedDate(user, mutation.Key[:storageapi.ObjectIDBytes], dateMillis, revision)
 }
