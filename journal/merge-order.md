@@ -35,6 +35,12 @@ In the simulation, that brought back a version which only the replica had delete
 | The importer marks that version, and `Apply` stamps it | Needs a reserved stamp in the log and in staged records. It would also hide the writes of an incarnation between the deletion and the restore. |
 | That version takes the stamp of its tombstone | Chosen. It outranks exactly what the deletion did, and changes no format. |
 
+The model now restores deleted versions too, and 4 of 500 seeds fail if they keep their stamps. It also checks the objects whose changes a forced discard has lost, which it had skipped: each version must be
+as in the replay of the other requests, or absent if a lost request has removed it.
+
+Three of 20,000 seeds then failed. The oracle was wrong in all three, because it dropped the later tags of a version that a restore had given another stamp. Two also showed an older fault: if the partition
+had a version that the replica had removed and restored, the merge did not store the `restore` stamp. A lagging replica from between the two then dropped the version. The merge now stores that stamp, and 20,000 seeds passed once.
+
 ## Limits
 
 - In one random run, 3 of 400 objects came back whose versions had been deleted by ID under release 0.4.0, after the restore. That release returned 204 for an absent version and committed nothing, so no later release can know of the request.

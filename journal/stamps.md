@@ -17,7 +17,7 @@ The model in `stampmerge` mixes up to four incarnations, lagging replicas, depos
 | One log position instead of a vector | 48 of 500 |
 | Purges in a later incarnation that the coverage does not record | 72 of 500 |
 
-It leaves 8.6% of its objects unordered. The model checks that each of those had a change of tags, or a purge in a later incarnation. It has no expiry, uploads or settings; tables of scenarios cover those.
+In that run it left 8.6% of its objects unordered. The model checks that each of those had a change of tags, a purge in a later incarnation, or one of the [later cases](merge-order.md). It has no expiry, uploads or settings; tables of scenarios cover those.
 
 | Question | Chosen | Rejected |
 |---|---|---|

@@ -72,9 +72,9 @@ func (m *model) loseRecords(canReturn bool) {
 
 func hasUnmountedBucket(u *user) bool { return u.unmounted != nil }
 
-// isRecoveryPredictable is false if the result of `partition returned recover` depends on when background work ran:
-// a rule from one side reaches the objects from the other only with the next sweep. It is also false if a returned
-// version has lost its blob, or if the two sides have different origins, which only positions in logs can order.
+// isRecoveryPredictable is false if the result of `partition returned recover` depends on what the model lacks: the time
+// of the delete marker with which one side's rule expires an object of the other, or the rule generations of conflicting settings.
+// It is also false if a returned version has lost its blob, or if the two sides have different origins, which only positions in logs can order.
 func (m *model) isRecoveryPredictable() bool {
 	source, unmounted := m.incarnation.source, m.unmountedIncarnation
 	if source.id == "" || (source.incarnationNumber != unmounted.number && source.id != unmounted.source.id) {
@@ -82,7 +82,9 @@ func (m *model) isRecoveryPredictable() bool {
 	}
 	return !slices.ContainsFunc(m.listUsers(hasUnmountedBucket), func(u *user) bool {
 		currentRule := m.getEffectiveSettings(u.bucket).rule
-		return currentRule != u.unmounted.effectiveRule && (currentRule != rule{} || len(u.changedKeys)+len(u.rewrittenKeys) > 0) ||
+		hasOtherRule := currentRule != u.unmounted.effectiveRule && (currentRule != rule{} || len(u.changedKeys)+len(u.rewrittenKeys) > 0)
+		hasSettingsConflict := u.changedKeys[settingsKey] && u.hasReturnedChange(settingsKey)
+		return hasOtherRule && (hasSettingsConflict || u.versioning+u.unmounted.versioning != "") ||
 			len(u.unmounted.listUnreadableBlobs()) > 0 ||
 			slices.ContainsFunc(objectKeys, func(key string) bool {
 				return u.needsVersionMerge(key) && (currentRule != rule{} || u.hasAmbiguousVersions(key))

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -34,6 +35,8 @@ var disasterSteps = []step{
 		r.runCLI(0, "key-service recover --check", listSealArguments(chooseOne(r, r.listActiveNodes(wire.RoleKey)...))...)
 		r.recoverKeyService()
 	}},
+	{name: "recover the key service and adopt the replicas", weight: 0.8, commands: []string{"key-service recover --allow-gap", "partition adopt"},
+		conditions: []condition{hasRecords}, execute: adoptReplicas},
 	{name: "lose two replicas of the records", weight: 1, commands: []string{"partition recover"},
 		conditions: []condition{hasRecords, hasNoReturnedRecords}, execute: loseRecordMajority},
 	{name: "recover from a survivor whose log has diverged", weight: 1, commands: []string{"partition recover", "partition returned recover"},
@@ -52,6 +55,9 @@ var disasterSteps = []step{
 		conditions: []condition{hasRecords, func(r *run) bool { return r.hasUnmountedRecords }}, execute: returnDataDirectories},
 	{name: "recover returned replicas", weight: 20, isInEverySeed: true, commands: []string{"partition returned recover", "partition returned export"},
 		conditions: []condition{hasReturnedRecords, (*run).isRecoveryPredictable}, execute: recoverReturnedReplicas},
+	{name: "recover a returned lifecycle rule", weight: 0.8, execute: recoverReturnedRule, conditions: append([]condition{
+		hasUser(isServedWithoutVersioning), func(r *run) bool { return !r.hasUnmountedRecords && !r.hasReturnedRecords && !r.hasUnreadableBlobs() },
+	}, canWrite...)},
 	{name: "discard returned replicas", weight: 8, isInEverySeed: true, commands: []string{"partition returned discard"},
 		conditions: []condition{hasReturnedRecords}, execute: discardReturnedReplicas},
 	{name: "compare damage", weight: 3, isInEverySeed: true, commands: []string{"damage list"}, conditions: []condition{hasRecords}, execute: compareDamage},
@@ -112,11 +118,34 @@ func (r *run) waitForArchive() { r.eraseUser(r.addUser(false), 1000*day, erasure
 
 func (r *run) recoverKeyService() {
 	r.rebuildController()
-	r.restartNodes(r.listActiveNodes(wire.RoleKey), func(node *harness.Node) {
-		r.removeDirectories(node.DataDirectory)
-		result := r.tryCLI("key-service recover --data-dir "+node.DataDirectory, listSealArguments(node)...)
-		r.requireExitCode("key-service recover", result, 0)
+	r.restartNodes(r.listActiveNodes(wire.RoleKey), func(node *harness.Node) { r.recoverKeyNode(node, "key-service recover") })
+}
+
+func (r *run) recoverKeyNode(node *harness.Node, command string) {
+	r.removeDirectories(node.DataDirectory)
+	r.requireExitCode(command, r.tryCLI(command+" --data-dir "+node.DataDirectory, listSealArguments(node)...), 0)
+}
+
+// adoptReplicas recovers from a complete archive with --allow-gap, after which no stored replica starts by itself.
+func adoptReplicas(r *run) {
+	r.waitForArchive()
+	r.rebuildController()
+	nodes := r.listActiveNodes(wire.RoleKey | wire.RoleStorage)
+	harness.KillNodes(nodes)
+	for _, node := range r.listActiveNodes(wire.RoleKey) {
+		r.recoverKeyNode(node, "key-service recover --allow-gap")
+	}
+	r.cluster.StartNodes(nodes...)
+	harness.WaitUntil(r.t, "the replicas of every node wait for the adoption", func() error {
+		result := r.tryCLI("partition adopt --dry-run")
+		if strings.Count(result.Stdout, "Would start ")-strings.Count(result.Stdout, "Would start 0 ") < len(r.recordNodes) {
+			time.Sleep(pollInterval)
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
 	})
+	r.runCLI(0, "partition adopt --yes")
+	r.waitUntilRepaired()
 }
 
 func loseRecordMajority(r *run) {
@@ -258,6 +287,25 @@ func recoverReturnedReplicas(r *run) {
 	}](r, r.runCLI(0, "partition returned export --json --output", filepath.Join(r.t.TempDir(), "export")))
 	if result.ExitCode == 0 && exported.RecordCount > 0 {
 		r.t.Fatalf("the export has %d records after a complete merge, expected none", exported.RecordCount)
+	}
+}
+
+func isServedWithoutVersioning(u *user) bool { return u.isServed() && u.versioning == "" }
+
+// recoverReturnedRule lets a rule that only the returned replicas have meet an object that was written after the restore.
+func recoverReturnedRule(r *run) {
+	u := r.chooseUser(isServedWithoutVersioning)
+	r.createBackup("backup create", r.isBlobUnlocated)
+	u.rule = rule{id: r.generateName("rule"), hasPastDate: true}
+	r.putLifecycleRules(u, []jsonObject{{"ID": u.rule.id, "Status": "Enabled", "Filter": jsonObject{"Prefix": ""}, "Expiration": jsonObject{"Date": pastDate}}})
+	r.compareWithModel()
+	unmountDataDirectories(r)
+	r.restoreRecords(nil)
+	r.putObject(u)
+	r.compareWithModel()
+	returnDataDirectories(r)
+	if r.isRecoveryPredictable() {
+		recoverReturnedReplicas(r)
 	}
 }
 

@@ -336,6 +336,11 @@ func setLifecycleRule(r *run) {
 	u := r.chooseUser((*user).isServed)
 	var documents []jsonObject
 	u.rule, documents = r.generateRule()
+	r.putLifecycleRules(u, documents)
+}
+
+// putLifecycleRules deletes the rules of u if documents is nil.
+func (r *run) putLifecycleRules(u *user, documents []jsonObject) {
 	configuration := &types.BucketLifecycleConfiguration{Rules: parseJSON[[]types.LifecycleRule](r, r.formatJSON(documents))}
 	r.changeSettings(u, func(ctx context.Context, gateway harness.S3Client) error {
 		if documents == nil {

@@ -40,7 +40,6 @@ var exemptCommands = map[string]string{
 	"bench":               "it is an S3 client that checks its own answers",
 	"bench merge":         "it only combines the reports of bench",
 	"token retire-legacy": "it needs a cluster that release 0.2.0 created",
-	"partition adopt":     "it needs a key archive of release 0.4.0, or one that has lost acknowledged changes",
 	"witness publish":     "it needs an outside witness, and changes nothing in the cluster",
 }
 

@@ -297,3 +297,23 @@ func TestConfigIsReplacedOnlyByASuccessor(t *testing.T) {
 		}
 	}
 }
+
+// The partition still has the version from its backup, and a lost incarnation has removed it and then restored it.
+func TestLaggingReplicaDropsNoVersionThatAMergedOneHadRestored(t *testing.T) {
+	write, removal, restore := storageapi.NewEntryStamp(0, 1, 1), storageapi.NewEntryStamp(1, 1, 1), storageapi.NewEntryStamp(1, 1, 2)
+	newCopy := func(object testObject, vector ...storageapi.Stamp) Copy {
+		return Copy{Records: object.listRecords(), Coverage: storageapi.Coverage{{Spans: allSpans, Vector: vector}}}
+	}
+	stored, newest, lagging := testObject{}, testObject{}, testObject{}
+	stored.putVersion(newVersionID(write), write, true)
+	restored := stored[string(objectID)]
+	restored.Attributes.Stamps.Restore = restore
+	newest.putRecord(objectID, restored)
+	if err := stored.mergeAndRepeat(&Input{Stored: newCopy(stored, write), Returned: newCopy(newest, write, restore)}); err != nil {
+		t.Fatal(err)
+	}
+	err := stored.mergeAndRepeat(&Input{Stored: newCopy(stored, write, restore), Returned: newCopy(lagging, write, removal)})
+	if err != nil || len(stored.listVersions()) != 1 {
+		t.Errorf("versions = %v with error %v, expected the restored one", stored.listVersions(), err)
+	}
+}

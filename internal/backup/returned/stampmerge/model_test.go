@@ -1,6 +1,7 @@
 package stampmerge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,6 +28,8 @@ type request struct {
 	target storageapi.Stamp
 	// precedesVersioning marks the write of a null version that sorts below all others.
 	precedesVersioning bool
+	// isRestore marks the write with which a restore undoes the deletion that has the same stamp.
+	isRestore bool
 }
 
 type requestKind int
@@ -43,6 +46,8 @@ type modelObject struct {
 	requests map[request]bool
 	// isUnordered means that a merge has left the object, which the oracle cannot predict afterwards.
 	isUnordered bool
+	// lostRequests holds what only a discarded replica had, if that changed the object. Its deletions may or may not apply.
+	lostRequests []request
 	// staysDeleted holds the writes that the object lacked when a replica that had removed them was discarded.
 	staysDeleted []storageapi.Stamp
 }
@@ -58,7 +63,7 @@ type modelState struct {
 }
 
 // modelVariant breaks one part of the design, which the model must notice.
-type modelVariant struct{ omitsCoverage, coversEarlierTerms, hidesPurges, stampsEachRestore, forgetsDiscards bool }
+type modelVariant struct{ omitsCoverage, coversEarlierTerms, hidesPurges, stampsEachRestore, ignoresTombstones, forgetsDiscards bool }
 
 type model struct {
 	modelVariant
@@ -147,29 +152,53 @@ func pickElement[Element any](random *rand.Rand, elements []Element) Element {
 	return elements[random.IntN(len(elements))]
 }
 
-// restoreAbsentObjects adds from backup the objects that s lacks, unless s has seen a request for one of their versions.
+// restoreAbsentObjects adds from backup the objects that s lacks. It skips an object if the last request that s has
+// seen for one of its versions is anything but a deletion in this incarnation, or if s has purged tombstones.
 func (m *model) restoreAbsentObjects(s, backup *modelState, stamp storageapi.Stamp) {
 	s.recordEntry(stamp)
 	for index := range s.objects {
 		object, source := &s.objects[index], &backup.objects[index]
-		isKnown := object.hasRequest(func(r request) bool { _, exists := source.findVersion(r.id); return exists })
-		if isKnown || len(object.listVersions()) > 0 || object.isUnordered || source.isUnordered {
-			continue
+		lastRequests, isSkipped := map[storageapi.VersionID]request{}, object.isUnordered || source.isUnordered
+		for _, r := range object.listRequests() {
+			lastRequests[r.id] = r
 		}
 		for _, version := range source.listVersions() {
+			last, isKnown := lastRequests[version.Label.ID]
+			isDeleted := last.kind == requestDelete && last.stamp.Incarnation == stamp.Incarnation && s.purgedIncarnation == 0
+			isSkipped = isSkipped || isKnown && (!isDeleted || version.Attributes.Stamps.Write.Incarnation == stamp.Incarnation)
+		}
+		if isSkipped || len(object.listVersions()) > 0 {
+			continue
+		}
+		tombstones := object.listRecords()
+		for _, version := range source.listVersions() {
 			stamps := &version.Attributes.Stamps
-			stamps.MarkRestored(stamp, m.getCoverage(s).SelectAddress(getObjectSpan(index).First))
-			if m.stampsEachRestore {
-				stamps.Restore = stamp
+			if deletion, isDeleted := lastRequests[version.Label.ID]; isDeleted {
+				object.requests[request{stamp: deletion.stamp, id: deletion.id, isRestore: true}] = true
 			}
-			object.putRecord(version.Key, version.Record)
 			for r := range source.requests {
 				if r.stamp == stamps.Write || r.stamp == stamps.Tags {
 					object.requests[r] = true
 				}
 			}
+			if !m.ignoresTombstones {
+				*stamps = export.GetRestoredStamps(version.Record, tombstones)
+			}
+			stamps.MarkRestored(stamp, m.getCoverage(s).SelectAddress(getObjectSpan(index).First))
+			if m.stampsEachRestore {
+				stamps.Restore = stamp
+			}
+			object.putRecord(version.Key, version.Record)
 		}
 	}
+}
+
+// listRequests returns the requests in the order of their replay.
+func (o *modelObject) listRequests() []request {
+	// A restored write has a lower kind than the deletion that it follows.
+	return slices.SortedFunc(maps.Keys(o.requests), func(left, right request) int {
+		return cmp.Or(left.stamp.Compare(right.stamp), cmp.Compare(right.kind, left.kind))
+	})
 }
 
 func (o *modelObject) hasRequest(isMatch func(request) bool) bool {
@@ -188,24 +217,28 @@ func (m *model) newInput(s, replica *modelState, objectIndex int) Input {
 	}
 }
 
-// discardReplica is a forced discard. The oracle cannot predict the objects whose changes that loses, apart from staysDeleted.
+// discardReplica is a forced discard. It is the last one of a run.
 func (m *model) discardReplica(s, replica *modelState) {
 	var unmerged []storageapi.Span
 	for index := range s.objects {
 		stored, returned, input := &s.objects[index], &replica.objects[index], m.newInput(s, replica, index)
 		for r := range returned.requests {
-			if r.kind == requestPut && !returned.isUnordered && !returned.hasWrite(r.stamp) && !stored.hasWrite(r.stamp) && input.Returned.Coverage.Covers(r.stamp) {
+			_, hasID := stored.findVersion(r.id) // A restore can have given the same version another stamp.
+			isStored := stored.hasWrite(r.stamp) || hasID && !r.id.IsNull()
+			if r.kind == requestPut && !returned.isUnordered && !returned.hasWrite(r.stamp) && !isStored && input.Returned.Coverage.Covers(r.stamp) {
 				stored.staysDeleted = append(slices.Clip(stored.staysDeleted), r.stamp)
 			}
 		}
-		maps.Copy(stored.requests, returned.requests)
 		stored.isUnordered = stored.isUnordered || returned.isUnordered
-		if len(input.Stored.Records)+len(input.Returned.Records) == 0 {
-			continue
+		var result Result
+		var err error
+		if len(input.Stored.Records)+len(input.Returned.Records) > 0 {
+			result, err = MergeObject(&input)
 		}
-		result, err := MergeObject(&input)
 		if err != nil || len(result.Changes) > 0 {
-			stored.isUnordered, unmerged = true, append(unmerged, getObjectSpan(index))
+			stored.lostRequests, unmerged = slices.Collect(maps.Keys(returned.requests)), append(unmerged, getObjectSpan(index))
+		} else {
+			maps.Copy(stored.requests, returned.requests)
 		}
 		for _, tombstone := range result.Tombstones {
 			stored.putRecord(tombstone.Key, tombstone)
@@ -227,9 +260,9 @@ func (m *model) mergeReplica(s, replica *modelState, isInterrupted bool) {
 		err := stored.mergeAndRepeat(&input)
 		if stored.isUnordered = stored.isUnordered || returned.isUnordered; errors.Is(err, export.ErrUnordered) {
 			hasPurged := max(input.Stored.Coverage.GetPurgedIncarnation(), input.Returned.Coverage.GetPurgedIncarnation()) > 0
-			hasConflict := stored.hasRequest(func(r request) bool { return r.kind == requestTag || r.precedesVersioning })
-			if !hasPurged && !hasConflict && !stored.isUnordered {
-				m.failure = fmt.Errorf("object %d is unordered without a tag, a purge or a write before versioning", index)
+			hasConflict := stored.hasRequest(func(r request) bool { return r.kind == requestTag || r.precedesVersioning || r.isRestore })
+			if !hasPurged && !hasConflict && !stored.isUnordered && len(stored.lostRequests) == 0 {
+				m.failure = fmt.Errorf("object %d is unordered without a tag, a purge, a discard, an undone deletion or a write before versioning", index)
 			}
 			stored.isUnordered, left = true, append(left, getObjectSpan(index))
 		} else if err != nil {
@@ -261,7 +294,7 @@ func (m *model) runIncarnations() *modelState {
 	for incarnation := range incarnationCount {
 		term, isLast, earlierCount := uint64(1), incarnation == incarnationCount-1, len(returned)
 		for index := range uint64(2 + m.random.IntN(13)) {
-			if incarnation > 0 && index < 2 && m.random.IntN(4) == 0 {
+			if incarnation > 0 && index < 4 && m.random.IntN(4) == 0 {
 				m.restoreAbsentObjects(state, pickElement(m.random, backups), storageapi.NewEntryStamp(incarnation, term, index+1))
 				continue
 			}
@@ -308,7 +341,7 @@ func (m *model) runIncarnations() *modelState {
 func (m *model) checkObject(object *modelObject) error {
 	expected, actual := map[storageapi.VersionID]storageapi.Stamps{}, map[storageapi.VersionID]storageapi.Stamps{}
 	var uncertainIDs []storageapi.VersionID
-	for _, r := range slices.SortedFunc(maps.Keys(object.requests), func(left, right request) int { return left.stamp.Compare(right.stamp) }) {
+	for _, r := range object.listRequests() {
 		if m.uncommitted[r] {
 			uncertainIDs = append(uncertainIDs, r.id)
 		}
@@ -317,8 +350,8 @@ func (m *model) checkObject(object *modelObject) error {
 			expected[r.id] = storageapi.Stamps{Write: r.stamp}
 		case r.kind == requestDelete:
 			delete(expected, r.id)
-		case expected[r.id].Write == r.target:
-			expected[r.id] = storageapi.Stamps{Write: r.target, Tags: r.stamp}
+		case expected[r.id].Write == r.target, !r.id.IsNull() && !expected[r.id].Write.IsZero(): // A restore keeps the ID.
+			expected[r.id] = storageapi.Stamps{Write: expected[r.id].Write, Tags: r.stamp}
 		}
 	}
 	versions := object.listVersions()
@@ -326,8 +359,13 @@ func (m *model) checkObject(object *modelObject) error {
 		stamps := storageapi.Stamps{Write: version.Attributes.Stamps.Write, Tags: version.Attributes.Stamps.Tags}
 		if actual[version.Label.ID] = stamps; version.IsCurrent() != (index == 0) {
 			return fmt.Errorf("version %d from the newest has key %x", index, version.Key)
-		} else if index > 0 && stamps.Write.IsAfter(versions[index-1].Attributes.Stamps.Write) {
+		} else if index > 0 && !object.requests[request{stamp: stamps.Write, id: version.Label.ID, isRestore: true}] && stamps.Write.IsAfter(versions[index-1].Attributes.Stamps.Write) {
 			return fmt.Errorf("version %d from the newest was written after the one above it", index)
+		}
+	}
+	for _, lost := range object.lostRequests {
+		if _, exists := actual[lost.id]; !exists && lost.kind != requestTag && lost.stamp.IsAfter(expected[lost.id].Write) {
+			delete(expected, lost.id)
 		}
 	}
 	for _, id := range uncertainIDs {
@@ -378,7 +416,7 @@ func TestMergeInAnyOrderEqualsTheReplay(t *testing.T) {
 func TestModelDetectsEachSimplerDesign(t *testing.T) {
 	t.Parallel()
 	const seedCount = 500
-	for _, variant := range []modelVariant{{omitsCoverage: true}, {coversEarlierTerms: true}, {hidesPurges: true}, {stampsEachRestore: true}, {forgetsDiscards: true}} {
+	for _, variant := range []modelVariant{{omitsCoverage: true}, {coversEarlierTerms: true}, {hidesPurges: true}, {stampsEachRestore: true}, {ignoresTombstones: true}, {forgetsDiscards: true}} {
 		failures, _ := runModel(variant, seedCount)
 		if t.Logf("%+v: %d of %d seeds fail", variant, len(failures), seedCount); len(failures) == 0 {
 			t.Errorf("%+v: no seed fails", variant)

@@ -137,6 +137,8 @@ func (m *objectMerge) placeVersion(survivor *version, isCurrent bool) (_ storage
 	case survivor.owner == m.returned:
 	case isCurrent && record.Expiry.At > m.Now.Unix() && !record.Expiry.IsHint && m.addsVersions():
 		record.Expiry.At = 0 // A delete marker stays as long as the older versions. A gateway sets the new time.
+	case stamps.Restore != survivor.stamps.Restore && !stamps.IsDerived && !m.stored.covers(stamps.Restore):
+		// Without that stamp, a replica from between the version's removal and its restore would drop it.
 	default:
 		return record, true
 	}
