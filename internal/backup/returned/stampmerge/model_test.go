@@ -176,11 +176,7 @@ func (m *model) restoreAbsentObjects(s, backup *modelState, stamp storageapi.Sta
 			if deletion, isDeleted := lastRequests[version.Label.ID]; isDeleted {
 				object.requests[request{stamp: deletion.stamp, id: deletion.id, isRestore: true}] = true
 			}
-			for r := range source.requests {
-				if r.stamp == stamps.Write || r.stamp == stamps.Tags {
-					object.requests[r] = true
-				}
-			}
+			object.copyRequests(source, *stamps)
 			if !m.ignoresTombstones {
 				*stamps = export.GetRestoredStamps(version.Record, tombstones)
 			}
@@ -189,6 +185,15 @@ func (m *model) restoreAbsentObjects(s, backup *modelState, stamp storageapi.Sta
 				stamps.Restore = stamp
 			}
 			object.putRecord(version.Key, version.Record)
+		}
+	}
+}
+
+// copyRequests adds the requests of source that have written and tagged the version with stamps.
+func (o *modelObject) copyRequests(source *modelObject, stamps storageapi.Stamps) {
+	for r := range source.requests {
+		if r.stamp == stamps.Write || r.stamp == stamps.Tags {
+			o.requests[r] = true
 		}
 	}
 }
