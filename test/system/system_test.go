@@ -41,6 +41,8 @@ var exemptCommands = map[string]string{
 	"bench merge":         "it only combines the reports of bench",
 	"token retire-legacy": "it needs a cluster that release 0.2.0 created",
 	"witness publish":     "it needs an outside witness, and changes nothing in the cluster",
+	"trace":               "it only reports requests, and changes nothing in the cluster",
+	"top":                 "it only reports requests, and changes nothing in the cluster",
 }
 
 func TestMain(m *testing.M) { harness.Main(m) }
