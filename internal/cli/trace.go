@@ -43,7 +43,8 @@ func newTraceCommand() *cobra.Command {
 		Short: "Show recent slow and failed requests, with the time of each stage",
 		Long: `Print the latest slow and failed requests of all gateways, one to a line, with their longest stages
 first. A gateway keeps the requests that took at least 50 ms or got a status of 400 or more, in
-memory. A request must match all filters. It needs the admin permission.`,
+memory. Fast answers with 404, 410 or 412 appear only with --errors, --user or --request-id. A
+request must match all filters. It needs the admin permission.`,
 		Example: "  shredstore trace --slower-than 200ms\n  shredstore trace --errors --user halina --follow\n  shredstore trace --summary",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

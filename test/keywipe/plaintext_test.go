@@ -106,6 +106,7 @@ func TestGatewayKeepsNoPlaintext(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, gateway, user := startGateway(t, isHTTPS)
 			user.transferObjects(t, cluster.NewS3Client(0))
+			// The refused writes are traced, so the scan covers the traces too.
 			cluster.EraseUsers(user.id)
 			markers := secrets{"name": {[]byte(user.name)}, "refused body": {[]byte(user.refusedBody)}}
 			// These are in responses too, and so may be in a send buffer that crypto/tls has outgrown.

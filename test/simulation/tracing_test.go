@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/simnet"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -58,6 +60,17 @@ func (c *cluster) requireLongestStage(expected string) []client.Trace {
 	return traces
 }
 
+// searchReportsForUserData covers the requests of the workload too.
+func (c *cluster) searchReportsForUserData() {
+	list := testutil.RequireValue(c.admin.ListTraces(c.t.Context(), client.TraceQuery{Limit: adminapi.MaxTraceLimit}))
+	encoded := string(testutil.RequireValue(json.Marshal([]any{list, testutil.RequireValue(c.admin.GetTop(c.t.Context()))})))
+	for _, marker := range userDataMarkers {
+		if strings.Contains(encoded, marker) {
+			c.t.Errorf("the traces or the busiest users contain the user data %q", marker)
+		}
+	}
+}
+
 func TestTraceShowsASlowDiskAsTheSyncStage(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
 		subject := c.createTracedUser()
@@ -76,6 +89,7 @@ func TestTraceShowsASlowDiskAsTheSyncStage(t *testing.T) {
 		if len(byID.Traces) != 1 {
 			c.t.Errorf("request %s has the traces %+v, expected one", traces[0].RequestID, byID.Traces)
 		}
+		c.searchReportsForUserData()
 		var syncCount int64
 		for _, second := range testutil.RequireValue(c.admin.GetTraceSummary(c.t.Context())).Seconds {
 			syncCount += second.LongestStages["sync"]

@@ -68,6 +68,9 @@ func (x *exchange) sendObject(info *model.ObjectInfo, content model.Content) (er
 		return err
 	}
 	if content != nil && selected.length > 0 {
+		if info.Size > maxBufferedBytes {
+			defer x.Stages.EndStage(stages.Chunks)
+		}
 		if err := x.sendContent(content, selected); err != nil {
 			return err
 		}
@@ -111,7 +114,6 @@ func (x *exchange) formatHTTPTime(value time.Time) string {
 // sendContent reads a small range into the response, and streams a large one.
 func (x *exchange) sendContent(content model.Content, selected byteRange) error {
 	reader, err := x.openContent(content, selected)
-	defer x.Stages.EndStage(stages.Chunks)
 	if err != nil {
 		return err
 	}

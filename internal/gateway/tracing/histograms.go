@@ -1,7 +1,6 @@
 package tracing
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,10 +9,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/stages"
 )
-
-// fastRequestWeight is the number of fast requests for which one random sample stands. All cores share the counters,
-// so counting every request would cost more than the rest of the tracing together.
-const fastRequestWeight = 16
 
 var bucketBounds = [...]time.Duration{
 	100 * time.Microsecond, 250 * time.Microsecond, 500 * time.Microsecond, time.Millisecond, 2500 * time.Microsecond,
@@ -31,14 +26,7 @@ type stageHistograms [stages.Count]struct {
 	sumMicros atomic.Uint64
 }
 
-func (h *stageHistograms) observeRequest(durations *stages.Durations, isSlow bool) {
-	weight := uint64(1)
-	if !isSlow {
-		if rand.Uint32N(fastRequestWeight) != 0 {
-			return
-		}
-		weight = fastRequestWeight
-	}
+func (h *stageHistograms) observeRequest(durations *stages.Durations, weight uint64) {
 	for stage, duration := range durations {
 		if duration > 0 {
 			index, _ := slices.BinarySearch(bucketBounds[:], duration)

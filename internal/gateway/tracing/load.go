@@ -15,6 +15,8 @@ const (
 	windowDuration = 15 * time.Second
 	slotBits       = 12
 	slotCount      = 1 << slotBits
+	// busySampleCount samples show that a window has had about 4,000 requests.
+	busySampleCount = 256
 	// maxOfferedUsers bounds the fast requests that take the Recorder's mutex between two flushes.
 	maxOfferedUsers = 64
 	// maxReportedCount bounds the users, and the partitions, of one gateway's report.
@@ -27,36 +29,35 @@ const (
 type loadSlot struct {
 	key                                   atomic.Uint64
 	byteCount                             atomic.Int64
-	voteCount                             atomic.Int32
 	requestCount, slowCount, failureCount atomic.Int32
+	// rivalCount counts the requests of other keys. The one that makes it exceed requestCount takes the slot.
+	rivalCount atomic.Int32
 	// offeredCount is the requestCount at which the user's ID was last offered for a lookup.
 	offeredCount atomic.Int32
 }
 
 // countRequest returns the number of requests of key, or zero if another key owns the slot.
-func (s *loadSlot) countRequest(key uint64, request *Request, isSlow bool) int32 {
-	if s.key.Load() == key {
-		s.voteCount.Add(1)
-	} else {
-		if s.voteCount.Add(-1) >= 0 {
+func (s *loadSlot) countRequest(key uint64, request *Request, weight int32, isSlow bool) int32 {
+	if s.key.Load() != key {
+		if s.rivalCount.Add(weight) <= s.requestCount.Load() {
 			return 0
 		}
 		s.key.Store(key)
-		s.voteCount.Store(1)
+		s.rivalCount.Store(0)
 		s.byteCount.Store(0)
 		s.requestCount.Store(0)
 		s.slowCount.Store(0)
 		s.failureCount.Store(0)
 		s.offeredCount.Store(0)
 	}
-	s.byteCount.Add(request.SizeBytes)
+	s.byteCount.Add(int64(weight) * request.SizeBytes)
 	if isSlow {
 		s.slowCount.Add(1)
 	}
 	if request.Status >= http.StatusInternalServerError {
 		s.failureCount.Add(1)
 	}
-	return s.requestCount.Add(1)
+	return s.requestCount.Add(weight)
 }
 
 type loadTable [slotCount]loadSlot
@@ -80,7 +81,9 @@ type loadWindow struct {
 	// multiplier selects a user's slot. Each window has its own, so that two busy users do not share a slot for long.
 	multiplier uint64
 	// minOfferedCount is the number of requests from which a user may appear in a report.
-	minOfferedCount   atomic.Int32
+	minOfferedCount atomic.Int32
+	// sampleCount stops at about busySampleCount, so that all cores can keep it in their caches.
+	sampleCount       atomic.Int32
 	users, partitions loadTable
 }
 
@@ -108,16 +111,12 @@ func (c *loadCounter) getWindow(now time.Time) *loadWindow {
 }
 
 // countRequest reports whether the caller should request the subject of user.
-func (c *loadCounter) countRequest(request *Request, user userHash, isSlow bool) (needsSubject bool) {
-	if user == 0 {
-		return false
-	}
-	window := c.getWindow(request.Stages.GetEndTime())
+func (c *loadCounter) countRequest(window *loadWindow, request *Request, user userHash, weight int32, isSlow bool) (needsSubject bool) {
 	if partition := uint64(request.Stages.Partition); request.Stages.Node != 0 {
-		window.partitions[partition%slotCount].countRequest(partition, request, isSlow)
+		window.partitions[partition%slotCount].countRequest(partition, request, weight, isSlow)
 	}
 	slot := &window.users[uint64(user)*window.multiplier>>(64-slotBits)]
-	count := slot.countRequest(uint64(user), request, isSlow)
+	count := slot.countRequest(uint64(user), request, weight, isSlow)
 	// An offer is repeated whenever the count has doubled, because a lookup can fail.
 	isDue := count > 0 && count >= window.minOfferedCount.Load() && count >= 2*slot.offeredCount.Load()
 	if !isDue || c.offerCount.Load() >= maxOfferedUsers || c.offerCount.Add(1) > maxOfferedUsers {

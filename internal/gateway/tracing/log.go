@@ -3,7 +3,6 @@ package tracing
 import (
 	"context"
 	"log/slog"
-	"net/http"
 
 	"golang.org/x/time/rate"
 
@@ -41,11 +40,6 @@ func newRequestLog() (log requestLog) {
 
 // enqueueTrace reports whether retained will be logged.
 func (l *requestLog) enqueueTrace(retained *trace, class traceClass) bool {
-	// Applications expect these answers when they test for an object or write conditionally.
-	isRoutine := retained.status == http.StatusNotFound || retained.status == http.StatusPreconditionFailed
-	if class == classClientError && isRoutine {
-		return false
-	}
 	if len(l.lines) >= maxQueuedLogLines || !l.limiters[class].AllowN(retained.stages.GetEndTime(), 1) {
 		l.omittedCounts[class]++
 		return false

@@ -24,9 +24,12 @@ import (
 )
 
 const (
-	// maxTracesPerClass bounds each of the three classes of traces, which take about 350 bytes each.
+	// maxTracesPerClass bounds each class of traces. A trace takes about 300 bytes.
 	maxTracesPerClass = 8192
 	maxSummarySeconds = 3600
+	// sampleWeight is the number of fast requests for which one sample stands. All cores share the counters, so each
+	// increment is a cache miss (journal/request-tracing.md).
+	sampleWeight = 16
 	// flushInterval is the least time between two lookups of subjects.
 	flushInterval = 500 * time.Millisecond
 )
@@ -48,7 +51,9 @@ type Config struct {
 // Request is a request that has ended. RecordRequest retains none of its memory, apart from the constants Operation
 // and ErrorCode.
 type Request struct {
-	ID, TraceParent      string
+	// ID is random and hexadecimal. It also selects the samples.
+	ID                   string
+	TraceParent          string
 	Operation, ErrorCode string
 	Status               int
 	// UserID is empty unless the request is authenticated and addresses a bucket.
@@ -65,6 +70,8 @@ type traceClass int
 
 const (
 	classSlow traceClass = iota
+	// classRoutine holds the answers that applications expect when they test for an object or a user, or write conditionally.
+	classRoutine
 	classClientError
 	classServerError
 	classCount
@@ -118,23 +125,46 @@ func NewRecorder(config Config) *Recorder {
 // maxOfferedUsers such requests in each flushInterval pass the ID of a busy user to Run.
 func (r *Recorder) RecordRequest(request *Request) {
 	isSlow := !request.IsUntimed && request.Stages.GetElapsed() >= adminapi.SlowRequestThreshold
-	if !request.IsUntimed {
-		r.histograms.observeRequest(&request.Stages.Durations, isSlow)
+	isSample := strings.HasSuffix(request.ID, "0")
+	switch {
+	case isSlow:
+		r.histograms.observeRequest(&request.Stages.Durations, 1)
+	case isSample && !request.IsUntimed:
+		r.histograms.observeRequest(&request.Stages.Durations, sampleWeight)
+	}
+	if request.UserID != "" {
+		r.countLoad(request, isSlow, isSample)
+	}
+	switch {
+	case request.Status >= http.StatusInternalServerError:
+		r.retainTrace(request, classServerError, isSlow)
+	case isSlow:
+		r.retainTrace(request, classSlow, isSlow)
+	case request.Status == http.StatusNotFound || request.Status == http.StatusGone || request.Status == http.StatusPreconditionFailed:
+		r.retainTrace(request, classRoutine, isSlow)
+	case request.Status >= http.StatusBadRequest:
+		r.retainTrace(request, classClientError, isSlow)
+	}
+}
+
+// countLoad counts every request until the window is busy, and from then on only a sample of the fast ones.
+func (r *Recorder) countLoad(request *Request, isSlow, isSample bool) {
+	window, weight := r.load.getWindow(request.Stages.GetEndTime()), int32(1)
+	switch isBusy := window.sampleCount.Load() >= busySampleCount; {
+	case !isBusy && isSample:
+		window.sampleCount.Add(1)
+	case !isBusy, isSlow, request.Status >= http.StatusInternalServerError:
+	case isSample:
+		weight = sampleWeight
+	default:
+		return
 	}
 	user := r.hashUserID(request.UserID)
-	if needsSubject := r.load.countRequest(request, user, isSlow); needsSubject {
+	if needsSubject := r.load.countRequest(window, request, user, weight, isSlow); needsSubject {
 		r.mutex.Lock()
 		r.subjects.requestSubject(user, request.UserID, true)
 		r.mutex.Unlock()
 		r.signalWork()
-	}
-	switch {
-	case request.Status >= http.StatusInternalServerError:
-		r.retainTrace(request, user, classServerError, isSlow)
-	case isSlow:
-		r.retainTrace(request, user, classSlow, isSlow)
-	case request.Status >= http.StatusBadRequest:
-		r.retainTrace(request, user, classClientError, isSlow)
 	}
 }
 
@@ -145,7 +175,8 @@ func (r *Recorder) hashUserID(userID string) userHash {
 	return userHash(maphash.String(r.seed, userID) | 1)
 }
 
-func (r *Recorder) retainTrace(request *Request, user userHash, class traceClass, isSlow bool) {
+func (r *Recorder) retainTrace(request *Request, class traceClass, isSlow bool) {
+	user := r.hashUserID(request.UserID)
 	retained := trace{
 		id: strings.Clone(request.ID), operation: request.Operation, errorCode: request.ErrorCode, status: request.Status,
 		user: user, sizeBytes: request.SizeBytes, receivedAt: request.ReceivedAt, stages: *request.Stages,
@@ -156,6 +187,9 @@ func (r *Recorder) retainTrace(request *Request, user userHash, class traceClass
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.traces[class].push(retained, maxTracesPerClass)
+	if class == classRoutine {
+		return
+	}
 	if isSlow {
 		r.countSlowRequestLocked(&retained)
 	}

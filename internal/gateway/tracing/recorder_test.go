@@ -25,7 +25,6 @@ type fixture struct {
 	output         bytes.Buffer
 	isLookupFailed atomic.Bool
 	lookupCount    atomic.Int64
-	requestCount   int
 }
 
 func getSubject(userID string) string { return fmt.Sprintf("%x", userID) }
@@ -57,9 +56,8 @@ func runWithRecorder(t *testing.T, test func(*testing.T, *fixture)) {
 
 // addRequest records a request that has spent duration in the key stage, and returns its ID.
 func (f *fixture) addRequest(userID string, status int, duration time.Duration, traceParent string) string {
-	f.requestCount++
 	request := Request{
-		ID: fmt.Sprintf("%016x", f.requestCount), Operation: "PutObject", Status: status, UserID: userID, TraceParent: traceParent,
+		ID: fmt.Sprintf("%016x", rand.Uint64()), Operation: "PutObject", Status: status, UserID: userID, TraceParent: traceParent,
 		ReceivedAt: time.Now().Add(-duration), Stages: new(stages.Record),
 	}
 	request.Stages.Start(request.ReceivedAt)
@@ -79,11 +77,12 @@ func TestQuerySelectsTraces(t *testing.T) {
 		time.Sleep(time.Minute)
 		failed := f.addRequest("halina", http.StatusServiceUnavailable, 60*time.Millisecond, "")
 		denied := f.addRequest("marek", http.StatusForbidden, time.Millisecond, "")
+		missing := f.addRequest("marek", http.StatusNotFound, 0, "")
 		f.addRequest("halina", http.StatusOK, adminapi.SlowRequestThreshold-1, "")
 		for query, expected := range map[adminapi.TraceQuery][]string{
 			{}:                                   {slow, failed, denied},
 			{SlowerThan: 100 * time.Millisecond}: {slow},
-			{OnlyErrors: true}:                   {failed, denied},
+			{OnlyErrors: true}:                   {failed, denied, missing},
 			{OnlyErrors: true, UserID: "halina"}: {failed},
 			{RequestID: denied}:                  {denied},
 			{MaxAge: time.Second}:                {failed, denied},
@@ -140,7 +139,7 @@ func TestFloodIsBoundedAndHidesNoFailure(t *testing.T) {
 
 func TestTopFindsAHotUserAmongManyAfterLookupsFailed(t *testing.T) {
 	runWithRecorder(t, func(t *testing.T, f *fixture) {
-		const requestsPerSecond, hotUserDivisor = 10_000, 100
+		const requestsPerSecond, hotUserDivisor = 10_000, 20
 		for second := range 25 {
 			f.isLookupFailed.Store(second < 5)
 			for index := range requestsPerSecond {
@@ -152,9 +151,10 @@ func TestTopFindsAHotUserAmongManyAfterLookupsFailed(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
+		// The sampling error has a standard deviation of 3.5%.
 		first := MergeTops([]adminapi.Top{f.ComputeTop(), f.ComputeTop()}).Users[0]
-		if first.Subject != getSubject("halina") || first.RequestsPerSecond < 190 || first.RequestsPerSecond > 200 {
-			t.Errorf("busiest user of two gateways = %+v, expected halina with 200 requests/s", first)
+		if first.Subject != getSubject("halina") || first.RequestsPerSecond < 750 || first.RequestsPerSecond > 1250 {
+			t.Errorf("busiest user of two gateways = %+v, expected halina with about 1000 requests/s", first)
 		}
 		time.Sleep(2 * windowDuration)
 		if top := f.ComputeTop(); len(top.Users) > 0 {
@@ -172,7 +172,7 @@ func recordFastWrite(recorder *Recorder, record *stages.Record, userID string, p
 	}
 	record.EndCall(partition, &stages.Call{Node: 1, StartedAt: startedAt, SentAt: startedAt, RepliedAt: startedAt})
 	record.EndStage(stages.Gateway)
-	recorder.RecordRequest(&Request{Status: http.StatusOK, UserID: userID, SizeBytes: 1024, Stages: record})
+	recorder.RecordRequest(&Request{ID: "0123456789abcdef"[:1+rand.IntN(16)], Status: http.StatusOK, UserID: userID, SizeBytes: 1024, Stages: record})
 }
 
 func TestFastRequestNeedsNoAllocationAndNoLock(t *testing.T) {

@@ -17,7 +17,8 @@ const maxTopCount = 20
 
 func convertToMillis(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
-// ListTraces returns the latest traces of each class that match query. MergeTraces orders and limits them.
+// ListTraces returns the latest traces that match query. Those of classRoutine would hide the others, so only a query
+// for errors, a user or a request matches them.
 func (r *Recorder) ListTraces(query adminapi.TraceQuery) (list adminapi.TraceList) {
 	user, now := r.hashUserID(query.UserID), time.Now()
 	isMatch := func(retained *trace) bool {
@@ -28,6 +29,9 @@ func (r *Recorder) ListTraces(query adminapi.TraceQuery) (list adminapi.TraceLis
 			(query.MaxAge == 0 || now.Sub(retained.stages.GetEndTime()) <= query.MaxAge)
 	}
 	for class := range classCount {
+		if class == classRoutine && !query.OnlyErrors && query.UserID == "" && query.RequestID == "" {
+			continue
+		}
 		// One more than the limit shows that the list is truncated.
 		matches, subjects := r.copyTraces(class, isMatch, getLimit(query)+1)
 		for index := range matches {

@@ -168,7 +168,7 @@ func (r *Replica) applyEntries(entries []raftpb.Entry) {
 		batch = append(batch, applied)
 	}
 	r.attachProposals(batch)
-	committedAt := r.environment.GetUptime()
+	committedAt := r.readProposalClock()
 	if err := r.machine.Apply(batch); err != nil {
 		r.Abort(fmt.Errorf("apply entries %d to %d: %w", entries[0].Index, lastIndex, err))
 	}

@@ -135,7 +135,7 @@ func (r *Replica) attachProposals(batch []statemachine.Entry) {
 }
 
 func (r *Replica) completeProposals(batch []statemachine.Entry, committedAt time.Duration) {
-	count, appliedAt := 0, r.environment.GetUptime()
+	count, appliedAt := 0, r.readProposalClock()
 	for index := range batch {
 		if batch[index].IsLocal {
 			proposal := &r.requests.proposals[count]

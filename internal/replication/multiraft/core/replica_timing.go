@@ -14,6 +14,14 @@ type ProposalTiming struct {
 	isSynced   bool
 }
 
+// readProposalClock returns the uptime, or zero if no proposal waits, so that a follower does not read the clock.
+func (r *Replica) readProposalClock() time.Duration {
+	if len(r.requests.proposals) == 0 {
+		return 0
+	}
+	return r.environment.GetUptime()
+}
+
 // recordAppendTime is called before the entries of proposals are written. Until then they have waited for the
 // previous sync, if there was one (CanAcceptProposals).
 func (r *Replica) recordAppendTime(proposals []appendedProposal) {
