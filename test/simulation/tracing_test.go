@@ -36,6 +36,15 @@ func (c *cluster) putTracedObject(gatewayIndex int) {
 	}
 }
 
+func countLongestStage(traces []client.Trace, stage string) (count int64) {
+	for _, trace := range traces {
+		if trace.LongestStage == stage {
+			count++
+		}
+	}
+	return count
+}
+
 // requireLongestStage sends concurrent writes through two gateways, and returns their traces.
 func (c *cluster) requireLongestStage(expected string) []client.Trace {
 	const writeCount = 10
@@ -52,9 +61,15 @@ func (c *cluster) requireLongestStage(expected string) []client.Trace {
 	if len(traces) != writeCount || len(list.Warnings) > 0 {
 		c.t.Fatalf("traces = %+v, warnings = %q, expected %d traces", traces, list.Warnings, writeCount)
 	}
+	if countLongestStage(traces, expected) == 0 {
+		c.t.Errorf("traces = %+v, expected one with the longest stage %s", traces, expected)
+	}
+	// Any slow stage also makes later requests wait for their batch, once the partition has all its batches in flight.
 	for _, trace := range traces {
-		if trace.LongestStage != expected {
-			c.t.Errorf("trace = %+v, expected the longest stage %s", trace, expected)
+		for stage, millis := range trace.StageMillis {
+			if stage != "batch" && millis > trace.StageMillis[expected] {
+				c.t.Errorf("trace = %+v, expected %s to be shorter than %s", trace, stage, expected)
+			}
 		}
 	}
 	return traces
@@ -94,8 +109,8 @@ func TestTraceShowsASlowDiskAsTheSyncStage(t *testing.T) {
 		for _, second := range testutil.RequireValue(c.admin.GetTraceSummary(c.t.Context())).Seconds {
 			syncCount += second.LongestStages["sync"]
 		}
-		if syncCount < int64(len(traces)) {
-			c.t.Errorf("the summary has %d requests that waited for a sync, expected at least %d", syncCount, len(traces))
+		if expected := countLongestStage(traces, "sync"); syncCount < expected {
+			c.t.Errorf("the summary has %d requests that waited for a sync, expected at least %d", syncCount, expected)
 		}
 	})
 }
