@@ -64,6 +64,7 @@ func printStatus(output io.Writer, status client.ClusterStatus) {
 	printBackupStatus(output, status.Backup)
 	for _, node := range status.Nodes {
 		printIfSet(output, "Disk of "+node.Name, node.DiskProblem)
+		printIfSet(output, "Slow node "+node.Name, node.Slowness)
 	}
 	printNodes(output, status.Nodes)
 }

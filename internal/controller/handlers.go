@@ -53,7 +53,6 @@ func handleOnLeader[Input, Output any](c *Controller, method wire.Method, roles 
 ) {
 	c.methods = append(c.methods, method)
 	transport.HandleJSON(c.config.Endpoint, method, roles, func(ctx context.Context, peer transport.Peer, input Input) (output Output, err error) {
-		c.config.Endpoint.Callers.RecordCall(wire.ControllerGroup, peer.ID)
 		if current := c.leader.Load(); current != nil {
 			return handle(current, ctx, peer, input)
 		}
@@ -126,7 +125,7 @@ func (l *leader) checkNameIsFree(ctx context.Context, node placement.Node) error
 func (l *leader) buildUpdate(_ context.Context, peer transport.Peer, request placement.UpdateRequest) (update placement.Update, _ error) {
 	if peer.Role != wire.RoleStorage {
 		heartbeat := placement.Heartbeat{Build: request.Build, Disk: request.Disk, IsUnready: request.IsUnready, ClockOffsetSeconds: request.ClockOffsetSeconds}
-		heartbeat.ProcessID = request.ProcessID
+		heartbeat.ProcessID, heartbeat.Slowness = request.ProcessID, request.Slowness
 		l.heartbeats.recordContact(peer.ID, heartbeat, time.Now())
 	}
 	l.machine.read(func() { update = l.machine.topology.BuildUpdate(peer.ID, peer.Role, request.Since) })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -70,7 +71,7 @@ func (c *Controller) moveKeyLeaderToPreferredZone(ctx context.Context) {
 	}
 }
 
-// listPreferredKeyVoters returns the caught-up key voters in the preferred zone, if
+// listPreferredKeyVoters returns the caught-up key voters in the preferred zone that are not slow, if
 // this node leads the key service from another zone.
 func (c *Controller) listPreferredKeyVoters() (voters []wire.NodeID) {
 	keyGroup := c.config.Host.GetGroup(wire.KeyServiceGroup)
@@ -84,7 +85,8 @@ func (c *Controller) listPreferredKeyVoters() (voters []wire.NodeID) {
 			return
 		}
 		for _, voter := range status.Membership.Voters {
-			if nodes[voter.Node()].Zone == zone && !slices.Contains(status.Lagging, voter) {
+			isSlow := c.config.Host.GetSlowness(voter.Node()) != peerhealth.NotSlow
+			if nodes[voter.Node()].Zone == zone && !isSlow && !slices.Contains(status.Lagging, voter) {
 				voters = append(voters, voter.Node())
 			}
 		}

@@ -91,6 +91,7 @@ type backend struct {
 // must keep working until it returns.
 func Run(ctx context.Context, config Config) error {
 	b := newBackend(config)
+	watchStorageNodes(config)
 	if config.Metrics != nil {
 		b.registerMetrics(config.Metrics)
 	}
@@ -119,7 +120,7 @@ func Run(ctx context.Context, config Config) error {
 		TLSKeyFile:         config.TLSKeyFile,
 		DrainDelay:         config.DrainDelay,
 		TrustedProxies:     config.TrustedProxies,
-		IsReady:            func() bool { return b.KeyCache.CheckLease() == nil && !config.Placement.IsClockOutlier() },
+		IsReady:            b.isReady,
 		Clock:              b.Clock,
 		GetGrantTime:       b.GetWriteTime,
 		CheckWritable:      b.KeyCache.CheckWritable,

@@ -17,8 +17,7 @@ const archiveProbeLifetime = 40 * time.Second
 
 // reachabilityQuery names the probes that a key node runs for its reachability.
 type reachabilityQuery struct {
-	Group         wire.GroupID `json:"group"`
-	ProbesArchive bool         `json:"probes_archive,omitempty"`
+	ProbesArchive bool `json:"probes_archive,omitempty"`
 	// User selects the partition to probe.
 	User *wire.StorageID `json:"user,omitempty"`
 }
@@ -29,10 +28,6 @@ type reachability struct {
 	HasPartition bool `json:"has_partition,omitempty"`
 	// hasArchiveError tells a failed probe from a slow one.
 	hasArchiveError bool
-	// Callers holds the nodes that have recently called the replica of the query's group.
-	Callers []wire.NodeID `json:"callers,omitempty"`
-	// CanServeCallers is as in replica.
-	CanServeCallers bool `json:"can_serve_callers,omitempty"`
 }
 
 // archiveProbe runs at most one archive.Archive.Probe at a time, since a hung mount blocks it.
@@ -93,8 +88,6 @@ func (r *replica) measureReachability(ctx context.Context, query reachabilityQue
 		}
 	}
 	probes.Wait()
-	measured.Callers = r.Endpoint.Callers.ListCallers(query.Group)
-	measured.CanServeCallers = query.Group == wire.KeyServiceGroup && r.canServeCallers.Load()
 	return measured
 }
 

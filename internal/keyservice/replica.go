@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -36,8 +35,6 @@ type replica struct {
 	controllerGroup *multiraft.Group
 	logic           *driver.Replica
 	archiveProbe    archiveProbe
-	// canServeCallers means that the last resignation as key leader was only for the archive or a partition.
-	canServeCallers atomic.Bool
 }
 
 // runReplica runs the replica that the record names, and returns why it stopped.

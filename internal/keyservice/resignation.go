@@ -3,21 +3,18 @@ package keyservice
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
-	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 const (
 	reachabilityInterval = 2 * time.Second
 	reachabilityTimeout  = storageCallTimeout + time.Second
-	// isolationTimeout is how long a leader may lack what another voter has. It exceeds
-	// transport.CallerRetention, so that the last call of a node that has stopped does not count.
-	isolationTimeout = transport.CallerRetention + time.Second
+	// isolationTimeout is how long a leader may lack what another voter has.
+	isolationTimeout = 7 * time.Second
 	// archiveErrorTimeout replaces isolationTimeout after an error, because erasure requests wait for the archive.
 	archiveErrorTimeout = time.Second
 	monitorInterval     = 250 * time.Millisecond
@@ -27,38 +24,26 @@ const (
 	termStartTimeout = 10 * time.Second
 )
 
-// isolationMonitor makes the leader of one group resign if it lacks something that another
-// voter has. An outage that all voters share therefore causes no election.
+// isolationMonitor makes the key leader resign if it lacks a dependency that another voter has. An outage that
+// all voters share therefore causes no election. Package peerhealth covers the links from the leader's callers.
 type isolationMonitor struct {
 	*replica
-	groupID   wire.GroupID
-	monitored *multiraft.Group
 	// missingSince is keyed by the results of listMissing.
 	missingSince map[string]time.Time
 	probedUser   *wire.StorageID
-	// fallbackLeaders maps the key of a missing caller to a voter that has resigned, but can serve it.
-	fallbackLeaders map[string]wire.NodeID
 	// queriedAt and lastQuery describe the last call of queryVoters.
 	queriedAt time.Time
 	lastQuery reachabilityQuery
 }
 
 const (
-	missingPartition    = "a connection to a partition"
-	missingArchive      = "access to the key archive"
-	missingRoot         = "the root key"
-	missingCallerPrefix = "a connection from node "
+	missingPartition = "a connection to a partition"
+	missingArchive   = "access to the key archive"
+	missingRoot      = "the root key"
 )
 
 func (r *replica) monitorIsolation(ctx context.Context) error {
-	var monitors sync.WaitGroup
-	monitors.Go(func() { (&isolationMonitor{replica: r, groupID: wire.KeyServiceGroup, monitored: r.group}).run(ctx) })
-	if r.controllerGroup != r.group {
-		monitors.Go(func() {
-			(&isolationMonitor{replica: r, groupID: wire.ControllerGroup, monitored: r.controllerGroup}).run(ctx)
-		})
-	}
-	monitors.Wait()
+	(&isolationMonitor{replica: r}).run(ctx)
 	return nil
 }
 
@@ -86,16 +71,9 @@ func (m *isolationMonitor) run(ctx context.Context) {
 	}
 }
 
-// resignLeadership ranks a caller above the archive and a partition, whose loss only delays erasures.
 func (m *isolationMonitor) resignLeadership(missing string) {
-	m.Logger.Warn("resigning as leader, because this node lacks what a leader needs", "group", m.groupID, "missing", missing)
-	if m.groupID == wire.KeyServiceGroup {
-		m.canServeCallers.Store(missing != missingRoot && !strings.HasPrefix(missing, missingCallerPrefix))
-	}
-	m.monitored.Resign(resignationDuration)
-	if fallback, exists := m.fallbackLeaders[missing]; exists {
-		m.monitored.ForceLeadershipTransfer(fallback) // It has no effect if Resign has found a successor.
-	}
+	m.Logger.Warn("resigning as leader, because this node lacks what a leader needs", "missing", missing)
+	m.group.Resign(resignationDuration)
 	delete(m.missingSince, missing)
 }
 
@@ -105,9 +83,9 @@ func (m *isolationMonitor) isQueryDue() bool {
 	return lacksArchive || time.Since(m.queriedAt) >= reachabilityInterval || (t != nil && t.archiver.isFailing() && !m.lastQuery.ProbesArchive)
 }
 
-// getKeyTerm returns nil unless m monitors the key group, and this node leads it.
+// getKeyTerm returns nil unless this node leads.
 func (m *isolationMonitor) getKeyTerm() *term {
-	if current := m.logic.GetTerm(); current != nil && m.groupID == wire.KeyServiceGroup {
+	if current := m.logic.GetTerm(); current != nil {
 		return current.Services.(*term)
 	}
 	return nil
@@ -115,11 +93,11 @@ func (m *isolationMonitor) getKeyTerm() *term {
 
 // findMissing returns nothing unless this node leads.
 func (m *isolationMonitor) findMissing(ctx context.Context) []string {
-	status := m.monitored.GetStatus()
+	status := m.group.GetStatus()
 	if status.Leader != status.Replica.Node() || len(status.Membership.Voters) < 2 {
 		return nil
 	}
-	query := reachabilityQuery{Group: m.groupID}
+	var query reachabilityQuery
 	if t := m.getKeyTerm(); t != nil {
 		if !t.hasRoot.Load() && time.Since(t.electedAt) > termStartTimeout {
 			return []string{missingRoot}
@@ -129,16 +107,11 @@ func (m *isolationMonitor) findMissing(ctx context.Context) []string {
 		}
 		query.ProbesArchive, query.User = t.archiver.isFailing(), m.probedUser
 	}
-	own, others := m.queryVoters(ctx, status, query)
-	m.fallbackLeaders = map[string]wire.NodeID{}
-	for index, other := range others {
-		for _, caller := range other.Callers {
-			if other.CanServeCallers {
-				m.fallbackLeaders[missingCallerPrefix+caller.String()] = status.Membership.Voters[index].Node()
-			}
-		}
+	if !query.ProbesArchive && query.User == nil {
+		m.lastQuery = query
+		return nil
 	}
-	missing := listMissing(own, others)
+	missing := listMissing(m.queryVoters(ctx, status, query))
 	if !slices.Contains(missing, missingPartition) {
 		m.probedUser = nil
 	}
@@ -172,11 +145,6 @@ func listMissing(own reachability, others []reachability) (missing []string) {
 		}
 		if other.HasPartition && !own.HasPartition {
 			missing = append(missing, missingPartition)
-		}
-		for _, caller := range other.Callers {
-			if _, hasCalled := slices.BinarySearch(own.Callers, caller); !hasCalled {
-				missing = append(missing, missingCallerPrefix+caller.String())
-			}
 		}
 	}
 	slices.Sort(missing)

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
-	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
@@ -174,24 +174,6 @@ func TestLeaderResignsOnlyForAnOutageThatOthersDoNotShare(t *testing.T) {
 	}
 }
 
-func TestLeaderResignsIfACallerReachesOnlyItsFollowers(t *testing.T) {
-	virtualtime.Run(t, func(t *testing.T) {
-		c := startCluster(t, 3, enableControllers)
-		c.waitUntilHealthy(c.nodes...)
-		gateway := c.network.AddEndpoint("gateway-2", wire.RoleGateway)
-		for group, method := range map[wire.GroupID]wire.Method{wire.KeyServiceGroup: keyapi.MethodRenewLease, wire.ControllerGroup: placement.MethodGetStatus} {
-			getLeader := func() wire.NodeID { return c.nodes[0].host.Load().GetGroup(group).GetStatus().Leader }
-			testutil.WaitUntil(t, testTimeout, "the group has a leader", func() bool { return getLeader() != 0 })
-			leader := getLeader()
-			follower := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return wire.NewNodeID(node.name) != leader })]
-			testutil.WaitUntil(t, testTimeout, "another node leads", func() bool {
-				_, _ = callWithTimeout[struct{}](c.ctx, time.Second, gateway.To(wire.NewNodeID(follower.name)), method, struct{}{}) // It is redirected.
-				return getLeader() != leader
-			})
-		}
-	})
-}
-
 func TestUnreachableLeaderHandsOverToAVoterThatResignedForTheArchive(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		c, faults := startWithDependencyFaults(t)
@@ -206,20 +188,27 @@ func TestUnreachableLeaderHandsOverToAVoterThatResignedForTheArchive(t *testing.
 		}
 		for _, node := range c.nodes[:2] {
 			faults.missingRepositories.Store(node.name, true)
+			previousCount := faults.resignationCount.Load()
 			testutil.WaitUntil(t, testTimeout, node.name+" has resigned for the archive", func() bool {
 				requestLeadership(node)
 				if leader := getReplica(node).logic.GetTerm(); leader != nil {
 					_, _ = leader.Propose(c.ctx, &state.RecordEvent{}) // The archive needs a command to write.
 				}
-				return getReplica(node).canServeCallers.Load()
+				return faults.resignationCount.Load() > previousCount
 			})
 		}
-		resigned, unreachable := c.nodes[0], c.nodes[2]
+		unreachable := c.nodes[2]
 		testutil.WaitUntil(t, testTimeout, "the node with the archive leads", func() bool { return c.findLeader() == unreachable })
-		caller := c.network.AddEndpoint("gateway-2", wire.RoleGateway).To(wire.NewNodeID(resigned.name))
-		testutil.WaitUntil(t, testTimeout, "the gateway has a lease", func() bool {
-			_, err := callWithTimeout[keyapi.LeaseReply](c.ctx, testTimeout, caller, keyapi.MethodRenewLease, keyapi.LeaseRequest{Session: "session"})
-			return err == nil
-		})
+		for _, node := range c.nodes {
+			getReplica(node).Endpoint.WatchKeyNodes()
+		}
+		gateway := c.network.AddEndpoint("gateway-2", wire.RoleGateway)
+		gateway.SetPeer(transport.PeerInfo{ID: wire.NewNodeID(unreachable.name), Role: wire.RoleKey, Address: "127.0.0.1:1"})
+		gateway.WatchKeyNodes()
+		caller := transport.NewLeaderClient(gateway)
+		// A resignation lasts longer than testTimeout.
+		if _, err := callWithTimeout[keyapi.LeaseReply](c.ctx, testTimeout, caller, keyapi.MethodRenewLease, keyapi.LeaseRequest{Session: "session"}); err != nil {
+			t.Errorf("the gateway has no lease: %v", err)
+		}
 	})
 }

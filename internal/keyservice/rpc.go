@@ -100,12 +100,7 @@ func (n *node) registerClientHandlers() {
 	handleJSON(n, keyapi.MethodListUsers, gateways|wire.RoleKey, leaderCall.listUsers)
 	handleJSON(n, keyapi.MethodListErased, everyRole, leaderCall.listErased)
 	handleJSON(n, keyapi.MethodCheckErased, everyRole, leaderCall.checkErased)
-	renewLease := onLeader(n, withRoot, leaderCall.renewLease)
-	transport.HandleJSON(n.Endpoint, keyapi.MethodRenewLease, gateways,
-		func(ctx context.Context, peer transport.Peer, request keyapi.LeaseRequest) (keyapi.LeaseReply, error) {
-			n.Endpoint.Callers.RecordCall(wire.KeyServiceGroup, peer.ID)
-			return renewLease(ctx, peer, request)
-		})
+	handleJSON(n, keyapi.MethodRenewLease, gateways, leaderCall.renewLease)
 	handleJSON(n, keyapi.MethodReleaseLease, gateways, leaderCall.releaseLease)
 	handleJSON(n, keyapi.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)
 	handleJSON(n, keyapi.MethodListAccessKeys, gateways, leaderCall.listAccessKeys)

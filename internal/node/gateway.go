@@ -50,5 +50,6 @@ func (n *instance) runGateway(ctx context.Context) error {
 	config.PeerAddress, config.Listener = n.boundAddress, listener
 	config.Logger, config.Metrics, config.SetReady = n.Logger, n.metrics, n.readiness.Store
 	n.readiness.watcher.Store(n.watcher)
+	n.readiness.monitor.Store(n.endpoint.GetMonitor())
 	return gateway.Run(ctx, config)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/sys/connlimit"
 )
 
@@ -34,9 +35,14 @@ type readiness struct {
 	isStopping atomic.Bool
 	// watcher is set on a gateway, which is unready while its clock is an outlier.
 	watcher atomic.Pointer[placement.Watcher]
+	// monitor is set on a gateway, which is unready while it is impaired.
+	monitor atomic.Pointer[peerhealth.Monitor]
 }
 
 func (r *readiness) isReady() bool {
+	if monitor := r.monitor.Load(); monitor != nil && monitor.GetImpairment() != "" {
+		return false
+	}
 	watcher := r.watcher.Load()
 	return r.Load() && !r.isStopping.Load() && (watcher == nil || !watcher.IsClockOutlier())
 }

@@ -248,6 +248,7 @@ func (n *instance) runRole(ctx context.Context) error {
 		InitialVersion: n.Token.Settings.InitialVersion, DescribeKeyWiping: n.describeKeyWiping, Disk: disk, Logger: n.Logger,
 	})
 	isWatching.Store(true)
+	n.endpoint.WatchKeyNodes()
 	n.background.Go(func() { n.watcher.Run(backgroundCtx) })
 	n.background.Go(func() { n.followClusterVersion(backgroundCtx) })
 	n.startVolumeWatcher(backgroundCtx)

@@ -8,6 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/tracing"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // methodGroup is one row of the RPC table in docs/threat-model.md.
@@ -54,7 +55,6 @@ const (
 	methodCopyPart            = wire.BackupMethodBase + 2
 	methodRecordDeletions     = wire.BackupMethodBase + 3
 	methodReadReturnedRecords = wire.BackupMethodBase + 4
-	methodGetLatency          = wire.AgentMethodBase
 )
 
 var (
@@ -119,10 +119,12 @@ var methodGroups = []methodGroup{
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{
 		storageapi.MethodFetchChunk, storageapi.MethodFetchRecord, blobapi.MethodCopyChunk, blobapi.MethodDeleteUploads, blobapi.MethodAdoptUpload,
-		methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, methodGetLatency, blobapi.MethodListExtents,
+		methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, blobapi.MethodListExtents,
 		methodRecordDeletions,
 	}},
-	{"takeovers and pings", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodRequestTakeover, storageapi.MethodPing}},
+	{"health probes of key nodes", wire.RoleKey, wire.AllRoles, []wire.Method{transport.MethodProbe}},
+	{"health probes of storage nodes", wire.RoleStorage, wire.AllRoles, []wire.Method{transport.MethodProbe}},
+	{"health probes of gateways", wire.RoleGateway, wire.AllRoles, []wire.Method{transport.MethodProbe}},
 	{"generation of the defaults", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodFetchDefaultsGeneration}},
 	{"check of an observed entry", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodCheckObservedEntry, storageapi.MethodListSplitEntries}},
 	{"list of gateways", wire.RoleKey, wire.RoleStorage | wire.RoleGateway, []wire.Method{placement.MethodListGateways}},

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"math/rand/v2"
 	"net"
 	"sync"
 	"testing"
@@ -19,13 +20,14 @@ type Network struct {
 	zoneRoundTrip time.Duration
 	zones         sync.Map // IP to zone
 
-	mu      sync.Mutex
-	changed *sync.Cond
-	blocked map[direction]bool
+	mu       sync.Mutex
+	changed  *sync.Cond
+	blocked  map[direction]bool
+	degraded map[direction]Degradation
 }
 
 func newNetwork(t testing.TB, zoneRoundTrip time.Duration) *Network {
-	n := &Network{t: t, zoneRoundTrip: zoneRoundTrip, blocked: map[direction]bool{}}
+	n := &Network{t: t, zoneRoundTrip: zoneRoundTrip, blocked: map[direction]bool{}, degraded: map[direction]Degradation{}}
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(n.Heal)
 	return n
@@ -48,11 +50,32 @@ func (n *Network) Partition(left, right []*Node) {
 	n.Block(right, left)
 }
 
-// Heal ends every block.
+// Degradation is the condition of the links between two sets of nodes.
+type Degradation struct {
+	RoundTrip time.Duration
+	// LossPercent of the writes in each direction arrive after TCP's minimum retransmission timeout, and delay those behind them.
+	LossPercent int
+}
+
+// Degrade applies degradation to both directions between two sets of nodes, also to open connections.
+func (n *Network) Degrade(left, right []*Node, degradation Degradation) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range left {
+		for _, b := range right {
+			if a != b {
+				n.degraded[direction{a.IP, b.IP}], n.degraded[direction{b.IP, a.IP}] = degradation, degradation
+			}
+		}
+	}
+}
+
+// Heal ends every block and degradation.
 func (n *Network) Heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.blocked)
+	clear(n.degraded)
 	n.changed.Broadcast()
 }
 
@@ -84,22 +107,40 @@ func (n *Network) proxyConnection(caller net.Conn, calleeIP string) {
 }
 
 func (n *Network) copyBytes(way direction, source, destination net.Conn) {
-	destination = n.addZoneDelay(way, destination)
-	defer destination.Close()
+	defer func() { _ = destination.Close() }()
+	zoneDelay := n.getZoneDelay(way)
 	buffer := make([]byte, proxyBufferBytes)
 	for {
 		length, readErr := source.Read(buffer)
-		n.waitUntilUnblocked(way)
+		delay := zoneDelay + n.waitUntilUnblocked(way).drawDelay()
+		delayed, isDelayed := destination.(*delayedConnection)
+		if !isDelayed && delay > 0 {
+			delayed = newDelayedConnection(destination)
+			destination = delayed
+		}
+		if delayed != nil {
+			delayed.delay = delay
+		}
 		if _, err := destination.Write(buffer[:length]); err != nil || readErr != nil {
 			return
 		}
 	}
 }
 
-func (n *Network) waitUntilUnblocked(way direction) {
+// drawDelay returns the delay of one write in one direction.
+func (d Degradation) drawDelay() time.Duration {
+	const retransmissionTimeout = 200 * time.Millisecond
+	if rand.IntN(100) < d.LossPercent {
+		return d.RoundTrip/2 + retransmissionTimeout
+	}
+	return d.RoundTrip / 2
+}
+
+func (n *Network) waitUntilUnblocked(way direction) Degradation {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for n.blocked[way] {
 		n.changed.Wait()
 	}
+	return n.degraded[way]
 }

@@ -26,14 +26,18 @@ type delayedConnection struct {
 	writes chan delayedWrite
 }
 
-// addZoneDelay returns destination itself unless way leads to another zone.
-func (n *Network) addZoneDelay(way direction, destination net.Conn) net.Conn {
+// getZoneDelay returns zero unless way leads to another zone.
+func (n *Network) getZoneDelay(way direction) time.Duration {
 	sourceZone, _ := n.zones.Load(way.source)
 	destinationZone, _ := n.zones.Load(way.destination)
-	if n.zoneRoundTrip == 0 || sourceZone == destinationZone {
-		return destination
+	if sourceZone == destinationZone {
+		return 0
 	}
-	c := delayedConnection{destination, n.zoneRoundTrip / 2, make(chan delayedWrite, maxDelayedWriteCount)}
+	return n.zoneRoundTrip / 2
+}
+
+func newDelayedConnection(destination net.Conn) *delayedConnection {
+	c := &delayedConnection{Conn: destination, writes: make(chan delayedWrite, maxDelayedWriteCount)}
 	go func() {
 		defer destination.Close()
 		for write := range c.writes {
@@ -44,13 +48,13 @@ func (n *Network) addZoneDelay(way direction, destination net.Conn) net.Conn {
 	return c
 }
 
-func (c delayedConnection) Write(data []byte) (int, error) {
+func (c *delayedConnection) Write(data []byte) (int, error) {
 	c.writes <- delayedWrite{bytes.Clone(data), time.Now().Add(c.delay)}
 	return len(data), nil
 }
 
 // Close closes the connection once all writes are delivered.
-func (c delayedConnection) Close() error {
+func (c *delayedConnection) Close() error {
 	close(c.writes)
 	return nil
 }

@@ -65,6 +65,10 @@ type cluster struct {
 	load *workload.Workload
 	// allowsExits means that a node may exit by itself, as it may after a disk error.
 	allowsExits atomic.Bool
+	// losesPackets is set by losePackets.
+	losesPackets bool
+	// faultGeneration counts the calls of endFaults.
+	faultGeneration atomic.Int64
 
 	tokens        node.Tokens
 	target        workload.Target
@@ -210,13 +214,20 @@ func (c *cluster) waitForSignal(condition string, signal <-chan struct{}) {
 
 func (c *cluster) checkReady(machines []*machine) error {
 	for _, m := range machines {
-		response, err := c.monitor.Get("http://" + m.config.MetricsAddress + "/readyz")
-		if err != nil {
-			return err
+		if err := c.checkReadiness(m.config.MetricsAddress); err != nil {
+			return fmt.Errorf("%s: %w", m, err)
 		}
-		if err := response.Body.Close(); err != nil || response.StatusCode != http.StatusOK {
-			return errors.Join(err, fmt.Errorf("%s is not ready", m))
-		}
+	}
+	return nil
+}
+
+func (c *cluster) checkReadiness(address string) error {
+	response, err := c.monitor.Get("http://" + address + "/readyz")
+	if err != nil {
+		return err
+	}
+	if err := response.Body.Close(); err != nil || response.StatusCode != http.StatusOK {
+		return errors.Join(err, errors.New("not ready"))
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/simdisk"
 	"github.com/harbornote/shredstore/internal/sys/simnet"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // setLinks changes the direction from each of sources to each of destinations. Clients are not affected.
@@ -25,8 +26,13 @@ func (c *cluster) setLinks(sources, destinations []*machine, link simnet.Link) {
 
 // cutLinks separates two groups in both directions.
 func (c *cluster) cutLinks(left, right []*machine) {
-	c.setLinks(left, right, simnet.Link{IsCut: true})
-	c.setLinks(right, left, simnet.Link{IsCut: true})
+	c.degradeLinks(left, right, simnet.Link{IsCut: true})
+}
+
+// degradeLinks sets both directions between two groups.
+func (c *cluster) degradeLinks(left, right []*machine, link simnet.Link) {
+	c.setLinks(left, right, link)
+	c.setLinks(right, left, link)
 }
 
 // isolate separates machines from all other nodes.
@@ -34,8 +40,22 @@ func (c *cluster) isolate(machines ...*machine) {
 	c.cutLinks(machines, c.listOthers(wire.AllRoles, machines...))
 }
 
-// endFaults heals links, disks and clocks. It starts no node.
+// starve lets m run for runDuration after each pause of pauseDuration, as a CPU quota does, until endFaults.
+func (c *cluster) starve(m *machine, runDuration, pauseDuration time.Duration) {
+	generation := c.faultGeneration.Load()
+	go func() {
+		for c.faultGeneration.Load() == generation {
+			m.pause(pauseDuration)
+			if wait.Sleep(c.t.Context(), pauseDuration+runDuration) != nil {
+				return
+			}
+		}
+	}()
+}
+
+// endFaults heals links, disks and clocks, and ends starvation. It starts no node.
 func (c *cluster) endFaults() {
+	c.faultGeneration.Add(1)
 	c.network.Heal()
 	for _, m := range c.machines {
 		m.clock.SetWallOffset(0)

@@ -181,6 +181,15 @@ func (m *machine) losePower() {
 	}
 }
 
+// pause keeps the node from sending and receiving for duration, and returns at once.
+func (m *machine) pause(duration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.process != nil {
+		m.process.sockets.Pause(duration)
+	}
+}
+
 // beginStop is SIGTERM. It returns nil if the node is down.
 func (m *machine) beginStop() (exited <-chan struct{}) {
 	m.mutex.Lock()

@@ -47,7 +47,9 @@ func startBalancer(t testing.TB, cluster *harness.Cluster, replacements ...strin
 	harness.RequireNoError(t, os.Symlink(strings.TrimSuffix(cluster.CertificateFile(), ".crt")+".key", certificatePath+".key"))
 	var serverLines strings.Builder
 	for index, gateway := range gateways {
-		fmt.Fprintf(&serverLines, "    server %s %s id %d\n", gateway.Name, strings.TrimPrefix(gateway.S3URL, "https://"), index+1)
+		address := strings.TrimPrefix(gateway.S3URL, "https://")
+		fmt.Fprintf(&serverLines, "    server %s %s id %d\n", gateway.Name, address, index+1)
+		fmt.Fprintf(&serverLines, "    server fallback-%d %s backup no-check id %d\n", index+1, address, index+10001)
 	}
 	template, err := os.ReadFile("../../deploy/haproxy/haproxy.cfg")
 	harness.RequireNoError(t, err)

@@ -35,6 +35,8 @@ type NodeStatus struct {
 	FreeBytes    uint64 `json:"free_bytes,omitempty"`
 	// IsDiskFull means that the node refuses new records for lack of space, or soon will.
 	IsDiskFull bool `json:"disk_full,omitempty"`
+	// Slowness says why a key or storage node hands over its leaderships, or why a gateway fails /readyz.
+	Slowness string `json:"slowness,omitempty"`
 	// DiskProblem says why a node that is running counts as down.
 	DiskProblem string `json:"disk_problem,omitempty"`
 	// VolumeCount is the number of replicas of volumes on BlobDisks.

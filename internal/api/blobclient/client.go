@@ -25,9 +25,10 @@ const (
 
 // Client is safe for concurrent use.
 type Client struct {
-	endpoint *transport.Endpoint
-	watcher  *Watcher
-	health   healthTable
+	endpoint    *transport.Endpoint
+	watcher     *Watcher
+	health      healthTable
+	hedgeBudget hedgeBudget
 }
 
 // New returns a client. The caller runs watcher.

@@ -12,15 +12,9 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/bufferpool"
-)
-
-// A read is also sent to the next replica after hedgeFactor times the node's usual latency.
-const (
-	hedgeFactor   = 4
-	minHedgeDelay = 30 * time.Millisecond
-	maxHedgeDelay = 500 * time.Millisecond
 )
 
 // ErrReplicaUnresponsive marks a failed read for which a replica missed a ping. A repetition may succeed.
@@ -62,8 +56,9 @@ func (c *Client) readFromAnyReplica(ctx context.Context, volume blobapi.Volume, 
 	defer hedge.Stop()
 	var failures []error
 	deletedCount := 0
-	for startedCount := 0; len(failures) < len(disks); {
-		if startedCount < len(disks) {
+	c.hedgeBudget.recordRead()
+	for startedCount, isReadDue := 0, true; len(failures) < len(disks); {
+		if isReadDue && startedCount < len(disks) {
 			disk := disks[startedCount]
 			startedCount++
 			// A read that loses is not cancelled: it counts against its disk for as long as it is pending.
@@ -85,8 +80,11 @@ func (c *Client) readFromAnyReplica(ctx context.Context, volume blobapi.Volume, 
 					return nil, result.err
 				}
 			}
-			failures = append(failures, result.err)
+			failures, isReadDue = append(failures, result.err), true
 		case <-hedge.C:
+			if isReadDue = startedCount < len(disks) && c.hedgeBudget.tryHedge(); !isReadDue {
+				hedge.Reset(hedgeDelay)
+			}
 		case <-ctx.Done():
 			return nil, fmt.Errorf("volume %s is %w: %w", volume.ID, wire.ErrUnavailable, ctx.Err())
 		}
@@ -119,12 +117,11 @@ func (c *Client) readReplica(ctx context.Context, target blobapi.Target, request
 }
 
 // rankReplicas orders the disks of volume by their expected latency, which prefers the
-// caller's site and avoids a disk that hangs.
+// caller's site and avoids a disk that hangs and a node that is slow.
 func (c *Client) rankReplicas(volume blobapi.Volume) (disks []blobapi.DiskID, hedgeDelay time.Duration) {
 	current, now := c.watcher.GetMap(), time.Now()
-	getLatency := func(disk blobapi.DiskID) time.Duration {
-		return c.endpoint.GetHealth(current.GetDisk(disk).Node).GetReadLatency(now)
-	}
+	getNode := func(disk blobapi.DiskID) *peerhealth.Peer { return c.endpoint.GetHealth(current.GetDisk(disk).Node) }
+	getLatency := func(disk blobapi.DiskID) time.Duration { return getNode(disk).GetReadLatency(now) }
 	disks = volume.ListDisks()
 	if len(disks) == 0 {
 		return nil, maxHedgeDelay
@@ -136,6 +133,8 @@ func (c *Client) rankReplicas(volume blobapi.Volume) (disks []blobapi.DiskID, he
 		switch latency := getLatency(disk); {
 		case disk == volume.Incoming || health.hasFailedRead(now):
 			costs[disk] = math.MaxInt64
+		case getNode(disk).HasFailed(now) || getNode(disk).GetReport(now).Slowness == peerhealth.SlowForClients:
+			costs[disk] = math.MaxInt64 - 1
 		case latency == 0:
 			costs[disk] = time.Duration(pendingCount)*maxHedgeDelay + rand.N(time.Microsecond)
 		default:
@@ -143,5 +142,5 @@ func (c *Client) rankReplicas(volume blobapi.Volume) (disks []blobapi.DiskID, he
 		}
 	}
 	slices.SortFunc(disks, func(a, b blobapi.DiskID) int { return cmp.Compare(costs[a], costs[b]) })
-	return disks, min(max(hedgeFactor*getLatency(disks[0]), minHedgeDelay), maxHedgeDelay)
+	return disks, computeHedgeDelay(getLatency(disks[0]), getNode(disks[0]).GetRoundTripTime(now))
 }

@@ -56,6 +56,8 @@ type UpdateRequest struct {
 	ProcessID uint64 `json:"process_id,omitempty"`
 	// IsUnready means that the caller fails /readyz.
 	IsUnready bool `json:"unready,omitempty"`
+	// Slowness is as in adminapi.NodeStatus.
+	Slowness string `json:"slowness,omitempty"`
 	// Disk describes a key node's data directory.
 	Disk diskprobe.Health `json:"disk,omitzero"`
 	// ClockOffsetSeconds is as in adminapi.NodeStatus.
@@ -112,6 +114,8 @@ type Heartbeat struct {
 	Position  wal.Position `json:"position"`
 	DiskBytes uint64       `json:"disk_bytes"`
 	FreeBytes uint64       `json:"free_bytes"`
+	// Slowness is as in adminapi.NodeStatus.
+	Slowness string `json:"slowness,omitempty"`
 	// IsUnready is set by the controller from an UpdateRequest.
 	IsUnready bool `json:"-"`
 	// ProcessID is set by the controller for a node without a Session.

@@ -133,6 +133,8 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 		request.Build.KeyWiping = w.config.DescribeKeyWiping()
 	}
 	request.IsUnready = w.config.IsReady != nil && !w.config.IsReady()
+	monitor := w.config.Endpoint.GetMonitor()
+	request.Slowness = cmp.Or(monitor.GetImpairment(), monitor.GetSlowness().String())
 	request.BucketDefaultsRevision = w.GetBucketDefaults().Revision
 	if w.config.Disk != nil {
 		request.Disk = w.config.Disk.GetHealth()

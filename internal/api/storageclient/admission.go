@@ -75,3 +75,16 @@ func (p *pipeline[Reply]) failOverdueBatches() {
 		payloadPool.Put(overdue.payload)
 	}
 }
+
+// getRoundTripTime implements admission.Config.GetRoundTripTime for the presumed leader.
+func (r *route) getRoundTripTime() time.Duration {
+	r.mutex.Lock()
+	leader := r.leader
+	r.mutex.Unlock()
+	if leader == 0 || r.client.endpoint.Role() != wire.RoleGateway {
+		return 0
+	}
+	health, now := r.client.endpoint.GetHealth(leader), time.Now()
+	health.RequestProbes(now)
+	return health.GetRoundTripTime(now)
+}

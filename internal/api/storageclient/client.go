@@ -32,8 +32,6 @@ type Client struct {
 	routes    sync.Map
 	pacer     pacer
 	userCosts [classCount]admission.OwnerTable
-	// roundTripMeters maps a wire.NodeID to its *roundTripMeter.
-	roundTripMeters sync.Map
 	// observer is nil except on a gateway. hasLostHistory means that its lostHistories is not empty.
 	observer       *observer
 	hasLostHistory atomic.Bool

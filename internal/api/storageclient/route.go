@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -27,11 +28,8 @@ type route struct {
 	// overdueCallCount counts the calls that have been in flight for over admission.MaxQueueDelay.
 	overdueCallCount atomic.Int32
 
-	mutex     sync.Mutex
-	leader    wire.NodeID
-	redirects failedRedirects
-	// previousSuccessor is the follower that was last asked to take over.
-	previousSuccessor wire.NodeID
+	mutex  sync.Mutex
+	leader wire.NodeID
 	// seen is the latest position in any reply.
 	seen storageapi.PartitionPosition
 	// observed is the latest entry in any reply to a gateway.
@@ -95,7 +93,6 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 		// After a timeout the next request asks a follower, which then verifies the leader.
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			r.recordFailure(node, err)
-			r.replaceUnreachableLeader(ctx, node, err)
 		}
 		const immediateRetryCount = 2
 		if ctx.Err() != nil || (attempt >= immediateRetryCount && !r.refreshAndWait(ctx, attempt-immediateRetryCount)) {
@@ -146,7 +143,7 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 		return leaderReply{}, fmt.Errorf("node %s is at index %d, behind index %d that was already seen: %w",
 			node, position.Index, seen.Index, wire.ErrUnavailable)
 	}
-	r.leader, r.redirects = node, failedRedirects{}
+	r.leader = node
 	if r.seen.Incarnation == position.Incarnation {
 		r.seen.Index = max(r.seen.Index, position.Index)
 	}
@@ -172,7 +169,7 @@ func (r *route) selectNode() wire.NodeID {
 }
 
 // recordFailure moves on from node: to the leader that err names, or else to the
-// next replica. It skips a node that has failed, since each call to one may cost a ping timeout.
+// next replica. It skips a node that has failed or is slow, since each call to one may cost a ping timeout.
 func (r *route) recordFailure(node wire.NodeID, err error) {
 	if errors.Is(err, wire.ErrOverloaded) {
 		return
@@ -181,6 +178,9 @@ func (r *route) recordFailure(node wire.NodeID, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	hasFailed := func(candidate wire.NodeID) bool { return r.client.endpoint.GetHealth(candidate).HasFailed(time.Now()) }
+	isSlow := func(candidate wire.NodeID) bool {
+		return r.client.endpoint.GetHealth(candidate).GetReport(time.Now()).Slowness != peerhealth.NotSlow
+	}
 	if r.leader != node || len(nodes) == 0 {
 		return
 	}
@@ -188,8 +188,12 @@ func (r *route) recordFailure(node wire.NodeID, err error) {
 		r.leader = hint
 		return
 	}
+	if hint := wire.GetLeaderHint(err); hint != 0 {
+		// The probes of this follower report that its leader is unreachable, and the leader then hands over.
+		r.client.endpoint.GetHealth(node).RequestProbes(time.Now())
+	}
 	next := slices.Index(nodes, node) + 1
-	if hasFailed(nodes[next%len(nodes)]) {
+	if hasFailed(nodes[next%len(nodes)]) || isSlow(nodes[next%len(nodes)]) {
 		next++
 	}
 	r.leader = nodes[next%len(nodes)]

@@ -94,6 +94,12 @@ type remoteError struct {
 func (e *remoteError) Error() string { return e.message }
 func (e *remoteError) Unwrap() error { return e.class }
 
+// IsRemoteError reports whether err is the answer of another node, rather than a failure to reach it.
+func IsRemoteError(err error) bool {
+	var remote *remoteError
+	return errors.As(err, &remote)
+}
+
 // AppendError encodes the class and message of a non-nil err. A context error
 // becomes ErrUnavailable, because the context was the callee's.
 func AppendError(buffer []byte, err error) []byte {

@@ -13,6 +13,9 @@ import (
 const (
 	// idleTickInterval applies while no group and no peer needs ticks.
 	idleTickInterval = time.Second
+	// Every timeout of Raft is a number of ticks. A round trip to a typical peer takes at most
+	// maxTicksPerRoundTrip of them, so elections and transfers also succeed over delayed links.
+	maxTicksPerRoundTrip = 3
 	// The interval between log writes grows by batchIntervalPerRate for each
 	// entry or KiB per second, since one entry may hold many commands. Every sync
 	// starts a round of messages in each busy group, so at high rates fewer syncs
@@ -31,6 +34,8 @@ type hostClock struct {
 	isRequested atomic.Bool
 	requests    chan struct{}
 	congestion  peerhealth.CongestionEstimator
+	// minInterval follows the round-trip time to the peers.
+	minInterval time.Duration
 }
 
 func (c *hostClock) requestFastTicks() {
@@ -65,7 +70,7 @@ func (c *hostClock) run(ctx context.Context, tick func(elapsed time.Duration) bo
 				interval = idleTickInterval
 			}
 		}
-		timer.Reset(c.congestion.ScaleInterval(interval))
+		timer.Reset(max(c.congestion.ScaleInterval(interval), c.minInterval))
 	}
 }
 
@@ -95,19 +100,20 @@ func (h *Host) tick(elapsed time.Duration) bool {
 	h.log.SetBatchInterval(max(batchInterval, roundInterval*3/2))
 	h.pacer.updateRate(time.Now())
 	h.requestRetention()
-	return h.confirmer.expireRounds(1) || isBusy
+	monitor := h.config.Endpoint.GetMonitor()
+	h.clock.minInterval = monitor.GetTypicalRoundTripTime(h.config.Endpoint.Role()) / maxTicksPerRoundTrip
+	if isBusy = h.confirmer.expireRounds(1) || isBusy; isBusy {
+		monitor.NoteActivity()
+	}
+	return h.handOverIfSlow() || isBusy
 }
 
 // observeSync runs on the log's writer.
 func (h *Host) observeSync(batchBytes int, duration time.Duration) {
-	const averagedSyncCount = 8
 	h.syncedBytes.Add(uint64(batchBytes))
-	h.meanSyncNanos.Add((int64(duration) - h.meanSyncNanos.Load()) / averagedSyncCount)
+	h.config.Endpoint.GetMonitor().RecordSync(duration)
 	h.metrics.observeSync(batchBytes, duration)
 }
-
-// GetMeanSyncDuration returns a moving average over the log's latest writes.
-func (h *Host) GetMeanSyncDuration() time.Duration { return time.Duration(h.meanSyncNanos.Load()) }
 
 func (h *Host) checkLeadersAndPeers() {
 	members := map[wire.NodeID]bool{}

@@ -193,10 +193,6 @@ func (g *Group) SetTarget(voters, learners []wire.ReplicaID) {
 // without hands over, and one whose replica does not answer loses this follower's support.
 func (g *Group) RequestTakeover() { g.enqueueTask((*core.Replica).RequestTakeover) }
 
-// RequestUrgentTakeover is RequestTakeover for a leader that clients cannot reach. That leader hands over
-// despite a recent target, unless it has made such a request itself under the current membership.
-func (g *Group) RequestUrgentTakeover() { g.enqueueTask((*core.Replica).RequestUrgentTakeover) }
-
 // GetStatus returns the replica's status without waiting for its worker.
 func (g *Group) GetStatus() Status {
 	g.statusMutex.Lock()

@@ -26,11 +26,13 @@ type Host struct {
 	config Config
 	nodeID wire.NodeID
 	// instanceID lets peers notice that the host was opened again.
-	instanceID       uint64
-	openedAt         time.Time
-	log              *wal.Log
-	workers          *workerPool
-	detector         *peerhealth.Detector
+	instanceID uint64
+	openedAt   time.Time
+	log        *wal.Log
+	workers    *workerPool
+	detector   *peerhealth.Detector
+	// handovers belongs to the clock's goroutine.
+	handovers        map[wire.GroupID]handover
 	confirmer        *confirmer
 	pacer            *catchUpPacer
 	rounds           roundScheduler
@@ -40,7 +42,6 @@ type Host struct {
 	sinceLeaderCheck time.Duration
 	// appendedEntryCount and syncedBytes count since the last tick.
 	appendedEntryCount, syncedBytes atomic.Uint64
-	meanSyncNanos                   atomic.Int64
 	retentionRequests               chan struct{}
 	snapshotSlots                   chan struct{}
 
@@ -102,6 +103,7 @@ func newHost(config Config) *Host {
 		snapshotSlots:     make(chan struct{}, maxOutgoingSnapshotCount),
 		stopped:           make(chan struct{}),
 		logs:              raftlog.Set{},
+		handovers:         map[wire.GroupID]handover{},
 		groups:            map[wire.GroupID]*Group{},
 	}
 	h.failure, h.fail = context.WithCancelCause(context.Background())

@@ -1,8 +1,13 @@
 // Package peerhealth holds what one process knows about the health of the cluster's
-// nodes. It guides elections, routing and leadership; no answer's correctness depends on it.
+// nodes. It guides elections, routing, leadership, timeouts and a gateway's readiness; no
+// answer's correctness depends on it. docs/health.md describes the rules.
+//
+// A Monitor fills the process's Table with probes, and decides whether its own node is slow.
+// A Detector decides from Raft's messages which nodes have failed.
 package peerhealth
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -28,36 +33,19 @@ const (
 	// readLatencyWeightDivisor sets the weight of a sample in the moving average.
 	readLatencyWeightDivisor = 8
 
-	// gatewayFailureLifetime bounds how often leadership returns to a node that a gateway cannot reach.
-	gatewayFailureLifetime = 5 * time.Minute
+	// roundTripSampleCount round trips must all be long to count as the link's delay, because one
+	// may include a handshake or a pause. They count for roundTripLifetime without a new one.
+	roundTripSampleCount = 3
+	roundTripLifetime    = 10 * time.Second
+	// maxRoundTripTime bounds the extension of a timeout. A longer delay is an outage.
+	maxRoundTripTime = 2 * time.Second
+
+	// probeRequestLifetime is how long RequestProbes lasts.
+	probeRequestLifetime = time.Second
 
 	// reportLifetime is the age at which a Report is ignored.
 	reportLifetime = 30 * time.Second
 )
-
-// DiskState describes the disk that holds a storage node's records. Of two known
-// states, the greater is the worse.
-type DiskState uint8
-
-// The states of a disk.
-const (
-	DiskUnknown DiskState = iota
-	DiskHealthy
-	// DiskLow means that the disk may soon be full.
-	DiskLow
-	// DiskUnusable means that the disk is full or hung, so its node cannot take writes as a leader.
-	DiskUnusable
-)
-
-// IsBetterThan is false if either state is unknown.
-func (s DiskState) IsBetterThan(other DiskState) bool { return s != DiskUnknown && s < other }
-
-// Report is what a storage node says about itself.
-type Report struct {
-	// Latency is the time of a round trip to its peers plus a log sync, or zero if unknown.
-	Latency time.Duration
-	Disk    DiskState
-}
 
 // Table holds a Peer for each node, the process's own included. The zero value is
 // empty, and it is safe for concurrent use.
@@ -86,7 +74,10 @@ type Peer struct {
 	readLatency  time.Duration
 	readAt       time.Time
 
-	gatewayFailedAt time.Time
+	// roundTrips holds the latest round trips, newest first.
+	roundTrips        [roundTripSampleCount]time.Duration
+	roundTripAt       time.Time
+	probesRequestedAt time.Time
 }
 
 // RecordFailure notes that the node refused a connection or left a ping unanswered.
@@ -103,18 +94,24 @@ func (p *Peer) HasFailed(now time.Time) bool {
 	return now.Sub(p.failedAt) < failureLifetime
 }
 
-// RecordGatewayFailure notes that a gateway cannot reach the node.
-func (p *Peer) RecordGatewayFailure(now time.Time) {
+// isSilent reports whether the node has not answered since its last failure, however long ago that was.
+func (p *Peer) isSilent() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.gatewayFailedAt = now
+	return !p.failedAt.IsZero()
 }
 
-// HasGatewayFailure reports whether RecordGatewayFailure was called within gatewayFailureLifetime.
-func (p *Peer) HasGatewayFailure(now time.Time) bool {
+// RequestProbes makes the Monitor probe the node in its next rounds, even if it watches too many nodes to probe all.
+func (p *Peer) RequestProbes(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return now.Sub(p.gatewayFailedAt) < gatewayFailureLifetime
+	p.probesRequestedAt = now
+}
+
+func (p *Peer) needsProbe(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !p.failedAt.IsZero() || now.Sub(p.probesRequestedAt) < probeRequestLifetime
 }
 
 // RecordRefusal notes that the node's host refused a connection, so the node's process does not run.
@@ -143,14 +140,45 @@ func (p *Peer) RecordPingAnswer(delay time.Duration, now time.Time) (isLate bool
 	return isLate
 }
 
-// ScalePingTimeout doubles timeout for a node that has recently answered late.
-func (p *Peer) ScalePingTimeout(timeout time.Duration, now time.Time) time.Duration {
+// RecordRoundTrip notes that the node answered a request without work after roundTripTime.
+func (p *Peer) RecordRoundTrip(roundTripTime time.Duration, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now.Sub(p.lateAnswerAt) < slowPeerDuration {
-		return 2 * timeout
+	if now.Sub(p.roundTripAt) > roundTripLifetime {
+		clear(p.roundTrips[:])
 	}
-	return timeout
+	copy(p.roundTrips[1:], p.roundTrips[:])
+	p.roundTrips[0], p.roundTripAt = min(max(roundTripTime, 0), maxRoundTripTime), now
+}
+
+// GetRoundTripTime returns the shortest of the latest round trips, or zero if there are too few recent ones.
+func (p *Peer) GetRoundTripTime(now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Sub(p.roundTripAt) > roundTripLifetime {
+		return 0
+	}
+	return slices.Min(p.roundTrips[:])
+}
+
+// ExtendTimeout adds roundTripCount times the longest of the latest round trips to timeout.
+func (p *Peer) ExtendTimeout(timeout time.Duration, roundTripCount int, now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Sub(p.roundTripAt) > roundTripLifetime {
+		return timeout
+	}
+	return timeout + time.Duration(roundTripCount)*slices.Max(p.roundTrips[:])
+}
+
+// ScalePingTimeout doubles timeout for a node that has recently answered late, and allows for two round trips.
+func (p *Peer) ScalePingTimeout(timeout time.Duration, now time.Time) time.Duration {
+	p.mutex.Lock()
+	if now.Sub(p.lateAnswerAt) < slowPeerDuration {
+		timeout *= 2
+	}
+	p.mutex.Unlock()
+	return p.ExtendTimeout(timeout, 2, now)
 }
 
 // RecordRead adds the duration of a chunk read to the node's moving average.

@@ -63,7 +63,7 @@ type Config struct {
 	// Clock is the result of Endpoint.GetClock.
 	Clock *clock.Clock
 	// PingTimeout is how long a peer may leave a ping unanswered before calls
-	// to it fail. It defaults to 300 ms.
+	// to it fail. It defaults to 300 ms, and measured round trips extend it.
 	PingTimeout time.Duration
 	// OfferedVersion, unless zero, is the only version that the endpoint offers to the nodes that it dials,
 	// and may be below wire.MinClusterVersion. A node refuses its calls if the cluster version is higher.
@@ -72,9 +72,6 @@ type Config struct {
 
 // Endpoint is one node's client and server. It is safe for concurrent use.
 type Endpoint struct {
-	// Callers is filled by the handlers of calls to a leader.
-	Callers CallerLog
-
 	config     Config
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -93,7 +90,7 @@ type Endpoint struct {
 	clusterVersion atomic.Uint32
 	// writeHold is nil, or the channel that ReleaseWrites will close.
 	writeHold atomic.Pointer[chan struct{}]
-	health    peerhealth.Table
+	monitor   *peerhealth.Monitor
 
 	mu                sync.Mutex // guards denied and serverConnections, and orders goroutine starts before Close
 	denied            map[wire.NodeID]bool
@@ -112,6 +109,7 @@ func NewEndpoint(config Config) *Endpoint {
 		config:                config, denied: map[wire.NodeID]bool{}, serverConnections: map[*serverConnection]struct{}{}}
 	e.resultChannels.New = func() any { return make(chan callResult, 1) }
 	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.startMonitor()
 	e.startGoroutine(e.denyRemovedNodes)
 	return e
 }
@@ -129,9 +127,6 @@ func (e *Endpoint) GetClock() *clock.Clock {
 	}
 	return e.config.Clock
 }
-
-// GetHealth returns this process's knowledge of the health of node.
-func (e *Endpoint) GetHealth(node wire.NodeID) *peerhealth.Peer { return e.health.GetPeer(node) }
 
 // Close ends every connection and waits for the connections' goroutines. It
 // cancels the contexts of running handlers but does not wait for them.

@@ -121,7 +121,11 @@ func (m *livenessMonitor) pingPeer(readCount uint64, pendingBytes int) error {
 		c.acceptCalls()
 	}
 	// A ping that waited behind large requests says nothing about the peer.
-	c.health.RecordPingAnswer(time.Since(sentAt)-time.Duration(pendingBytes)*transferTimePerByte, time.Now())
+	delay := time.Since(sentAt) - time.Duration(pendingBytes)*transferTimePerByte
+	if c.health.RecordPingAnswer(delay, time.Now()) || delay >= c.config.PingTimeout {
+		// On a link whose round trip exceeds the ping timeout, no probe succeeds until this has extended it.
+		c.health.RecordRoundTrip(delay, time.Now())
+	}
 	return nil
 }
 

@@ -43,7 +43,7 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 		s.server.SetReturned(id, placed.HasReturnedReplicas)
 		peers = append(peers, placed.Nodes...)
 	}
-	s.prober.setPeers(peers)
+	s.health.setPeers(peers)
 	return isComplete, s.server.StartMaintenance()
 }
 

@@ -67,9 +67,9 @@ func (s *openStore) probeReplicas(ctx context.Context, _ transport.Peer, _ struc
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, peer := range s.replicas.prober.listPeers() {
+	for _, peer := range s.replicas.health.listPeers() {
 		calls.Go(func() {
-			for s.replicas.prober.exchangeReports(ctx, peer) != nil {
+			for !s.Endpoint.GetMonitor().IsStoreReachable(ctx, peer) {
 				if wait.Sleep(ctx, healthPollInterval) != nil {
 					return
 				}

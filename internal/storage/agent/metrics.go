@@ -2,16 +2,17 @@ package agent
 
 import (
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
-func newLatencyGauge(p *prober) prometheus.Collector {
+func newLatencyGauge(monitor *peerhealth.Monitor) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shredstore_storage_latency_seconds",
-		Help: "Mean time of a round trip to this node's peers plus a log sync; 0 without recent writes.",
-	}, func() float64 { return p.getLatency(time.Now()).Seconds() })
+		Help: "Time of a round trip to a typical peer of this node plus a log sync; 0 without recent writes.",
+	}, func() float64 { return monitor.GetLatency().Seconds() })
 }
 
 // scopedRegisterer remembers the collectors of one session, so that the next

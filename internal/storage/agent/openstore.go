@@ -92,9 +92,9 @@ func (a *agent) runSession(ctx context.Context) error {
 		case <-sessionContext.Done():
 		}
 	}()
-	s.replicas.prober = &prober{endpoint: a.Endpoint, server: server, disk: s.disk}
-	s.background.Go(func() { s.replicas.prober.run(sessionContext) })
-	metrics.MustRegister(newLatencyGauge(s.replicas.prober))
+	s.replicas.health = startNodeHealth(a.Endpoint, server, s.disk)
+	defer s.replicas.health.stop()
+	metrics.MustRegister(newLatencyGauge(a.Endpoint.GetMonitor()))
 	err = s.serve(sessionContext, current)
 	if ctx.Err() != nil || errors.Is(context.Cause(sessionContext), errInspectionDue) {
 		s.replicas.resignLeadership()

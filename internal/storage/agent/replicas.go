@@ -28,7 +28,7 @@ type replicaSet struct {
 	self     wire.NodeID
 	version  placement.Version
 	replicas map[wire.PartitionID]*replica
-	prober   *prober
+	health   *nodeHealth
 	// reported holds what the controller has been told in this session.
 	reported map[wire.PartitionID]placement.StoredReplica
 	// releaseReplicas is inactiveReplicaManager.releaseReplicas. It precedes every deletion of an unassigned replica.
@@ -65,7 +65,7 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 		}
 		s.version, s.needsMapAgain = current.Version, !isComplete
 	}
-	now, own, transferCount := time.Now(), s.prober.buildReport(), 0
+	now, own, transferCount := time.Now(), s.health.endpoint.GetMonitor().GetOwnReport(), 0
 	catchingUp := s.server.Host().ListCatchingUpNodes()
 	for id, r := range s.replicas {
 		if r.group = s.server.GetGroup(id); r.group == nil {
@@ -126,7 +126,7 @@ func (r *replica) isReportDue(status multiraft.Status) bool {
 func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval/2)
 	defer cancel()
-	heartbeat := placement.Heartbeat{Build: wire.GetBuild(), Placement: s.version}
+	heartbeat := placement.Heartbeat{Build: wire.GetBuild(), Placement: s.version, Slowness: s.health.endpoint.GetMonitor().GetSlowness().String()}
 	var mutex sync.Mutex
 	var confirmations sync.WaitGroup
 	for id, r := range s.replicas {

@@ -78,7 +78,7 @@ func (p *pipe) setLink(link Link) {
 		p.cutTimer = nil
 		for index := range p.segments {
 			if p.segments[index].dueAt.IsZero() {
-				p.segments[index].dueAt = time.Now().Add(drawLatency() + link.Delay)
+				p.segments[index].dueAt = time.Now().Add(link.drawDelay())
 			}
 		}
 	})
@@ -87,7 +87,7 @@ func (p *pipe) setLink(link Link) {
 func (p *pipe) sendLocked(sent segment) {
 	isTooLarge := p.link.MaxSegmentBytes > 0 && len(sent.data) > p.link.MaxSegmentBytes
 	if !p.link.IsCut && !isTooLarge && p.cutTimer == nil {
-		sent.dueAt = time.Now().Add(drawLatency() + p.link.Delay)
+		sent.dueAt = time.Now().Add(p.link.drawDelay())
 		if p.isReaderRebooted {
 			time.AfterFunc(time.Until(sent.dueAt), func() { p.reverse.dropSegments(drawLatency()) })
 		}
@@ -187,10 +187,12 @@ func (c *connection) wrapError(operation string, err error) error {
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	length, err := c.input.read(buffer)
+	c.process.waitWhilePaused()
 	return length, c.wrapError("read", err)
 }
 
 func (c *connection) Write(data []byte) (int, error) {
+	c.process.waitWhilePaused()
 	length, err := c.output.write(data)
 	return length, c.wrapError("write", err)
 }

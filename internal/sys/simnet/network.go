@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// dialTimeout and userTimeout are those that package transport sets on its sockets.
 	dialTimeout = 2 * time.Second
 	userTimeout = 5 * time.Second
+	// retransmissionTimeout is the minimum of Linux.
+	retransmissionTimeout = 200 * time.Millisecond
 	// synInterval is the time after which a dial over a cut link tries again.
 	synInterval        = time.Second
 	firstEphemeralPort = 32768
@@ -29,10 +32,21 @@ const (
 // Link is the condition of the path from one IP address to another. The zero value is healthy.
 type Link struct {
 	Delay time.Duration
+	// LossPercent of the segments are retransmitted after retransmissionTimeout, which doubles if that is lost too.
+	LossPercent int
 	// IsCut holds back every segment, as retransmission does. A connection fails if that lasts for 5 s.
 	IsCut bool
 	// MaxSegmentBytes, unless it is 0, cuts each connection at its first larger write, as a wrong MTU does.
 	MaxSegmentBytes int
+}
+
+// drawDelay returns the time that one segment takes.
+func (l Link) drawDelay() time.Duration {
+	delay := drawLatency() + l.Delay
+	for timeout := retransmissionTimeout; timeout < userTimeout && rand.IntN(100) < l.LossPercent; timeout *= 2 {
+		delay += timeout
+	}
+	return delay
 }
 
 type path struct{ source, destination netip.Addr }
@@ -81,6 +95,8 @@ func (n *Network) updatePipesLocked() {
 type Process struct {
 	network *Network
 	ip      netip.Addr
+	// resumesAt is the end of the latest pause.
+	resumesAt atomic.Pointer[time.Time]
 	// The network's mutex guards the remaining fields.
 	isKilled    bool
 	connections map[*connection]struct{}
@@ -118,6 +134,16 @@ func (p *Process) Kill(isPowerLoss bool) {
 			c.output.dropSegments(userTimeout)
 		}
 		c.closeLocked()
+	}
+}
+
+// Pause makes the process's reads and writes wait for duration, as SIGSTOP does. Its peers can still
+// connect and send. Unlike those of a stopped process, its timers keep running.
+func (p *Process) Pause(duration time.Duration) { p.resumesAt.Store(new(time.Now().Add(duration))) }
+
+func (p *Process) waitWhilePaused() {
+	if resumesAt := p.resumesAt.Load(); resumesAt != nil {
+		time.Sleep(time.Until(*resumesAt))
 	}
 }
 

@@ -53,8 +53,6 @@ const (
 
 	// flagRequestsTakeover, on a probe, implements Group.RequestTakeover.
 	flagRequestsTakeover = flagAsksReadiness
-	// flagUrgentTakeover, with flagRequestsTakeover, implements Group.RequestUrgentTakeover.
-	flagUrgentTakeover = flagMembershipSynced
 	// flagMayLackEntries, on a probe or report, is the sender's raftlog.Log.MayLackEntries.
 	flagMayLackEntries = flagNeedsSnapshot
 	// FlagReplaced says, on kindAbsent, that the node runs another generation of the sender.

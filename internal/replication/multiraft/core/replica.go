@@ -43,6 +43,8 @@ type Environment interface {
 	IsReachable(node wire.NodeID) bool
 	// IsStopped reports whether node's host refuses connections.
 	IsStopped(node wire.NodeID) bool
+	// GetSlowness returns the latest known verdict on node, which may be this one.
+	GetSlowness(node wire.NodeID) peerhealth.Slowness
 	// GetUptime is monotonic. It spaces read rounds and ends resignations, and no answer depends on it.
 	GetUptime() time.Duration
 	// GetWallTime only selects terms, so a wrong clock is harmless unless a disk goes back in time.
@@ -93,8 +95,6 @@ type Replica struct {
 	// declinesUntil is the uptime until which the replica avoids leadership.
 	declinesUntil time.Duration
 	stalls        stallHistory
-	// urgentTakeoverIndex is membership.Index as of the last RequestUrgentTakeover, or nil.
-	urgentTakeoverIndex *uint64
 
 	// outgoing and applyBatch are scratch space.
 	outgoing   Message

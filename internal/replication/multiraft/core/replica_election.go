@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
 const (
@@ -63,13 +64,14 @@ func (r *Replica) getPriority(voter wire.ReplicaID) uint64 {
 	return (mixed ^ mixed>>32) * multiplier
 }
 
-// getRank returns how many reachable voters campaign before this replica.
+// getRank returns how many reachable voters that are not slow campaign before this replica.
 func (r *Replica) getRank() (rank int) {
 	if r.id.Node() == r.preferredLeader {
 		return 0
 	}
 	for _, voter := range r.membership.Voters {
-		if r.isReachable(voter) && (voter.Node() == r.preferredLeader || r.getPriority(voter) < r.getPriority(r.id)) {
+		isAvailable := r.isReachable(voter) && r.environment.GetSlowness(voter.Node()) == peerhealth.NotSlow
+		if isAvailable && (voter.Node() == r.preferredLeader || r.getPriority(voter) < r.getPriority(r.id)) {
 			rank++
 		}
 	}
@@ -90,6 +92,9 @@ func (r *Replica) canLead() bool {
 
 func (r *Replica) canCampaign() bool {
 	if gate, hasGate := r.machine.(statemachine.CampaignGate); hasGate && r.election.elapsedTicks < deferredCampaignTicks && gate.ShouldDeferCampaign() {
+		return false
+	}
+	if r.election.elapsedTicks < deferredCampaignTicks && r.environment.GetSlowness(r.id.Node()) != peerhealth.NotSlow {
 		return false
 	}
 	if r.election.elapsedTicks < declinedCampaignTicks && r.declinesLeadership() {

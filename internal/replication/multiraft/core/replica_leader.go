@@ -216,7 +216,7 @@ func (r *Replica) receiveReportAsLeader(m *Message) {
 	case m.Kind == kindAbsent:
 		follower.isConfirmed = false
 	case m.Kind == KindProbe && m.HasFlag(flagRequestsTakeover):
-		if m.Term == r.raftStatus.Term && r.acceptsTakeover(m) {
+		if m.Term == r.raftStatus.Term && !r.leading.hasRecentTarget() {
 			r.transferLeadership(func(candidate *followerState) bool { return candidate == follower })
 		}
 	case m.Kind == KindProbe && (!m.HasFlag(flagPeriodicProbe) || m.Term != r.raftStatus.Term):

@@ -22,26 +22,11 @@ func (r *Replica) SetTarget(target raftlog.Membership) {
 }
 
 // RequestTakeover implements multiraft.Group.RequestTakeover.
-func (r *Replica) RequestTakeover() { r.sendTakeoverRequest(flagRequestsTakeover) }
-
-// RequestUrgentTakeover implements multiraft.Group.RequestUrgentTakeover.
-func (r *Replica) RequestUrgentTakeover() {
-	r.urgentTakeoverIndex = new(r.membership.Index)
-	r.sendTakeoverRequest(flagRequestsTakeover | flagUrgentTakeover)
-}
-
-func (r *Replica) sendTakeoverRequest(flags MessageFlags) {
+func (r *Replica) RequestTakeover() {
 	if r.leading == nil && r.getLeader() != 0 && r.canLead() {
 		r.verifyLeader()
-		r.probeLeader(flags)
+		r.probeLeader(flagRequestsTakeover)
 	}
-}
-
-// acceptsTakeover lets urgent requests interrupt each step of a membership change only once.
-// Every handover restarts a snapshot, so voters that alternate in requesting would never finish the change.
-func (r *Replica) acceptsTakeover(request *Message) bool {
-	hasRequestedTakeover := r.urgentTakeoverIndex != nil && *r.urgentTakeoverIndex == r.membership.Index
-	return !r.leading.hasRecentTarget() || request.HasFlag(flagUrgentTakeover) && !hasRequestedTakeover
 }
 
 // hasRecentTarget reports whether the caller of SetTarget still drives a change.

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
 const (
@@ -37,7 +38,12 @@ func (r *Replica) declineLeadership(duration time.Duration) {
 // Resign implements Group.Resign.
 func (r *Replica) Resign(duration time.Duration) {
 	r.declineLeadership(duration)
-	r.transferLeadership(func(*followerState) bool { return true })
+	getSlowness := func(follower *followerState) peerhealth.Slowness {
+		return r.environment.GetSlowness(follower.id.Node())
+	}
+	r.transferLeadership(func(follower *followerState) bool { return getSlowness(follower) == peerhealth.NotSlow })
+	// A voter that some caller cannot reach would hand leadership straight back.
+	r.transferLeadership(func(follower *followerState) bool { return !getSlowness(follower).IsUnreachable() })
 }
 
 // ForceLeadershipTransfer ignores the resignation of node until its next heartbeat response.
@@ -82,6 +88,22 @@ func (r *Replica) stepDownAfterStall() {
 		"commit_index", r.raftStatus.Commit, "last_index", r.log.GetLastIndex())
 	r.stalls = stallHistory{count: r.stalls.count + 1, lastCommitIndex: r.raftStatus.Commit}
 	r.declineLeadership(stallResignationDuration)
+	r.stepDown()
+}
+
+// StepDownIfSlow makes a slow leader step down if the voters that are not slow can elect one of themselves.
+func (r *Replica) StepDownIfSlow() {
+	canReplace := func(voter wire.ReplicaID) bool {
+		follower := r.findFollower(voter)
+		return follower != nil && follower.match > 0 && !follower.needsSnapshot && !follower.declinesLeadership &&
+			r.isReachable(voter) && r.environment.GetSlowness(voter.Node()) == peerhealth.NotSlow
+	}
+	if r.environment.GetSlowness(r.id.Node()) != peerhealth.NotSlow && r.membership.HasMajority(canReplace) {
+		r.stepDown()
+	}
+}
+
+func (r *Replica) stepDown() {
 	// etcd/raft steps down only for a higher term. The probes of runElection then inform the followers.
 	r.step(raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(r.id), Term: r.raftStatus.Term + 1})
 }

@@ -187,26 +187,6 @@ func TestTakeoverSucceedsOnlyWithoutRecentTarget(t *testing.T) {
 	})
 }
 
-func TestUrgentTakeoverInterruptsMembershipChangeOnce(t *testing.T) {
-	runSeeds(t, 10, func(t *testing.T, seed uint64) {
-		s := newSimulation(t, seed, 3, 4)
-		leader, followers := s.findLeader()
-		// The fourth node runs no replica, so the change never ends.
-		target := raftlog.NewMembership([]wire.ReplicaID{followers[0].id, leader.id, s.nodes[3].id}, nil)
-		leader.deliver(func(r *Replica) { r.SetTarget(target) })
-		s.runFor(time.Second)
-		followers[0].deliver((*Replica).RequestUrgentTakeover)
-		s.runUntil("the follower leads", time.Second, followers[0].replica.isServing)
-		followers[0].deliver(func(r *Replica) { r.SetTarget(target) })
-		s.runFor(time.Second)
-		leader.deliver((*Replica).RequestUrgentTakeover)
-		s.runFor(time.Second)
-		if !followers[0].replica.isServing() {
-			s.fail("a second urgent takeover interrupted the same step of the change")
-		}
-	})
-}
-
 func TestElectionDoesNotNeedRemovedVoter(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		s := newSimulation(t, seed, 4, 4)

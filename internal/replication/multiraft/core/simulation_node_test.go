@@ -14,6 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog/raftlogtest"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine/machinetest"
+	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
@@ -213,6 +214,8 @@ func (n *simulatedNode) SendMessage(m *Message) {
 }
 
 func (n *simulatedNode) IsReachable(node wire.NodeID) bool { return !n.isSuspected[node] }
+
+func (n *simulatedNode) GetSlowness(wire.NodeID) peerhealth.Slowness { return peerhealth.NotSlow }
 
 func (n *simulatedNode) IsStopped(node wire.NodeID) bool {
 	return n.simulation.nodes[node-1].logs == nil && !n.simulation.isCut[[2]wire.NodeID{node, n.id.Node()}]

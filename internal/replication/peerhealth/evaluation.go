@@ -1,0 +1,154 @@
+package peerhealth
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// finishRound returns the interval between the start of current and that of the next round.
+func (g *probeGroup) finishRound(current round) time.Duration {
+	m := g.monitor
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	timerLateness := now.Sub(current.sentAt) - roundDuration
+	latencies := make([]time.Duration, len(current.targets))
+	for index, t := range current.targets {
+		latencies[index] = t.measureLatency(current.sentAt, now)
+	}
+	g.measureGroupLocked(current, latencies, timerLateness, now)
+	if timerLateness < maxTimerLateness {
+		g.judgeTargetsLocked(current, latencies, now)
+	}
+	m.updateReadinessLocked(now)
+	return g.chooseIntervalLocked(current, now)
+}
+
+// measureGroupLocked updates what is known about the typical node of the group, and about the prober itself.
+func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration, timerLateness time.Duration, now time.Time) {
+	var delays, answeredDelays, roundTripTimes, syncDurations []time.Duration
+	g.summaries = nil
+	for index, t := range current.targets {
+		if t.summary != nil {
+			g.latestSummary = t.summary
+			g.summaries, t.summary = append(g.summaries, *t.summary), nil
+		}
+		if index >= current.rotatedCount || latencies[index] == unansweredLatency {
+			continue
+		}
+		delays, answeredDelays = append(delays, latencies[index]), append(answeredDelays, t.latestRoundTrip)
+		if roundTripTime := t.peer.GetRoundTripTime(now); roundTripTime > 0 {
+			roundTripTimes = append(roundTripTimes, roundTripTime)
+		}
+		if duration := t.peer.GetReport(now).syncDuration; duration > 0 {
+			syncDurations = append(syncDurations, duration)
+		}
+	}
+	g.roundTripTime, g.isDelayed = findLowerMedian(roundTripTimes), findLowerMedian(delays) >= verySlowExcess
+	if g == g.monitor.getPeerGroupLocked() {
+		g.monitor.syncs.setTypicalDuration(findUpperMedian(syncDurations))
+	}
+	lostCount, silentCount := 0, 0
+	for _, t := range g.targets {
+		if t.isLost(now) {
+			lostCount++
+		}
+		if t.peer.isSilent() {
+			silentCount++
+		}
+	}
+	if g.lacksMajority || now.Before(g.settlesAt) {
+		g.stalls = nil // The probes that waited for a connection are no stalls.
+	}
+	g.hasQuality = len(g.targets) > 0
+	g.quality = pathQuality{
+		lostPercent: uint8(100 * lostCount / max(len(g.targets), 1)),
+		delay:       max(findLowerMedian(delays), timerLateness),
+		stallCount:  g.stalls.countRounds(current.rotatedCount, now),
+	}
+	g.answeredDelay = max(findLowerMedian(answeredDelays), timerLateness)
+	if lacksMajority := silentCount > 0 && 2*silentCount >= len(g.targets); lacksMajority != g.lacksMajority {
+		g.lacksMajority, g.settlesAt = lacksMajority, now.Add(settlingDuration)
+	}
+}
+
+// judgeTargetsLocked compares each probed node with the others, and lists the nodes to complain about.
+func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration, now time.Time) {
+	isSettled := !now.Before(g.settlesAt)
+	stallCounts := make([]int, current.rotatedCount)
+	for index := range stallCounts {
+		stallCounts[index] = current.targets[index].history.countStalls()
+	}
+	for index, t := range current.targets {
+		if latencies[index] == unansweredLatency {
+			t.failedRoundCount, t.failedAt = t.failedRoundCount+1, now
+		} else {
+			t.failedRoundCount = 0
+		}
+		otherLatencies := omitIndex(latencies[:current.rotatedCount], index)
+		baseline := findUpperMedian(otherLatencies)
+		switch {
+		case len(otherLatencies) == 0 || !isSettled || t.peer.IsStopped(now):
+			t.history = history{} // A node that has restarted is not blamed for the time that it was down.
+		case baseline != unansweredLatency:
+			t.history.addSample(computeExcess(latencies[index], baseline), now)
+		}
+		t.opinion = t.history.formOpinion(findUpperMedian(omitIndex(stallCounts, index)))
+	}
+	g.unreachableNodes = nil
+	// A prober that has lost most nodes complains only if it is not to be replaced by another gateway.
+	hasCause := g.quality.lostPercent < minLostPercent || g.lacksMajority && g.monitor.GetImpairment() == ""
+	if !isSettled || !hasCause || g == g.monitor.getPeerGroupLocked() {
+		return
+	}
+	minRoundCount := minFailedRoundCount
+	if findUpperMedian(stallCounts) > 0 {
+		minRoundCount = minNoisyFailedRoundCount
+	}
+	for _, t := range g.targets {
+		if t.failedRoundCount >= minRoundCount && t.peer.isSilent() && len(g.unreachableNodes) < maxComplaintCount {
+			g.unreachableNodes = append(g.unreachableNodes, t.id)
+		}
+	}
+}
+
+// omitIndex returns a copy of values without the element at index, which may be out of range.
+func omitIndex[Value any](values []Value, index int) []Value {
+	if index >= len(values) {
+		return slices.Clone(values)
+	}
+	return slices.Concat(values[:index], values[index+1:])
+}
+
+func (g *probeGroup) chooseIntervalLocked(current round, now time.Time) time.Duration {
+	ownRole := g.monitor.config.Role
+	if g.role == ownRole && g.monitor.isActive.Swap(false) {
+		g.activeAt = now
+	}
+	isUnsettled := g.role == ownRole && g.uninformedCount > 0
+	if ownRole == wire.RoleGateway && g.quality.stallCount < minGatewayStallCount {
+		isUnsettled = isUnsettled || g.stalls.hasUnexplainedStall(&g.monitor.Table, now)
+	}
+	hasComplaint := len(g.unreachableNodes) > 0
+	var proberCounts []int
+	for _, t := range current.targets {
+		isUnsettled = isUnsettled || t.isUnsettled(now)
+		hasComplaint = hasComplaint || t.complaints.getRoles(now) != 0
+		proberCounts = append(proberCounts, t.peer.GetReport(now).proberCount)
+	}
+	interval := max(steadyInterval, time.Duration(findUpperMedian(proberCounts))*intervalPerProber)
+	if g.longestInterval = interval; ownRole != wire.RoleGateway {
+		g.longestInterval = max(interval, idleInterval)
+	}
+	switch {
+	case isUnsettled:
+		return roundDuration
+	case g.role == ownRole && hasComplaint, g.role == ownRole && now.Sub(g.activeAt) < activityLifetime:
+		return steadyInterval
+	case hasComplaint:
+		return interval
+	}
+	return g.longestInterval
+}

@@ -1,0 +1,154 @@
+package peerhealth
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	// A gateway that has lost minLostPercent of a role's nodes is impaired if another has lost
+	// lostPercentMargin fewer. For a smaller share, the lost nodes hand over their leaderships instead.
+	minLostPercent    = 50
+	lostPercentMargin = 15
+	// A gateway is also impaired if its delay exceeds impairedDelayRatio times that of a typical gateway, plus verySlowExcess.
+	impairedDelayRatio = 3
+	// It is also impaired after minGatewayStallCount stalls within stallWindow, as with lost
+	// packets or a shortage of CPU time, if that is more than stallRatio times the count of a typical gateway.
+	minGatewayStallCount = 5
+	stallWindow          = 3 * time.Second
+	// impairmentDelay is how long the comparison must hold. If all gateways share a fault,
+	// each of them has learned that by then.
+	impairmentDelay = 700 * time.Millisecond
+	// maxUnreadyHoldDuration is short, because an unready gateway's capacity is missing.
+	maxUnreadyHoldDuration = 20 * time.Second
+)
+
+// gatewayTargetRoles are the roles that a gateway needs.
+var gatewayTargetRoles = [...]wire.Role{wire.RoleStorage, wire.RoleKey}
+
+// pathQuality describes how well a gateway reaches the nodes of one role.
+type pathQuality struct {
+	// lostPercent is the share of the nodes that have failed, or whose answer to a probe is overdue.
+	lostPercent uint8
+	// delay is the latency of a typical node that has not failed, or the lateness of the gateway's own timer.
+	delay time.Duration
+	// stallCount is the result of stallLog.countRounds.
+	stallCount uint8
+}
+
+// stall is a probe that was answered much later than is usual for its node.
+type stall struct {
+	node   wire.NodeID
+	sentAt time.Time
+}
+
+// stallLog holds the stalls of the last stallWindow.
+type stallLog []stall
+
+// hasUnexplainedStall reports whether a node has stalled that is not known to be slow.
+func (l *stallLog) hasUnexplainedStall(table *Table, now time.Time) bool {
+	return slices.ContainsFunc(*l, func(s stall) bool { return table.GetPeer(s.node).GetReport(now).Slowness == NotSlow })
+}
+
+// countRounds deletes old stalls, and returns the number of rounds with a stall. It returns zero
+// unless they affect most of the nodeCount nodes in a round, because only then is the prober the likely cause.
+func (l *stallLog) countRounds(nodeCount int, now time.Time) uint8 {
+	*l = slices.DeleteFunc(*l, func(s stall) bool { return now.Sub(s.sentAt) > stallWindow })
+	nodes, rounds := map[wire.NodeID]bool{}, map[time.Time]bool{}
+	for _, s := range *l {
+		nodes[s.node], rounds[s.sentAt] = true, true
+	}
+	if 2*len(nodes) <= nodeCount {
+		return 0
+	}
+	return uint8(len(rounds))
+}
+
+// connectivity is indexed like gatewayTargetRoles.
+type connectivity [len(gatewayTargetRoles)]pathQuality
+
+// summarizeConnectivity returns the smallest loss and the medians of the other figures, among the ready gateways in t.
+// The smallest delay would be that of an idle gateway, against which all busy ones would seem impaired.
+func (t voteTable) summarizeConnectivity() (summary connectivity, exists bool) {
+	for index := range summary {
+		var delays []time.Duration
+		var stallCounts []uint8
+		summary[index].lostPercent = 100
+		for _, v := range t {
+			if v.hasConnectivity {
+				summary[index].lostPercent = min(summary[index].lostPercent, v.connectivity[index].lostPercent)
+				delays = append(delays, v.connectivity[index].delay)
+				stallCounts = append(stallCounts, v.connectivity[index].stallCount)
+			}
+		}
+		summary[index].delay, summary[index].stallCount = findLowerMedian(delays), findLowerMedian(stallCounts)
+		exists = len(delays) > 0
+	}
+	return summary, exists
+}
+
+// describeStalls returns the empty string unless the answers of role stall much more often for own than for other.
+// A delay that has just begun for all gateways also counts as stalls, so other must have none.
+func describeStalls(role wire.Role, own, other pathQuality) string {
+	if own.stallCount < minGatewayStallCount || int(own.stallCount) <= stallRatio*int(other.stallCount) || other.delay >= roundDuration {
+		return ""
+	}
+	return fmt.Sprintf("answers of %s nodes to this gateway stalled %d times in %s, compared with %d for other gateways",
+		role, own.stallCount, stallWindow, other.stallCount)
+}
+
+// describeImpairment returns the empty string unless own is much worse than one of summaries,
+// or so bad that the gateway can answer no request.
+func describeImpairment(own connectivity, summaries []connectivity) string {
+	for _, summary := range summaries {
+		for index, role := range gatewayTargetRoles {
+			path, other := own[index], summary[index]
+			if path.lostPercent >= minLostPercent && int(path.lostPercent) >= int(other.lostPercent)+lostPercentMargin {
+				return fmt.Sprintf("%d%% of the %s nodes do not answer this gateway in time, compared with %d%% for another gateway",
+					path.lostPercent, role, other.lostPercent)
+			}
+			if path.delay > impairedDelayRatio*other.delay+verySlowExcess {
+				return fmt.Sprintf("%s nodes answer this gateway after %s, compared with %s for other gateways",
+					role, path.delay.Round(time.Millisecond), other.delay.Round(time.Millisecond))
+			}
+		}
+	}
+	// The nodes of an isolated zone hear only from that zone's gateways, so no comparison shows this case.
+	if own[0].lostPercent > minLostPercent && own[1].lostPercent > minLostPercent {
+		return "this gateway reaches neither a majority of the key nodes nor a majority of the storage nodes"
+	}
+	return ""
+}
+
+// impairmentTimer turns the results of describeImpairment into a gateway's readiness.
+type impairmentTimer struct {
+	// since is zero unless every result since then was an impairment.
+	since  time.Time
+	reason string
+	hold   holdTimer
+}
+
+// update returns the reason for which the gateway is unready, or the empty string.
+func (t *impairmentTimer) update(reason string, now time.Time) string {
+	switch {
+	case reason == "":
+		t.since = time.Time{}
+	case t.since.IsZero():
+		t.since = now
+	case now.Sub(t.since) >= impairmentDelay:
+		t.reason = reason
+		t.hold.recordEvidence(maxUnreadyHoldDuration, now)
+	}
+	if !t.hold.isHeld(now) {
+		return ""
+	}
+	return t.reason
+}
+
+// isUndecided reports whether the gateway will be unready if the latest comparison keeps holding.
+func (t *impairmentTimer) isUndecided(now time.Time) bool {
+	return !t.since.IsZero() && !t.hold.isHeld(now)
+}

@@ -1,0 +1,126 @@
+package peerhealth
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// DiskState describes the disk that holds a storage node's records. Of two known
+// states, the greater is the worse.
+type DiskState uint8
+
+// The states of a disk.
+const (
+	DiskUnknown DiskState = iota
+	DiskHealthy
+	// DiskLow means that the disk may soon be full.
+	DiskLow
+	// DiskUnusable means that the disk is full or hung, so its node cannot take writes as a leader.
+	DiskUnusable
+)
+
+// IsBetterThan is false if either state is unknown.
+func (s DiskState) IsBetterThan(other DiskState) bool { return s != DiskUnknown && s < other }
+
+// Slowness says why a node should not lead. Of two values, the greater is the worse.
+type Slowness uint8
+
+// The reasons for which a node is slow.
+const (
+	NotSlow Slowness = iota
+	SlowSyncs
+	SlowForPeers
+	SlowForClients
+	UnreachableFromStorage
+	UnreachableFromGateway
+)
+
+var slownessTexts = []string{
+	"", "its log syncs take much longer than those of its peers", "most of its peers find it slow",
+	"the nodes that call it find it slow", "a storage node cannot reach it", "a gateway cannot reach it",
+}
+
+// String returns the empty string for NotSlow.
+func (s Slowness) String() string { return slownessTexts[min(int(s), len(slownessTexts)-1)] }
+
+// IsUnreachable reports whether some requests would not reach the node at all if it led.
+func (s Slowness) IsUnreachable() bool { return s >= UnreachableFromStorage }
+
+// Report is what a node says about itself.
+type Report struct {
+	Disk     DiskState
+	Slowness Slowness
+	// syncDuration is the mean of the log's latest syncs, or zero if none is recent.
+	syncDuration time.Duration
+	// proberCount is the number of nodes whose votes on the node have not expired.
+	proberCount int
+	// isDoubted is the result of voteTable.isDoubted.
+	isDoubted bool
+}
+
+// message is a probe, or the answer to one.
+type message struct {
+	Report
+	// opinion is the prober's vote on the recipient. It expires after voteLifetime.
+	opinion      opinion
+	voteLifetime time.Duration
+	// unreachableNodes holds the recipient's peers that the prober cannot reach.
+	unreachableNodes []wire.NodeID
+	// complainantRoles holds the roles of the nodes that have told the prober that they cannot reach the recipient.
+	complainantRoles wire.Role
+	// connectivity is a gateway's own in its probe, and that of the gateways in general in an answer.
+	connectivity    connectivity
+	hasConnectivity bool
+}
+
+// encodedDiskStates is indexed by the encoded state.
+var encodedDiskStates = []DiskState{DiskHealthy, DiskUnusable, DiskLow, DiskUnknown}
+
+// encode starts with the two fields that storage nodes of release 0.5.0 exchange: a latency, for which
+// zero means unknown, and the disk state. Those nodes ignore the other fields.
+func (m *message) encode() []byte {
+	payload := append(make([]byte, 0, 32), 0, byte(slices.Index(encodedDiskStates, m.Disk)))
+	payload = append(payload, byte(m.Slowness), byte(m.opinion), byte(m.complainantRoles))
+	payload = wire.AppendBool(payload, m.isDoubted)
+	payload = wire.AppendUvarint(payload, uint64(m.syncDuration))
+	payload = wire.AppendUvarint(payload, uint64(m.proberCount))
+	payload = wire.AppendUvarint(payload, uint64(m.voteLifetime))
+	payload = append(payload, byte(len(m.unreachableNodes)))
+	for _, node := range m.unreachableNodes {
+		payload = wire.AppendUint64(payload, uint64(node))
+	}
+	if m.hasConnectivity {
+		for _, path := range m.connectivity {
+			payload = wire.AppendUvarint(append(payload, path.lostPercent, path.stallCount), uint64(path.delay))
+		}
+	}
+	return payload
+}
+
+func decodeMessage(payload []byte) (m message, _ error) {
+	decoder := wire.NewDecoder(payload)
+	decoder.Uvarint()
+	if code := int(decoder.Byte()); code < len(encodedDiskStates) {
+		m.Disk = encodedDiskStates[code]
+	}
+	if decoder.Remaining() == 0 {
+		return m, decoder.Err()
+	}
+	decodeDuration := func(limit time.Duration) time.Duration { return time.Duration(min(decoder.Uvarint(), uint64(limit))) }
+	m.Slowness, m.opinion, m.complainantRoles = Slowness(decoder.Byte()), opinion(decoder.Byte()), wire.Role(decoder.Byte())
+	m.isDoubted = decoder.Bool()
+	m.syncDuration = decodeDuration(time.Minute)
+	m.proberCount = int(min(decoder.Uvarint(), maxProberCount))
+	m.voteLifetime = decodeDuration(maxVoteLifetime)
+	for range decoder.Byte() {
+		m.unreachableNodes = append(m.unreachableNodes, wire.NodeID(decoder.Uint64()))
+	}
+	if m.hasConnectivity = decoder.Remaining() > 0; m.hasConnectivity {
+		for index := range m.connectivity {
+			m.connectivity[index] = pathQuality{lostPercent: decoder.Byte(), stallCount: decoder.Byte(), delay: decodeDuration(time.Minute)}
+		}
+	}
+	return m, decoder.Err()
+}

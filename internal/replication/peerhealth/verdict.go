@@ -1,0 +1,176 @@
+package peerhealth
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+const (
+	maxVoteLifetime = 15 * time.Second
+	maxProberCount  = 2500
+	// minPeerVoteCount keeps one bad link between two key or storage nodes from making either of them slow.
+	minPeerVoteCount = 2
+	// One in verySlowVoteDivisor gateways suffices to make a node slow with opinionVerySlow.
+	verySlowVoteDivisor = 4
+	// One in doubtfulVoteDivisor probers suffices to make the others probe more often.
+	doubtfulVoteDivisor = 16
+
+	// A verdict outlasts its evidence by a hold time. That doubles if the evidence returns within
+	// holdResetDuration after the verdict has ended, so a fault that recurs causes ever fewer changes.
+	minHoldDuration     = 5 * time.Second
+	maxSlowHoldDuration = 160 * time.Second
+	holdResetDuration   = 3 * time.Minute
+
+	// A sync is slow if it takes slowSyncRatio times as long as those of a typical peer, plus slowSyncMargin.
+	slowSyncRatio  = 3
+	slowSyncMargin = 20 * time.Millisecond
+	// The disk is slow after minSlowSyncCount slow syncs in a row, if they span minSlowSyncSpan.
+	minSlowSyncCount = 5
+	minSlowSyncSpan  = time.Second
+	// syncLifetime is how long the mean duration of syncs counts without a new one.
+	syncLifetime      = 3 * time.Second
+	averagedSyncCount = 8
+)
+
+// vote is the latest probe of one prober.
+type vote struct {
+	role      wire.Role
+	opinion   opinion
+	expiresAt time.Time
+	// hasConnectivity is set for a ready gateway that has probed both other roles.
+	connectivity    connectivity
+	hasConnectivity bool
+}
+
+// voteTable is keyed by the prober.
+type voteTable map[wire.NodeID]vote
+
+func (t voteTable) deleteExpired(now time.Time) {
+	maps.DeleteFunc(t, func(_ wire.NodeID, v vote) bool { return now.After(v.expiresAt) })
+}
+
+// countVotes returns the numbers of the probers of role in all, and with at least each of the two opinions.
+func (t voteTable) countVotes(role wire.Role) (totalCount, slowCount, verySlowCount int) {
+	for _, v := range t {
+		if v.role != role {
+			continue
+		}
+		totalCount++
+		if v.opinion >= opinionSlow {
+			slowCount++
+		}
+		if v.opinion >= opinionVerySlow {
+			verySlowCount++
+		}
+	}
+	return totalCount, slowCount, verySlowCount
+}
+
+// isDoubted reports whether enough probers have seen late probes that the others should look closely too.
+func (t voteTable) isDoubted() bool {
+	count := 0
+	for _, v := range t {
+		if v.opinion == opinionDoubtful {
+			count++
+		}
+	}
+	return count > 0 && doubtfulVoteDivisor*count >= len(t)
+}
+
+// findSlowness counts each role apart, because a fault may affect only the links to one of them.
+func (t voteTable) findSlowness(ownRole wire.Role) Slowness {
+	totalCount, slowCount, verySlowCount := t.countVotes(wire.RoleGateway)
+	if 2*slowCount > totalCount || verySlowCount > 0 && verySlowVoteDivisor*verySlowCount >= totalCount {
+		return SlowForClients
+	}
+	if ownRole == wire.RoleKey {
+		if totalCount, slowCount, _ = t.countVotes(wire.RoleStorage); 2*slowCount > totalCount && slowCount >= minPeerVoteCount {
+			return SlowForClients
+		}
+	}
+	if totalCount, slowCount, _ = t.countVotes(ownRole); 2*slowCount > totalCount && slowCount >= minPeerVoteCount {
+		return SlowForPeers
+	}
+	return NotSlow
+}
+
+// holdTimer makes a verdict outlast its evidence. The zero value has seen no evidence.
+type holdTimer struct {
+	duration time.Duration
+	endsAt   time.Time
+}
+
+func (t *holdTimer) recordEvidence(maxDuration time.Duration, now time.Time) {
+	switch sinceEnd := now.Sub(t.endsAt); {
+	case sinceEnd > holdResetDuration:
+		t.duration = minHoldDuration
+	case sinceEnd >= 0:
+		t.duration = min(2*t.duration, maxDuration)
+	}
+	t.endsAt = now.Add(t.duration)
+}
+
+func (t *holdTimer) isHeld(now time.Time) bool { return now.Before(t.endsAt) }
+
+// verdict says whether this node is slow.
+type verdict struct {
+	hold holdTimer
+	// slowness is the worst evidence since the verdict began.
+	slowness Slowness
+}
+
+func (v *verdict) update(evidence Slowness, now time.Time) Slowness {
+	if !v.hold.isHeld(now) {
+		v.slowness = NotSlow
+	}
+	if evidence != NotSlow {
+		v.hold.recordEvidence(maxSlowHoldDuration, now)
+		v.slowness = max(v.slowness, evidence)
+	}
+	return v.slowness
+}
+
+// syncMeter compares the syncs of this node's log with those of its peers. It is safe for concurrent use.
+type syncMeter struct {
+	mutex    sync.Mutex
+	mean     time.Duration
+	syncedAt time.Time
+	// typicalDuration is that of a typical peer, or zero if it is unknown.
+	typicalDuration time.Duration
+	// slowCount syncs in a row have been slow. The first ended at slowSince.
+	slowCount int
+	slowSince time.Time
+}
+
+func (m *syncMeter) recordSync(duration time.Duration, now time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now.Sub(m.syncedAt) > syncLifetime {
+		m.mean, m.slowCount = duration, 0
+	}
+	m.mean, m.syncedAt = max(m.mean+(duration-m.mean)/averagedSyncCount, 1), now
+	if m.typicalDuration == 0 || duration < slowSyncRatio*m.typicalDuration+slowSyncMargin {
+		m.slowCount = 0
+	} else if m.slowCount++; m.slowCount == 1 {
+		m.slowSince = now
+	}
+}
+
+func (m *syncMeter) setTypicalDuration(duration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.typicalDuration = duration
+}
+
+// assessSyncs returns zero and false if no sync is recent.
+func (m *syncMeter) assessSyncs(now time.Time) (mean time.Duration, isSlow bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now.Sub(m.syncedAt) > syncLifetime {
+		return 0, false
+	}
+	return m.mean, m.slowCount >= minSlowSyncCount && m.syncedAt.Sub(m.slowSince) >= minSlowSyncSpan
+}

@@ -1,0 +1,308 @@
+package simulation
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/simnet"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+const (
+	// After reactionTime no request may fail, and the p99 of the next meteredDuration must be at most maxFaultLatency.
+	reactionTime    = 2 * time.Second
+	meteredDuration = 10 * time.Second
+	maxFaultLatency = 250 * time.Millisecond
+	// lossReactionTime replaces reactionTime for random losses. With so few requests, the time until several have happened varies widely.
+	lossReactionTime = 10 * time.Second
+	// calmDuration outlasts the verdicts that the start of a cluster may cause.
+	calmDuration = 6 * time.Second
+)
+
+var grayLayout = layout{gatewayCount: 3, partitionCount: 6}
+
+func newDelayedLink(roundTripTime time.Duration) simnet.Link {
+	return simnet.Link{Delay: roundTripTime / 2}
+}
+
+func (c *cluster) degradeAllLinks(m *machine, link simnet.Link) {
+	c.degradeLinks([]*machine{m}, c.machines, link)
+}
+
+func (c *cluster) listNodeStatuses() (statuses []client.NodeStatus) {
+	c.waitUntil("the status is known", func() error {
+		status, _, err := c.getStatus()
+		statuses = status.Nodes
+		return err
+	})
+	return statuses
+}
+
+// findBusiestStorageNode returns the node that leads the most partitions.
+func (c *cluster) findBusiestStorageNode() *machine {
+	return c.getMachine(slices.MaxFunc(c.listNodeStatuses(), func(a, b client.NodeStatus) int { return a.LeaderCount - b.LeaderCount }).Name)
+}
+
+func (c *cluster) findKeyLeader() *machine {
+	leader, _ := c.findLeaders()
+	return leader
+}
+
+func (c *cluster) findFirstGateway() *machine { return c.listMachines(wire.RoleGateway)[0] }
+
+func (c *cluster) getLogOffset() int64 { return testutil.RequireValue(c.log.Stat()).Size() }
+
+// requireNoBlame fails the scenario if a node other than culprits has found itself slow or impaired since logOffset.
+func (c *cluster) requireNoBlame(logOffset int64, culprits ...*machine) {
+	c.t.Helper()
+	for line := range strings.Lines(string(testutil.RequireValue(os.ReadFile(c.log.Name()))[logOffset:])) {
+		isVerdict := strings.Contains(line, "this node is slow") || strings.Contains(line, "this gateway is impaired")
+		if isVerdict && !slices.ContainsFunc(culprits, func(m *machine) bool { return strings.Contains(line, "node="+m.name+" ") }) {
+			c.t.Errorf("a healthy node was blamed: %s", line)
+		}
+	}
+}
+
+// measureFault calls inject under metered load, and checks what clients see and that only the returned machines are blamed.
+func (c *cluster) measureFault(inject func() (culprits []*machine)) *latencyMeter {
+	meter := c.startLatencyMeter()
+	time.Sleep(calmDuration)
+	logOffset := c.getLogOffset()
+	culprits := inject()
+	injectedAt := time.Now()
+	c.logEvent("the fault of %v has begun", culprits)
+	allowedTime := reactionTime
+	if c.losesPackets {
+		allowedTime = lossReactionTime
+	}
+	time.Sleep(allowedTime + meteredDuration)
+	meter.stop()
+	meter.requireService(injectedAt.Add(allowedTime), meteredDuration, maxFaultLatency)
+	c.requireNoBlame(logOffset, culprits...)
+	return meter
+}
+
+// simulateGrayFault checks that the faulty node leads nothing, that `status` names it, and that its verdict ends with the fault.
+func simulateGrayFault(t *testing.T, findCulprit func(*cluster) *machine, inject func(*cluster, *machine)) {
+	simulate(t, grayLayout, func(c *cluster) {
+		var culprit *machine
+		c.measureFault(func() []*machine {
+			culprit = findCulprit(c)
+			inject(c, culprit)
+			return []*machine{culprit}
+		})
+		if keyLeader, controllerLeader := c.findLeaders(); culprit == keyLeader || culprit == controllerLeader {
+			c.t.Errorf("%s leads the key service and %s the controller, expected others than %s", keyLeader, controllerLeader, culprit)
+		}
+		getStatus := func() client.NodeStatus {
+			statuses := c.listNodeStatuses()
+			return statuses[slices.IndexFunc(statuses, func(node client.NodeStatus) bool { return node.Name == culprit.name })]
+		}
+		if status := getStatus(); status.Slowness == "" || status.LeaderCount > 0 {
+			c.t.Errorf("status = %+v, expected a slow node without leaderships", status)
+		}
+		c.requireProgress()
+		c.endFaults()
+		c.waitUntil("the node has recovered", func() error {
+			if status := getStatus(); status.Slowness != "" || culprit.role == wire.RoleStorage && status.LeaderCount == 0 {
+				return fmt.Errorf("status = %+v", status)
+			}
+			return nil
+		})
+	})
+}
+
+func delayAllLinks(roundTripTime time.Duration) func(*cluster, *machine) {
+	return func(c *cluster, m *machine) { c.degradeAllLinks(m, newDelayedLink(roundTripTime)) }
+}
+
+func degradeLinksToRole(role wire.Role, link simnet.Link) func(*cluster, *machine) {
+	return func(c *cluster, m *machine) { c.degradeLinks([]*machine{m}, c.listMachines(role), link) }
+}
+
+func degradeLinkToFirstGateway(link simnet.Link) func(*cluster, *machine) {
+	return func(c *cluster, m *machine) { c.degradeLinks([]*machine{m}, []*machine{c.findFirstGateway()}, link) }
+}
+
+func starveNode(c *cluster, m *machine) { c.starve(m, 30*time.Millisecond, 300*time.Millisecond) }
+
+func slowSyncs(_ *cluster, m *machine) { m.setSyncDelay(50 * time.Millisecond) }
+
+func losePackets(c *cluster, m *machine) {
+	c.losesPackets = true
+	c.degradeAllLinks(m, simnet.Link{LossPercent: 5})
+}
+
+func TestDelayedKeyLeaderHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findKeyLeader, delayAllLinks(500*time.Millisecond))
+}
+
+func TestStarvedKeyLeaderHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findKeyLeader, starveNode)
+}
+
+func TestKeyLeaderWithSlowSyncsHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findKeyLeader, slowSyncs)
+}
+
+func TestKeyLeaderThatOneGatewayCannotReachHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findKeyLeader, degradeLinkToFirstGateway(simnet.Link{IsCut: true}))
+}
+
+func TestControllerLeaderThatStorageCannotReachHandsOver(t *testing.T) {
+	findControllerLeader := func(c *cluster) *machine {
+		_, leader := c.findLeaders()
+		return leader
+	}
+	simulateGrayFault(t, findControllerLeader, degradeLinksToRole(wire.RoleStorage, simnet.Link{IsCut: true}))
+}
+
+func TestStarvedStorageNodeHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, starveNode)
+}
+
+func TestStorageNodeWithSlowSyncsHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, slowSyncs)
+}
+
+func TestStorageNodeDelayedBy100MillisecondsHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, delayAllLinks(100*time.Millisecond))
+}
+
+func TestStorageNodeDelayedBy500MillisecondsHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, delayAllLinks(500*time.Millisecond))
+}
+
+func TestLossyStorageNodeHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, losePackets)
+}
+
+func TestStorageNodeDelayedOnlyTowardGatewaysHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, degradeLinksToRole(wire.RoleGateway, newDelayedLink(300*time.Millisecond)))
+}
+
+func TestStorageNodeDelayedOnlyTowardItsPeersHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, degradeLinksToRole(wire.RoleStorage, newDelayedLink(300*time.Millisecond)))
+}
+
+func TestStorageNodeDelayedTowardOneGatewayHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, degradeLinkToFirstGateway(newDelayedLink(300*time.Millisecond)))
+}
+
+func TestStorageNodeThatOneGatewayCannotReachHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, degradeLinkToFirstGateway(simnet.Link{IsCut: true}))
+}
+
+// simulateImpairedGateway checks that the load balancer removes that gateway once, and no other.
+func simulateImpairedGateway(t *testing.T, inject func(*cluster, *machine)) {
+	simulate(t, grayLayout, func(c *cluster) {
+		meter := c.measureFault(func() []*machine {
+			inject(c, c.findFirstGateway())
+			return []*machine{c.findFirstGateway()}
+		})
+		if count := meter.removalCount.Load(); count != 1 || !meter.isRemoved[0].Load() {
+			c.t.Errorf("the load balancer removed gateways %d times, expected one lasting removal of the first", count)
+		}
+		logOffset := c.getLogOffset()
+		c.endFaults()
+		c.waitForRepair()
+		c.requireNoBlame(logOffset)
+	})
+}
+
+func TestGatewayWithoutStorageIsRemoved(t *testing.T) {
+	simulateImpairedGateway(t, degradeLinksToRole(wire.RoleStorage, simnet.Link{IsCut: true}))
+}
+
+func TestGatewayWithoutKeyNodesIsRemoved(t *testing.T) {
+	simulateImpairedGateway(t, degradeLinksToRole(wire.RoleKey, simnet.Link{IsCut: true}))
+}
+
+func TestDelayedGatewayIsRemoved(t *testing.T) {
+	simulateImpairedGateway(t, delayAllLinks(300*time.Millisecond))
+}
+
+func TestStarvedGatewayIsRemoved(t *testing.T) { simulateImpairedGateway(t, starveNode) }
+
+func TestLossyGatewayIsRemoved(t *testing.T) { simulateImpairedGateway(t, losePackets) }
+
+func TestGatewayOfAnIsolatedZoneIsRemoved(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		var zone []*machine
+		c.measureFault(func() []*machine {
+			name := c.findKeyLeader().config.Zone
+			zone = slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.config.Zone != name })
+			c.isolate(zone...)
+			return zone
+		})
+		logOffset := c.getLogOffset()
+		c.endFaults()
+		c.waitForRepair()
+		c.requireNoBlame(logOffset, zone...)
+	})
+}
+
+func TestGatewaysThatSufferAlikeStayInService(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		meter := c.startLatencyMeter()
+		storageNodes, gateways := c.listMachines(wire.RoleStorage), c.listMachines(wire.RoleGateway)
+		for _, inject := range []func(){
+			func() { forEach(storageNodes[:2], (*machine).kill) },
+			func() { forEach(storageNodes, (*machine).losePower) },
+			func() { forEach(c.listMachines(wire.RoleKey)[:3], (*machine).losePower) },
+			func() { c.cutLinks(gateways, storageNodes) },
+			func() { c.degradeLinks(gateways, c.machines, newDelayedLink(400*time.Millisecond)) },
+		} {
+			c.sleepUpTo(time.Second)
+			inject()
+			time.Sleep(calmDuration)
+			c.endFaults()
+			c.waitForRepair()
+		}
+		meter.stop()
+		if count := meter.removalCount.Load(); count > 0 {
+			c.t.Errorf("the load balancer removed gateways %d times, expected 0", count)
+		}
+	})
+}
+
+func TestShortPausesAndDistantZonesBlameNoNode(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		time.Sleep(calmDuration)
+		logOffset := c.getLogOffset()
+		for _, m := range c.machines {
+			otherZones := slices.DeleteFunc(slices.Clone(c.machines), func(other *machine) bool { return other.config.Zone == m.config.Zone })
+			c.setLinks([]*machine{m}, otherZones, newDelayedLink(60*time.Millisecond))
+		}
+		for _, m := range c.shuffleMachines(wire.AllRoles) {
+			time.Sleep(2 * time.Second)
+			m.pause(250 * time.Millisecond)
+		}
+		time.Sleep(reactionTime)
+		c.requireNoBlame(logOffset)
+	})
+}
+
+// The round trip exceeds every initial timeout of pings, elections and the key leader's lease.
+func TestDelayOfAllLinksDegradesServiceWithoutStoppingIt(t *testing.T) {
+	const roundTripTime, adaptationTime = 800 * time.Millisecond, 15 * time.Second
+	simulate(t, grayLayout, func(c *cluster) {
+		meter := c.startLatencyMeter()
+		leader := c.findKeyLeader()
+		c.degradeLinks(c.machines, c.machines, newDelayedLink(roundTripTime))
+		time.Sleep(adaptationTime)
+		adaptedAt := time.Now()
+		time.Sleep(meteredDuration)
+		meter.stop()
+		meter.requireService(adaptedAt, meteredDuration, 10*roundTripTime)
+		leader.losePower()
+		c.listMachines(wire.RoleStorage)[0].losePower()
+		c.requireProgress()
+	})
+}

@@ -1,0 +1,224 @@
+package sites
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+const (
+	// executableVariable names another build to measure, and rateVariable replaces the measured rate.
+	executableVariable = "SHREDSTORE_GRAY_EXECUTABLE"
+	rateVariable       = "SHREDSTORE_GRAY_RATE"
+	loadPercent        = 70
+
+	baselineDuration = 5 * time.Second
+	reactionTime     = 2 * time.Second
+	meteredDuration  = 10 * time.Second
+	// One in uncachedRequestDivisor requests is the first of its user, and needs a key lookup.
+	uncachedRequestDivisor             = 20
+	cachedUserCount, uncachedUserCount = 600, 10_000
+)
+
+// grayCluster is a cluster behind HAProxy, whose clients do not retry.
+type grayCluster struct {
+	balancer
+	client       harness.S3Client
+	userIDs      []string
+	requestCount atomic.Int64
+}
+
+type requestSample struct {
+	// scheduledAt is relative to the start of the fault.
+	scheduledAt, latency time.Duration
+	hasFailed            bool
+}
+
+func startGrayCluster(b *testing.B) *grayCluster {
+	cluster := harness.Start(b, harness.Options{
+		StorageNodeCount: 6, GatewayCount: 3, PartitionCount: 12, HTTPS: true, Partitionable: true, Executable: os.Getenv(executableVariable),
+		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--domain=" + gatewayDomain}},
+	})
+	c := &grayCluster{balancer: startBalancer(b, cluster)}
+	c.client = c.newClient(true)
+	for index := range cachedUserCount + uncachedUserCount {
+		c.userIDs = append(c.userIDs, fmt.Sprint("user-", index))
+	}
+	for batch := range slices.Chunk(c.userIDs, 1000) {
+		c.CreateUsers(batch...)
+	}
+	return c
+}
+
+// sendRequest writes or reads a note, with equal probability.
+func (c *grayCluster) sendRequest(ctx context.Context, allowsUncached bool) error {
+	userID := c.userIDs[rand.IntN(cachedUserCount)]
+	if number := int(c.requestCount.Add(1)); allowsUncached && number%uncachedRequestDivisor == 0 {
+		userID = c.userIDs[cachedUserCount+number/uncachedRequestDivisor%uncachedUserCount]
+	}
+	if rand.IntN(2) == 0 {
+		return c.client.Put(ctx, userID, "note", make([]byte, noteBytes))
+	}
+	if _, err := c.client.Get(ctx, userID, "note"); harness.GetErrorCode(err) != "NoSuchKey" {
+		return err
+	}
+	return nil
+}
+
+// measurePeakRate returns the requests per second of a closed loop. It also fills the gateways' key caches.
+func (c *grayCluster) measurePeakRate(b *testing.B) float64 {
+	const connectionCount, duration = 32, 3 * time.Second
+	var successCount atomic.Int64
+	var clients sync.WaitGroup
+	deadline := time.Now().Add(duration)
+	for range connectionCount {
+		clients.Go(func() {
+			for time.Now().Before(deadline) {
+				if c.sendRequest(b.Context(), false) == nil {
+					successCount.Add(1)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	return float64(successCount.Load()) / duration.Seconds()
+}
+
+// runOpenLoop sends rate requests per second from baselineDuration before faultAt until the metered time has ended.
+func (c *grayCluster) runOpenLoop(b *testing.B, rate float64, faultAt time.Time) []requestSample {
+	const requestTimeout = 15 * time.Second
+	samples := make([]requestSample, int(rate*(baselineDuration+reactionTime+meteredDuration).Seconds()))
+	var requests sync.WaitGroup
+	for index := range samples {
+		sample := &samples[index]
+		sample.scheduledAt = time.Duration(float64(index)/rate*float64(time.Second)) - baselineDuration
+		time.Sleep(time.Until(faultAt.Add(sample.scheduledAt)))
+		requests.Go(func() {
+			ctx, cancel := context.WithTimeout(b.Context(), requestTimeout)
+			defer cancel()
+			sample.hasFailed = c.sendRequest(ctx, true) != nil
+			sample.latency = time.Since(faultAt) - sample.scheduledAt
+		})
+	}
+	requests.Wait()
+	return samples
+}
+
+// summarizeSamples covers the requests that were scheduled from start until end.
+func summarizeSamples(samples []requestSample, start, end time.Duration) (p99Milliseconds, failureCount float64) {
+	var latencies []time.Duration
+	for _, sample := range samples {
+		if sample.scheduledAt < start || sample.scheduledAt >= end {
+			continue
+		}
+		if latencies = append(latencies, sample.latency); sample.hasFailed {
+			failureCount++
+		}
+	}
+	slices.Sort(latencies)
+	return float64(latencies[len(latencies)*99/100]) / float64(time.Millisecond), failureCount
+}
+
+func (c *grayCluster) findStorageLeader() *harness.Node {
+	return c.GetNode(c.ListPartitions()[0].PreferredLeader)
+}
+
+func (c *grayCluster) findFirstGateway() *harness.Node { return c.ListNodes(wire.RoleGateway)[0] }
+
+// grayFault injects a fault of node, and may block until ctx ends.
+type grayFault func(ctx context.Context, c *grayCluster, node *harness.Node)
+
+func degradeLinks(roles wire.Role, degradation harness.Degradation) grayFault {
+	return func(_ context.Context, c *grayCluster, node *harness.Node) {
+		c.Network.Degrade([]*harness.Node{node}, c.ListNodes(roles), degradation)
+	}
+}
+
+func delayLinks(roles wire.Role, roundTrip time.Duration) grayFault {
+	return degradeLinks(roles, harness.Degradation{RoundTrip: roundTrip})
+}
+
+func cutLinks(roles wire.Role) grayFault {
+	return func(_ context.Context, c *grayCluster, node *harness.Node) {
+		c.Network.Partition([]*harness.Node{node}, c.ListNodes(roles))
+	}
+}
+
+func isolateZone(_ context.Context, c *grayCluster, node *harness.Node) {
+	isInside := func(other *harness.Node) bool { return other.GetZone() == node.GetZone() }
+	isOutside := func(other *harness.Node) bool { return !isInside(other) }
+	c.Network.Partition(slices.DeleteFunc(c.ListNodes(wire.AllRoles), isOutside), slices.DeleteFunc(c.ListNodes(wire.AllRoles), isInside))
+}
+
+// starveNode lets node run for 30 ms of every 330.
+func starveNode(ctx context.Context, _ *grayCluster, node *harness.Node) {
+	for wait.Sleep(ctx, 30*time.Millisecond) == nil {
+		node.Pause()
+		time.Sleep(300 * time.Millisecond)
+		node.Resume()
+	}
+}
+
+// BenchmarkGrayFaults reports what clients see during each fault, at 70% of the rate of a closed loop. docs/health.md has the results.
+func BenchmarkGrayFaults(b *testing.B) {
+	keyLeader, storageLeader, gateway := (*grayCluster).FindKeyLeader, (*grayCluster).findStorageLeader, (*grayCluster).findFirstGateway
+	loseEveryTwentiethWrite := degradeLinks(wire.AllRoles, harness.Degradation{LossPercent: 5})
+	for _, fault := range []struct {
+		name     string
+		findNode func(*grayCluster) *harness.Node
+		inject   grayFault
+	}{
+		{"none", gateway, func(context.Context, *grayCluster, *harness.Node) {}},
+		{"gateway-without-storage", gateway, cutLinks(wire.RoleStorage)},
+		{"gateway-delayed", gateway, delayLinks(wire.AllRoles, 300*time.Millisecond)},
+		{"gateway-starved", gateway, starveNode},
+		{"zone-isolated", keyLeader, isolateZone},
+		{"key-leader-delayed", keyLeader, delayLinks(wire.AllRoles, 500*time.Millisecond)},
+		{"key-leader-starved", keyLeader, starveNode},
+		{"key-leader-cut-from-gateways", keyLeader, cutLinks(wire.RoleGateway)},
+		{"storage-starved", storageLeader, starveNode},
+		{"storage-delayed-100", storageLeader, delayLinks(wire.AllRoles, 100*time.Millisecond)},
+		{"storage-delayed-500", storageLeader, delayLinks(wire.AllRoles, 500*time.Millisecond)},
+		{"storage-lossy", storageLeader, loseEveryTwentiethWrite},
+		{"storage-delayed-toward-gateways", storageLeader, delayLinks(wire.RoleGateway, 300*time.Millisecond)},
+		{"storage-cut-from-gateways", storageLeader, cutLinks(wire.RoleGateway)},
+	} {
+		b.Run(fault.name, func(b *testing.B) {
+			c := startGrayCluster(b)
+			rate := c.measurePeakRate(b) * loadPercent / 100
+			rate = cmp.Or(testutil.RequireValue(strconv.ParseFloat(cmp.Or(os.Getenv(rateVariable), "0"), 64)), rate)
+			node, faultAt := fault.findNode(c), time.Now().Add(baselineDuration)
+			ctx, endFault := context.WithCancel(b.Context())
+			var injector sync.WaitGroup
+			injector.Go(func() {
+				time.Sleep(time.Until(faultAt))
+				fault.inject(ctx, c, node)
+			})
+			samples := c.runOpenLoop(b, rate, faultAt)
+			endFault()
+			injector.Wait()
+			baselineP99, _ := summarizeSamples(samples, -baselineDuration, -time.Second)
+			_, earlyFailureCount := summarizeSamples(samples, 0, reactionTime)
+			p99, failureCount := summarizeSamples(samples, reactionTime, reactionTime+meteredDuration)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(rate, "requests/s")
+			b.ReportMetric(baselineP99, "p99-ms-before")
+			b.ReportMetric(p99, "p99-ms-after-2s")
+			b.ReportMetric(earlyFailureCount, "failed-in-2s")
+			b.ReportMetric(failureCount, "failed-after-2s")
+		})
+	}
+}
