@@ -99,6 +99,8 @@ type Request struct {
 	// if no connection was established.
 	AtMostOnce bool
 
+	// isBucketRoute means that Path is a user ID, and does not follow PathPrefix.
+	isBucketRoute bool
 	// waitsForCapacity continues beyond Config.RetryTimeout while a gateway answers SlowDown.
 	waitsForCapacity bool
 	// header is sent with every attempt.
@@ -205,6 +207,9 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 		go liveness.WatchGateway(ctx, c.config.HTTPClient, target, c.config.AttemptTimeout, cancelAttempt)
 	}
 	target.Path, target.RawQuery = PathPrefix+request.Path, request.Query.Encode()
+	if request.isBucketRoute {
+		target.Path = "/" + request.Path
+	}
 	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, target.String(), bytes.NewReader(requestBody))
 	if err != nil {
 		return nil, err

@@ -64,6 +64,9 @@ func (e *Error) Unwrap() error {
 	if e.Code == "QuotaExceeded" { // Any other 429 is a proxy's rate limit, which a retry can pass.
 		return ErrQuota
 	}
+	if e.Code == "CursorExpired" {
+		return ErrCursorExpired
+	}
 	return errorClassByStatus[e.StatusCode]
 }
 

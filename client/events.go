@@ -20,14 +20,23 @@ func (c *Client) ListEvents(ctx context.Context, cursor string, wait time.Durati
 // FollowEvents passes visit each page of events after cursor as it is logged. It keeps
 // polling through outages, until ctx ends or visit fails.
 func (c *Client) FollowEvents(ctx context.Context, cursor string, visit func([]Event) error) error {
+	fetchPage := func() (EventsResponse, error) { return c.ListEvents(ctx, cursor, receiptPollWait) }
+	return followPages(ctx, fetchPage, func(page EventsResponse) error {
+		if cursor = page.Cursor; len(page.Events) == 0 {
+			return nil
+		}
+		return visit(page.Events)
+	})
+}
+
+// followPages passes visit each result of fetchPage, until one of them fails. It outlasts an unavailable cluster.
+func followPages[Page any](ctx context.Context, fetchPage func() (Page, error), visit func(Page) error) error {
 	for attempt := 0; ; attempt++ {
-		page, err := c.ListEvents(ctx, cursor, receiptPollWait)
+		page, err := fetchPage()
 		if isUnavailable(err) {
 			err = retryBackoff.Sleep(ctx, attempt)
 		} else if err == nil {
-			if cursor, attempt = page.Cursor, 0; len(page.Events) > 0 {
-				err = visit(page.Events)
-			}
+			attempt, err = 0, visit(page)
 		}
 		if err != nil {
 			return err

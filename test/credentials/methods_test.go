@@ -115,6 +115,7 @@ var methodGroups = []methodGroup{
 		storageapi.MethodWrite, storageapi.MethodWriteDeletions, storageapi.MethodGet, storageapi.MethodScan, storageapi.MethodFindDamaged,
 		storageapi.MethodRetainUploads, storageapi.MethodGetChunk, blobapi.MethodFindChunks,
 	}},
+	{"change feeds", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodScanChanges, storageapi.MethodWatchUser}},
 	{"chunks in volumes", wire.RoleStorage, wire.RoleGateway | wire.RoleStorage, []wire.Method{blobapi.MethodWriteChunk, blobapi.MethodReadChunk}},
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{

@@ -78,6 +78,10 @@ func TestTwoGateways(t *testing.T) {
 		"overlapping completions":        testOverlappingConditionalCompletions,
 		"replaced empty part":            testCompletionRacesReplacedEmptyPart,
 		"page after null version":        testListingContinuesAfterNullVersion,
+		"feed describes objects":         testFeedDescribesObjectsAsHeadDoes,
+		"feed skips no change":           testFeedSkipsNoChangeBetweenPages,
+		"feed refuses bad parameters":    testFeedRefusesBadParameters,
+		"feed with temporary keys":       testFeedStaysWithinTemporaryCredentials,
 		"suspension ends in erasure":     testSuspendedUserIsNeverCreated,
 	} {
 		t.Run(name, func(t *testing.T) { test(newBucketTest(t, cluster)) })

@@ -64,6 +64,27 @@ func (u *plaintextUser) transferObjects(t *testing.T, client harness.S3Client) {
 	requireSuccess(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: &key}))
 }
 
+// followChanges reads a deleted and an existing object from the change feed, and passes over them with a prefix.
+func (u *plaintextUser) followChanges(t *testing.T, cluster *harness.Cluster) {
+	ctx, gateway, key := t.Context(), cluster.NewS3Client(0), "synced/"+u.name
+	devices := []*harness.Device{{UserID: u.id}, {UserID: u.id}}
+	devices[1].Request.Prefix = u.name
+	synchronize := func(expectedCount int) {
+		for index, device := range devices {
+			if changes, err := device.Synchronize(ctx, cluster.Client); err != nil || index == 0 && len(changes) != expectedCount {
+				t.Fatalf("the feed has %d changes with error %v, expected %d", len(changes), err, expectedCount)
+			}
+		}
+	}
+	synchronize(0)
+	_, err := gateway.PutObject(ctx, &s3.PutObjectInput{Bucket: &u.id, Key: &key, Body: repeatMarker(u.body, 1000), Metadata: map[string]string{"title": u.metadata}})
+	harness.RequireNoError(t, err)
+	synchronize(1)
+	_, err = gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.id, Key: &key})
+	harness.RequireNoError(t, err)
+	synchronize(1)
+}
+
 // decodeNames makes the requests that copy names to the heap.
 func (u *plaintextUser) decodeNames(t *testing.T, client harness.S3Client) {
 	ctx := t.Context()
@@ -106,6 +127,9 @@ func TestGatewayKeepsNoPlaintext(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, gateway, user := startGateway(t, isHTTPS)
 			user.transferObjects(t, cluster.NewS3Client(0))
+			if !isHTTPS { // The feed sends names, which may stay in a send buffer of crypto/tls too.
+				user.followChanges(t, cluster)
+			}
 			// The refused writes are traced, so the scan covers the traces too.
 			cluster.EraseUsers(user.id)
 			markers := secrets{"name": {[]byte(user.name)}, "refused body": {[]byte(user.refusedBody)}}

@@ -186,7 +186,7 @@ func (r *run) compareUser(gateway harness.S3Client, u *user) error {
 	expected := []string{"503"}
 	for _, candidate := range candidates {
 		if expected = r.describeBucket(candidate); slices.Equal(actual, expected) {
-			return r.compareContents(gateway, u.id, candidate)
+			return errors.Join(r.compareFeed(gateway, u.id, candidate), r.compareContents(gateway, u.id, candidate))
 		}
 	}
 	return fmt.Errorf("the bucket has\n  %s\nexpected\n  %s", strings.Join(actual, "\n  "), strings.Join(expected, "\n  "))

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,6 +68,9 @@ type run struct {
 	directory              string
 	// adminKey has every permission, and supportKey only erase.
 	adminKey, supportKey accessKey
+
+	// devices maps a user ID to its *modelDevice.
+	devices sync.Map
 
 	daysPassedAt     time.Time
 	isRestoreRunning bool

@@ -39,6 +39,8 @@ type Authorization struct {
 	AccessKeyID string
 	// Presigned reports that the signature is in the query.
 	Presigned bool
+	// ExpiresAt is when a presigned request expires, in Unix seconds.
+	ExpiresAt int64
 	// IsForSTS reports that the signature names the service "sts" and not "s3".
 	IsForSTS bool
 
@@ -129,6 +131,7 @@ func parseQuery(query []Field, now time.Time) (Authorization, error) {
 	}
 	seconds, err := strconv.ParseUint(getParameter("X-Amz-Expires"), 10, 32)
 	expiry := time.Duration(seconds) * time.Second
+	parsed.ExpiresAt = signedAt.Add(expiry).Unix()
 	switch age := now.Sub(signedAt); {
 	case err != nil || expiry > MaxPresignedExpiry:
 		return parsed, fmt.Errorf("%w: X-Amz-Expires must be from 0 to %.0f", ErrMalformedQuery, MaxPresignedExpiry.Seconds())

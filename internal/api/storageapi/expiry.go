@@ -39,6 +39,9 @@ type Expiry struct {
 	IsHint bool
 	// IsRetainedByExpiry marks a retained record that no hold has kept (Commit.IsExpiry). Scans return it only during one.
 	IsRetainedByExpiry bool
+	// IsAnnounced means that the leader has raised the record's revision after MarkerAt; see GetAnnouncementTime.
+	// Reads do not return it, and a put clears it. It needs IsHint.
+	IsAnnounced bool
 	// NotBefore is the earliest time that any rules may give a restored record.
 	NotBefore int64
 
@@ -108,6 +111,17 @@ func (e *Expiry) GetDueTime() int64 {
 	return e.At
 }
 
+// GetAnnouncementTime returns when the leader sets IsAnnounced, or zero. Only a gateway that reads the record writes
+// its delete marker, so without that change no change feed would learn of the expiry.
+func (e *Expiry) GetAnnouncementTime() int64 {
+	// By then the expiry is due by every gateway's reading of the cluster time too.
+	const delaySeconds = 5
+	if !e.IsHint || e.IsAnnounced || e.HasNoValue || e.MarkerAt == 0 {
+		return 0
+	}
+	return e.MarkerAt + delaySeconds
+}
+
 // FindDueOperation returns the operation that frees what is due at limit, if any. With
 // IsMarker, the caller of OperationDelete must require the absence of noncurrent versions.
 func (e *Expiry) FindDueOperation(limit int64) (operation Operation, isDue bool) {
@@ -128,6 +142,7 @@ const (
 	expiryHintFlag
 	expiryMarkerFlag
 	expiryRetainedFlag
+	expiryAnnouncedFlag
 )
 
 func (e *Expiry) encodeFlags() (flags byte) {
@@ -145,6 +160,9 @@ func (e *Expiry) encodeFlags() (flags byte) {
 	}
 	if e.IsRetainedByExpiry {
 		flags |= expiryRetainedFlag
+	}
+	if e.IsAnnounced {
+		flags |= expiryAnnouncedFlag
 	}
 	return flags
 }
@@ -174,9 +192,9 @@ func DecodeExpiry(decoder *wire.Decoder) (expiry Expiry) {
 		return expiry
 	}
 	expiry.Source = RuleSource(decoder.Byte())
-	flags := decoder.Flags(expiryNoValueFlag | expiryChangeTimeFlag | expiryHintFlag | expiryMarkerFlag | expiryRetainedFlag)
+	flags := decoder.Flags(expiryNoValueFlag | expiryChangeTimeFlag | expiryHintFlag | expiryMarkerFlag | expiryRetainedFlag | expiryAnnouncedFlag)
 	expiry.HasNoValue, expiry.IsRetainedByExpiry = flags&expiryNoValueFlag != 0, flags&expiryRetainedFlag != 0
-	expiry.IsHint, expiry.IsMarker = flags&expiryHintFlag != 0, flags&expiryMarkerFlag != 0
+	expiry.IsHint, expiry.IsMarker, expiry.IsAnnounced = flags&expiryHintFlag != 0, flags&expiryMarkerFlag != 0, flags&expiryAnnouncedFlag != 0
 	for _, field := range expiry.listTimes() {
 		*field = int64(decoder.Uvarint())
 	}

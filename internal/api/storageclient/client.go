@@ -43,6 +43,7 @@ type Client struct {
 	adoptions sync.Map
 	// abortCount counts the aborts of uploads that are in progress.
 	abortCount atomic.Int32
+	watches    watchTable
 }
 
 // New returns a client that finds partitions through watcher.

@@ -62,6 +62,7 @@ var (
 		{"ListObjectsV2", http.MethodGet, "list-type", (*exchange).listObjectsV2, canRead, temporary.ListBucket, 0, makeListParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
 		{"ListObjectVersions", http.MethodGet, "versions", (*exchange).listVersions, canRead, temporary.ListBucketVersions, 0, makeListParameters("max-keys", "key-marker", "version-id-marker")},
 		{"ListMultipartUploads", http.MethodGet, "uploads", (*exchange).listUploads, canRead, temporary.ListBucketMultipartUploads, 0, makeListParameters("max-uploads", "key-marker", "upload-id-marker")},
+		{"ListChanges", http.MethodGet, "changes", (*exchange).readChanges, canRead, temporary.ListBucket, 0, []string{"cursor", "prefix", "max-keys", "wait"}},
 		{"GetBucketLocation", http.MethodGet, "location", (*exchange).getBucketLocation, wire.AllPermissions, temporary.LocateBucket, 0, nil},
 		{"GetBucketVersioning", http.MethodGet, "versioning", (*exchange).getBucketVersioning, canRead, 0, 0, nil},
 		{"GetBucketLifecycleConfiguration", http.MethodGet, "lifecycle", (*exchange).getBucketLifecycle, canRead, 0, 0, nil},

@@ -33,6 +33,7 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
 	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/storage/ringcache"
+	"github.com/harbornote/shredstore/internal/sys/clock"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
@@ -57,6 +58,8 @@ type Config struct {
 	FS        vfs.FS
 	Log       values.Log
 	Logger    *slog.Logger
+	// Clock tells when the names in tombstones are old. Nil selects the system's.
+	Clock *clock.Clock
 	// Exit replaces os.Exit unless it is nil. It must not return.
 	Exit func(status int)
 	// Scheduler paces background I/O. By default the engine has one of its own.

@@ -64,7 +64,8 @@ type Entry struct {
 	// Meta is a copy of the payload's meta, so that a listing reads only the index. An entry
 	// of an earlier release lacks it until it has been migrated.
 	Meta []byte
-	// Inline replaces the five fields above in an entry of KindUpload or KindHold.
+	// Inline replaces the five fields above in an entry of KindUpload or KindHold. In the tombstone
+	// of a record it is the name; see feed_names.go.
 	Inline []byte
 }
 
@@ -78,11 +79,8 @@ type Item struct {
 
 func (e *Entry) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(buffer, e.Revision)
-	flags := flagDeleted | e.Attributes.GetFlag(flagAttributes)
-	if e.Deleted && e.Expiry.PayloadRevision != 0 {
-		return e.Attributes.Append(wire.AppendUvarint(append(buffer, flags|flagExpires), uint64(e.Expiry.PayloadRevision)))
-	} else if e.Deleted {
-		return e.Attributes.Append(append(buffer, flags))
+	if e.Deleted {
+		return e.encodeTombstone(buffer)
 	}
 	if len(e.Inline) > 0 {
 		return append(append(buffer, flagInline), e.Inline...)
@@ -108,6 +106,19 @@ func (e *Entry) encode(buffer []byte) []byte {
 	return buffer
 }
 
+func (e *Entry) encodeTombstone(buffer []byte) []byte {
+	flags := flagDeleted | e.Attributes.GetFlag(flagAttributes)
+	if len(e.Inline) > 0 {
+		flags |= flagInline
+	}
+	if e.Expiry.PayloadRevision == 0 {
+		buffer = append(buffer, flags)
+	} else {
+		buffer = wire.AppendUvarint(append(buffer, flags|flagExpires), uint64(e.Expiry.PayloadRevision))
+	}
+	return append(e.Attributes.Append(buffer), e.Inline...)
+}
+
 // HasMeta reports whether reading the record without its value needs no payload.
 func (e *Entry) HasMeta() bool { return len(e.Meta) == int(e.Pointer.MetaLength) }
 
@@ -120,6 +131,9 @@ func (e *Entry) decode(value []byte) error {
 			e.Expiry.PayloadRevision = int64(decoder.Uvarint())
 		}
 		e.Attributes = storageapi.DecodeWriteAttributes(decoder, flags&flagAttributes != 0)
+		if flags&flagInline != 0 {
+			e.Inline = decoder.Next(decoder.Remaining())
+		}
 		return finishDecoding(decoder, "tombstone")
 	}
 	if flags&flagInline != 0 {

@@ -91,7 +91,7 @@ func (m *marking) markLiveData(ctx context.Context) error {
 	if m.snapshot != nil {
 		changed = m.nextIngestion.listChangesUntil(nextIngestion, allUsers)
 	}
-	census := userCensus{engine: m.engine}
+	census := userCensus{pass: m}
 	err = comparison{
 		older: m.snapshot, newer: snapshot, intervals: mergeIntervals(append(changed, m.assignTotals()...)),
 		visit: func(older, newer *snapshotCursor) error {

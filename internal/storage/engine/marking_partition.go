@@ -11,14 +11,22 @@ import (
 type partitionTotals struct {
 	users                                  wire.Range
 	recordCount, storedBytes, payloadBytes int64
-	tombstoneCount                         int64
+	// tombstoneCount counts those that may be purged.
+	tombstoneCount int64
+	// nameSweepAt is the Unix time at which removeOldNames is due, or zero.
+	nameSweepAt int64
 }
 
 // addEntry adds item if sign is 1, and subtracts it if sign is -1.
 func (t *partitionTotals) addEntry(item *Item, sign int64) {
-	if item.Deleted && item.Kind <= KindUpload {
+	switch {
+	case item.hasDeletedName():
+		if sign > 0 {
+			t.addName(&item.Entry)
+		}
+	case item.Deleted && item.Kind <= KindUpload:
 		t.tombstoneCount += sign
-	} else if item.Kind <= KindRetained {
+	case item.Kind <= KindRetained:
 		t.recordCount += sign
 		t.storedBytes += sign * item.GetStoredBytes()
 		t.payloadBytes += sign * int64(item.Pointer.GetLength(true))
@@ -37,7 +45,7 @@ type partitionMarking struct {
 
 // finishMarking purges entries, marks chunk files, and adds the partition to the report.
 func (p *partitionMarking) finishMarking(ctx context.Context) error {
-	err := p.purgeOldTombstones(ctx)
+	err := errors.Join(p.removeOldNames(ctx), p.purgeOldTombstones(ctx))
 	p.purge.flush()
 	if p.purge.err != nil || p.purge.hasSkippedItems {
 		delete(p.pass.totals, p.view.partition) // The next pass finds the remaining entries of fenced users.

@@ -29,6 +29,7 @@ func (p *partitionMarking) purgeOldTombstones(ctx context.Context) error {
 	uploads, isEvidence := newUploadClassifier(p.view), make(map[uint64]bool)
 	err := p.visitUnfencedEntries(ctx, func(item *Item, isFenced bool) error {
 		switch {
+		case item.hasDeletedName():
 		case item.Deleted:
 			tombstoneCount, indexSum = tombstoneCount+1, indexSum+float64(storageapi.GetEntryIndex(item.Revision))
 		case item.Kind == KindUpload:
@@ -45,7 +46,7 @@ func (p *partitionMarking) purgeOldTombstones(ctx context.Context) error {
 	}
 	p.purge.horizon = uint64(indexSum / max(tombstoneCount, 1))
 	return p.visitUnfencedEntries(ctx, func(item *Item, _ bool) error {
-		if item.Deleted && storageapi.GetEntryIndex(item.Revision) <= p.purge.horizon && !isEvidence[item.Revision] {
+		if item.Deleted && !item.hasDeletedName() && storageapi.GetEntryIndex(item.Revision) <= p.purge.horizon && !isEvidence[item.Revision] {
 			p.purge.add(item)
 		}
 		return nil

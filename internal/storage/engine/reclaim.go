@@ -94,7 +94,7 @@ func (e *Engine) IsReclaimDue(now time.Time, minInterval time.Duration, freeDisk
 		return true
 	}
 	isDiskFull := freeDiskBytes < e.config.MinReclaimBytes
-	hasWork := growthBytes > 0 || isDiskFull && !r.wasDiskFull || r.hasChanges.Load()
+	hasWork := growthBytes > 0 || isDiskFull && !r.wasDiskFull || r.hasChanges.Load() || e.hasDueNames(now)
 	needsSorting := r.unsortedLiveBytes+growthBytes > r.getMaxUnsortedBytes()+urgentBytes/2
 	isIdle := float64(growthBytes) < values.IdleBytesPerSecond*now.Sub(r.startedAt).Seconds()
 	return hasWork && now.Sub(r.finishedAt) >= max(minInterval, r.getPassInterval(isDiskFull || needsSorting && isIdle))

@@ -85,7 +85,7 @@ func (p *Partition) restoreItem(table *tableWriter, payloads *values.Importer, i
 		kind, err := EntryKind(slices.Index(ExportKinds[:], item.Kind)), error(nil)
 		entry := Entry{Revision: record.Revision, Deleted: record.Deleted, Expiry: record.Expiry, Attributes: record.Attributes, Blobs: record.Blobs}
 		switch {
-		case kind >= KindUpload:
+		case kind >= KindUpload || record.Deleted:
 			entry.Inline = record.Value
 		case item.IsDamaged:
 			entry.Pointer, err = decodeLostPointer(record.Meta)

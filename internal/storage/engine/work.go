@@ -91,7 +91,9 @@ func (w *workTracker) addHints(changes *writeBuffer) {
 	}
 }
 
-func (e *Entry) getDueTime() int64 { return cmp.Or(e.Expiry.GetDueTime(), neverDue) }
+func (e *Entry) getDueTime() int64 {
+	return min(cmp.Or(e.Expiry.GetDueTime(), neverDue), cmp.Or(e.Expiry.GetAnnouncementTime(), neverDue))
+}
 
 // takeHints sets isTracking, and returns the previous state.
 func (w *workTracker) takeHints(isTracking bool) (hints []changeHint, wasTracking bool) {

@@ -72,11 +72,20 @@ func (r *replica) planExpiry(item *engine.Item, histories storageapi.RuleHistori
 		histories.Bucket, _, err = storageapi.SplitConfig(config)
 	}
 	operation, isDue := histories.FindDueOperation(&item.Expiry, now)
+	if !isDue {
+		operation = storageapi.OperationSetExpiry
+		isDue = storageapi.HasPassed(item.Expiry.GetAnnouncementTime(), min(now, histories.GetSupersededAt(&item.Expiry, now)))
+	}
 	if !isDue || err != nil {
 		return commit, err
 	}
 	commit = storageapi.NewExpiryCommit(item.User, &storageapi.Record{Key: item.Key, Revision: item.Revision, Expiry: item.Expiry}, operation, configRevision)
 	commit.IsInternal = true
+	if operation == storageapi.OperationSetExpiry {
+		announced := &commit.Mutations[0].Expiry
+		*announced = item.Expiry
+		announced.IsAnnounced, announced.PayloadRevision = true, 0
+	}
 	return commit, nil
 }
 

@@ -89,6 +89,9 @@ func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
 	records, damage, err := e.replica.readInBulk(ctx, e.selectIOClass(), page)
 	for index := 0; index < len(page) && err == nil; index++ {
 		item := export.Item{Kind: engine.ExportKinds[page[index].Kind], User: page[index].User, Record: records[index], IsDamaged: damage[index] != nil}
+		if item.Record.Deleted {
+			item.Record.Value = page[index].Inline
+		}
 		if item.IsDamaged {
 			item.Record.Meta = page[index].Pointer.EncodeLost()
 			if !toleratesDamage {

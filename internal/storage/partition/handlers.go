@@ -70,6 +70,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 		storageapi.MethodFetchRecord:        {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
 
 		storageapi.MethodListReferencedVolumes: {wire.RoleKey, s.limits.scans, true, (*replica).serveListReferencedVolumes},
+		storageapi.MethodScanChanges:           {wire.RoleGateway, s.limits.scans, true, (*replica).serveScanChanges},
 		storageapi.MethodCheckObservedEntry:    {wire.RoleGateway, s.limits.gets, false, (*replica).serveCheckObservedEntry},
 		storageapi.MethodListSplitEntries:      {wire.RoleGateway, s.limits.gets, false, (*replica).serveListSplitEntries},
 	}
@@ -79,6 +80,7 @@ func (s *Server) registerHandlers() {
 	s.config.Endpoint.HandleInline(storageapi.MethodWrite, wire.AllRoles, s.handleWrite)
 	s.config.Endpoint.HandleInline(storageapi.MethodWriteDeletions, wire.AllRoles, s.handleDeletions)
 	s.config.Endpoint.Handle(storageapi.MethodFetchDefaultsGeneration, wire.RoleGateway, s.handleFetchDefaultsGeneration)
+	s.config.Endpoint.HandleInline(storageapi.MethodWatchUser, wire.RoleGateway, s.handleWatchUser)
 	for method, handler := range s.listHandlers() {
 		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, method, request) })
 	}
@@ -88,6 +90,7 @@ func (s *Server) removeHandlers() {
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWrite)
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWriteDeletions)
 	s.config.Endpoint.RemoveHandler(storageapi.MethodFetchDefaultsGeneration)
+	s.config.Endpoint.RemoveHandler(storageapi.MethodWatchUser)
 	for method := range s.listHandlers() {
 		s.config.Endpoint.RemoveHandler(method)
 	}

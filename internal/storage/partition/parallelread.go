@@ -14,7 +14,7 @@ const maxParkedReplyBytes = 64 << 10
 
 // isPureRead reports whether method may run on a replica that turns out not to lead.
 func isPureRead(method wire.Method) bool {
-	return method == storageapi.MethodGet || method == storageapi.MethodScan
+	return method == storageapi.MethodGet || method == storageapi.MethodScan || method == storageapi.MethodScanChanges
 }
 
 // parallelRead computes the reply of a call while its leader is being confirmed. It

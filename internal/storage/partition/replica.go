@@ -53,11 +53,13 @@ type replica struct {
 	usage     usageMeter
 	repairs   repairQueue
 	observer  observerState
+	watches   watchTable
 }
 
 func newReplica(server *Server, config ReplicaConfig) *replica {
 	r := &replica{server: server, id: config.Replica, partition: server.engine.OpenPartition(config.Partition)}
 	r.ctx, r.cancel = context.WithCancel(server.ctx)
+	context.AfterFunc(r.ctx, r.watches.notifyAll)
 	r.isRestoring.Store(config.IsRestoring)
 	r.refreshRecovering()
 	r.fetcher.requestInventory()
@@ -71,6 +73,7 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 		switch count {
 		case 0:
 			count, err = 1, r.applySplit(&entries[0])
+			r.watches.notifyAll()
 		case -1:
 			count, err = len(entries), r.applyBatches(entries)
 		default:
@@ -95,6 +98,7 @@ func (r *replica) applyBatches(entries []multiraft.Entry) error {
 		return fmt.Errorf("apply to partition %d up to index %d: %w", r.partition.ID(), last.Index, err)
 	}
 	r.observer.applied.Store(applied)
+	r.watches.notifyUsers(r.applier.ChangedUsers)
 	if r.isRecovering.Load() {
 		r.refreshRecovering()
 	}
@@ -122,6 +126,7 @@ func (r *replica) FlushForSnapshot(index uint64) error {
 func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
 	r.isLeader.Store(leadership.IsLeader)
 	r.deletions.Reset()
+	r.watches.notifyAll()
 	r.leader.Store(uint64(leadership.Leader))
 }
 

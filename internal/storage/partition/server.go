@@ -160,6 +160,7 @@ func Open(config Config) (*Server, error) {
 	s.scheduler = iosched.FindScheduler(config.FS, config.Directory)
 	s.engine, err = engine.Open(engine.Config{
 		Directory: config.Directory, FS: config.FS, Log: s.host.Log(), Logger: config.Logger, OnFailure: s.fail, Exit: config.Exit,
+		Clock:                 config.Endpoint.GetClock(),
 		InitialPartitionCount: config.InitialPartitionCount, IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
 		FlushInterval: cmp.Or(config.flushInterval, min(maxFlushInterval, config.ReclaimInterval)), Scheduler: s.scheduler,
 	})

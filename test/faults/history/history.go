@@ -13,8 +13,8 @@ import (
 // Kind is the type of a request.
 type Kind string
 
-// The kinds of requests. A copy is recorded as a Get and a Put, and the
-// completion of a multipart upload as a Put.
+// The kinds of requests. A copy is recorded as a Get and a Put, the
+// completion of a multipart upload as a Put, and a copy that has caught up with the change feed as a List.
 const (
 	Put          Kind = "put"
 	Delete       Kind = "delete"

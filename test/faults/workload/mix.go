@@ -76,6 +76,8 @@ func (w worker) sendRead(owner *user) history.Reply {
 		reply = w.client.getSuffix(request, 1+w.random.IntN(1<<w.random.IntN(21)))
 	case percent < 60:
 		reply = w.client.getPresigned(request)
+	case percent < 70:
+		reply = w.listFromFeed(w.client, target.newListingRequest())
 	default:
 		reply = w.client.Get(request)
 	}

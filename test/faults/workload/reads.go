@@ -96,16 +96,18 @@ func (c *Client) getTag(request history.Request) history.Reply {
 // List sends ListObjectsV2 with request.Name as the prefix.
 func (c *Client) List(request history.Request) history.Reply {
 	request.Kind = history.List
-	return c.record(request, func(ctx context.Context, reply *history.Reply) error {
-		output, err := c.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &request.User, Prefix: &request.Name})
-		if err != nil {
-			return err
-		}
-		for _, object := range output.Contents {
-			reply.Entries = append(reply.Entries, history.Entry{Name: *object.Key, ETag: unquoteETag(object.ETag)})
-		}
-		return nil
-	})
+	return c.record(request, func(ctx context.Context, reply *history.Reply) error { return c.listObjects(ctx, &request, reply) })
+}
+
+func (c *Client) listObjects(ctx context.Context, request *history.Request, reply *history.Reply) error {
+	output, err := c.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &request.User, Prefix: &request.Name})
+	if err != nil {
+		return err
+	}
+	for _, object := range output.Contents {
+		reply.Entries = append(reply.Entries, history.Entry{Name: *object.Key, ETag: unquoteETag(object.ETag)})
+	}
+	return nil
 }
 
 func (c *Client) listVersions(request history.Request) history.Reply {

@@ -39,12 +39,16 @@ type Workload struct {
 	Recorder *history.Recorder
 	// Clients holds one client for each gateway, in the gateways' order.
 	Clients []*Client
+	// ExpiredCursorCount counts the cursors of the change feed that were refused. Only a lost partition explains one.
+	ExpiredCursorCount atomic.Int64
 
 	t        testing.TB
 	target   Target
 	seed     uint64
 	contents contentIndex
 	users    syncList[*user]
+	// devices maps a user ID and a prefix to its *sharedDevice.
+	devices sync.Map
 	// probeCount numbers the users and bodies of probes.
 	probeCount atomic.Uint64
 
@@ -144,6 +148,7 @@ func (w *Workload) probeAfterReceipt(erased *user) {
 			target := object{erased, erased.listPrefixes()[0], 0}
 			client.Get(target.newRequest())
 			client.List(target.newListingRequest())
+			w.listFromFeed(client, target.newListingRequest())
 		})
 	}
 }

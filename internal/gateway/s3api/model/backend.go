@@ -33,6 +33,7 @@ type Backend interface {
 	BucketBackend
 	ObjectBackend
 	UploadBackend
+	FeedBackend
 }
 
 // BucketBackend manages buckets. Here and in the other interfaces, a method

@@ -32,6 +32,8 @@ type Applier struct {
 	// blobs are only those in chunk files.
 	CommandCount   int
 	CommittedBlobs []UserBlob
+	// ChangedUsers holds the user of each successful command of that call. A user may repeat.
+	ChangedUsers []wire.StorageID
 }
 
 // UserBlob is a blob and the user who owns it.
@@ -43,6 +45,7 @@ type UserBlob struct {
 // ApplyEntries sets the Result of each local entry to the reply of MethodWrite.
 func (a *Applier) ApplyEntries(transaction engine.Transaction, entries []statemachine.Entry) error {
 	a.transaction, a.CommandCount, a.CommittedBlobs = transaction, 0, a.CommittedBlobs[:0]
+	a.ChangedUsers = a.ChangedUsers[:0]
 	for index := range entries {
 		if a.entry = &entries[index]; len(a.entry.Data) == 0 {
 			continue
@@ -104,6 +107,9 @@ func (a *Applier) applyBatch() (uint64, error) {
 			return 0, err
 		}
 		a.statuses = append(a.statuses, byte(status))
+		if status == storageapi.StatusOK {
+			a.ChangedUsers = append(a.ChangedUsers, a.decoder.Command.User)
+		}
 	}
 	a.CommandCount += len(a.statuses)
 	if header.Session != 0 {

@@ -12,7 +12,7 @@ import (
 )
 
 // applyCommit checks everything before it changes anything. A commit without
-// conditions, blobs or prefixes never reads the index, unless its user is held or dates are in the future.
+// conditions, blobs or deletions never reads the index, unless its user is held or dates are in the future.
 func (a *Applier) applyCommit(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	for _, condition := range command.Conditions {
 		if isMet, err := a.checkCondition(command.User, condition); !isMet || err != nil {
@@ -203,7 +203,7 @@ func (a *Applier) applyPut(command *storageapi.Command, index int, payloadRevisi
 	if err := a.setDate(command.User, mutation.Key, &entry); err != nil {
 		return err
 	}
-	entry.Expiry.PayloadRevision = payloadRevision
+	entry.Expiry.PayloadRevision, entry.Expiry.IsAnnounced = payloadRevision, false
 	switch mutation.Operation {
 	case storageapi.OperationPutRetained:
 		a.transaction.PutEntry(engine.KindRetained, command.User, NewRetainedKey(mutation.Key, &entry), &entry)
@@ -218,6 +218,11 @@ func (a *Applier) applyPut(command *storageapi.Command, index int, payloadRevisi
 func (a *Applier) replaceRecord(user wire.StorageID, key []byte, entry *engine.Entry) error {
 	if err := errors.Join(a.recordDate(user, key, entry), a.retainRecord(user, key, entry.Revision)); err != nil {
 		return err
+	}
+	if entry.Deleted {
+		if err := a.transaction.AddDeletedName(user, key, entry, a.timeMillis != 0); err != nil {
+			return err
+		}
 	}
 	a.transaction.Put(user, key, entry)
 	if len(entry.Blobs) == 0 {

@@ -41,9 +41,9 @@ func (a *Applier) applyExpiryChange(user wire.StorageID, mutation *storageapi.Mu
 	}
 	entry.Revision, entry.Expiry.PayloadRevision = revision, payloadRevision
 	if mutation.Operation == storageapi.OperationSetExpiry {
-		hasNoValue := entry.Expiry.HasNoValue
+		hasNoValue, isAnnounced := entry.Expiry.HasNoValue, mutation.Expiry.IsAnnounced && mutation.Expiry.MarkerAt == entry.Expiry.MarkerAt
 		entry.Expiry = mutation.Expiry
-		entry.Expiry.HasNoValue, entry.Expiry.PayloadRevision = hasNoValue, payloadRevision
+		entry.Expiry.HasNoValue, entry.Expiry.IsAnnounced, entry.Expiry.PayloadRevision = hasNoValue, isAnnounced, payloadRevision
 		a.transaction.Put(user, mutation.Key, &entry)
 		return nil
 	}

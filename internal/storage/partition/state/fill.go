@@ -126,6 +126,9 @@ func (a *Applier) resetUser(user wire.StorageID, revision uint64) (storageapi.St
 func (a *Applier) deleteLeftover(item *engine.Item, revision uint64) error {
 	tombstone := engine.Entry{Revision: revision, Deleted: true}
 	tombstone.Attributes.Stamps.IsVacated = a.transaction.GetState().HasStamps()
+	if err := a.transaction.AddDeletedName(item.User, item.Key, &tombstone, true); err != nil {
+		return err
+	}
 	a.transaction.PutEntry(item.Kind, item.User, item.Key, &tombstone)
 	return a.updateBlobUploads(item.User, item.Blobs, revision, func(upload *engine.Upload) {
 		if upload.IsAdopted {

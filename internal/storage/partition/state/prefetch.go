@@ -22,7 +22,9 @@ func VisitIndexReads(command *storageapi.Command, visit func(kind engine.EntryKi
 	}
 	// The other operations that read a record come with a condition on it.
 	for index := range command.Mutations {
-		if mutation := &command.Mutations[index]; mutation.Operation == storageapi.OperationDeletePrefix {
+		mutation := &command.Mutations[index]
+		keepsName := mutation.Operation == storageapi.OperationDelete && len(mutation.Key) == storageapi.ObjectIDBytes && len(command.Conditions) == 0
+		if keepsName || mutation.Operation == storageapi.OperationDeletePrefix {
 			visit(engine.KindRecord, mutation.Key)
 		}
 	}
