@@ -129,6 +129,7 @@ func (c *Config) Validate() error {
 		{isWholeSeconds(c.Duration) && isWholeSeconds(c.TrialDuration), "--duration and --trial-duration must be whole seconds, from 1s to 24h"},
 		{c.Warmup >= 0 && c.LatencyLimit > 0 && c.Timeout > c.LatencyLimit && c.VerifyTimeout > 0, "durations must be positive, and --timeout must exceed --latency-limit"},
 		{min(c.WaveDelay, c.WaveDuration) >= 0 && (!c.isSearch() || c.WaveDelay+c.WaveDuration == 0), "--wave-delay and --wave-duration must be positive, and need --rate or --concurrency"},
+		{isWithin(client.MaxBatchUsers, float64(c.ErasureBatchCount)), fmt.Sprintf("--erasure-batch must be between 0 and %d", client.MaxBatchUsers)},
 		{!c.SkipsUserCreation || c.UserPrefix != "", "--skip-user-creation needs --user-prefix"},
 		{!c.ReusesObjects || c.UserPrefix != "" && !c.SetupOnly, "--reuse-objects needs --user-prefix, and excludes --setup-only"},
 		{!c.RoutesByUser || c.Concurrency == 0, "--route-by-user excludes --concurrency"},

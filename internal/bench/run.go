@@ -26,7 +26,9 @@ type run struct {
 	endpoints []httpconn.Endpoint
 	signer    *sigv4.Signer
 	cluster   *client.Client
-	abort     context.CancelCauseFunc
+	// erasureClients stand for the hosts of an app, since each client limits its concurrent erasure requests.
+	erasureClients []*client.Client
+	abort          context.CancelCauseFunc
 
 	population *model.Population
 	objects    *model.Objects
@@ -122,12 +124,21 @@ func newRun(config Config) (*run, error) {
 	}
 	r.signer = sigv4.NewSigner(config.Client.AccessKeyID, config.Client.SecretAccessKey, cmp.Or(config.Client.Region, client.DefaultRegion))
 	r.cluster, err = client.New(config.Client)
+	for err == nil && len(r.erasureClients) < erasureClientCount {
+		var added *client.Client
+		if added, err = client.New(config.Client); err == nil {
+			r.erasureClients = append(r.erasureClients, added)
+		}
+	}
 	return r, err
 }
 
 func (r *run) closeConnections() {
 	for range cap(r.taskConnections) {
 		(<-r.taskConnections).http.Close()
+	}
+	for _, erasureClient := range r.erasureClients {
+		erasureClient.Close()
 	}
 	if r.cluster != nil {
 		r.cluster.Close()

@@ -249,6 +249,23 @@ func TestWaveCanBeConfinedToPartOfRun(t *testing.T) {
 	}
 }
 
+func TestWaveSendsBatchesOfTheGivenSize(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	server := benchtest.NewServer()
+	config := newTestConfig(t, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/erasures") {
+			requestCount.Add(1)
+		}
+		server.ServeHTTP(w, r)
+	})))
+	config.ErasureBatchCount = 5
+	checks := runConfig(t, config).Checks
+	if checks.ReceiptsVerified == 0 || checks.ReceiptsVerified != 5*requestCount.Load() {
+		t.Errorf("%d receipts after %d requests, expected 5 for each", checks.ReceiptsVerified, requestCount.Load())
+	}
+}
+
 func TestMissingReceiptFailsChecks(t *testing.T) {
 	t.Parallel()
 	config := newTestConfig(t, httptest.NewServer(rewriteResponses("receipts", replaceInBody("complete", "pending"))))

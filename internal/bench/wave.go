@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,13 +9,19 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/bench/model"
 	"github.com/harbornote/shredstore/internal/bench/report"
 )
 
 const (
-	waveBatchInterval = 100 * time.Millisecond
+	// The wave erases users in groups, each of which waits for its receipts with one call. By default there is a
+	// group, and one request, every waveBatchInterval. With a batch size, a group has at least minGroupUserCount users.
+	waveBatchInterval  = 100 * time.Millisecond
+	minGroupUserCount  = 50
+	erasureClientCount = 32
 	// This fraction of erasures picks users in proportion to their traffic; the
 	// others pick uniformly.
 	activeErasureFraction = 0.05
@@ -46,10 +53,15 @@ func newWave(ctx context.Context, r *run) *wave {
 
 // requestErasures starts batches at the configured rate until the phase ends.
 func (w *wave) requestErasures(ctx context.Context, p *phase) {
-	perBatch := w.run.config.ErasureRate / float64(w.run.config.ShardCount) * waveBatchInterval.Seconds()
+	rate := w.run.config.ErasureRate / float64(w.run.config.ShardCount)
+	interval, perBatch := waveBatchInterval, rate*waveBatchInterval.Seconds()
+	if count := w.run.config.ErasureBatchCount; count > 0 && rate > 0 {
+		perBatch = float64((minGroupUserCount + count - 1) / count * count)
+		interval = time.Duration(perBatch / rate * float64(time.Second))
+	}
 	start, end := w.computeBounds(p)
 	credit := 0.0
-	for scheduled := start; perBatch > 0 && scheduled.Before(end) && sleepUntil(ctx, scheduled); scheduled = scheduled.Add(waveBatchInterval) {
+	for scheduled := start; perBatch > 0 && scheduled.Before(end) && sleepUntil(ctx, scheduled); scheduled = scheduled.Add(interval) {
 		var users []uint32
 		for credit += perBatch; credit >= 1 && w.remainingCount > 0; credit-- {
 			w.remainingCount--
@@ -108,12 +120,12 @@ func (w *wave) eraseBatch(recorder *report.Recorder, scheduled time.Time, users 
 		userIDs[index] = r.names.formatUserID(user)
 	}
 	r.updateChecks(func(checks *report.Checks) { checks.ErasuresRequested += int64(len(users)) })
-	erasures, err := callUntilAnswered(w, func() ([]client.Erasure, error) { return r.cluster.RequestErasures(ctx, userIDs...) })
+	erasures, err := w.submitErasures(userIDs)
 	recordOutcome(report.Erasure, err)
 	var statuses []client.ErasureStatus
 	if err == nil {
 		statuses, err = callUntilAnswered(w, func() ([]client.ErasureStatus, error) {
-			return r.cluster.WaitForErasures(ctx, client.ReceiptsRequest{Users: userIDs})
+			return w.pickClient().WaitForErasures(ctx, client.ReceiptsRequest{Users: userIDs})
 		})
 	}
 	if recordOutcome(report.Receipt, err); err != nil {
@@ -125,6 +137,25 @@ func (w *wave) eraseBatch(recorder *report.Recorder, scheduled time.Time, users 
 	for index, user := range users {
 		w.checkErasure(user, erasures[index], statuses[index])
 	}
+}
+
+func (w *wave) pickClient() *client.Client {
+	return w.run.erasureClients[rand.IntN(erasureClientCount)]
+}
+
+// submitErasures sends the requests of one group concurrently.
+func (w *wave) submitErasures(userIDs []string) ([]client.Erasure, error) {
+	erasures, batchCount := make([]client.Erasure, len(userIDs)), cmp.Or(w.run.config.ErasureBatchCount, len(userIDs))
+	var requests errgroup.Group
+	for start := 0; start < len(userIDs); start += batchCount {
+		requests.Go(func() error {
+			batch := userIDs[start:min(start+batchCount, len(userIDs))]
+			results, err := callUntilAnswered(w, func() ([]client.Erasure, error) { return w.pickClient().RequestErasures(w.receiptCtx, batch...) })
+			copy(erasures[start:], results)
+			return err
+		})
+	}
+	return erasures, requests.Wait()
 }
 
 // callUntilAnswered repeats call through outages and server errors.

@@ -37,6 +37,8 @@ type Workload struct {
 	// WaveDelay, unless zero, starts the wave that long into the measurement
 	// instead of with the warm-up. WaveDuration, unless zero, limits its length.
 	WaveDelay, WaveDuration time.Duration
+	// ErasureBatchCount, unless zero, is the number of users in each request of the wave.
+	ErasureBatchCount int
 
 	// PhotoLifetime and MaxTotalNoteBytes, unless zero, bound the stored bytes: older
 	// photos are deleted, and further writes are overwrites.
@@ -97,6 +99,7 @@ func (w Workload) formatDescription() string {
 	addPart(100*w.DeleteFraction, "% deletes")
 	addPart(100*w.RangeFraction, "% of reads with a range")
 	addPart(w.ErasureRate, " erasures/s")
+	addPart(float64(w.ErasureBatchCount), " users in each erasure request")
 	addPart(w.WaveDelay.Seconds(), " s before the wave")
 	addPart(w.WaveDuration.Seconds(), " s of wave")
 	addPart(w.PhotoRate, " photos/s of "+formatSizes(w.PhotoSizes))

@@ -34,6 +34,7 @@ func registerWorkloadFlags(flags *pflag.FlagSet, w *bench.Workload) {
 	flags.IntVar(&w.PreloadCount, "preload", w.PreloadCount, "objects to write for each user first (at least 1 with reads)")
 	flags.Int64Var(&w.MaxTotalNoteBytes, "max-total-note-bytes", w.MaxTotalNoteBytes, "stop creating notes at this many bytes")
 	flags.Float64Var(&w.ErasureRate, "erasure-rate", w.ErasureRate, "erasures per second")
+	flags.IntVar(&w.ErasureBatchCount, "erasure-batch", w.ErasureBatchCount, "users in each erasure request; 0 sends one request every 100 ms")
 	flags.DurationVar(&w.WaveDelay, "wave-delay", w.WaveDelay, "start the erasures this long into the measurement")
 	flags.DurationVar(&w.WaveDuration, "wave-duration", w.WaveDuration, "stop the erasures after this long")
 	flags.Float64Var(&w.PhotoRate, "photo-rate", w.PhotoRate, "additional photo uploads per second")
