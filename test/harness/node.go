@@ -85,6 +85,9 @@ func (n *Node) Freeze() {
 // Resume continues a paused node.
 func (n *Node) Resume() { n.sendSignal(syscall.SIGCONT) }
 
+// BeginStop sends SIGTERM, and does not wait for the exit.
+func (n *Node) BeginStop() { n.sendSignal(syscall.SIGTERM) }
+
 func (n *Node) sendSignal(signal syscall.Signal) {
 	if n.IsRunning() {
 		n.process.Load().Signal(signal)

@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	// These are the health checks of deploy/haproxy/haproxy.cfg.
-	checkInterval, fastCheckInterval = 500 * time.Millisecond, 100 * time.Millisecond
-	fallCount, riseCount             = 3, 2
+	// checkInterval is that of deploy/haproxy/haproxy.cfg, which acts on the first answer that differs.
+	checkInterval = 700 * time.Millisecond
 
 	// meteredRequestInterval spaces the requests of a latencyMeter.
 	meteredRequestInterval = 20 * time.Millisecond
@@ -78,19 +77,14 @@ func (c *cluster) startLatencyMeter() *latencyMeter {
 }
 
 func (m *latencyMeter) checkGateway(ctx context.Context, gateway *machine, isRemoved *atomic.Bool) {
-	for contraryCount, interval := 0, checkInterval; wait.Sleep(ctx, interval) == nil; {
-		wasRemoved, isReady := isRemoved.Load(), m.cluster.checkReadiness(gateway.config.Gateway.S3Address) == nil
-		contraryCount, interval = contraryCount+1, fastCheckInterval
-		hasChanged := isReady == wasRemoved && (isReady && contraryCount == riseCount || contraryCount == fallCount)
-		if hasChanged {
-			isRemoved.Store(!isReady)
-			m.cluster.logEvent("load balancer: %s is ready: %t", gateway, isReady)
+	for wait.Sleep(ctx, checkInterval) == nil {
+		isUnready := m.cluster.checkReadiness(gateway.config.Gateway.S3Address) != nil
+		if isRemoved.Swap(isUnready) == isUnready {
+			continue
 		}
-		if hasChanged && !isReady {
+		m.cluster.logEvent("load balancer: %s is removed: %t", gateway, isUnready)
+		if isUnready {
 			m.removalCount.Add(1)
-		}
-		if hasChanged || isReady != wasRemoved {
-			contraryCount, interval = 0, checkInterval
 		}
 	}
 }

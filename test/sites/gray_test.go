@@ -1,10 +1,13 @@
 package sites
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -23,6 +26,7 @@ const (
 	// executableVariable names another build to measure, and rateVariable replaces the measured rate.
 	executableVariable = "SHREDSTORE_GRAY_EXECUTABLE"
 	rateVariable       = "SHREDSTORE_GRAY_RATE"
+	maxConnectionCount = 7000
 	loadPercent        = 70
 
 	baselineDuration = 5 * time.Second
@@ -33,7 +37,8 @@ const (
 	cachedUserCount, uncachedUserCount = 600, 10_000
 )
 
-// grayCluster is a cluster behind HAProxy, whose clients do not retry.
+// grayCluster is a cluster behind HAProxy, whose clients do not retry. It serves plain HTTP, because
+// each waiting request opens a connection, and those handshakes would overload the two threads of HAProxy.
 type grayCluster struct {
 	balancer
 	client       harness.S3Client
@@ -49,11 +54,13 @@ type requestSample struct {
 
 func startGrayCluster(b *testing.B) *grayCluster {
 	cluster := harness.Start(b, harness.Options{
-		StorageNodeCount: 6, GatewayCount: 3, PartitionCount: 12, HTTPS: true, Partitionable: true, Executable: os.Getenv(executableVariable),
+		StorageNodeCount: 6, GatewayCount: 3, PartitionCount: 12, Partitionable: true, Executable: os.Getenv(executableVariable),
 		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--domain=" + gatewayDomain}},
 	})
 	c := &grayCluster{balancer: startBalancer(b, cluster)}
 	c.client = c.newClient(true)
+	connections := c.client.Options().HTTPClient.(*http.Client).Transport.(*http.Transport)
+	connections.MaxConnsPerHost, connections.MaxIdleConnsPerHost, connections.MaxIdleConns = maxConnectionCount, maxConnectionCount, 0
 	for index := range cachedUserCount + uncachedUserCount {
 		c.userIDs = append(c.userIDs, fmt.Sprint("user-", index))
 	}
@@ -130,6 +137,22 @@ func summarizeSamples(samples []requestSample, start, end time.Duration) (p99Mil
 	}
 	slices.Sort(latencies)
 	return float64(latencies[len(latencies)*99/100]) / float64(time.Millisecond), failureCount
+}
+
+// logVerdicts logs when each node has found itself slow or impaired, relative to faultAt.
+func (c *grayCluster) logVerdicts(b *testing.B, faultAt time.Time) {
+	for _, node := range c.ListNodes(wire.AllRoles) {
+		for line := range bytes.Lines(testutil.RequireValue(os.ReadFile(node.LogFile))) {
+			var entry struct {
+				Time   time.Time `json:"time"`
+				Reason string    `json:"reason"`
+			}
+			isVerdict := bytes.Contains(line, []byte("this node is slow")) || bytes.Contains(line, []byte("this gateway is impaired"))
+			if isVerdict && json.Unmarshal(line, &entry) == nil {
+				b.Logf("%s after %.2f s: %s", node.Name, entry.Time.Sub(faultAt).Seconds(), entry.Reason)
+			}
+		}
+	}
 }
 
 func (c *grayCluster) findStorageLeader() *harness.Node {
@@ -213,6 +236,7 @@ func BenchmarkGrayFaults(b *testing.B) {
 			baselineP99, _ := summarizeSamples(samples, -baselineDuration, -time.Second)
 			_, earlyFailureCount := summarizeSamples(samples, 0, reactionTime)
 			p99, failureCount := summarizeSamples(samples, reactionTime, reactionTime+meteredDuration)
+			c.logVerdicts(b, faultAt)
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(rate, "requests/s")
 			b.ReportMetric(baselineP99, "p99-ms-before")

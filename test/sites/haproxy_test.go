@@ -24,12 +24,15 @@ const (
 	balancerPort  = "7443"
 )
 
-var serverLinesPattern = regexp.MustCompile(`(?m)(^    server .*\n)+`)
+var (
+	serverLinesPattern = regexp.MustCompile(`(?m)(^    server .*\n)+`)
+	tlsSettingsPattern = regexp.MustCompile(` ssl crt .*| ssl verify .* verifyhost \S+`)
+)
 
-// balancer is HAProxy in front of a cluster with HTTPS.
+// balancer is HAProxy in front of a cluster. It uses TLS on both sides if the gateways do.
 type balancer struct {
 	*harness.Cluster
-	address string
+	scheme, address string
 }
 
 // startBalancer runs deploy/haproxy/haproxy.cfg with the changes that its header asks
@@ -40,14 +43,15 @@ func startBalancer(t testing.TB, cluster *harness.Cluster, replacements ...strin
 		t.Skip("haproxy is not on PATH; `make test` installs it")
 	}
 	gateways := cluster.ListNodes(wire.RoleGateway)
-	b := balancer{cluster, net.JoinHostPort(gateways[0].IP, balancerPort)} // The certificate names this IP.
+	scheme, _, _ := strings.Cut(gateways[0].S3URL, "://")
+	b := balancer{cluster, scheme, net.JoinHostPort(gateways[0].IP, balancerPort)} // The certificate names this IP.
 	directory := t.TempDir()
 	certificatePath, configPath := filepath.Join(directory, "s3.pem"), filepath.Join(directory, "haproxy.cfg")
 	harness.RequireNoError(t, os.Symlink(cluster.CertificateFile(), certificatePath))
 	harness.RequireNoError(t, os.Symlink(strings.TrimSuffix(cluster.CertificateFile(), ".crt")+".key", certificatePath+".key"))
 	var serverLines strings.Builder
 	for index, gateway := range gateways {
-		address := strings.TrimPrefix(gateway.S3URL, "https://")
+		address := strings.TrimPrefix(gateway.S3URL, scheme+"://")
 		fmt.Fprintf(&serverLines, "    server %s %s id %d\n", gateway.Name, address, index+1)
 		fmt.Fprintf(&serverLines, "    server fallback-%d %s backup no-check id %d\n", index+1, address, index+10001)
 	}
@@ -61,6 +65,9 @@ func startBalancer(t testing.TB, cluster *harness.Cluster, replacements ...strin
 			t.Fatalf("haproxy.cfg does not contain %q", replacements[index])
 		}
 		config = strings.ReplaceAll(config, replacements[index], replacements[index+1])
+	}
+	if scheme == "http" {
+		config = tlsSettingsPattern.ReplaceAllString(config, "")
 	}
 	harness.RequireNoError(t, os.WriteFile(configPath, []byte(config), 0o600))
 	process := exec.CommandContext(t.Context(), executable, "-db", "-f", configPath)
@@ -77,7 +84,7 @@ func startBalancer(t testing.TB, cluster *harness.Cluster, replacements ...strin
 // newClient returns a client that never retries, and dials the balancer for every host name.
 func (b balancer) newClient(usesPathStyle bool) harness.S3Client {
 	return b.NewS3Client(0, func(options *s3.Options) {
-		options.BaseEndpoint = aws.String("https://" + net.JoinHostPort(gatewayDomain, balancerPort))
+		options.BaseEndpoint = aws.String(b.scheme + "://" + net.JoinHostPort(gatewayDomain, balancerPort))
 		options.UsePathStyle, options.Retryer = usesPathStyle, aws.NopRetryer{}
 		options.HTTPClient.(*http.Client).Transport.(*http.Transport).DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, network, b.address)

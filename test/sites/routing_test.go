@@ -105,7 +105,7 @@ func TestHAProxySpreadsBusyBucket(t *testing.T) {
 func TestHAProxyEndsAMigrationRequestAtAPausedGateway(t *testing.T) {
 	t.Parallel()
 	// The gateway stays in rotation, so that the request reaches it however late it is sent.
-	b := startBalancer(t, startRoutedCluster(t, 1), "set-timeout server 40s", "set-timeout server 1s", "fall 3", "fall 1000", "timeout connect 3s", "timeout connect 6m")
+	b := startBalancer(t, startRoutedCluster(t, 1), "set-timeout server 40s", "set-timeout server 1s", "fall 4", "fall 1000", "timeout connect 3s", "timeout connect 6m")
 	client := b.newClient(true).Options().HTTPClient
 	gateway := b.ListNodes(wire.RoleGateway)[0]
 	defer gateway.Resume()
@@ -133,4 +133,48 @@ func TestHAProxyEndsAMigrationRequestAtAPausedGateway(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestHAProxyMovesUsersFromAGatewayWithoutStorage(t *testing.T) {
+	t.Parallel()
+	b := startBalancer(t, harness.Start(t, harness.Options{
+		KeyNodeCount: 3, GatewayCount: 2, HTTPS: true, Partitionable: true,
+		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--domain=" + gatewayDomain}},
+	}))
+	client, userIDs := b.newClient(true), createUsers(b.Cluster, 30)
+	gateway := b.ListNodes(wire.RoleGateway)[0]
+	b.Network.Partition([]*harness.Node{gateway}, b.ListNodes(wire.RoleStorage))
+	harness.WaitUntil(t, "every user is served", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for _, userID := range userIDs {
+			if err := writeAndCheck(ctx, client, userID, "note", noteBytes); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	harness.WaitUntil(t, "status names the gateway", func() error {
+		if output := b.RunCLI("status"); !strings.Contains(output, "Slow node "+gateway.Name) {
+			return errors.New(output)
+		}
+		return nil
+	})
+}
+
+func TestHAProxyUsesAllGatewaysIfNoneIsReady(t *testing.T) {
+	t.Parallel()
+	b := startBalancer(t, startRoutedCluster(t, 2, "--drain-delay=10m"))
+	client, userIDs, gateways := b.newClient(true), createUsers(b.Cluster, 60), b.ListNodes(wire.RoleGateway)
+	// A stopping gateway fails /readyz, and serves until its drain delay has passed.
+	harness.ApplyToNodes(gateways, (*harness.Node).BeginStop)
+	time.Sleep(2 * time.Second)
+	for _, userID := range userIDs {
+		harness.RequireNoError(t, writeAndCheck(t.Context(), client, userID, "note", noteBytes))
+	}
+	for _, gateway := range gateways {
+		if gateway.ReadMetric(cachedKeysMetric) == 0 {
+			t.Errorf("%s received no bucket", gateway.Name)
+		}
+	}
 }

@@ -112,6 +112,10 @@ func (x *exchange) serveHealthCheck() {
 	text := "ok\n"
 	if x.Path == "/readyz" && (x.handler.serverContext.Err() != nil || isReady != nil && !isReady()) {
 		x.response.Status, text = http.StatusServiceUnavailable, "not ready\n"
+		// HAProxy stops using a server after one check with 404, but only after several with another status.
+		if x.GetHeader("x-shredstore-unready-status") == "404" {
+			x.response.Status = http.StatusNotFound
+		}
 	}
 	x.response.AddHeader("Content-Type", "text/plain")
 	x.response.Body = append(x.response.Body, text...)

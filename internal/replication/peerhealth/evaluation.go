@@ -28,17 +28,13 @@ func (g *probeGroup) finishRound(current round) time.Duration {
 
 // measureGroupLocked updates what is known about the typical node of the group, and about the prober itself.
 func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration, timerLateness time.Duration, now time.Time) {
-	var delays, answeredDelays, roundTripTimes, syncDurations []time.Duration
-	g.summaries = nil
+	var delays, roundTripTimes, syncDurations []time.Duration
+	g.summaries, g.newSummaries = g.newSummaries, nil
 	for index, t := range current.targets {
-		if t.summary != nil {
-			g.latestSummary = t.summary
-			g.summaries, t.summary = append(g.summaries, *t.summary), nil
-		}
 		if index >= current.rotatedCount || latencies[index] == unansweredLatency {
 			continue
 		}
-		delays, answeredDelays = append(delays, latencies[index]), append(answeredDelays, t.latestRoundTrip)
+		delays = append(delays, latencies[index])
 		if roundTripTime := t.peer.GetRoundTripTime(now); roundTripTime > 0 {
 			roundTripTimes = append(roundTripTimes, roundTripTime)
 		}
@@ -60,15 +56,16 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 		}
 	}
 	if g.lacksMajority || now.Before(g.settlesAt) {
-		g.stalls = nil // The probes that waited for a connection are no stalls.
+		// A probe that has waited for a connection says nothing about the link.
+		g.stalls = nil
 	}
 	g.hasQuality = len(g.targets) > 0
+	g.answeredDelay = max(findLowerMedian(slices.Clone(g.latestRoundTrips[:])), timerLateness)
 	g.quality = pathQuality{
 		lostPercent: uint8(100 * lostCount / max(len(g.targets), 1)),
-		delay:       max(findLowerMedian(delays), timerLateness),
+		delay:       max(findLowerMedian(delays), g.answeredDelay),
 		stallCount:  g.stalls.countRounds(current.rotatedCount, now),
 	}
-	g.answeredDelay = max(findLowerMedian(answeredDelays), timerLateness)
 	if lacksMajority := silentCount > 0 && 2*silentCount >= len(g.targets); lacksMajority != g.lacksMajority {
 		g.lacksMajority, g.settlesAt = lacksMajority, now.Add(settlingDuration)
 	}

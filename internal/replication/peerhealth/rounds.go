@@ -69,10 +69,13 @@ type probeGroup struct {
 	isDelayed  bool
 	quality    pathQuality
 	hasQuality bool
-	// summaries holds those of the last round. latestSummary is kept through the rounds in which a stall leaves none.
-	summaries     []connectivity
+	// summaries holds those that arrived between the ends of the last two rounds, and newSummaries the later ones.
+	summaries, newSummaries []connectivity
+	// latestSummary is kept through the rounds in which a stall leaves none.
 	latestSummary *connectivity
 	stalls        stallLog
+	// latestRoundTrips holds those of the latest answers from any node, newest first.
+	latestRoundTrips [rotationCount + focusCount]time.Duration
 	// answeredDelay is quality.delay without the probes that are still pending.
 	answeredDelay time.Duration
 }
@@ -216,11 +219,13 @@ func (g *probeGroup) sendProbe(ctx context.Context, t *target, payload []byte, s
 		g.stalls = append(g.stalls, stall{node: t.id, sentAt: sentAt})
 	}
 	t.answeredProbeAt = sentAt
+	copy(g.latestRoundTrips[1:], g.latestRoundTrips[:])
+	g.latestRoundTrips[0] = t.latestRoundTrip
 	if decodingErr == nil {
 		t.peer.RecordReport(answer.Report, now)
 	}
 	if decodingErr == nil && answer.hasConnectivity {
-		t.summary = &answer.connectivity
+		g.newSummaries, g.latestSummary = append(g.newSummaries, answer.connectivity), &answer.connectivity
 	}
 }
 

@@ -19,8 +19,6 @@ type target struct {
 	answeredProbeAt time.Time
 	// baseRoundTrip follows a shorter round trip at once, and a longer one slowly.
 	baseRoundTrip time.Duration
-	// summary is from the latest answer, unless the round has used it.
-	summary *connectivity
 
 	failedRoundCount int
 	failedAt         time.Time
