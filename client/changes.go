@@ -69,7 +69,7 @@ func (c *Client) ListChanges(ctx context.Context, userID string, request Changes
 		query.Set("max-keys", strconv.Itoa(request.MaxKeys))
 	}
 	maps.Copy(query, encodeWait(request.Wait))
-	err = c.Call(ctx, Request{Method: http.MethodGet, Path: userID, Query: query, Wait: request.Wait, isBucketRoute: true}, &page)
+	err = c.Call(ctx, Request{Method: http.MethodGet, Path: userID, Query: query, Wait: request.Wait, isAtRoot: true}, &page)
 	return page, err
 }
 

@@ -43,9 +43,9 @@ var retryBackoff = wait.Backoff{MinDelay: 25 * time.Millisecond, MaxDelay: 1600 
 // Client is a connection pool to the gateways of one cluster. It is safe for
 // concurrent use.
 type Client struct {
-	config    Config
-	endpoints []url.URL
-	signer    *sigv4.Signer
+	config            Config
+	endpoints         []url.URL
+	signer, kmsSigner *sigv4.Signer
 	// preferredIndex is the endpoint that answered last.
 	preferredIndex atomic.Int64
 	// erasureSlots holds one element for each POST erasures request in progress.
@@ -77,6 +77,7 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	client := &Client{config: config, endpoints: endpoints, signer: sigv4.NewSigner(config.AccessKeyID, config.SecretAccessKey, config.Region)}
+	client.kmsSigner = sigv4.NewServiceSigner(config.AccessKeyID, config.SecretAccessKey, config.Region, sigv4.ServiceKMS)
 	client.erasureSlots = make(chan struct{}, maxErasureRequestCount)
 	client.preferredIndex.Store(int64(rand.IntN(len(endpoints))))
 	return client, nil
@@ -99,8 +100,8 @@ type Request struct {
 	// if no connection was established.
 	AtMostOnce bool
 
-	// isBucketRoute means that Path is a user ID, and does not follow PathPrefix.
-	isBucketRoute bool
+	// isAtRoot means that Path does not follow PathPrefix, and isForKMS that the signature names that service.
+	isAtRoot, isForKMS bool
 	// waitsForCapacity continues beyond Config.RetryTimeout while a gateway answers SlowDown.
 	waitsForCapacity bool
 	// header is sent with every attempt.
@@ -207,7 +208,7 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 		go liveness.WatchGateway(ctx, c.config.HTTPClient, target, c.config.AttemptTimeout, cancelAttempt)
 	}
 	target.Path, target.RawQuery = PathPrefix+request.Path, request.Query.Encode()
-	if request.isBucketRoute {
+	if request.isAtRoot {
 		target.Path = "/" + request.Path
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, target.String(), bytes.NewReader(requestBody))
@@ -218,7 +219,11 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 	if requestBody != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
-	c.signer.SignHTTP(httpRequest, sigv4.HashPayload(requestBody), time.Now())
+	signer := c.signer
+	if request.isForKMS {
+		signer = c.kmsSigner
+	}
+	signer.SignHTTP(httpRequest, sigv4.HashPayload(requestBody), time.Now())
 	httpResponse, err := c.config.HTTPClient.Do(httpRequest)
 	if err != nil {
 		return nil, classifyTransportError(err)

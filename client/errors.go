@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/json"
 	"encoding/xml"
@@ -30,6 +31,18 @@ var (
 	ErrQuota = errors.New("quota exceeded")
 )
 
+// errorClassByCode has priority over errorClassByStatus. KMS gives the status 400 to all of its codes.
+var errorClassByCode = map[string]error{
+	"QuotaExceeded":               ErrQuota, // Any other 429 is a proxy's rate limit, which a retry can pass.
+	"CursorExpired":               ErrCursorExpired,
+	"InvalidCiphertextException":  ErrInvalidCiphertext,
+	"NotFoundException":           ErrNotFound,
+	"AccessDeniedException":       ErrDenied,
+	"KMSInvalidStateException":    ErrDenied,
+	"UnrecognizedClientException": ErrDenied,
+	"InvalidSignatureException":   ErrDenied,
+}
+
 var errorClassByStatus = map[int]error{
 	http.StatusBadRequest:         ErrInvalid,
 	http.StatusForbidden:          ErrDenied,
@@ -43,7 +56,7 @@ var errorClassByStatus = map[int]error{
 	http.StatusGatewayTimeout:     ErrUnavailable,
 }
 
-// Error is an error response from a gateway. It wraps the class of its status code.
+// Error is an error response from a gateway. It wraps the class of its code or its status.
 type Error struct {
 	StatusCode int    `json:"-" xml:"-"`
 	Code       string `json:"code" xml:"Code"`
@@ -61,13 +74,7 @@ func (e *Error) Error() string {
 }
 
 func (e *Error) Unwrap() error {
-	if e.Code == "QuotaExceeded" { // Any other 429 is a proxy's rate limit, which a retry can pass.
-		return ErrQuota
-	}
-	if e.Code == "CursorExpired" {
-		return ErrCursorExpired
-	}
-	return errorClassByStatus[e.StatusCode]
+	return cmp.Or(errorClassByCode[e.Code], errorClassByStatus[e.StatusCode])
 }
 
 // decodeError accepts the JSON of an admin route and the XML of S3. Any other

@@ -152,7 +152,7 @@ func isRefusal(selected route, status int, body string) bool {
 func refuseAll(route) bool { return false }
 
 func (r routeTester) listAccessKeyCredentials() []httpCredential {
-	all := []string{"read", "write", "erase", "hold", "audit", "admin"}
+	all := []string{"read", "write", "erase", "hold", "audit", "admin", "crypto"}
 	wrongSecret := r.createKey(all...)
 	wrongSecret.SecretAccessKey += "X"
 	list := []httpCredential{{name: "none", isAdmitted: refuseAll}, {name: "wrong secret", key: wrongSecret, isAdmitted: refuseAll}}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,10 +45,10 @@ func newFeedClient(cluster *harness.Cluster) *client.Client {
 	}))
 }
 
-// BenchmarkFeedOfLargeUser reads 20 changes among 200,000 objects, after a restart of every node. A gateway keeps nothing
-// but the user's key between such requests. The CPU times include what the nodes do anyway. Run it with -benchtime=1x.
+// BenchmarkFeedOfLargeUser reads 20 changes among 200,000 objects, after a restart of the storage nodes: once through
+// each of several new gateways, and then repeatedly. The CPU times include what the nodes do anyway. Run it with -benchtime=1x.
 func BenchmarkFeedOfLargeUser(b *testing.B) {
-	const objectCount, changeCount, requestCount = 200_000, 20, 500
+	const objectCount, changeCount, restartCount, requestCount = 200_000, 20, 9, 500
 	cluster := harness.Start(b, harness.Options{KeyNodeCount: 3})
 	t, api, ctx, body := newBucketTest(b, cluster), newFeedClient(cluster), b.Context(), generateBody(1<<10)
 	writer := cluster.NewS3Client(0)
@@ -58,7 +59,7 @@ func BenchmarkFeedOfLargeUser(b *testing.B) {
 	device := &harness.Device{UserID: *t.bucket}
 	timeOperation(b, "first-sync", 1, func() { t.requireSuccess(device.Synchronize(ctx, api)) })
 	writeNotes(changeCount)
-	restarted := cluster.ListNodes(wire.RoleStorage | wire.RoleGateway)
+	restarted := cluster.ListNodes(wire.RoleStorage)
 	for _, node := range restarted {
 		node.Stop()
 	}
@@ -69,25 +70,37 @@ func BenchmarkFeedOfLargeUser(b *testing.B) {
 			b.Fatalf("the page has %d changes and HasMore = %v, expected all %d", len(page.Changes), page.HasMore, changeCount)
 		}
 	}
-	measureBothRoles := func(name string, count int) {
-		var storageTime time.Duration
-		gatewayTime := measureProcessorTime(cluster, wire.RoleGateway, func() {
-			storageTime = measureProcessorTime(cluster, wire.RoleStorage, func() { timeOperation(b, name, count, readChanges) })
-		})
-		reportMilliseconds(b, name+"-gateway-cpu", gatewayTime/time.Duration(count))
-		reportMilliseconds(b, name+"-storage-cpu", storageTime/time.Duration(count))
+	var gatewayTimes, storageTimes []time.Duration
+	for range restartCount {
+		gateway := cluster.ListNodes(wire.RoleGateway)[1]
+		gateway.Stop()
+		cluster.StartNodes(gateway)
+		// Other users' requests open the connections, so that the measured one includes no TLS handshake.
+		for range 32 {
+			t.requireSuccess(api.ListChanges(ctx, *newBucketTest(b, cluster).bucket, client.ChangesRequest{}))
+		}
+		time.Sleep(time.Second)
+		gatewayTimes = append(gatewayTimes, measureProcessorTime(cluster, wire.RoleGateway, func() {
+			storageTimes = append(storageTimes, measureProcessorTime(cluster, wire.RoleStorage, readChanges))
+		}))
 	}
-	// Another user's requests open the connections, so that the first request includes no TLS handshake.
-	for range 32 {
-		t.requireSuccess(api.ListChanges(ctx, *newBucketTest(b, cluster).bucket, client.ChangesRequest{}))
-	}
-	measureBothRoles("first", 1)
-	measureBothRoles("next", requestCount)
+	b.Logf("CPU times of the first requests: gateways %v, storage nodes %v", gatewayTimes, storageTimes)
+	var storageTime time.Duration
+	gatewayTime := measureProcessorTime(cluster, wire.RoleGateway, func() {
+		storageTime = measureProcessorTime(cluster, wire.RoleStorage, func() { timeOperation(b, "request", requestCount, readChanges) })
+	})
+	reportMilliseconds(b, "gateway-cpu", gatewayTime/requestCount)
+	reportMilliseconds(b, "storage-cpu", storageTime/requestCount)
 }
 
-// BenchmarkWaitingDevices parks 20,000 long polls on one gateway, one for each user. Run it with -benchtime=1x.
+// BenchmarkWaitingDevices parks 20,000 long polls on one gateway, one for each user, or as many as
+// the limit on open files lets it keep. Run it with -benchtime=1x.
 func BenchmarkWaitingDevices(b *testing.B) {
-	const deviceCount, wakeCount, idleDuration = 20_000, 500, 20 * time.Second
+	const wakeCount, idleDuration = 500, 20 * time.Second
+	var fileLimit syscall.Rlimit
+	harness.RequireNoError(b, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit))
+	deviceCount := int(min(20_000, fileLimit.Max*2/3))
+	b.ReportMetric(float64(deviceCount), "devices")
 	cluster := harness.Start(b, harness.Options{KeyNodeCount: 3})
 	t, api, users, cursors := newBucketTest(b, cluster), newFeedClient(cluster), make([]string, deviceCount), make([]string, deviceCount)
 	for index := range users {

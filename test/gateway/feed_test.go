@@ -39,7 +39,8 @@ func (t *bucketTest) sendPresigned(key aws.Credentials, method, target string) (
 	harness.RequireNoError(t, err)
 	request.URL = testutil.RequireValue(url.Parse(signed))
 	request.Header.Set("Origin", appOrigin)
-	response := testutil.RequireValue(http.DefaultClient.Do(request))
+	response, err := http.DefaultClient.Do(request)
+	harness.RequireNoError(t, err)
 	defer response.Body.Close()
 	return presignedResponse{response.StatusCode, response.Header}, string(testutil.RequireValue(io.ReadAll(response.Body)))
 }

@@ -82,6 +82,9 @@ func TestTwoGateways(t *testing.T) {
 		"feed skips no change":           testFeedSkipsNoChangeBetweenPages,
 		"feed refuses bad parameters":    testFeedRefusesBadParameters,
 		"feed with temporary keys":       testFeedStaysWithinTemporaryCredentials,
+		"KMS ends with the receipt":      testKMSMessagesEndWithTheReceipt,
+		"KMS refuses bad input":          testKMSRefusesBadInput,
+		"KMS permission and signature":   testKMSAdmitsOnlyItsPermissionAndSignature,
 		"suspension ends in erasure":     testSuspendedUserIsNeverCreated,
 	} {
 		t.Run(name, func(t *testing.T) { test(newBucketTest(t, cluster)) })

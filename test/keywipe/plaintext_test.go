@@ -3,6 +3,8 @@ package keywipe_test
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -85,6 +87,18 @@ func (u *plaintextUser) followChanges(t *testing.T, cluster *harness.Cluster) {
 	synchronize(1)
 }
 
+// exchangeMessages makes each KMS call, with the body as the message, and returns the data key.
+func (u *plaintextUser) exchangeMessages(t *testing.T, cluster *harness.Cluster) (dataKey []byte) {
+	dataKey, encryptedKey, keyErr := cluster.Client.GenerateDataKey(t.Context(), u.id, 32, nil)
+	message, err := cluster.Client.Encrypt(t.Context(), u.id, bytes.Repeat([]byte(u.body), 100), nil)
+	harness.RequireNoError(t, errors.Join(keyErr, err))
+	for _, ciphertext := range [][]byte{encryptedKey, message} {
+		_, err := cluster.Client.Decrypt(t.Context(), u.id, ciphertext, nil)
+		harness.RequireNoError(t, err)
+	}
+	return dataKey
+}
+
 // decodeNames makes the requests that copy names to the heap.
 func (u *plaintextUser) decodeNames(t *testing.T, client harness.S3Client) {
 	ctx := t.Context()
@@ -131,11 +145,14 @@ func TestGatewayKeepsNoPlaintext(t *testing.T) {
 				user.followChanges(t, cluster)
 			}
 			// The refused writes are traced, so the scan covers the traces too.
+			dataKey := user.exchangeMessages(t, cluster)
 			cluster.EraseUsers(user.id)
 			markers := secrets{"name": {[]byte(user.name)}, "refused body": {[]byte(user.refusedBody)}}
 			// These are in responses too, and so may be in a send buffer that crypto/tls has outgrown.
 			if !isHTTPS {
 				markers["metadata"], markers["body"] = [][]byte{[]byte(user.metadata)}, [][]byte{[]byte(user.body)}
+				markers["data key"] = [][]byte{dataKey, base64.StdEncoding.AppendEncode(nil, dataKey)}
+				markers["message in base64"] = [][]byte{base64.StdEncoding.AppendEncode(nil, []byte(user.body[:24]))}
 			}
 			harness.RequireNoError(t, markers.checkAbsent(t, gateway))
 		})

@@ -11,6 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -34,31 +35,34 @@ type signingTransport struct {
 
 func (s signingTransport) RoundTrip(original *http.Request) (*http.Response, error) {
 	request, key := original.Clone(original.Context()), aws.Credentials{AccessKeyID: s.run.adminKey.id, SecretAccessKey: s.run.adminKey.secret}
-	payloadHash := request.Header.Get("X-Amz-Content-Sha256")
-	if err := (clockSigner{s.run.clock}).SignHTTP(request.Context(), key, request, payloadHash, "s3", client.DefaultRegion, time.Time{}); err != nil {
+	payloadHash, service := request.Header.Get("X-Amz-Content-Sha256"), "s3"
+	if request.Header.Get("X-Amz-Target") != "" {
+		service = "kms"
+	}
+	if err := (clockSigner{s.run.clock}).SignHTTP(request.Context(), key, request, payloadHash, service, client.DefaultRegion, time.Time{}); err != nil {
 		return nil, err
 	}
 	return s.gateway.Options().HTTPClient.Do(request)
+}
+
+func (r *run) newGoClient(gateway harness.S3Client) *client.Client {
+	return testutil.RequireValue(client.New(client.Config{
+		Endpoints: []string{*gateway.Options().BaseEndpoint}, HTTPClient: &http.Client{Transport: signingTransport{r, gateway}},
+		AccessKeyID: r.adminKey.id, SecretAccessKey: r.adminKey.secret,
+	}))
 }
 
 // compareFeed requires that the user's device has the current objects of b, once it has applied the changes since the last step.
 func (r *run) compareFeed(gateway harness.S3Client, userID string, b *bucket) error {
 	stored, _ := r.devices.LoadOrStore(userID, &modelDevice{Device: harness.Device{UserID: userID, Request: client.ChangesRequest{MaxKeys: 2}}})
 	device, _ := stored.(*modelDevice)
-	api, err := client.New(client.Config{
-		Endpoints: []string{*gateway.Options().BaseEndpoint}, HTTPClient: &http.Client{Transport: signingTransport{r, gateway}},
-		AccessKeyID: r.adminKey.id, SecretAccessKey: r.adminKey.secret,
-	})
-	if err != nil {
-		return err
-	}
 	timeout := harness.Timeout
 	if r.areRecordsLost {
 		timeout = probeTimeout
 	}
 	ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
 	defer cancel()
-	_, err = device.Synchronize(ctx, api)
+	_, err := device.Synchronize(ctx, r.newGoClient(gateway))
 	if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.Code == "NotImplemented" && *sourceDirectory != "../.." {
 		return nil
 	} else if err != nil && r.areRecordsLost && ctx.Err() != nil {

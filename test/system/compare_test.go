@@ -86,7 +86,7 @@ func (r *run) compareWithModel() {
 	r.compareErasures()
 	gateway := chooseOne(r, r.gateways...)
 	harness.RequireNoError(r.t, runConcurrently(r.users, func(u *user) error {
-		if err := r.compareUser(gateway, u); err != nil {
+		if err := errors.Join(r.compareUser(gateway, u), r.compareMessage(gateway, u)); err != nil {
 			return fmt.Errorf("%s: %w", u.id, err)
 		}
 		return nil

@@ -69,8 +69,8 @@ type run struct {
 	// adminKey has every permission, and supportKey only erase.
 	adminKey, supportKey accessKey
 
-	// devices maps a user ID to its *modelDevice.
-	devices sync.Map
+	// devices maps a user ID to its *modelDevice, and messages to the ciphertext of a KMS call.
+	devices, messages sync.Map
 
 	daysPassedAt     time.Time
 	isRestoreRunning bool
@@ -131,7 +131,11 @@ func startRun(t *testing.T, executable string, seed uint64, steps []step) *run {
 	r.cluster.StartFromInit(executable)
 
 	r.adminKey = accessKey{r.cluster.AccessKey.ID, r.cluster.AccessKey.Secret}
-	r.adminKey, r.supportKey = r.createAccessKey("read,write,erase,hold,audit,admin"), r.createAccessKey("erase")
+	adminPermissions := "read,write,erase,hold,audit,admin"
+	if *sourceDirectory == "../.." { // Release 0.5.0 has no KMS calls.
+		adminPermissions += ",crypto"
+	}
+	r.adminKey, r.supportKey = r.createAccessKey(adminPermissions), r.createAccessKey("erase")
 	r.gateways = []harness.S3Client{r.newS3Client(0, r.adminKey), r.newS3Client(1, r.adminKey)}
 	r.runCLI(0, "policy --backup-interval 0 --repair-delay 5s --yes")
 	// From 01:00, only the step that passes days reaches a midnight.

@@ -3,14 +3,18 @@
 It reads AWS_ENDPOINT_URL, AWS_REGION and the access key from the environment.
 """
 
+import contextlib
 import json
 import os
 import shutil
 import sqlite3
 import ssl
+import urllib.error
+import urllib.parse
 import urllib.request
 import uuid
 import zipfile
+from http import HTTPStatus
 from typing import IO, Any
 
 import boto3
@@ -25,6 +29,7 @@ MAX_MOVE_ATTEMPTS = 5
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS accounts (email TEXT PRIMARY KEY, user_id TEXT NOT NULL UNIQUE);
 CREATE TABLE IF NOT EXISTS shares (token TEXT PRIMARY KEY, user_id TEXT NOT NULL, photo_id TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS captions (user_id TEXT, photo_id TEXT, ciphertext BLOB NOT NULL, PRIMARY KEY (user_id, photo_id));
 CREATE TABLE IF NOT EXISTS closures (user_id TEXT PRIMARY KEY, receipt TEXT);
 """
 
@@ -40,6 +45,7 @@ class PhotoApp:
         config = Config(signature_version="s3v4", s3={"addressing_style": "path"})
         self.s3 = self.session.client("s3", endpoint_url=self.endpoint, config=config)
         self.sts = self.session.client("sts", endpoint_url=self.endpoint)
+        self.kms = self.session.client("kms", endpoint_url=self.endpoint)
 
     def sign_up(self, email: str) -> str:
         """Return the account's user ID, which is random and new for each new account."""
@@ -59,6 +65,19 @@ class PhotoApp:
     def create_phone_credentials(self, user_id: str) -> Any:
         """Return credentials that reach only this user's notes, for an hour."""
         return self.sts.assume_role(RoleArn=f"arn:aws:s3:::{user_id}/notes/", RoleSessionName="phone")["Credentials"]
+
+    def save_caption(self, user_id: str, photo_id: str, caption: str) -> None:
+        """Store a caption under the user's key, so that her receipt covers this database and its backups."""
+        encrypted = self.kms.encrypt(KeyId=f"alias/{user_id}", Plaintext=caption.encode(), EncryptionContext={"caption": photo_id})
+        with self.database:
+            self.database.execute("INSERT OR REPLACE INTO captions VALUES (?, ?, ?)", (user_id, photo_id, encrypted["CiphertextBlob"]))
+
+    def read_caption(self, user_id: str, photo_id: str) -> str | None:
+        """Return the photo's caption, or None if it has none."""
+        row = self.database.execute("SELECT ciphertext FROM captions WHERE user_id = ? AND photo_id = ?", (user_id, photo_id)).fetchone()
+        if row is None:
+            return None
+        return str(self.kms.decrypt(KeyId=f"alias/{user_id}", CiphertextBlob=row[0], EncryptionContext={"caption": photo_id})["Plaintext"].decode())
 
     def move_to_trash(self, user_id: str, photo_id: str) -> None:
         """Move a photo below trash/, where a lifecycle rule expires it."""
@@ -119,6 +138,7 @@ class PhotoApp:
         with self.database:
             self.database.execute("INSERT OR IGNORE INTO closures VALUES (?, NULL)", (user_id,))
             self.database.execute("DELETE FROM shares WHERE user_id = ?", (user_id,))
+            self.database.execute("DELETE FROM captions WHERE user_id = ?", (user_id,))
             self.database.execute("DELETE FROM accounts WHERE user_id = ?", (user_id,))
 
     def process_closures(self) -> None:
@@ -155,9 +175,45 @@ class PhotoApp:
 
     def call_shredstore(self, method: str, path: str, document: object = None) -> Any:
         """Send a signed request to the API beside S3, and return its JSON response."""
-        body = None if document is None else json.dumps(document).encode()
-        request = AWSRequest(method, f"{self.endpoint}/_shredstore/v1/{path}", {"Content-Type": "application/json"}, body)
-        S3SigV4Auth(self.session.get_credentials(), "s3", self.session.region_name).add_auth(request)
-        context = ssl.create_default_context(cafile=os.environ.get("AWS_CA_BUNDLE"))
-        with urllib.request.urlopen(urllib.request.Request(request.url, body, dict(request.headers), method=method), context=context, timeout=120) as response:
-            return json.load(response)
+        return send_signed_request(self.session, method, f"{self.endpoint}/_shredstore/v1/{path}", document)
+
+
+class Phone:
+    """Keeps a copy of one user's notes, with the credentials of PhotoApp.create_phone_credentials."""
+
+    def __init__(self, endpoint: str, user_id: str, issued: Any) -> None:
+        self.endpoint, self.user_id = endpoint, user_id
+        self.session = boto3.Session(issued["AccessKeyId"], issued["SecretAccessKey"], issued["SessionToken"], os.environ["AWS_REGION"])
+        self.s3 = self.session.client("s3", endpoint_url=endpoint)
+        self.notes: dict[str, bytes] = {}
+        self.cursor = ""
+
+    def synchronize(self, wait_seconds: int = 0) -> None:
+        """Apply the changes since the last call. If there is none, wait up to wait_seconds for one."""
+        has_more = True
+        while has_more:
+            query = urllib.parse.urlencode({"changes": "", "cursor": self.cursor, "prefix": "notes/", "wait": f"{wait_seconds}s"})
+            try:
+                page = send_signed_request(self.session, "GET", f"{self.endpoint}/{self.user_id}?{query}")
+            except urllib.error.HTTPError as error:
+                if error.code != HTTPStatus.CONFLICT:
+                    raise
+                self.notes, self.cursor = {}, ""  # The cursor has expired, so the feed starts again with every note.
+                continue
+            for change in page["changes"]:
+                self.notes.pop(change["key"], None)
+                # A note that has been deleted meanwhile comes again in a later page.
+                with contextlib.suppress(self.s3.exceptions.NoSuchKey):
+                    if change["type"] == "put":
+                        self.notes[change["key"]] = self.s3.get_object(Bucket=self.user_id, Key=change["key"])["Body"].read()
+            self.cursor, has_more, wait_seconds = page["cursor"], page["has_more"], 0
+
+
+def send_signed_request(session: boto3.Session, method: str, url: str, document: object = None) -> Any:
+    """Send a request that boto3 has no method for, and return its JSON response."""
+    body = None if document is None else json.dumps(document).encode()
+    request = AWSRequest(method, url, {"Content-Type": "application/json"}, body)
+    S3SigV4Auth(session.get_credentials(), "s3", session.region_name).add_auth(request)
+    context = ssl.create_default_context(cafile=os.environ.get("AWS_CA_BUNDLE"))
+    with urllib.request.urlopen(urllib.request.Request(request.url, body, dict(request.headers), method=method), context=context, timeout=120) as response:
+        return json.load(response)

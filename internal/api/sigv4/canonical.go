@@ -1,5 +1,5 @@
-// Package sigv4 signs and verifies AWS Signature Version 4 for the service
-// "s3": in headers, in presigned URLs and in aws-chunked payloads. It depends on
+// Package sigv4 signs and verifies AWS Signature Version 4 for S3, STS
+// and KMS: in headers, in presigned URLs and in aws-chunked payloads. It depends on
 // no HTTP server and on nothing of the gateway.
 package sigv4
 
@@ -9,9 +9,16 @@ import (
 	"strings"
 )
 
+// The services that a signature can name.
+const (
+	ServiceS3  = "s3"
+	ServiceSTS = "sts"
+	ServiceKMS = "kms"
+)
+
 const (
 	algorithm   = "AWS4-HMAC-SHA256"
-	scopeSuffix = "/s3/aws4_request"
+	scopeSuffix = "/aws4_request"
 	timeLayout  = "20060102T150405Z"
 	dateLength  = len("20060102")
 )

@@ -13,8 +13,8 @@ import (
 
 // Signer signs requests with one credential. It is safe for concurrent use.
 type Signer struct {
-	accessKeyID, secret, region string
-	latest                      atomic.Pointer[signingTime]
+	accessKeyID, secret, region, service string
+	latest                               atomic.Pointer[signingTime]
 }
 
 // signingTime caches what all signatures of one second share.
@@ -24,9 +24,14 @@ type signingTime struct {
 	key         *signingKey
 }
 
-// NewSigner returns a Signer for the service "s3" in region.
+// NewSigner returns a Signer for ServiceS3 in region.
 func NewSigner(accessKeyID, secret, region string) *Signer {
-	return &Signer{accessKeyID: accessKeyID, secret: secret, region: region}
+	return NewServiceSigner(accessKeyID, secret, region, ServiceS3)
+}
+
+// NewServiceSigner returns a Signer for service in region.
+func NewServiceSigner(accessKeyID, secret, region, service string) *Signer {
+	return &Signer{accessKeyID: accessKeyID, secret: secret, region: region, service: service}
 }
 
 // HashPayload returns the hexadecimal SHA-256 of payload.
@@ -116,7 +121,7 @@ func (s *Signer) getSigningTime(now time.Time) *signingTime {
 	if previous != nil && strings.HasPrefix(previous.timestamp, date) {
 		current.key = previous.key
 	} else {
-		current.key = newSigningKey(s.secret, date+"/"+s.region+scopeSuffix)
+		current.key = newSigningKey(s.secret, date+"/"+s.region+"/"+s.service+scopeSuffix)
 	}
 	s.latest.Store(current)
 	return current

@@ -41,8 +41,8 @@ type Authorization struct {
 	Presigned bool
 	// ExpiresAt is when a presigned request expires, in Unix seconds.
 	ExpiresAt int64
-	// IsForSTS reports that the signature names the service "sts" and not "s3".
-	IsForSTS bool
+	// Service is ServiceS3, ServiceSTS or ServiceKMS.
+	Service string
 
 	scope, signedHeaders, timestamp string
 	signature                       signature
@@ -146,14 +146,12 @@ func parseQuery(query []Field, now time.Time) (Authorization, error) {
 // setComponents requires that a.timestamp is valid.
 func (a *Authorization) setComponents(credential, signatureText string) error {
 	a.AccessKeyID, a.scope, _ = strings.Cut(credential, "/")
-	dateAndRegion, hasSuffix := strings.CutSuffix(a.scope, scopeSuffix)
-	if !hasSuffix {
-		dateAndRegion, a.IsForSTS = strings.CutSuffix(a.scope, "/sts/aws4_request")
-	}
-	date, region, hasRegion := strings.Cut(dateAndRegion, "/")
+	scope, hasSuffix := strings.CutSuffix(a.scope, scopeSuffix)
+	date, regionAndService, _ := strings.Cut(scope, "/")
+	_, a.Service, _ = strings.Cut(regionAndService, "/")
 	switch {
-	case a.AccessKeyID == "" || !hasSuffix && !a.IsForSTS || !hasRegion || strings.Contains(region, "/"):
-		return fmt.Errorf("credential %q is not of the form KEY/DATE/REGION%s", credential, scopeSuffix)
+	case a.AccessKeyID == "" || !hasSuffix || a.Service != ServiceS3 && a.Service != ServiceSTS && a.Service != ServiceKMS:
+		return fmt.Errorf("credential %q is not of the form KEY/DATE/REGION/%s%s", credential, ServiceS3, scopeSuffix)
 	case date != a.timestamp[:dateLength]:
 		return fmt.Errorf("credential date %q is not the date of the request time %s", date, a.timestamp)
 	case a.signedHeaders == "" || signatureText == "":

@@ -19,11 +19,13 @@ const (
 	PermissionAudit
 	PermissionAdmin
 	PermissionHold
+	// PermissionCrypto needs ClusterVersion5.
+	PermissionCrypto
 
-	AllPermissions = PermissionHold<<1 - 1
+	AllPermissions = PermissionCrypto<<1 - 1
 )
 
-var permissionNames = []string{"read", "write", "erase", "audit", "admin", "hold"}
+var permissionNames = []string{"read", "write", "erase", "audit", "admin", "hold", "crypto"}
 
 // ParsePermissions returns the mask of the named permissions.
 func ParsePermissions(names []string) (Permission, error) {

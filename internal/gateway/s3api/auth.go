@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/auth"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
@@ -33,7 +34,13 @@ func (x *exchange) authenticatePermanentKey() error {
 }
 
 func (x *exchange) authenticate() error {
-	return x.VerifySignature(x.operationName == assumeRoleOperationName, x.readUnverifiedBody)
+	service := sigv4.ServiceS3
+	if x.operationName == assumeRoleOperationName {
+		service = sigv4.ServiceSTS
+	} else if x.isKMSOperation() {
+		service = sigv4.ServiceKMS
+	}
+	return x.VerifySignature(service, x.readUnverifiedBody)
 }
 
 // readUnverifiedBody returns the body as it was sent.

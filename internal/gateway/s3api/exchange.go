@@ -82,6 +82,8 @@ func (x *exchange) serveWithRecovery() (err error) {
 	case x.HTTP.Method == http.MethodOptions:
 		x.operationName = "Preflight"
 		return x.servePreflight()
+	case x.isKMSRequest():
+		return x.serveKMS()
 	case x.isSTSRequest():
 		x.operationName = assumeRoleOperationName
 		return x.serveAssumeRole()
@@ -207,10 +209,12 @@ func (x *exchange) writeError(err error) {
 	if failure.Code == adminapi.OutOfOrderCode {
 		x.response.AddHeader(adminapi.MinSigningTimeHeader, strconv.FormatInt(max(wire.GetMinSigningTime(err), x.ReceivedAt.Unix()), 10))
 	}
-	switch x.operationName {
-	case assumeRoleOperationName:
+	switch {
+	case x.isKMSOperation():
+		x.writeKMSError(failure)
+	case x.operationName == assumeRoleOperationName:
 		writeSTSError(x.response, failure, x.requestID)
-	case adminOperationName:
+	case x.operationName == adminOperationName:
 		if failure == model.ErrInternal || failure == model.ErrUnavailable {
 			failure = failure.WithMessage("%v", err)
 		}

@@ -4,13 +4,14 @@ import io
 import json
 import sqlite3
 import tempfile
+import threading
 import unittest
 import urllib.error
 import zipfile
 
 import boto3
 from helpers import post_form, run_shredstore, send_request
-from photoapp import PhotoApp
+from photoapp import Phone, PhotoApp
 
 
 class PhotoAppTest(unittest.TestCase):
@@ -56,6 +57,32 @@ class PhotoAppTest(unittest.TestCase):
         returned = app.sign_up("halina@example.test")
         self.assertNotEqual(returned, halina)
         self.assertEqual(app.get_used_bytes(returned), 0)
+
+    def test_two_phones_follow_each_other(self):
+        app = PhotoApp(sqlite3.connect(":memory:"))
+        user_id = app.sign_up("traveller@example.test")
+        first, second = (Phone(app.endpoint, user_id, app.create_phone_credentials(user_id)) for _ in range(2))
+        first.s3.put_object(Bucket=user_id, Key="notes/a", Body=b"tickets")
+        app.s3.put_object(Bucket=user_id, Key="photos/a", Body=b"photo")
+        for phone in (first, second):
+            phone.synchronize()
+            self.assertEqual(phone.notes, {"notes/a": b"tickets"})
+        threading.Timer(0.2, lambda: second.s3.delete_object(Bucket=user_id, Key="notes/a")).start()
+        first.synchronize(wait_seconds=60)
+        self.assertEqual(first.notes, {})
+
+    def test_backup_of_a_caption_is_unreadable_after_the_receipt(self):
+        app, restored = PhotoApp(sqlite3.connect(":memory:")), PhotoApp(sqlite3.connect(":memory:"))
+        user_id = app.sign_up("writer@example.test")
+        app.save_caption(user_id, "a", "Żółw at the sea")
+        app.database.backup(restored.database)
+        self.assertEqual(restored.read_caption(user_id, "a"), "Żółw at the sea")
+        self.assertNotIn(b"at the sea", restored.database.serialize())
+        app.close_account(user_id)
+        for _ in range(4):  # Each call waits up to 30 s for a missing receipt.
+            app.process_closures()
+        self.assertIsNotNone(app.database.execute("SELECT receipt FROM closures").fetchone()[0])
+        self.assertRaises(restored.kms.exceptions.NotFoundException, restored.read_caption, user_id, "a")
 
     def test_move_to_trash_keeps_a_write_that_follows_the_copy(self):
         app = PhotoApp(sqlite3.connect(":memory:"))

@@ -49,9 +49,9 @@ type SignedRequest struct {
 }
 
 // VerifySignature authenticates a request that is signed in its headers or its URL, and sets AccessKey and PayloadHash.
-// Package payload verifies the body against that hash later. isForSTS admits a signature for the service sts.
+// Package payload verifies the body against that hash later. The signature must name service, but STS also admits one for S3.
 // readBody is called only if the request does not declare the hash of its body.
-func (r *SignedRequest) VerifySignature(isForSTS bool, readBody func() ([]byte, error)) (err error) {
+func (r *SignedRequest) VerifySignature(service string, readBody func() ([]byte, error)) (err error) {
 	if r.LegacyAuthorization != nil {
 		return r.authenticateLegacyURL()
 	}
@@ -62,8 +62,8 @@ func (r *SignedRequest) VerifySignature(isForSTS bool, readBody func() ([]byte, 
 	if r.Authorization, err = sigv4.ParseAuthorization(r.HTTP.Headers, r.Query, now); err != nil {
 		return err
 	}
-	if r.Authorization.IsForSTS && !isForSTS {
-		return fmt.Errorf("%w: the credential names the service sts, not s3", sigv4.ErrMalformedHeader)
+	if named := r.Authorization.Service; named != service && (named != sigv4.ServiceS3 || service != sigv4.ServiceSTS) {
+		return fmt.Errorf("%w: the credential names the service %s, not %s", sigv4.ErrMalformedHeader, named, service)
 	}
 	accessKey, err := r.findAccessKey(r.Authorization.AccessKeyID, r.findSessionToken())
 	if err != nil {

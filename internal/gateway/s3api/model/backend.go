@@ -34,6 +34,7 @@ type Backend interface {
 	ObjectBackend
 	UploadBackend
 	FeedBackend
+	MessageBackend
 }
 
 // BucketBackend manages buckets. Here and in the other interfaces, a method
