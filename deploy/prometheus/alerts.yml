@@ -262,6 +262,14 @@ groups:
           summary: "Node {{ $labels.node }} has not contacted the controller."
           runbook: "Restart it, or run shredstore node remove if it is gone for good."
 
+      - alert: ShredstoreNodeSlow
+        expr: shredstore_cluster_node_slow == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.node }} is slow or half connected, so others serve its requests."
+          runbook: "shredstore status gives the reason. Check its CPU quota, its disk and its network."
+
       - alert: ShredstoreCertificateExpiring
         expr: shredstore_certificate_expiry_timestamp_seconds - time() < 20 * 86400
         for: 1h

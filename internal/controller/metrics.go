@@ -22,6 +22,7 @@ var (
 	missingReplicasGauge  = describeGauge("partitions_with_missing_replicas", "Restored or recovered partitions that free no unreferenced chunks until their lost replicas are given up.")
 	returnedGauge         = describeGauge("returned_replicas", "Returned replicas that wait to be recovered or discarded. Their partitions free no unreferenced chunks either.")
 	nodeUpGauge           = describeGauge("cluster_node_up", "1 if the node contacted the controller recently.", "node", "role")
+	nodeSlowGauge         = describeGauge("cluster_node_slow", "1 if the node hands over its leaderships, or the gateway fails /readyz, because it is slow or half connected.", "node", "role")
 	diskGauge             = describeGauge("cluster_node_disk_bytes", "Size of a storage node's filesystem.", "node")
 	diskFreeGauge         = describeGauge("cluster_node_disk_free_bytes", "Free space of a storage node's filesystem.", "node")
 	backupAgeGauge        = describeGauge("backup_age_seconds", "Time since the newest complete backup started, or else since the cluster was created.")
@@ -37,7 +38,7 @@ type metricsCollector struct{ controller *Controller }
 func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, missingReplicasGauge, returnedGauge,
-		nodeUpGauge, diskGauge, diskFreeGauge, backupAgeGauge,
+		nodeUpGauge, nodeSlowGauge, diskGauge, diskFreeGauge, backupAgeGauge,
 		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge, backupUnprunedGauge, keyMajorityGauge, partitionMajorityGauge,
 	} {
 		descriptions <- description
@@ -70,6 +71,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, node := range o.describeNodes() {
 		if node.State != adminapi.NodeRemoved {
 			emit(nodeUpGauge, indicator[node.IsUp], node.Name, node.Role)
+			emit(nodeSlowGauge, indicator[node.Slowness != ""], node.Name, node.Role)
 		}
 		if node.DiskBytes > 0 {
 			emit(diskGauge, float64(node.DiskBytes), node.Name)

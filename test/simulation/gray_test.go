@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/simdisk"
 	"github.com/harbornote/shredstore/internal/sys/simnet"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -134,6 +135,15 @@ func starveNode(c *cluster, m *machine) { c.starve(m, 30*time.Millisecond, 300*t
 
 func slowSyncs(_ *cluster, m *machine) { m.setSyncDelay(50 * time.Millisecond) }
 
+// stallSyncs makes the syncs of m wait during the first 400 ms of every 700.
+func stallSyncs(_ *cluster, m *machine) {
+	const stallDuration, period = 400 * time.Millisecond, 700 * time.Millisecond
+	startedAt := time.Now()
+	m.disk.UpdateCondition(func(condition *simdisk.Condition) {
+		condition.ObserveSync = func(string) { time.Sleep(stallDuration - time.Since(startedAt)%period) }
+	})
+}
+
 func losePackets(c *cluster, m *machine) {
 	c.losesPackets = true
 	c.degradeAllLinks(m, simnet.Link{LossPercent: 5})
@@ -169,6 +179,10 @@ func TestStarvedStorageNodeHandsOver(t *testing.T) {
 
 func TestStorageNodeWithSlowSyncsHandsOver(t *testing.T) {
 	simulateGrayFault(t, (*cluster).findBusiestStorageNode, slowSyncs)
+}
+
+func TestStorageNodeWithAStallingDiskHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findBusiestStorageNode, stallSyncs)
 }
 
 func TestStorageNodeDelayedBy100MillisecondsHandsOver(t *testing.T) {

@@ -76,6 +76,33 @@ var networkFaults = []fault{
 	}},
 }
 
+var grayFaults = []fault{
+	{"paused minority", func(c *cluster) {
+		duration := c.drawDuration(10 * time.Second)
+		forEach(c.drawMinority(), func(m *machine) { m.pause(duration) })
+		c.requireProgress()
+		time.Sleep(duration)
+	}},
+	{"starved minority and gateway", func(c *cluster) {
+		for _, m := range append(c.drawMinority(), c.shuffleMachines(wire.RoleGateway)[0]) {
+			c.starve(m, 30*time.Millisecond, c.drawDuration(time.Second))
+		}
+		c.requireProgress()
+	}},
+	{"delayed and lossy minority", func(c *cluster) {
+		c.degradeLinks(c.drawMinority(), c.machines, simnet.Link{Delay: c.drawDuration(500 * time.Millisecond), LossPercent: c.random.IntN(10)})
+		c.requireProgress()
+	}},
+	{"delayed minority, then a power loss of others", func(c *cluster) {
+		delayed := c.drawMinority()
+		c.degradeLinks(delayed, c.machines, simnet.Link{Delay: 100*time.Millisecond + c.drawDuration(200*time.Millisecond)})
+		c.sleepUpTo(3 * time.Second)
+		c.listOthers(wire.RoleKey, delayed...)[0].losePower()
+		c.listOthers(wire.RoleStorage, delayed...)[0].losePower()
+		c.requireProgress()
+	}},
+}
+
 var diskFaults = []fault{
 	{"slow disks everywhere", func(c *cluster) {
 		for _, m := range c.machines {
@@ -141,6 +168,10 @@ func TestCrashes(t *testing.T) {
 
 func TestNetworkFaults(t *testing.T) {
 	simulate(t, layout{}, func(c *cluster) { c.injectFaults(networkFaults) })
+}
+
+func TestGrayFaults(t *testing.T) {
+	simulate(t, layout{}, func(c *cluster) { c.injectFaults(grayFaults) })
 }
 
 func TestDiskFaults(t *testing.T) {

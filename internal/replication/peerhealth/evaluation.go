@@ -28,7 +28,8 @@ func (g *probeGroup) finishRound(current round) time.Duration {
 
 // measureGroupLocked updates what is known about the typical node of the group, and about the prober itself.
 func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration, timerLateness time.Duration, now time.Time) {
-	var delays, roundTripTimes, syncDurations []time.Duration
+	var delays, roundTripTimes []time.Duration
+	var peerSyncs []syncSummary
 	g.summaries, g.newSummaries = g.newSummaries, nil
 	for index, t := range current.targets {
 		if index >= current.rotatedCount || latencies[index] == unansweredLatency {
@@ -38,13 +39,13 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 		if roundTripTime := t.peer.GetRoundTripTime(now); roundTripTime > 0 {
 			roundTripTimes = append(roundTripTimes, roundTripTime)
 		}
-		if duration := t.peer.GetReport(now).syncDuration; duration > 0 {
-			syncDurations = append(syncDurations, duration)
+		if syncs := t.peer.GetReport(now).syncs; syncs.mean > 0 {
+			peerSyncs = append(peerSyncs, syncs)
 		}
 	}
 	g.roundTripTime, g.isDelayed = findLowerMedian(roundTripTimes), findLowerMedian(delays) >= verySlowExcess
 	if g == g.monitor.getPeerGroupLocked() {
-		g.monitor.syncs.setTypicalDuration(findUpperMedian(syncDurations))
+		g.monitor.syncs.setPeers(peerSyncs)
 	}
 	lostCount, silentCount := 0, 0
 	for _, t := range g.targets {

@@ -163,8 +163,8 @@ func (m *Monitor) ArePeersDelayed() bool {
 
 // GetLatency returns the time of a round trip to a typical peer plus a log sync, or zero if no sync is recent.
 func (m *Monitor) GetLatency() time.Duration {
-	if mean, _ := m.syncs.assessSyncs(time.Now()); mean > 0 {
-		return mean + m.GetTypicalRoundTripTime(m.config.Role)
+	if syncs, _ := m.syncs.assessSyncs(time.Now()); syncs.mean > 0 {
+		return syncs.mean + m.GetTypicalRoundTripTime(m.config.Role)
 	}
 	return 0
 }
@@ -219,7 +219,7 @@ func (m *Monitor) assessLocked(now time.Time) {
 	role := m.config.Role
 	m.votes.deleteExpired(now)
 	evidence := m.votes.findSlowness(role)
-	syncDuration, hasSlowSyncs := m.syncs.assessSyncs(now)
+	syncs, hasSlowSyncs := m.syncs.assessSyncs(now)
 	switch complainants := m.complaints.getRoles(now); {
 	case complainants&wire.RoleGateway != 0:
 		evidence = UnreachableFromGateway
@@ -229,7 +229,7 @@ func (m *Monitor) assessLocked(now time.Time) {
 		evidence = max(evidence, SlowSyncs)
 	}
 	previous := m.report
-	m.report = Report{Slowness: m.verdict.update(evidence, now), syncDuration: syncDuration, proberCount: len(m.votes), isDoubted: m.votes.isDoubted()}
+	m.report = Report{Slowness: m.verdict.update(evidence, now), syncs: syncs, proberCount: len(m.votes), isDoubted: m.votes.isDoubted()}
 	if m.getDiskState != nil {
 		m.report.Disk = m.getDiskState()
 	}

@@ -231,7 +231,7 @@ func TestRecurringFaultIsHeldEverLonger(t *testing.T) {
 }
 
 func TestOnlyLastingSlowSyncsCount(t *testing.T) {
-	meter, now := syncMeter{typicalDuration: 2 * time.Millisecond}, time.Now()
+	meter, now := syncMeter{typical: syncSummary{mean: 2 * time.Millisecond}}, time.Now()
 	for index, step := range []struct {
 		count    int
 		duration time.Duration
@@ -239,6 +239,7 @@ func TestOnlyLastingSlowSyncsCount(t *testing.T) {
 	}{
 		{1, 2 * time.Second, false}, {100, 20 * time.Millisecond, false}, {10, 50 * time.Millisecond, false},
 		{15, 50 * time.Millisecond, true}, {1, time.Millisecond, false},
+		{1, 300 * time.Millisecond, false}, {700, time.Millisecond, false}, {1, 300 * time.Millisecond, true}, {4000, time.Millisecond, false},
 	} {
 		for range step.count {
 			now = now.Add(step.duration)

@@ -52,8 +52,7 @@ func (s Slowness) IsUnreachable() bool { return s >= UnreachableFromStorage }
 type Report struct {
 	Disk     DiskState
 	Slowness Slowness
-	// syncDuration is the mean of the log's latest syncs, or zero if none is recent.
-	syncDuration time.Duration
+	syncs    syncSummary
 	// proberCount is the number of nodes whose votes on the node have not expired.
 	proberCount int
 	// isDoubted is the result of voteTable.isDoubted.
@@ -84,7 +83,8 @@ func (m *message) encode() []byte {
 	payload := append(make([]byte, 0, 32), 0, byte(slices.Index(encodedDiskStates, m.Disk)))
 	payload = append(payload, byte(m.Slowness), byte(m.opinion), byte(m.complainantRoles))
 	payload = wire.AppendBool(payload, m.isDoubted)
-	payload = wire.AppendUvarint(payload, uint64(m.syncDuration))
+	payload = wire.AppendUvarint(payload, uint64(m.syncs.mean))
+	payload = wire.AppendUvarint(payload, uint64(m.syncs.stallSum))
 	payload = wire.AppendUvarint(payload, uint64(m.proberCount))
 	payload = wire.AppendUvarint(payload, uint64(m.voteLifetime))
 	payload = append(payload, byte(len(m.unreachableNodes)))
@@ -111,7 +111,7 @@ func decodeMessage(payload []byte) (m message, _ error) {
 	decodeDuration := func(limit time.Duration) time.Duration { return time.Duration(min(decoder.Uvarint(), uint64(limit))) }
 	m.Slowness, m.opinion, m.complainantRoles = Slowness(decoder.Byte()), opinion(decoder.Byte()), wire.Role(decoder.Byte())
 	m.isDoubted = decoder.Bool()
-	m.syncDuration = decodeDuration(time.Minute)
+	m.syncs = syncSummary{mean: decodeDuration(time.Minute), stallSum: decodeDuration(time.Minute)}
 	m.proberCount = int(min(decoder.Uvarint(), maxProberCount))
 	m.voteLifetime = decodeDuration(maxVoteLifetime)
 	for range decoder.Byte() {

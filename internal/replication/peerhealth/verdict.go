@@ -2,7 +2,6 @@ package peerhealth
 
 import (
 	"maps"
-	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -23,16 +22,6 @@ const (
 	minHoldDuration     = 5 * time.Second
 	maxSlowHoldDuration = 160 * time.Second
 	holdResetDuration   = 3 * time.Minute
-
-	// A sync is slow if it takes slowSyncRatio times as long as those of a typical peer, plus slowSyncMargin.
-	slowSyncRatio  = 3
-	slowSyncMargin = 20 * time.Millisecond
-	// The disk is slow after minSlowSyncCount slow syncs in a row, if they span minSlowSyncSpan.
-	minSlowSyncCount = 5
-	minSlowSyncSpan  = time.Second
-	// syncLifetime is how long the mean duration of syncs counts without a new one.
-	syncLifetime      = 3 * time.Second
-	averagedSyncCount = 8
 )
 
 // vote is the latest probe of one prober.
@@ -131,46 +120,4 @@ func (v *verdict) update(evidence Slowness, now time.Time) Slowness {
 		v.slowness = max(v.slowness, evidence)
 	}
 	return v.slowness
-}
-
-// syncMeter compares the syncs of this node's log with those of its peers. It is safe for concurrent use.
-type syncMeter struct {
-	mutex    sync.Mutex
-	mean     time.Duration
-	syncedAt time.Time
-	// typicalDuration is that of a typical peer, or zero if it is unknown.
-	typicalDuration time.Duration
-	// slowCount syncs in a row have been slow. The first ended at slowSince.
-	slowCount int
-	slowSince time.Time
-}
-
-func (m *syncMeter) recordSync(duration time.Duration, now time.Time) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if now.Sub(m.syncedAt) > syncLifetime {
-		m.mean, m.slowCount = duration, 0
-	}
-	m.mean, m.syncedAt = max(m.mean+(duration-m.mean)/averagedSyncCount, 1), now
-	if m.typicalDuration == 0 || duration < slowSyncRatio*m.typicalDuration+slowSyncMargin {
-		m.slowCount = 0
-	} else if m.slowCount++; m.slowCount == 1 {
-		m.slowSince = now
-	}
-}
-
-func (m *syncMeter) setTypicalDuration(duration time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.typicalDuration = duration
-}
-
-// assessSyncs returns zero and false if no sync is recent.
-func (m *syncMeter) assessSyncs(now time.Time) (mean time.Duration, isSlow bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if now.Sub(m.syncedAt) > syncLifetime {
-		return 0, false
-	}
-	return m.mean, m.slowCount >= minSlowSyncCount && m.syncedAt.Sub(m.slowSince) >= minSlowSyncSpan
 }
