@@ -108,6 +108,23 @@ func testFeedSkipsNoChangeBetweenPages(t *bucketTest) {
 	}
 }
 
+func testClientFollowsChangesUntilTheErasure(t *bucketTest) {
+	ctx, remainingNames := t.Context(), []string{"a", "b", "c"}
+	harness.RequireNoError(t, t.gateways[0].Put(ctx, *t.bucket, remainingNames[0], nil))
+	err := t.cluster.Client.FollowChanges(ctx, *t.bucket, client.ChangesRequest{}, func(page client.ChangesPage) error {
+		if len(page.Changes) != 1 || page.Changes[0].Key != remainingNames[0] {
+			return fmt.Errorf("changes = %+v, expected %s", page.Changes, remainingNames[0])
+		}
+		if remainingNames = remainingNames[1:]; len(remainingNames) == 0 {
+			return getError(t.cluster.Client.RequestErasures(ctx, *t.bucket))
+		}
+		return t.gateways[0].Put(ctx, *t.bucket, remainingNames[0], nil)
+	})
+	if !errors.Is(err, client.ErrErased) || len(remainingNames) > 0 {
+		t.Errorf("FollowChanges = %v before %q, expected ErrErased after all names", err, remainingNames)
+	}
+}
+
 func testFeedRefusesBadParameters(t *bucketTest) {
 	ctx, api := t.Context(), t.cluster.Client
 	cursor := testutil.RequireValue(api.ListChanges(ctx, *t.bucket, client.ChangesRequest{Prefix: "notes/"})).Cursor

@@ -85,6 +85,7 @@ func TestTwoGateways(t *testing.T) {
 		"KMS ends with the receipt":      testKMSMessagesEndWithTheReceipt,
 		"KMS refuses bad input":          testKMSRefusesBadInput,
 		"KMS permission and signature":   testKMSAdmitsOnlyItsPermissionAndSignature,
+		"feed until the erasure":         testClientFollowsChangesUntilTheErasure,
 		"suspension ends in erasure":     testSuspendedUserIsNeverCreated,
 	} {
 		t.Run(name, func(t *testing.T) { test(newBucketTest(t, cluster)) })

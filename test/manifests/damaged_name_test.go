@@ -107,6 +107,10 @@ func TestDamagedNameBlocksNoHoldExportAndCanBeDeleted(t *testing.T) {
 	if _, err := f.s3.Get(t.Context(), user, currentName); err == nil || harness.GetErrorCode(err) == "NoSuchKey" {
 		t.Fatalf("reading the damaged object: error = %v, expected a failure", err)
 	}
+	device := &harness.Device{UserID: user}
+	if _, err := device.Synchronize(t.Context(), f.Client); err != nil || len(device.Objects) != 3 || device.Objects[currentName].ContentType != "" {
+		t.Fatalf("the change feed has %d objects with error %v, expected the unreadable one too, without its headers", len(device.Objects), err)
+	}
 	var report client.DamageReport
 	harness.RequireNoError(t, json.Unmarshal([]byte(f.TryCLI("damage", "list", "--json").Stdout), &report))
 	if len(report.Damaged) != 2 || report.Damaged[0].Key != currentName || report.Damaged[0].IsHeld || !report.Damaged[1].IsHeld {
@@ -121,6 +125,9 @@ func TestDamagedNameBlocksNoHoldExportAndCanBeDeleted(t *testing.T) {
 	f.RunCLI("damage", "delete", user, currentID, "--yes")
 	if listing, err := listObjects(); err != nil || len(listing.Contents) != 2 {
 		t.Fatalf("listing = %+v, error = %v, expected the note and the padding", listing, err)
+	}
+	if _, err := device.Synchronize(t.Context(), f.Client); err != nil || len(device.Objects) != 2 {
+		t.Fatalf("the change feed has %d objects with error %v, expected the note and the padding", len(device.Objects), err)
 	}
 	f.checkLateDamageDeletion(user, currentName, currentID)
 }
