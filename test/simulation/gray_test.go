@@ -57,6 +57,11 @@ func (c *cluster) findKeyLeader() *machine {
 
 func (c *cluster) findFirstGateway() *machine { return c.listMachines(wire.RoleGateway)[0] }
 
+// listZone returns the machines in the zone of member.
+func (c *cluster) listZone(member *machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.config.Zone != member.config.Zone })
+}
+
 func (c *cluster) getLogOffset() int64 { return testutil.RequireValue(c.log.Stat()).Size() }
 
 // requireNoBlame fails the scenario if a node other than culprits has found itself slow or impaired since logOffset.
@@ -250,8 +255,7 @@ func TestGatewayOfAnIsolatedZoneIsRemoved(t *testing.T) {
 	simulate(t, grayLayout, func(c *cluster) {
 		var zone []*machine
 		c.measureFault(func() []*machine {
-			name := c.findKeyLeader().config.Zone
-			zone = slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.config.Zone != name })
+			zone = c.listZone(c.findKeyLeader())
 			c.isolate(zone...)
 			return zone
 		})
@@ -262,11 +266,42 @@ func TestGatewayOfAnIsolatedZoneIsRemoved(t *testing.T) {
 	})
 }
 
+// The zone has half of the storage nodes, so to its own gateway the other half seems slow.
+func TestDelayedZoneBlamesNoOtherZone(t *testing.T) {
+	simulate(t, layout{storageNodeCount: 4, gatewayCount: 3, partitionCount: 8}, func(c *cluster) {
+		c.measureFault(func() []*machine {
+			zone := c.listZone(c.findFirstGateway())
+			c.degradeLinks(zone, c.listOthers(wire.AllRoles, zone...), newDelayedLink(300*time.Millisecond))
+			return zone
+		})
+	})
+}
+
+func TestStarvedNodeAmongManyHandsOver(t *testing.T) {
+	simulate(t, layout{storageNodeCount: 12, gatewayCount: 3, partitionCount: 12}, func(c *cluster) {
+		c.measureFault(func() []*machine {
+			culprit := c.findBusiestStorageNode()
+			starveNode(c, culprit)
+			return []*machine{culprit}
+		})
+	})
+}
+
+func TestNodeAmongManyThatOneGatewayCannotReachHandsOver(t *testing.T) {
+	simulate(t, layout{storageNodeCount: 12, gatewayCount: 3, partitionCount: 12}, func(c *cluster) {
+		c.measureFault(func() []*machine {
+			culprit := c.findBusiestStorageNode()
+			degradeLinkToFirstGateway(simnet.Link{IsCut: true})(c, culprit)
+			return []*machine{culprit}
+		})
+	})
+}
+
 func TestGatewaysThatSufferAlikeStayInService(t *testing.T) {
 	simulate(t, grayLayout, func(c *cluster) {
 		meter := c.startLatencyMeter()
 		storageNodes, gateways := c.listMachines(wire.RoleStorage), c.listMachines(wire.RoleGateway)
-		for _, inject := range []func(){
+		for index, inject := range []func(){
 			func() { forEach(storageNodes[:2], (*machine).kill) },
 			func() { forEach(storageNodes, (*machine).losePower) },
 			func() { forEach(c.listMachines(wire.RoleKey)[:3], (*machine).losePower) },
@@ -274,8 +309,10 @@ func TestGatewaysThatSufferAlikeStayInService(t *testing.T) {
 			func() { c.degradeLinks(gateways, c.machines, newDelayedLink(400*time.Millisecond)) },
 		} {
 			c.sleepUpTo(time.Second)
+			c.logEvent("fault %d begins", index)
 			inject()
 			time.Sleep(calmDuration)
+			c.logEvent("fault %d ends", index)
 			c.endFaults()
 			c.waitForRepair()
 		}
@@ -291,8 +328,7 @@ func TestShortPausesAndDistantZonesBlameNoNode(t *testing.T) {
 		time.Sleep(calmDuration)
 		logOffset := c.getLogOffset()
 		for _, m := range c.machines {
-			otherZones := slices.DeleteFunc(slices.Clone(c.machines), func(other *machine) bool { return other.config.Zone == m.config.Zone })
-			c.setLinks([]*machine{m}, otherZones, newDelayedLink(60*time.Millisecond))
+			c.setLinks([]*machine{m}, c.listOthers(wire.AllRoles, c.listZone(m)...), newDelayedLink(60*time.Millisecond))
 		}
 		for _, m := range c.shuffleMachines(wire.AllRoles) {
 			time.Sleep(2 * time.Second)

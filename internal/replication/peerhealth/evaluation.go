@@ -67,9 +67,11 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 		delay:       max(findLowerMedian(delays), g.answeredDelay),
 		stallCount:  g.stalls.countRounds(current.rotatedCount, now),
 	}
-	if lacksMajority := silentCount > 0 && 2*silentCount >= len(g.targets); lacksMajority != g.lacksMajority {
-		g.lacksMajority, g.settlesAt = lacksMajority, now.Add(settlingDuration)
+	lacksMajority := silentCount > 0 && 2*silentCount >= len(g.targets)
+	if lacksMajority != g.lacksMajority || lacksMajority && silentCount < g.silentCount {
+		g.settlesAt = now.Add(settlingDuration)
 	}
+	g.lacksMajority, g.silentCount = lacksMajority, silentCount
 }
 
 // judgeTargetsLocked compares each probed node with the others, and lists the nodes to complain about.
@@ -96,8 +98,8 @@ func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration
 		t.opinion = t.history.formOpinion(findUpperMedian(omitIndex(stallCounts, index)))
 	}
 	g.unreachableNodes = nil
-	// A prober that has lost most nodes complains only if it is not to be replaced by another gateway.
-	hasCause := g.quality.lostPercent < minLostPercent || g.lacksMajority && g.monitor.GetImpairment() == ""
+	// While most nodes are failing one after the other, it is not yet known which the prober keeps.
+	hasCause := g.quality.lostPercent < minLostPercent || g.lacksMajority && g.silentCount < len(g.targets)
 	if !isSettled || !hasCause || g == g.monitor.getPeerGroupLocked() {
 		return
 	}

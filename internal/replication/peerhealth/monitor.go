@@ -272,15 +272,17 @@ func (m *Monitor) updateReadinessLocked(now time.Time) {
 	}
 	var summaries []connectivity
 	var stalls string
+	lacksMajority := false
 	for index, role := range gatewayTargetRoles {
 		// A gateway tells others the worst that may be true, and judges itself by what is certain.
 		group := m.groups[role]
 		own[index].delay, summaries = group.answeredDelay, append(summaries, group.summaries...)
+		lacksMajority = lacksMajority || group.lacksMajority
 		if group.latestSummary != nil {
 			stalls = cmp.Or(stalls, describeStalls(role, own[index], group.latestSummary[index]))
 		}
 	}
-	previous, reason := m.GetImpairment(), m.readiness.update(cmp.Or(describeImpairment(own, summaries), stalls), now)
+	previous, reason := m.GetImpairment(), m.readiness.update(cmp.Or(describeImpairment(own, summaries), stalls), lacksMajority, now)
 	m.impairment.Store(&reason)
 	if m.readiness.isUndecided(now) {
 		for _, group := range m.groups {

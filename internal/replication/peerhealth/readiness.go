@@ -22,6 +22,9 @@ const (
 	// impairmentDelay is how long the comparison must hold. If all gateways share a fault,
 	// each of them has learned that by then.
 	impairmentDelay = 700 * time.Millisecond
+	// reconnectionDelay replaces impairmentDelay at the end of an outage that all gateways have shared,
+	// because TCP's retransmissions make them reconnect at different times.
+	reconnectionDelay = 3 * time.Second
 	// maxUnreadyHoldDuration is short, because an unready gateway's capacity is missing.
 	maxUnreadyHoldDuration = 20 * time.Second
 )
@@ -126,19 +129,30 @@ func describeImpairment(own connectivity, summaries []connectivity) string {
 // impairmentTimer turns the results of describeImpairment into a gateway's readiness.
 type impairmentTimer struct {
 	// since is zero unless every result since then was an impairment.
-	since  time.Time
-	reason string
-	hold   holdTimer
+	since time.Time
+	// outageSince is zero unless the gateway has lacked a majority of one role since then.
+	outageSince time.Time
+	reason      string
+	hold        holdTimer
 }
 
 // update returns the reason for which the gateway is unready, or the empty string.
-func (t *impairmentTimer) update(reason string, now time.Time) string {
+func (t *impairmentTimer) update(reason string, lacksMajority bool, now time.Time) string {
+	delay := impairmentDelay
+	switch {
+	case !lacksMajority:
+		t.outageSince = time.Time{}
+	case t.outageSince.IsZero():
+		t.outageSince = now
+	case t.since.Sub(t.outageSince) > impairmentDelay:
+		delay = reconnectionDelay
+	}
 	switch {
 	case reason == "":
 		t.since = time.Time{}
 	case t.since.IsZero():
 		t.since = now
-	case now.Sub(t.since) >= impairmentDelay:
+	case now.Sub(t.since) >= delay:
 		t.reason = reason
 		t.hold.recordEvidence(maxUnreadyHoldDuration, now)
 	}

@@ -62,6 +62,7 @@ type probeGroup struct {
 	uninformedCount int
 
 	lacksMajority    bool
+	silentCount      int
 	settlesAt        time.Time
 	unreachableNodes []wire.NodeID
 	roundTripTime    time.Duration
@@ -133,19 +134,33 @@ func (g *probeGroup) startRound() round {
 	now := time.Now()
 	m.assessLocked(now)
 	current := g.selectTargetsLocked(now)
-	probe := message{Report: m.report, voteLifetime: time.Second + 2*g.longestInterval, unreachableNodes: g.unreachableNodes}
-	if m.GetImpairment() == "" {
-		probe.connectivity, probe.hasConnectivity = m.getConnectivityLocked()
-	}
 	for _, t := range current.targets {
 		if len(t.pendingSince) < maxPendingProbeCount {
-			probe.opinion, probe.complainantRoles = t.opinion, t.complaints.getRoles(now)
-			payload := probe.encode()
+			payload := g.buildProbeLocked(t, now).encode()
 			t.pendingSince = append(t.pendingSince, now)
 			m.config.StartGoroutine(func(ctx context.Context) { g.sendProbe(ctx, t, payload, now) })
 		}
 	}
 	return current
+}
+
+func (g *probeGroup) buildProbeLocked(t *target, now time.Time) *message {
+	m := g.monitor
+	probe := &message{Report: m.report}
+	if m.GetImpairment() != "" {
+		return probe // No request depends on what an unready gateway sees.
+	}
+	probe.opinion, probe.voteLifetime = t.opinion, time.Second+2*g.longestInterval
+	if m.readiness.isUndecided(now) {
+		probe.opinion = min(probe.opinion, opinionSlow) // The gateway itself may be the cause.
+	}
+	// If a probe reaches a node that had failed, the network has changed since the list was made.
+	if t.failedRoundCount == 0 {
+		probe.unreachableNodes = g.unreachableNodes
+	}
+	probe.complainantRoles = t.complaints.getRoles(now)
+	probe.connectivity, probe.hasConnectivity = m.getConnectivityLocked()
+	return probe
 }
 
 func (g *probeGroup) setNodesLocked(nodes []wire.NodeID) {

@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
+	"io"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,4 +53,11 @@ func FuzzReadFrames(f *testing.F) {
 			t.Fatalf("frames of %x encode as %x", input, encoded)
 		}
 	})
+}
+
+func TestFailedReadDoesNotCountAsAnAnswer(t *testing.T) {
+	connection := &bufferedConn{reader: bufio.NewReader(strings.NewReader("x")), readCount: new(atomic.Uint64)}
+	if _, err := io.ReadAll(connection); err != nil || connection.readCount.Load() != 1 {
+		t.Errorf("readCount = %d, %v after one byte and the end of the stream, expected 1", connection.readCount.Load(), err)
+	}
 }

@@ -71,7 +71,9 @@ type bufferedConn struct {
 
 func (c *bufferedConn) Read(buffer []byte) (int, error) {
 	length, err := c.reader.Read(buffer)
-	c.readCount.Add(1)
+	if length > 0 { // An error is no answer of the peer.
+		c.readCount.Add(1)
+	}
 	return length, err
 }
 
