@@ -1,5 +1,7 @@
 # Slow machines
 
+[One monitor of peer health](peer-health.md) has since replaced this design.
+
 **Problem.** Six storage machines and five gateways carried 36,000 writes/s at a p99 of 54 to 58 ms. One gateway's machine lost half of
 its CPU time to other guests. Without that gateway the p99 was 27 to 29 ms, although the other four had more load. A load balancer can avoid
 a slow gateway. Nothing avoided a slow storage node, and those lost up to a fifth of their time.

@@ -1,0 +1,69 @@
+# One monitor of peer health
+
+## Problem
+
+Crashes were handled, and gray failures were not. Each storage node measured *its own* round trips and compared that figure with those of its peers. A starved node
+measures only while it runs, and the others wait for it, so it looked fastest and gained leaderships. Nothing measured the links to gateways or the key leader, and a
+gateway's readiness meant only that it held a lease. Several trackers each knew a part.
+
+## Options
+
+| Design | Outcome |
+|---|---|
+| Reports to the controller, which decides | Not built. It polls once a second in each direction, which uses up the 2 s, and the controller's leader may be the slow node. |
+| Each prober acts on its own view | Not built. One slow gateway would move every leadership. |
+| The kernel's count of retransmissions, for packet loss | Not built. It would be quicker than probes on busy links, but congestion raises it too, and the simulation has none. |
+| **Probes in simultaneous rounds; the probed node counts the votes** | Chosen. The median of a round cancels the prober's own delay, and no node needs to know more than its own probers. |
+
+A gateway's takeover requests and the key nodes' log of callers became one mechanism: a complaint that a peer passes on. The handover moved from three policies into
+`multiraft.Host`, which depends on neither the controller nor the disk.
+
+Three mechanisms remain beside the monitor. The transport's pings and Raft's detector must fail a call or start an election within 400 ms; they write to the same table
+and take their timeouts from it. The controller's dials ask whether a node accepts *new* connections at its advertised address, also for nodes that no peer probes.
+`blobclient` keeps its cooldown for single disks.
+
+## Results
+
+`BenchmarkGrayFaults`, at 70% of a closed loop, on a machine with a load average of 30 to 190. Each cell has the p99 in ms of the 10 s after the first 2 s, and the failed
+requests if there were any. The old build ran once, behind the new HAProxy file. The runs did not alternate, and each measured its own rate, from 800 to 11,700 requests/s.
+
+| Fault | Before | After, two runs |
+|---|---|---|
+| None | 28 | 13; 24 |
+| Gateway without storage | 224, 24,786 failed | 16; 52 |
+| Gateway delayed | 639 | 18; 421 |
+| Gateway starved | 1,743 | 28; 12 |
+| Zone isolated | 10,089, 5,647 failed | 92; 30 |
+| Key leader delayed | 10,200, 1,027 failed | 33; 81 |
+| Key leader starved | 250 | 112; 42 |
+| Key leader cut from gateways | 9,026, 174 failed | 14; 25 |
+| Storage node starved | 306 | 32; 14 |
+| Storage node delayed by 100 ms | 251 | 9; 17 |
+| Storage node delayed by 500 ms | 8 | 213; 37 |
+| Storage node lossy | 12,483, 1,667 failed; already 7,570 before the fault | 33; 68 |
+| Storage node delayed toward gateways | 449 | 84; 53 |
+| Storage node cut from gateways | 73, 5,557 failed | 8; 54 |
+
+The 421 ms are unexplained: the gateway was unready after 1.1 s. So is a p99 of 1,245 ms in an earlier run of the lossy case, at 10,000 requests/s. The old build's 8 ms
+at a delay of 500 ms probably come from an election after a ping timeout.
+
+With all storage nodes, or all gateways, on one core, at once and twice the peak for 80 s in all, no node was found slow and no gateway impaired.
+An idle gateway went from 0.5% of a core to 1.4%, a storage node from 0.4% to 0.6%, and a key node from 2.4% to 3.0%.
+
+## Failures and wrong guesses
+
+- **A transfer from a delayed leader took 3.2 s** at a round trip of 500 ms, although the verdict came after 1 s. A transfer needs several of that leader's round trips. Stepping down needs half of one.
+  Sending `MsgTimeoutNow` without waiting for the successor's acknowledgment was rejected, because it would bypass the checks of a restarted voter.
+- **A check timeout of 1 s in HAProxy removed saturated gateways.** Six failed checks in a row instead of three then kept a starved gateway in service for 2 s longer, since each check
+  waits for its next time slice: p99 454 ms. An answer of 404 with `disable-on-404` takes effect after one check, and leaves timeouts their four.
+- **HAProxy limits the TLS handshake of a check to the check interval**, not to `timeout check`. A short interval therefore tolerates less load. The fallback servers bound the harm.
+- **All gateways became unready when all links were delayed.** Each compared its new delay with the others' old one. A gateway now reports its pending probes too, and judges itself only by answered ones.
+- **A gateway with packet loss blamed a key node** after two retransmissions in a row. A verdict by a minority now needs a second of evidence, and no stalls on the prober's other links.
+- **The gateway of a delayed zone blamed the other zones**, and a storage node of a healed zone delivered old complaints about healthy key nodes.
+- **A failed read counted as the answer to a ping.** That was harmless until timeouts followed round trips: then it added 4 s to them.
+- **Among 600 nodes, a delayed gateway never noticed.** Its answers arrived after their round, when it was already probing other nodes.
+- **Packet loss is slow to show.** TCP repairs most losses within a round trip, so with 5% dropped the handover takes 3 to 4 s.
+
+## Cost
+
+The old rule also moved leadership for a lasting difference of 40% and 2 ms, as with stolen CPU time. The smallest difference that counts is now 10 ms. The gain of the old rule was never measured.
