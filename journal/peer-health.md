@@ -62,6 +62,8 @@ An idle gateway went from 0.5% of a core to 1.4%, a storage node from 0.4% to 0.
 - **The gateway of a delayed zone blamed the other zones**, and a storage node of a healed zone delivered old complaints about healthy key nodes.
 - **A failed read counted as the answer to a ping.** That was harmless until timeouts followed round trips: then it added 4 s to them.
 - **Among 600 nodes, a delayed gateway never noticed.** Its answers arrived after their round, when it was already probing other nodes.
+- **Overloaded gateways removed each other in a cycle.** At a load average of 350, a gateway that returned was idle, so the busy one seemed impaired against it, and two of three were out for minutes.
+  A returning gateway is now no reference for 15 s, and delays remove at most half of the gateways. In the same 4 minutes the key leadership moved four times, because each new leader was starved in turn. That remains.
 - **Packet loss is slow to show.** TCP repairs most losses within a round trip, so with 5% dropped the handover takes 3 to 4 s.
 
 ## Cost

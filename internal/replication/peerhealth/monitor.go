@@ -56,11 +56,14 @@ type Monitor struct {
 	complaints complaintTimers
 	verdict    verdict
 	readiness  impairmentTimer
-	// report, summary and hasSummary are the results of the last assessment.
-	report     Report
-	summary    connectivity
-	hasSummary bool
-	assessedAt time.Time
+	// reportedCounts is from the latest answer that a gateway has received.
+	reportedCounts gatewayCounts
+	// report, summary, hasSummary and gatewayCounts are the results of the last assessment.
+	report        Report
+	summary       connectivity
+	hasSummary    bool
+	gatewayCounts gatewayCounts
+	assessedAt    time.Time
 }
 
 // complaintTimers holds when a gateway and a storage node last failed to reach one node.
@@ -197,7 +200,7 @@ func (m *Monitor) AnswerProbe(node wire.NodeID, role wire.Role, payload []byte) 
 	defer m.mutex.Unlock()
 	if probe.voteLifetime > 0 {
 		m.votes[node] = vote{
-			role: role, opinion: probe.opinion, expiresAt: now.Add(probe.voteLifetime),
+			role: role, opinion: probe.opinion, gatewayState: probe.gatewayState, expiresAt: now.Add(probe.voteLifetime),
 			connectivity: probe.connectivity, hasConnectivity: probe.hasConnectivity && role == wire.RoleGateway,
 		}
 	}
@@ -210,7 +213,7 @@ func (m *Monitor) AnswerProbe(node wire.NodeID, role wire.Role, payload []byte) 
 	if now.Sub(m.assessedAt) >= minAssessmentInterval {
 		m.assessLocked(now)
 	}
-	answer := message{Report: m.report, connectivity: m.summary, hasConnectivity: m.hasSummary && role == wire.RoleGateway}
+	answer := message{Report: m.report, gatewayCounts: m.gatewayCounts, connectivity: m.summary, hasConnectivity: m.hasSummary && role == wire.RoleGateway}
 	return answer.encode(), nil
 }
 
@@ -234,7 +237,7 @@ func (m *Monitor) assessLocked(now time.Time) {
 		m.report.Disk = m.getDiskState()
 	}
 	m.summary, m.hasSummary = m.votes.summarizeConnectivity()
-	m.assessedAt = now
+	m.gatewayCounts, m.assessedAt = m.votes.countGateways(), now
 	m.slowness.Store(uint32(m.report.Slowness))
 	switch slowness := m.report.Slowness; slowness {
 	case previous.Slowness:
@@ -282,7 +285,7 @@ func (m *Monitor) updateReadinessLocked(now time.Time) {
 			stalls = cmp.Or(stalls, describeStalls(role, own[index], group.latestSummary[index]))
 		}
 	}
-	previous, reason := m.GetImpairment(), m.readiness.update(cmp.Or(describeImpairment(own, summaries), stalls), lacksMajority, now)
+	previous, reason := m.GetImpairment(), m.readiness.update(cmp.Or(describeImpairment(own, summaries), stalls), lacksMajority, m.reportedCounts, now)
 	m.impairment.Store(&reason)
 	if m.readiness.isUndecided(now) {
 		for _, group := range m.groups {

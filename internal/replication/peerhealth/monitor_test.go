@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -211,6 +212,26 @@ func TestSaturatedClusterBlamesNoNodeInTenMinutes(t *testing.T) {
 		c := startTestCluster(t, 6, 3)
 		c.setLatency(func(_, _ *testNode) time.Duration { return time.Duration(rand.ExpFloat64() * float64(meanLatency)) })
 		c.requireBlame(nil, 10*time.Minute)
+	})
+}
+
+// The ready gateways share more load than they can carry, and the first of them suffers most.
+func TestOverloadRemovesAtMostOneOfThreeGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 3, 3)
+		isReady := func(gateway *testNode) bool { return gateway.GetImpairment() == "" }
+		c.setLatency(func(source, _ *testNode) time.Duration {
+			if index := slices.IndexFunc(c.gateways, isReady); index >= 0 && source == c.gateways[index] {
+				return 300 * time.Millisecond
+			}
+			return linkLatency
+		})
+		for range 600 {
+			time.Sleep(100 * time.Millisecond)
+			if unready := slices.DeleteFunc(slices.Clone(c.gateways), isReady); len(unready) > 1 {
+				t.Fatalf("%d gateways are unready, expected at most 1", len(unready))
+			}
+		}
 	})
 }
 

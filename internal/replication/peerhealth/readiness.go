@@ -25,9 +25,44 @@ const (
 	// reconnectionDelay replaces impairmentDelay at the end of an outage that all gateways have shared,
 	// because TCP's retransmissions make them reconnect at different times.
 	reconnectionDelay = 3 * time.Second
+	// For returnDuration after it is ready again, a gateway has too little load to show what a typical one sees.
+	returnDuration = 15 * time.Second
 	// maxUnreadyHoldDuration is short, because an unready gateway's capacity is missing.
 	maxUnreadyHoldDuration = 20 * time.Second
 )
+
+// gatewayState says whether a gateway takes its share of the requests.
+type gatewayState uint8
+
+const (
+	gatewayReady gatewayState = iota
+	gatewayReturning
+	gatewayUnready
+)
+
+// gatewayCounts describes the gateways that probe one node. absentCount of them are not in the state gatewayReady.
+type gatewayCounts struct{ totalCount, absentCount int }
+
+// canSpare reports whether at least half of the gateways remain without the one that is in state. Removing a gateway that
+// is only overloaded passes its load to the others, which would then seem impaired in turn.
+func (c gatewayCounts) canSpare(state gatewayState) bool {
+	if state == gatewayReady {
+		c.absentCount++
+	}
+	return 2*c.absentCount <= c.totalCount
+}
+
+func (t voteTable) countGateways() (counts gatewayCounts) {
+	for _, v := range t {
+		if v.role == wire.RoleGateway {
+			counts.totalCount++
+		}
+		if v.role == wire.RoleGateway && v.gatewayState != gatewayReady {
+			counts.absentCount++
+		}
+	}
+	return counts
+}
 
 // gatewayTargetRoles are the roles that a gateway needs.
 var gatewayTargetRoles = [...]wire.Role{wire.RoleStorage, wire.RoleKey}
@@ -82,13 +117,14 @@ func (t voteTable) summarizeConnectivity() (summary connectivity, exists bool) {
 		summary[index].lostPercent = 100
 		for _, v := range t {
 			if v.hasConnectivity {
-				summary[index].lostPercent = min(summary[index].lostPercent, v.connectivity[index].lostPercent)
+				summary[index].lostPercent, exists = min(summary[index].lostPercent, v.connectivity[index].lostPercent), true
+			}
+			if v.hasConnectivity && v.gatewayState == gatewayReady {
 				delays = append(delays, v.connectivity[index].delay)
 				stallCounts = append(stallCounts, v.connectivity[index].stallCount)
 			}
 		}
 		summary[index].delay, summary[index].stallCount = findLowerMedian(delays), findLowerMedian(stallCounts)
-		exists = len(delays) > 0
 	}
 	return summary, exists
 }
@@ -136,8 +172,9 @@ type impairmentTimer struct {
 	hold        holdTimer
 }
 
-// update returns the reason for which the gateway is unready, or the empty string.
-func (t *impairmentTimer) update(reason string, lacksMajority bool, now time.Time) string {
+// update returns the reason for which the gateway is unready, or the empty string. A gateway that
+// lacksMajority of one role cannot serve, so it is unready however many others are.
+func (t *impairmentTimer) update(reason string, lacksMajority bool, counts gatewayCounts, now time.Time) string {
 	delay := impairmentDelay
 	switch {
 	case !lacksMajority:
@@ -152,7 +189,7 @@ func (t *impairmentTimer) update(reason string, lacksMajority bool, now time.Tim
 		t.since = time.Time{}
 	case t.since.IsZero():
 		t.since = now
-	case now.Sub(t.since) >= delay:
+	case now.Sub(t.since) >= delay && (lacksMajority || counts.canSpare(t.getState(now))):
 		t.reason = reason
 		t.hold.recordEvidence(maxUnreadyHoldDuration, now)
 	}
@@ -165,4 +202,14 @@ func (t *impairmentTimer) update(reason string, lacksMajority bool, now time.Tim
 // isUndecided reports whether the gateway will be unready if the latest comparison keeps holding.
 func (t *impairmentTimer) isUndecided(now time.Time) bool {
 	return !t.since.IsZero() && !t.hold.isHeld(now)
+}
+
+func (t *impairmentTimer) getState(now time.Time) gatewayState {
+	switch {
+	case t.hold.isHeld(now):
+		return gatewayUnready
+	case now.Sub(t.hold.endsAt) < returnDuration:
+		return gatewayReturning
+	}
+	return gatewayReady
 }

@@ -69,6 +69,9 @@ type message struct {
 	unreachableNodes []wire.NodeID
 	// complainantRoles holds the roles of the nodes that have told the prober that they cannot reach the recipient.
 	complainantRoles wire.Role
+	// gatewayState is set in a gateway's probe, and gatewayCounts in an answer.
+	gatewayState  gatewayState
+	gatewayCounts gatewayCounts
 	// connectivity is a gateway's own in its probe, and that of the gateways in general in an answer.
 	connectivity    connectivity
 	hasConnectivity bool
@@ -87,7 +90,9 @@ func (m *message) encode() []byte {
 	payload = wire.AppendUvarint(payload, uint64(m.syncs.stallSum))
 	payload = wire.AppendUvarint(payload, uint64(m.proberCount))
 	payload = wire.AppendUvarint(payload, uint64(m.voteLifetime))
-	payload = append(payload, byte(len(m.unreachableNodes)))
+	payload = wire.AppendUvarint(payload, uint64(m.gatewayCounts.totalCount))
+	payload = wire.AppendUvarint(payload, uint64(m.gatewayCounts.absentCount))
+	payload = append(payload, byte(m.gatewayState), byte(len(m.unreachableNodes)))
 	for _, node := range m.unreachableNodes {
 		payload = wire.AppendUint64(payload, uint64(node))
 	}
@@ -108,12 +113,15 @@ func decodeMessage(payload []byte) (m message, _ error) {
 	if decoder.Remaining() == 0 {
 		return m, decoder.Err()
 	}
+	decodeCount := func() int { return int(min(decoder.Uvarint(), maxProberCount)) }
 	decodeDuration := func(limit time.Duration) time.Duration { return time.Duration(min(decoder.Uvarint(), uint64(limit))) }
 	m.Slowness, m.opinion, m.complainantRoles = Slowness(decoder.Byte()), opinion(decoder.Byte()), wire.Role(decoder.Byte())
 	m.isDoubted = decoder.Bool()
 	m.syncs = syncSummary{mean: decodeDuration(time.Minute), stallSum: decodeDuration(time.Minute)}
-	m.proberCount = int(min(decoder.Uvarint(), maxProberCount))
+	m.proberCount = decodeCount()
 	m.voteLifetime = decodeDuration(maxVoteLifetime)
+	m.gatewayCounts = gatewayCounts{totalCount: decodeCount(), absentCount: decodeCount()}
+	m.gatewayState = gatewayState(decoder.Byte())
 	for range decoder.Byte() {
 		m.unreachableNodes = append(m.unreachableNodes, wire.NodeID(decoder.Uint64()))
 	}

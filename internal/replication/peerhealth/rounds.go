@@ -146,11 +146,11 @@ func (g *probeGroup) startRound() round {
 
 func (g *probeGroup) buildProbeLocked(t *target, now time.Time) *message {
 	m := g.monitor
-	probe := &message{Report: m.report}
-	if m.GetImpairment() != "" {
+	probe := &message{Report: m.report, voteLifetime: time.Second + 2*g.longestInterval, gatewayState: m.readiness.getState(now)}
+	if probe.gatewayState == gatewayUnready {
 		return probe // No request depends on what an unready gateway sees.
 	}
-	probe.opinion, probe.voteLifetime = t.opinion, time.Second+2*g.longestInterval
+	probe.opinion = t.opinion
 	if m.readiness.isUndecided(now) {
 		probe.opinion = min(probe.opinion, opinionSlow) // The gateway itself may be the cause.
 	}
@@ -238,6 +238,7 @@ func (g *probeGroup) sendProbe(ctx context.Context, t *target, payload []byte, s
 	g.latestRoundTrips[0] = t.latestRoundTrip
 	if decodingErr == nil {
 		t.peer.RecordReport(answer.Report, now)
+		g.monitor.reportedCounts = answer.gatewayCounts
 	}
 	if decodingErr == nil && answer.hasConnectivity {
 		g.newSummaries, g.latestSummary = append(g.newSummaries, answer.connectivity), &answer.connectivity

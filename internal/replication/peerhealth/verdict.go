@@ -26,9 +26,10 @@ const (
 
 // vote is the latest probe of one prober.
 type vote struct {
-	role      wire.Role
-	opinion   opinion
-	expiresAt time.Time
+	role         wire.Role
+	opinion      opinion
+	expiresAt    time.Time
+	gatewayState gatewayState
 	// hasConnectivity is set for a ready gateway that has probed both other roles.
 	connectivity    connectivity
 	hasConnectivity bool
@@ -44,7 +45,7 @@ func (t voteTable) deleteExpired(now time.Time) {
 // countVotes returns the numbers of the probers of role in all, and with at least each of the two opinions.
 func (t voteTable) countVotes(role wire.Role) (totalCount, slowCount, verySlowCount int) {
 	for _, v := range t {
-		if v.role != role {
+		if v.role != role || v.gatewayState == gatewayUnready {
 			continue
 		}
 		totalCount++
