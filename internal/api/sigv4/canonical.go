@@ -82,6 +82,10 @@ func AppendCanonicalQuery(buffer []byte, query []Field) []byte {
 	if len(query) == 0 {
 		return buffer
 	}
+	return appendSortedQuery(buffer, query)
+}
+
+func appendSortedQuery(buffer []byte, query []Field) []byte {
 	var storage [16]Field
 	sorted := append(storage[:0], query...)
 	slices.SortFunc(sorted, func(left, right Field) int {
@@ -145,14 +149,22 @@ func (m *Message) appendCanonical(buffer []byte, signedHeaders string) []byte {
 	buffer = append(append(buffer, m.Method...), '\n')
 	buffer = append(AppendEscapedPath(buffer, cmp.Or(m.Path, "/")), '\n')
 	buffer = append(AppendCanonicalQuery(buffer, m.Query), '\n')
-	var storage [typicalFieldCount]Field
-	headers := SortFields(storage[:], m.Headers)
+	// Sorting costs more than it saves, unless the request has many headers.
+	var sorted SortedFields
+	if len(m.Headers) > typicalFieldCount {
+		sorted = SortFields(nil, m.Headers)
+	}
 	for name := range strings.SplitSeq(signedHeaders, ";") {
 		buffer = append(append(buffer, name...), ':')
-		separator := ""
-		for _, header := range headers.FindAll(name) {
-			buffer = appendTrimmed(append(buffer, separator...), header.Value)
-			separator = ","
+		candidates, separator := m.Headers, ""
+		if sorted != nil {
+			candidates = sorted.FindAll(name)
+		}
+		for index := range candidates {
+			if header := &candidates[index]; header.Name == name {
+				buffer = appendTrimmed(append(buffer, separator...), header.Value)
+				separator = ","
+			}
 		}
 		buffer = append(buffer, '\n')
 	}

@@ -106,7 +106,7 @@ func (a *Authorization) setTimeFromHeaders(headers []Field) (time.Time, error) {
 			a.timestamp = date.Format(timeLayout)
 		}
 	}
-	return time.Parse(timeLayout, a.timestamp)
+	return parseTimestamp(a.timestamp)
 }
 
 func parseQuery(query []Field, now time.Time) (Authorization, error) {
@@ -122,7 +122,7 @@ func parseQuery(query []Field, now time.Time) (Authorization, error) {
 	if getParameter("X-Amz-Algorithm") != algorithm {
 		return parsed, ErrUnsupportedAlgorithm
 	}
-	signedAt, err := time.Parse(timeLayout, parsed.timestamp)
+	signedAt, err := parseTimestamp(parsed.timestamp)
 	if err != nil {
 		return parsed, fmt.Errorf("%w: X-Amz-Date %q is not of the form %s", ErrMalformedQuery, parsed.timestamp, timeLayout)
 	}
@@ -188,11 +188,22 @@ func (v *Verifier) Verify(authorization *Authorization, secret string, message M
 		return err
 	}
 	if authorization.Presigned {
-		message.Query = slices.DeleteFunc(slices.Clone(message.Query), func(parameter Field) bool {
-			return parameter.Name == signatureParameter
-		})
-		message.Headers = addSignedParameters(message.Headers, message.Query, signedNames)
+		return v.verifyPresigned(authorization, secret, message, signedNames)
 	}
+	return v.compareSignature(authorization, secret, &message)
+}
+
+func (v *Verifier) verifyPresigned(authorization *Authorization, secret string, message Message, signedNames []string) error {
+	var storage [typicalFieldCount]Field
+	signed := Message{Method: message.Method, Path: message.Path, PayloadHash: message.PayloadHash}
+	signed.Query = slices.DeleteFunc(append(storage[:0], message.Query...), func(parameter Field) bool {
+		return parameter.Name == signatureParameter
+	})
+	signed.Headers = addSignedParameters(message.Headers, signed.Query, signedNames)
+	return v.compareSignature(authorization, secret, &signed)
+}
+
+func (v *Verifier) compareSignature(authorization *Authorization, secret string, message *Message) error {
 	cacheHash := maphash.String(cacheSeed, authorization.AccessKeyID) ^ maphash.String(cacheSeed, authorization.scope)
 	slot := &v.keys[cacheHash%uint64(len(v.keys))]
 	entry := slot.Load()
@@ -200,7 +211,7 @@ func (v *Verifier) Verify(authorization *Authorization, secret string, message M
 	if !isCached {
 		entry = &cachedKey{secret: secret, key: newSigningKey(secret, authorization.scope)}
 	}
-	if !entry.key.signMessage(&message, authorization.signedHeaders, authorization.timestamp).equals(authorization.signature) {
+	if !entry.key.signMessage(message, authorization.signedHeaders, authorization.timestamp).equals(authorization.signature) {
 		return ErrSignatureMismatch
 	}
 	if !isCached {
@@ -215,6 +226,9 @@ func (v *Verifier) Verify(authorization *Authorization, secret string, message M
 func addSignedParameters(headers, query []Field, signedNames []string) []Field {
 	var storage [typicalFieldCount]Field
 	sent := SortFields(storage[:], headers)
+	if !slices.ContainsFunc(signedNames, func(name string) bool { return len(sent.FindAll(name)) == 0 }) {
+		return headers
+	}
 	headers = slices.Clip(headers)
 	isAdded := map[string]bool{}
 	for _, parameter := range query {

@@ -114,12 +114,6 @@ func (s *Summary) appendWithFlags(buffer []byte, flags byte) []byte {
 	return buffer
 }
 
-func decodeSummary(encoded []byte) (summary Summary, err error) {
-	// A caller may keep these after it has zeroed encoded.
-	err = summary.decode(encoded, func(text []byte) string { return string(text) })
-	return summary, err
-}
-
 // Decode reads the output of AppendUncompressed. The strings alias encoded.
 func (s *Summary) Decode(encoded []byte) error { return s.decode(encoded, wipe.AliasString) }
 
@@ -128,7 +122,8 @@ func (s *Summary) decode(encoded []byte, convertDigest func([]byte) string) erro
 	flags := decoder.Byte()
 	*s = Summary{Name: wipe.AliasString(decoder.Bytes()), DeleteMarker: flags&flagDeleteMarker != 0}
 	if flags&flagBinaryETag != 0 {
-		s.ETag = hex.EncodeToString(decoder.Next(md5.Size))
+		var digits [2 * md5.Size]byte
+		s.ETag = string(hex.AppendEncode(digits[:0], decoder.Next(md5.Size)))
 	} else {
 		s.ETag = convertDigest(decoder.Bytes())
 	}
@@ -161,20 +156,20 @@ func (c *Contents) appendEncoding(buffer []byte) []byte {
 	return append(buffer, c.Inline...)
 }
 
-func decodeContents(encoded []byte) (Contents, error) {
+func (c *Contents) decode(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
-	contents := Contents{Headers: decodeFields(decoder), Tags: decodeFields(decoder)}
+	c.Headers, c.Tags, c.Blobs = decodeFields(decoder), decodeFields(decoder), nil
 	for range decoder.Count(len(Blob{}.ID) + 1) {
 		var blob Blob
 		decoder.Fill(blob.ID[:])
 		blob.Size = int64(decoder.Uvarint())
-		contents.Blobs = append(contents.Blobs, blob)
+		c.Blobs = append(c.Blobs, blob)
 	}
 	if decoder.Err() != nil {
-		return Contents{}, fmt.Errorf("record contents of %d bytes are malformed: %w", len(encoded), wire.ErrCorrupt)
+		return fmt.Errorf("record contents of %d bytes are malformed: %w", len(encoded), wire.ErrCorrupt)
 	}
-	contents.Inline = decoder.Next(decoder.Remaining())
-	return contents, nil
+	c.Inline = decoder.Next(decoder.Remaining())
+	return nil
 }
 
 func appendFields(buffer []byte, fields []Field) []byte {
@@ -189,7 +184,7 @@ func decodeFields(decoder *wire.Decoder) []Field {
 	count := decoder.Count(2)
 	fields := slices.Grow([]Field(nil), count)
 	for range count {
-		fields = append(fields, Field{decodeFieldText(decoder), decodeFieldText(decoder)})
+		fields = append(fields, Field{Name: decodeFieldText(decoder), Value: decodeFieldText(decoder)})
 	}
 	return fields
 }

@@ -27,8 +27,8 @@ func newSampleRecord() Record {
 			ModifiedMillis: 1_800_000_000_000, VersionID: ID{1, 2, 3}, Sequence: 7, SupersededAt: 9, UploadID: ID{5},
 		},
 		Contents{
-			Headers: []Field{{"content-type", "image/jpeg"}, {"x-amz-meta-marker", ""}},
-			Tags:    []Field{{"marker", "marker"}},
+			Headers: []Field{{Name: "content-type", Value: "image/jpeg"}, {Name: "x-amz-meta-marker", Value: ""}},
+			Tags:    []Field{{Name: "marker", Value: "marker"}},
 			Blobs:   []Blob{{ID: [16]byte{4}, Size: 1 << 33}},
 			Inline:  []byte("marker body"),
 		},
@@ -49,10 +49,10 @@ func TestRecordRoundTrip(t *testing.T) {
 		if bytes.Contains(slices.Concat(meta, value), []byte("marker")) {
 			t.Fatal("the encrypted record contains plaintext")
 		}
-		if summary, err := DecryptSummary(userKey, []byte("key"), bytes.Clone(meta)); err != nil || summary != expected.Summary {
+		if summary, err := decryptSummary(userKey, []byte("key"), bytes.Clone(meta)); err != nil || summary != expected.Summary {
 			t.Errorf("OpenSummary = %+v, %v; expected %+v", summary, err, expected.Summary)
 		}
-		if actual, err := DecryptRecord(userKey, []byte("key"), meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
+		if actual, err := decryptRecord(userKey, []byte("key"), meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("OpenRecord = %+v, %v; expected %+v", actual, err, expected)
 		}
 	}
@@ -64,7 +64,7 @@ func TestModifiedRecordIsRejected(t *testing.T) {
 	_, otherValue := encryptFields(userKey, recordKey, newSampleRecord())
 	expectCorrupt := func(name string, userKey keymem.UserKey, fields ...[]byte) {
 		t.Helper()
-		if _, err := DecryptRecord(userKey, fields[0], bytes.Clone(fields[1]), bytes.Clone(fields[2])); !errors.Is(err, wire.ErrCorrupt) {
+		if _, err := decryptRecord(userKey, fields[0], bytes.Clone(fields[1]), bytes.Clone(fields[2])); !errors.Is(err, wire.ErrCorrupt) {
 			t.Errorf("%s: error = %v, expected ErrCorrupt", name, err)
 		}
 	}
@@ -103,7 +103,7 @@ func TestLabeledVersionOpensOnlyAtItsTwoKeys(t *testing.T) {
 			"upload":              {RecordKey{Object: ObjectID{1}, Kind: KindUpload, ID: record.VersionID}.Append(nil), id, corrupt},
 		} {
 			label := storageapi.VersionLabel{ID: c.labelID, SupersededAt: 77, IsBoundToNoncurrentKey: len(boundKey) > len(currentKey)}
-			opened, err := DecryptRecord(userKey, c.key, append(label.Append(nil), meta...), bytes.Clone(value))
+			opened, err := decryptRecord(userKey, c.key, append(label.Append(nil), meta...), bytes.Clone(value))
 			if errors.Is(err, wire.ErrCorrupt) {
 				opened.SupersededAt, err = corrupt, nil
 			}
@@ -183,7 +183,7 @@ func TestVersion1Vectors(t *testing.T) {
 		"6bb86c3c67cc9cc8e9d1e5db05ca6cbbfa2e42721eab5512ae7e061577170aaa156e0c28e12c58bc7e3dd27ea3f87a667ced65d2c57d9959ad")
 	value := decode("0ad80a9583c4b8bf94c2162f57085067c16ef3477638abe994612295bf0b319fbccaece7ef7d25e7e8a457ea8e6d12cf44463456d3bec1cb8f3c7d03" +
 		"2d715084c751ef240ab6c66578e0e6fbc741a4cd150bf6b3c14f")
-	if actual, err := DecryptRecord(userKey, recordKey, meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
+	if actual, err := decryptRecord(userKey, recordKey, meta, value); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("OpenRecord = %+v, %v; expected %+v", actual, err, expected)
 	}
 	segment := decode("21a56d533b6553372462d315f2a2f1a895d9ddff9e9b98")
@@ -214,7 +214,7 @@ func BenchmarkEncryptNote(b *testing.B) {
 	userKey := newUserKey(b, 1)
 	record := Record{
 		Summary{Name: "notes/00000001", ETag: "0cc175b9c0f1b6a831c399e269772661", Size: 1024, ModifiedMillis: 1_800_000_000_000},
-		Contents{Headers: []Field{{"content-type", "application/octet-stream"}}, Inline: make([]byte, 1024)},
+		Contents{Headers: []Field{{Name: "content-type", Value: "application/octet-stream"}}, Inline: make([]byte, 1024)},
 	}
 	var ciphertext []byte
 	b.ReportAllocs()
@@ -223,4 +223,24 @@ func BenchmarkEncryptNote(b *testing.B) {
 		ciphertext, _ = EncryptRecord(ciphertext[:0], userKey, object[:], &record)
 	}
 	b.ReportMetric(float64(len(ciphertext)-len(record.Inline)), "overhead-bytes")
+}
+
+func decryptSummary(userKey keymem.UserKey, recordKey, meta []byte) (summary Summary, err error) {
+	err = DecryptSummary(userKey, recordKey, meta, &summary)
+	return summary, err
+}
+
+func decryptRecord(userKey keymem.UserKey, recordKey, meta, value []byte) (record Record, err error) {
+	err = DecryptRecord(userKey, recordKey, meta, value, &record)
+	return record, err
+}
+
+func decodeSummary(encoded []byte) (summary Summary, err error) {
+	err = summary.Decode(encoded)
+	return summary, err
+}
+
+func decodeContents(encoded []byte) (contents Contents, err error) {
+	err = contents.decode(encoded)
+	return contents, err
 }

@@ -57,6 +57,9 @@ type RecordKey struct {
 	PartNumber uint16
 }
 
+// MaxRecordKeyBytes bounds the output of RecordKey.Append.
+const MaxRecordKeyBytes = len(ObjectID{}) + 1 + len(ID{}) + 2
+
 // Append appends the storage key to buffer.
 func (k RecordKey) Append(buffer []byte) []byte {
 	buffer = k.AppendPrefix(buffer)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -66,9 +67,7 @@ type Contents struct {
 }
 
 // Field is a header or a tag.
-type Field struct {
-	Name, Value string
-}
+type Field = sigv4.Field
 
 // Record is an object version, a multipart upload or a part.
 type Record struct {
@@ -98,35 +97,43 @@ func EncryptRecord(buffer []byte, userKey keymem.UserKey, recordKey []byte, reco
 	return buffer, len(buffer) - start
 }
 
-// DecryptSummary decrypts the Meta of a record. It overwrites meta, also on failure,
-// and the result's Name aliases meta.
-func DecryptSummary(userKey keymem.UserKey, recordKey, meta []byte) (Summary, error) {
+// DecryptSummary decrypts the Meta of a record into summary. It overwrites meta, also on failure,
+// and summary.Name aliases meta. After an error, summary is zero.
+func DecryptSummary(userKey keymem.UserKey, recordKey, meta []byte, summary *Summary) error {
 	cipher, err := deriveRecordCipher(userKey, recordKey, meta)
-	if err != nil {
-		return Summary{}, err
+	if err == nil {
+		defer cipher.Destroy()
+		err = summary.decrypt(cipher, recordKey, meta)
 	}
-	defer cipher.Destroy()
-	return decryptSummary(cipher, recordKey, meta)
+	if err != nil {
+		*summary = Summary{}
+	}
+	return err
 }
 
-// DecryptRecord decrypts a record in place: it overwrites meta and value, also on
-// failure, and the result's Name, Headers, Tags and Inline alias them.
-func DecryptRecord(userKey keymem.UserKey, recordKey, meta, value []byte) (Record, error) {
+// DecryptRecord decrypts a record in place: it overwrites meta and value, also on failure, and the Name,
+// Headers, Tags and Inline of record alias them. After an error, record is zero.
+func DecryptRecord(userKey keymem.UserKey, recordKey, meta, value []byte, record *Record) error {
 	cipher, err := deriveRecordCipher(userKey, recordKey, meta)
-	if err != nil {
-		return Record{}, err
+	if err == nil {
+		defer cipher.Destroy()
+		err = record.Summary.decrypt(cipher, recordKey, meta)
 	}
-	defer cipher.Destroy()
-	summary, err := decryptSummary(cipher, recordKey, meta)
-	if err != nil {
-		return Record{}, err
+	if err == nil {
+		err = record.Contents.decrypt(cipher, value)
 	}
+	if err != nil {
+		*record = Record{}
+	}
+	return err
+}
+
+func (c *Contents) decrypt(cipher *keymem.Cipher, value []byte) error {
 	plaintext, err := cipher.Open(value[:0], valueNonce, value, nil)
 	if err != nil {
-		return Record{}, fmt.Errorf("open record value of %d bytes: %w", len(value), err)
+		return fmt.Errorf("open record value of %d bytes: %w", len(value), err)
 	}
-	contents, err := decodeContents(plaintext)
-	return Record{summary, contents}, err
+	return c.decode(plaintext)
 }
 
 // EncryptConfig encrypts a bucket configuration, as a record with an empty key.
@@ -140,7 +147,8 @@ func EncryptConfig(userKey keymem.UserKey, config []byte) []byte {
 func DecryptConfig(userKey keymem.UserKey, ciphertext []byte) ([]byte, error) {
 	decoder := wire.NewDecoder(ciphertext)
 	meta := decoder.Bytes()
-	record, err := DecryptRecord(userKey, nil, meta, decoder.Next(decoder.Remaining()))
+	var record Record
+	err := DecryptRecord(userKey, nil, meta, decoder.Next(decoder.Remaining()), &record)
 	return record.Inline, err
 }
 
@@ -166,23 +174,23 @@ func deriveRecordCipher(userKey keymem.UserKey, recordKey, meta []byte) (*keymem
 	return userKey.DeriveCipher(recordLabel, meta[:headerBytes], recordKey), nil
 }
 
-func decryptSummary(cipher *keymem.Cipher, recordKey, meta []byte) (Summary, error) {
+func (s *Summary) decrypt(cipher *keymem.Cipher, recordKey, meta []byte) error {
 	label, meta, hasLabel := storageapi.SplitVersionLabel(recordKey, meta)
 	ciphertext := meta[headerBytes:]
 	plaintext, err := cipher.Open(ciphertext[:0], metaNonce, ciphertext, nil)
 	if err != nil {
-		return Summary{}, fmt.Errorf("open record meta of %d bytes: %w", len(meta), err)
+		return fmt.Errorf("open record meta of %d bytes: %w", len(meta), err)
 	}
-	summary, err := decodeSummary(plaintext)
-	if err != nil || !hasLabel {
-		return summary, err
+	// A caller may keep the ETag and the checksum after it has zeroed meta.
+	if err := s.decode(plaintext, func(text []byte) string { return string(text) }); err != nil || !hasLabel {
+		return err
 	}
 	isCurrent := len(recordKey) == storageapi.ObjectIDBytes
-	if summary.SupersededAt = cmp.Or(label.SupersededAt, summary.SupersededAt); isCurrent {
-		summary.SupersededAt = 0
+	if s.SupersededAt = cmp.Or(label.SupersededAt, s.SupersededAt); isCurrent {
+		s.SupersededAt = 0
 	}
-	if summary.VersionID != ID(label.ID) || !isCurrent && summary.SupersededAt == 0 {
-		return Summary{}, fmt.Errorf("the version label of a record contradicts its summary: %w", wire.ErrCorrupt)
+	if s.VersionID != ID(label.ID) || !isCurrent && s.SupersededAt == 0 {
+		return fmt.Errorf("the version label of a record contradicts its summary: %w", wire.ErrCorrupt)
 	}
-	return summary, nil
+	return nil
 }

@@ -111,7 +111,7 @@ func (d decryptor) VisitRecord(user wire.StorageID, record storageapi.Record) er
 	if target, isAudited := d.targets[user]; isAudited && err == nil && !record.Deleted {
 		target.foundObjects[recordKey.Object] = true
 		if !target.key.IsZero() {
-			if _, err := envelope.DecryptRecord(target.key, record.Key, slices.Clone(record.Meta), slices.Clone(record.Value)); err == nil {
+			if err := envelope.DecryptRecord(target.key, record.Key, slices.Clone(record.Meta), slices.Clone(record.Value), new(envelope.Record)); err == nil {
 				target.decryptedObjects[recordKey.Object] = true
 			}
 		}

@@ -155,7 +155,8 @@ func describeDamage(r *userdata.Request, userID string, stored storageapi.Record
 	defer clear(stored.Meta)
 	stored.Key = storageapi.GetOriginalKey(stored.Key)
 	object := adminapi.DamagedObject{User: userID, ObjectID: hex.EncodeToString(stored.Key[:storageapi.ObjectIDBytes]), IsHeld: isRetained}
-	if summary, err := r.DecryptSummary(&stored); err == nil {
+	var summary envelope.Summary
+	if err := r.DecryptSummary(&stored, &summary); err == nil {
 		object.Key = strings.Clone(summary.Name)
 		if summary.VersionID != (envelope.ID{}) {
 			object.VersionID = objects.FormatID(summary.VersionID)

@@ -161,8 +161,8 @@ func (d *backupDecryptionCheck) decryptItem(ctx context.Context, readChunk func(
 }
 
 func (d *backupDecryptionCheck) decryptRecord(r *userdata.Request, readChunk func() ([]byte, error), stored *storageapi.Record) error {
-	opened, err := r.DecryptRecord(stored)
-	if err != nil {
+	var opened userdata.Record
+	if err := r.DecryptRecord(stored, &opened); err != nil {
 		return err
 	}
 	d.counts.DecryptedRecords++

@@ -151,8 +151,8 @@ func describeHeldRecords(r *userdata.Request, records []storageapi.Record, isLiv
 			versions[index] = adminapi.HeldVersion{ID: id, IsLive: isLive, IsDamaged: true}
 			continue
 		}
-		version, err := r.DecryptRecord(&records[index])
-		if err != nil {
+		var version userdata.Record
+		if err := r.DecryptRecord(&records[index], &version); err != nil {
 			return nil, cmp.Or(err, checks.Wait())
 		}
 		// A delete marker and a dropped value have no content, and the parts of an upload are no object yet.
@@ -186,7 +186,8 @@ func isStillVisible(r *userdata.Request, retained *userdata.Record) (bool, error
 	if retained.VersionID != (envelope.ID{}) {
 		versionID = objects.FormatID(retained.VersionID)
 	}
-	visible, err := objects.FindVersion(r, retained.Key.Object, versionID)
+	var visible userdata.Record
+	err := objects.FindVersion(r, retained.Key.Object, versionID, &visible)
 	if errors.Is(err, model.ErrNoSuchVersion) || errors.Is(err, model.ErrNoSuchBucket) || errors.Is(err, wire.ErrCorrupt) {
 		return false, nil
 	}
@@ -236,7 +237,8 @@ func readHeldVersion(r *userdata.Request, request *model.AdminRequest) (any, err
 			return nil, cmp.Or(err, errNoHeldVersion)
 		}
 	}
-	version, err := r.DecryptRecord(&page.Records[0])
+	var version userdata.Record
+	err = r.DecryptRecord(&page.Records[0], &version)
 	if err == nil && (version.Expiry.HasNoValue || hasFingerprint && computeFingerprint(&version) != fingerprint) {
 		return nil, errNoHeldVersion
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/sweeper"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
@@ -122,7 +123,8 @@ func (h *handlers) findRestoredObjects(r *userdata.Request, backupID, prefix str
 			return nil, err
 		}
 		for _, listed := range page.Records {
-			summary, err := r.DecryptSummary(&storageapi.Record{Key: storageapi.GetOriginalKey(listed.Key), Meta: listed.Meta})
+			var summary envelope.Summary
+			err := r.DecryptSummary(&storageapi.Record{Key: storageapi.GetOriginalKey(listed.Key), Meta: listed.Meta}, &summary)
 			isSelected := strings.HasPrefix(summary.Name, prefix)
 			clear(listed.Meta)
 			if err != nil {

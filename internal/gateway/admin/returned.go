@@ -125,7 +125,8 @@ func describeReturnedDeletion(r *userdata.Request, key []byte, position string) 
 	} else if isNoncurrent {
 		versionID = objects.FormatID(envelope.ID(id))
 	}
-	version, err := objects.FindVersion(r, envelope.ObjectID(key), versionID)
+	var version userdata.Record
+	err := objects.FindVersion(r, envelope.ObjectID(key), versionID, &version)
 	if errors.Is(err, model.ErrNoSuchKey) || errors.Is(err, model.ErrNoSuchVersion) || errors.Is(err, model.ErrNoSuchBucket) {
 		return response, nil
 	}
@@ -134,7 +135,8 @@ func describeReturnedDeletion(r *userdata.Request, key []byte, position string) 
 
 func readReturnedVersion(r *userdata.Request, stored *storageapi.Record, position string, offset int64) (response adminapi.ReturnedRecord, _ error) {
 	isRetained := !bytes.Equal(storageapi.GetOriginalKey(stored.Key), stored.Key)
-	version, err := r.DecryptRecord(stored)
+	var version userdata.Record
+	err := r.DecryptRecord(stored, &version)
 	if err != nil || version.Expiry.HasNoValue || !version.IsVersion() {
 		return response, err
 	}

@@ -125,7 +125,8 @@ func requireNoVersions(r *userdata.Request) error {
 		if err != nil {
 			return err
 		}
-		if remaining, err := lifecycle.LoadRecord(r, key); remaining.Exists() || errors.Is(err, wire.ErrCorrupt) {
+		var remaining userdata.Record
+		if err := lifecycle.LoadRecord(r, key, &remaining); remaining.Exists() || errors.Is(err, wire.ErrCorrupt) {
 			return model.ErrBucketNotEmpty
 		} else if err != nil {
 			return err

@@ -20,16 +20,15 @@ const OlderVersionsPerPage = 4
 
 var errRulesChanged = fmt.Errorf("the lifecycle rules have changed: %w", wire.ErrConflict)
 
-// LoadRecord reads and decrypts the record at key, which need not exist. If it is due, it expires it first.
-func LoadRecord(r *userdata.Request, key envelope.RecordKey) (userdata.Record, error) {
+// LoadRecord overwrites loaded with the decrypted record at key, which need not exist. If that is due, it expires it first.
+func LoadRecord(r *userdata.Request, key envelope.RecordKey, loaded *userdata.Record) error {
 	for {
-		loaded, err := r.ReadRecord(key)
-		if err != nil || !loaded.Exists() || !MayExpire(r, &loaded) {
-			return loaded, err
+		if err := r.ReadRecord(key, loaded); err != nil || !loaded.Exists() || !MayExpire(r, loaded) {
+			return err
 		}
-		isExpired, err := EvaluateAndExpire(r, &loaded)
+		isExpired, err := EvaluateAndExpire(r, loaded)
 		if !isExpired && !errors.Is(err, wire.ErrConflict) {
-			return loaded, err
+			return err
 		}
 	}
 }
@@ -42,7 +41,8 @@ func ExpireWrittenVersion(r *userdata.Request, version *userdata.Record) {
 	ctx, cancel := context.WithTimeout(outer, timeout)
 	defer cancel()
 	r.Context = ctx
-	current, err := LoadRecord(r, version.Key)
+	var current userdata.Record
+	err := LoadRecord(r, version.Key, &current)
 	r.Context = outer
 	if isSameVersion := current.VersionID == version.VersionID && current.ModifiedMillis == version.ModifiedMillis; err == nil && isSameVersion && !current.DeleteMarker {
 		version.AnnouncedExpiration = current.AnnouncedExpiration
@@ -132,10 +132,10 @@ func planExpiry(r *userdata.Request, rules *userdata.ExpiryRules, stored *userda
 }
 
 // planDemotion adds to the transaction the noncurrent record of the version current.
-func planDemotion(r *userdata.Request, current *userdata.Record, supersededAt int64) (err error) {
+func planDemotion(r *userdata.Request, current *userdata.Record, supersededAt int64) error {
 	demoted := *current
 	if current.IsSummaryOnly {
-		if demoted, err = r.ReadRecord(current.Key); err != nil {
+		if err := r.ReadRecord(current.Key, &demoted); err != nil {
 			return err
 		} else if demoted.Revision != current.Revision {
 			return storageapi.ErrConditionFailed
@@ -179,7 +179,8 @@ func hasOlderVersion(r *userdata.Request, rules *userdata.ExpiryRules, object en
 // expireScannedRecord is expireIfDue for a record of a scan without values. It zeroes the Meta of stored.
 func expireScannedRecord(r *userdata.Request, rules *userdata.ExpiryRules, stored *storageapi.Record) (isExpired bool, _ error) {
 	defer clear(stored.Meta)
-	version, schedule, err := EvaluateScannedRecord(r.Context, r, rules, stored)
+	var version userdata.Record
+	schedule, err := EvaluateScannedRecord(r.Context, r, rules, stored, &version)
 	if err != nil {
 		return false, err
 	}
@@ -220,7 +221,8 @@ func PlanMarkerRetention(r *userdata.Request, version *userdata.Record) error {
 	if version.Key.Kind != envelope.KindNoncurrent {
 		return nil
 	}
-	current, err := LoadRecord(r, envelope.RecordKey{Object: version.Key.Object})
+	var current userdata.Record
+	err := LoadRecord(r, envelope.RecordKey{Object: version.Key.Object}, &current)
 	if err != nil || !current.Exists() {
 		return err
 	}

@@ -23,7 +23,10 @@ func TestMarkerOfAMixedClusterGetsItsTimeAfterTheUpgrade(t *testing.T) {
 	}
 
 	upgraded := userdatatest.OpenRuleRequest(t.Context(), t, placement.NewStaticWatcher(1))
-	marker := testutil.RequireValue(mixed.DecryptScannedRecord(&storageapi.Record{Key: put.Key, Meta: put.Meta, Expiry: put.Expiry, Revision: 1}))
+	var marker userdata.Record
+	if err := mixed.DecryptScannedRecord(&storageapi.Record{Key: put.Key, Meta: put.Meta, Expiry: put.Expiry, Revision: 1}, &marker); err != nil {
+		t.Fatal(err)
+	}
 	schedule, _ := evaluateSummary(upgraded, rules, &marker)
 	if hint := getStoredHint(mixed, rules, &marker, &schedule); hint != put.Expiry {
 		t.Errorf("a pass of the mixed cluster stores %+v, expected %+v", hint, put.Expiry)

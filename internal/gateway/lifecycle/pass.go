@@ -160,7 +160,7 @@ func (plan *passPlan) isDue(r *userdata.Request, dueAt int64) (_ bool, err error
 // addRecord must get the records in descending order, so that an object's older versions precede its current one.
 func (p *bucketPass) addRecord(r *userdata.Request, rules *userdata.ExpiryRules, plan *passPlan, stored *storageapi.Record) (err error) {
 	var next scheduledRecord
-	if next.Record, err = r.DecryptScannedRecord(stored); err != nil {
+	if err := r.DecryptScannedRecord(stored, &next.Record); err != nil {
 		return err
 	}
 	var needsTags bool
@@ -257,7 +257,7 @@ func (p *bucketPass) readAndUpdateRecord(r *userdata.Request, key envelope.Recor
 			return err
 		}
 		var next scheduledRecord
-		if next.Record, err = r.DecryptRecord(&result.Record); err != nil {
+		if err := r.DecryptRecord(&result.Record, &next.Record); err != nil {
 			return err
 		}
 		next.schedule = evaluateRecord(r, &rules, &next.Record)

@@ -125,9 +125,9 @@ func (f *feedReader) reportRecord(stored *storageapi.Record) (err error) {
 	var version userdata.Record
 	if len(stored.Value) == 0 {
 		r.Plaintext.Adopt(stored.Meta)
-		version, err = r.DecryptScannedRecord(stored)
+		err = r.DecryptScannedRecord(stored, &version)
 	} else {
-		version, err = r.DecryptRecord(stored)
+		err = r.DecryptRecord(stored, &version)
 	}
 	if err != nil || !strings.HasPrefix(version.Name, f.query.Prefix) {
 		return err
@@ -135,12 +135,13 @@ func (f *feedReader) reportRecord(stored *storageapi.Record) (err error) {
 	object := model.ObjectInfo{Key: version.Name, DeleteMarker: true}
 	isDamaged := version.IsSummaryOnly && !stored.Expiry.HasNoValue
 	if !stored.Deleted && !isDamaged && lifecycle.MayExpire(r, &version) {
-		if version, err = expireIfDue(r, version); err != nil {
+		if err := expireIfDue(r, &version); err != nil {
 			return err
 		}
 	}
 	if !stored.Deleted && version.Exists() {
-		object = describeObject(r, &version)
+		object = model.ObjectInfo{}
+		describeObject(r, &version, &object)
 	}
 	if object.DeleteMarker && f.cursor.since.IsZero() {
 		return nil // The first pass reports only what exists.
@@ -151,14 +152,14 @@ func (f *feedReader) reportRecord(stored *storageapi.Record) (err error) {
 	return nil
 }
 
-// expireIfDue returns the current record of version's object after any expiry, which a later pass reports again.
-func expireIfDue(r *userdata.Request, version userdata.Record) (userdata.Record, error) {
-	isExpired, err := lifecycle.EvaluateAndExpire(r, &version)
+// expireIfDue sets version to the current record of its object after any expiry, which a later pass reports again.
+func expireIfDue(r *userdata.Request, version *userdata.Record) error {
+	isExpired, err := lifecycle.EvaluateAndExpire(r, version)
 	if !isExpired && !errors.Is(err, wire.ErrConflict) {
-		return version, err
+		return err
 	}
 	progress.Report(r.Context)
-	return lifecycle.LoadRecord(r, version.Key)
+	return lifecycle.LoadRecord(r, version.Key, version)
 }
 
 // waitInterrupter is a keycache.Interrupter that ends a wait.

@@ -57,8 +57,8 @@ func (p *pagePool[Entry]) takeEntries(count int) (_ []Entry, release func()) {
 
 // ListObjects implements model.ObjectBackend.
 func (s *Service) ListObjects(ctx context.Context, query model.ListQuery) (model.Listing[model.ObjectInfo], error) {
-	return listView(ctx, s, listing.ViewObjects, query, &objectPages, func(r *userdata.Request, entry *listing.Entry) model.ObjectInfo {
-		return describeSummary(r, &entry.Summary)
+	return listView(ctx, s, listing.ViewObjects, query, &objectPages, func(r *userdata.Request, entry *listing.Entry, info *model.ObjectInfo) {
+		describeSummary(r, &entry.Summary, info)
 	})
 }
 
@@ -69,23 +69,22 @@ func (s *Service) ListVersions(ctx context.Context, query model.ListQuery) (mode
 
 // ListUploads implements model.UploadBackend.
 func (s *Service) ListUploads(ctx context.Context, query model.ListQuery) (model.Listing[model.UploadInfo], error) {
-	return listView(ctx, s, listing.ViewUploads, query, &uploadPages, func(_ *userdata.Request, entry *listing.Entry) model.UploadInfo {
-		return describeUploadSummary(entry.Order, &entry.Summary)
+	return listView(ctx, s, listing.ViewUploads, query, &uploadPages, func(_ *userdata.Request, entry *listing.Entry, info *model.UploadInfo) {
+		*info = describeUploadSummary(entry.Order, &entry.Summary)
 	})
 }
 
-func describeVersionEntry(r *userdata.Request, entry *listing.Entry) model.ObjectInfo {
-	info := describeSummary(r, &entry.Summary)
+func describeVersionEntry(r *userdata.Request, entry *listing.Entry, info *model.ObjectInfo) {
+	describeSummary(r, &entry.Summary, info)
 	info.IsLatest = entry.SupersededAt == 0
 	if entry.VersionID == (envelope.ID{}) {
 		info.ResumeID = FormatID(entry.Order) // The null version may be gone or replaced by the next page.
 	}
-	return info
 }
 
 func listView[Entry any](
 	ctx context.Context, s *Service, view listing.View, query model.ListQuery,
-	pages *pagePool[Entry], describe func(*userdata.Request, *listing.Entry) Entry,
+	pages *pagePool[Entry], describe func(*userdata.Request, *listing.Entry, *Entry),
 ) (model.Listing[Entry], error) {
 	ctx, cancel := context.WithTimeout(ctx, userdata.FullScanTimeout)
 	defer cancel()
@@ -100,7 +99,7 @@ func listView[Entry any](
 		defer page.Release()
 		entries, release := pages.takeEntries(len(page.Entries))
 		for index, entry := range page.Entries {
-			entries[index] = describe(r, entry)
+			describe(r, entry, &entries[index])
 		}
 		return model.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated, Release: release}, err
 	})
@@ -174,7 +173,8 @@ func expireListedRecords(r *userdata.Request, keys []string) (expiredCount int64
 
 // expireListedRecord reports whether the record at key has expired, also by another request.
 func expireListedRecord(r *userdata.Request, key envelope.RecordKey) (isExpired bool, _ error) {
-	stored, err := r.ReadRecord(key)
+	var stored userdata.Record
+	err := r.ReadRecord(key, &stored)
 	isExpired = err == nil && !stored.Exists()
 	if err == nil && stored.Exists() {
 		isExpired, err = lifecycle.EvaluateAndExpire(r, &stored)
@@ -200,12 +200,13 @@ func resolveMarker(r *userdata.Request, view listing.View, query model.ListQuery
 	if err != nil {
 		return nil, err
 	}
-	nullVersion, err := FindVersion(r, object, query.AfterID)
+	var version userdata.Record
+	err = FindVersion(r, object, query.AfterID, &version)
 	if !errors.Is(err, model.ErrNoSuchVersion) {
-		return new(getVersionOrder(&nullVersion.Summary)), err
+		return new(getVersionOrder(&version.Summary)), err
 	}
 	// Its order went with it, and a guess would repeat or skip the key's other versions.
-	if _, err = FindVersion(r, object, ""); errors.Is(err, model.ErrNoSuchKey) {
+	if err = FindVersion(r, object, "", &version); errors.Is(err, model.ErrNoSuchKey) {
 		return &envelope.ID{}, nil
 	}
 	return nil, cmp.Or(err, error(errNullMarkerDeleted))

@@ -147,7 +147,8 @@ func (s *listingSource) decryptEntry(stored *storageapi.Record) (*listing.Entry,
 	if err != nil || stored.Deleted || !isKindInView(key.Kind, s.view) {
 		return nil, err
 	}
-	decrypted, schedule, err := lifecycle.EvaluateScannedRecord(s.ctx, s.request, &s.rules, stored)
+	var decrypted userdata.Record
+	schedule, err := lifecycle.EvaluateScannedRecord(s.ctx, s.request, &s.rules, stored, &decrypted)
 	if errors.Is(err, storageapi.ErrConditionFailed) {
 		schedule.DueAt, err = storageapi.DueAtOnce, nil // The listing then reads the record, and scans the changes again.
 	}

@@ -22,8 +22,8 @@ func reserveVersionID(r *userdata.Request, object envelope.ObjectID, write *long
 		return id, err
 	}
 	if config.Versioning == model.VersioningEnabled {
-		current, err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object})
-		if err != nil {
+		var current userdata.Record
+		if err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object}, &current); err != nil {
 			return id, err
 		}
 		id = generateID(^max(current.Sequence+1, uint64(r.GetWriteTime().UnixMicro())))
@@ -42,7 +42,7 @@ func chooseVersionID(version *userdata.Record, previousSequence uint64) {
 
 // planSupervisedVersion is planNewVersion, followed by the confirmation that a copy or completion needs. write is nil
 // for any other request.
-func planSupervisedVersion(r *userdata.Request, version *userdata.Record, condition model.Condition, write *longwrite.Supervisor) error {
+func planSupervisedVersion(r *userdata.Request, version *userdata.Record, condition *model.Condition, write *longwrite.Supervisor) error {
 	if err := planNewVersion(r, version, condition); err != nil {
 		return err
 	}

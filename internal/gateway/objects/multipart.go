@@ -27,7 +27,7 @@ func (s *Service) CreateUpload(ctx context.Context, bucket string, info model.Up
 		now := r.GetWriteTime()
 		upload := userdata.Record{Key: envelope.RecordKey{Object: object, Kind: envelope.KindUpload, ID: generateID(uint64(now.UnixMicro()))}}
 		upload.Summary = envelope.Summary{Name: info.Key, Checksum: info.ChecksumScheme, ModifiedMillis: now.UnixMilli()}
-		upload.Headers, upload.Tags = toStoredFields(info.Headers), toStoredFields(info.Tags)
+		upload.Headers, upload.Tags = info.Headers, info.Tags
 		err = r.Transact(object, func(*userdata.Transaction) error {
 			rules, err := r.LoadExpiryRules()
 			if err != nil {
@@ -109,7 +109,7 @@ func completeUpload(r *userdata.Request, input model.CompleteInput) (version use
 		}
 		r.Transaction.DeleteUpload(&upload)
 		version.ReservedID = reservedID
-		return planSupervisedVersion(r, &version, input.Condition, longWrite)
+		return planSupervisedVersion(r, &version, &input.Condition, longWrite)
 	})
 	return version, err
 }
@@ -137,7 +137,8 @@ func findCompletedVersion(r *userdata.Request, object envelope.ObjectID, uploadI
 		if userdata.IsUploadRecord(stored) {
 			continue
 		}
-		version, err := r.DecryptScannedRecord(stored)
+		var version userdata.Record
+		err = r.DecryptScannedRecord(stored, &version)
 		if err != nil || version.UploadID == uploadID {
 			r.Plaintext.Adopt(stored.Meta)
 			if err == nil {
@@ -148,7 +149,8 @@ func findCompletedVersion(r *userdata.Request, object envelope.ObjectID, uploadI
 		clear(stored.Meta)
 	}
 	// The version may have become current between two pages of the scan.
-	current, err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object})
+	var current userdata.Record
+	err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object}, &current)
 	if current.UploadID != uploadID {
 		return userdata.Record{}, err
 	}
@@ -160,7 +162,8 @@ func addExpiration(r *userdata.Request, version *userdata.Record) error {
 	if version.Key.Kind != envelope.KindCurrent || !lifecycle.MayExpire(r, version) {
 		return nil
 	}
-	current, err := lifecycle.LoadRecord(r, version.Key)
+	var current userdata.Record
+	err := lifecycle.LoadRecord(r, version.Key, &current)
 	if current.UploadID == version.UploadID {
 		version.AnnouncedExpiration = current.AnnouncedExpiration
 	}
@@ -190,7 +193,8 @@ func loadUpload(r *userdata.Request, ref model.UploadRef) (userdata.Record, erro
 	if err != nil {
 		return userdata.Record{}, err
 	}
-	upload, err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object, Kind: envelope.KindUpload, ID: id})
+	var upload userdata.Record
+	err = lifecycle.LoadRecord(r, envelope.RecordKey{Object: object, Kind: envelope.KindUpload, ID: id}, &upload)
 	if err == nil && !upload.Exists() {
 		return userdata.Record{}, model.ErrNoSuchUpload
 	}
@@ -219,8 +223,8 @@ func loadParts(r *userdata.Request, ref model.UploadRef, upload *userdata.Record
 		if err != nil {
 			return nil, err
 		}
-		part, err := r.DecryptRecord(stored)
-		if err != nil {
+		var part userdata.Record
+		if err := r.DecryptRecord(stored, &part); err != nil {
 			return nil, err
 		}
 		parts = append(parts, part)

@@ -49,92 +49,93 @@ func putObject(r *userdata.Request, input *model.PutInput) (result model.WriteRe
 		return result, err
 	}
 	version.Summary = newSummary(input.Key, input.Body.Size(), input.Body.Digest())
-	version.Headers, version.Tags = toStoredFields(input.Headers), toStoredFields(input.Tags)
+	version.Headers, version.Tags = input.Headers, input.Tags
 	err = r.Transact(version.Key.Object, func(*userdata.Transaction) error {
 		if err := requireNullVersion(r, version.Key.Object, input.NullSource); err != nil {
 			return err
 		}
-		return planSupervisedVersion(r, &version, input.Condition, longWrite)
+		return planSupervisedVersion(r, &version, &input.Condition, longWrite)
 	})
 	return finishWrite(r, &version, err)
 }
 
 // GetObject implements model.ObjectBackend.
-func (s *Service) GetObject(ctx context.Context, ref model.ObjectRef, arena *wipe.Arena) (model.ObjectInfo, model.Content, error) {
+func (s *Service) GetObject(ctx context.Context, ref model.ObjectRef, arena *wipe.Arena) (info model.ObjectInfo, _ model.Content, _ error) {
 	var version userdata.Record
-	info, err := userdata.ServeWithStages(ctx, &s.Store, ref.Bucket, ref.Stages, func(r *userdata.Request) (model.ObjectInfo, error) {
+	err := s.RunWithStages(ctx, ref.Bucket, ref.Stages, func(r *userdata.Request) error {
 		r.Plaintext = arena
 		object, err := r.DeriveObjectID(ref.Key)
 		if err == nil {
-			version, err = FindVersion(r, object, ref.VersionID)
+			err = FindVersion(r, object, ref.VersionID, &version)
 		}
-		return describeObject(r, &version), err
+		describeObject(r, &version, &info)
+		return err
 	})
-	if err != nil || version.DeleteMarker {
-		return info, nil, err
+	switch {
+	case err != nil:
+		return model.ObjectInfo{}, nil, err
+	case version.DeleteMarker:
+		return info, nil, nil
 	}
 	return info, transfer.NewContent(&s.Store, ref.Bucket, &version), nil
 }
 
 // DeleteObject implements model.ObjectBackend.
 func (s *Service) DeleteObject(ctx context.Context, ref model.ObjectRef, condition model.Condition) (model.WriteResult, error) {
-	return s.modifyObject(ctx, ref, func(r *userdata.Request, object envelope.ObjectID) (userdata.Record, error) {
+	var version userdata.Record
+	return s.modifyObject(ctx, ref, &version, func(r *userdata.Request, object envelope.ObjectID) (err error) {
 		r.Transaction.Commit.IsDeletion = true
-		if ref.VersionID != "" {
-			deleted, err := planVersionDeletion(r, object, ref.VersionID, condition)
-			if err == nil {
-				keepDeletedDate(&r.Transaction, &deleted, r.GetWriteTime(), r.GetClusterVersion())
+		switch {
+		case ref.VersionID != "":
+			if version, err = planVersionDeletion(r, object, ref.VersionID, &condition); err == nil {
+				keepDeletedDate(&r.Transaction, &version, r.GetWriteTime(), r.GetClusterVersion())
 			}
-			return deleted, err
+			return err
+		case r.Transaction.BucketFlags.IsVersioned():
+			version.Key.Object, version.Name, version.DeleteMarker = object, ref.Key, true
+			return planNewVersion(r, &version, &condition)
 		}
-		marker := userdata.Record{Key: envelope.RecordKey{Object: object}}
-		if r.Transaction.BucketFlags.IsVersioned() {
-			marker.Name, marker.DeleteMarker = ref.Key, true
-			err := planNewVersion(r, &marker, condition)
-			return marker, err
-		}
-		deleted, err := checkCurrentVersion(r, object, condition)
-		r.Transaction.DeleteRecord(marker.Key)
+		var deleted userdata.Record
+		err = checkCurrentVersion(r, object, &condition, &deleted)
+		r.Transaction.DeleteRecord(envelope.RecordKey{Object: object})
 		keepDeletedDate(&r.Transaction, &deleted, r.GetWriteTime(), r.GetClusterVersion())
-		return userdata.Record{}, err
+		return err
 	})
 }
 
 // SetObjectTags implements model.ObjectBackend.
 func (s *Service) SetObjectTags(ctx context.Context, ref model.ObjectRef, tags []model.Field) (model.WriteResult, error) {
-	return s.modifyObject(ctx, ref, func(r *userdata.Request, object envelope.ObjectID) (userdata.Record, error) {
-		version, err := FindVersion(r, object, ref.VersionID)
-		if err != nil {
-			return version, err
+	var version userdata.Record
+	return s.modifyObject(ctx, ref, &version, func(r *userdata.Request, object envelope.ObjectID) error {
+		if err := FindVersion(r, object, ref.VersionID, &version); err != nil {
+			return err
 		}
 		if version.DeleteMarker {
-			return version, model.ErrMethodNotAllowed
+			return model.ErrMethodNotAllowed
 		}
-		version.Tags, version.TagChangeCount = toStoredFields(tags), version.TagChangeCount+1
+		version.Tags, version.TagChangeCount = tags, version.TagChangeCount+1
 		r.Transaction.RequireRevision(version.Key, version.Revision)
-		if err = lifecycle.PutScheduledRecord(r, &version); err == nil {
-			err = lifecycle.PlanMarkerRetention(r, &version)
+		if err := lifecycle.PutScheduledRecord(r, &version); err != nil {
+			return err
 		}
-		return version, err
+		return lifecycle.PlanMarkerRetention(r, &version)
 	})
 }
 
-// modifyObject commits the transaction that plan fills, and describes the version
-// that plan returns.
+// modifyObject commits the transaction that plan fills, and describes version, which is zero before each call of plan.
 func (s *Service) modifyObject(
-	ctx context.Context, ref model.ObjectRef, plan func(*userdata.Request, envelope.ObjectID) (userdata.Record, error),
+	ctx context.Context, ref model.ObjectRef, version *userdata.Record, plan func(*userdata.Request, envelope.ObjectID) error,
 ) (model.WriteResult, error) {
 	return userdata.ServeWithStages(ctx, &s.Store, ref.Bucket, ref.Stages, func(r *userdata.Request) (model.WriteResult, error) {
 		object, err := r.DeriveObjectID(ref.Key)
 		if err != nil {
 			return model.WriteResult{}, err
 		}
-		var version userdata.Record
-		err = r.Transact(object, func(*userdata.Transaction) (err error) {
-			version, err = plan(r, object)
-			return err
+		err = r.Transact(object, func(*userdata.Transaction) error {
+			*version = userdata.Record{}
+			return plan(r, object)
 		})
-		return finishWrite(r, &version, err)
+		return finishWrite(r, version, err)
 	})
 }
 
@@ -162,33 +163,21 @@ func describeWrite(r *userdata.Request, version *userdata.Record) model.WriteRes
 	}
 }
 
-func describeSummary(r *userdata.Request, summary *envelope.Summary) model.ObjectInfo {
-	return model.ObjectInfo{
-		Digest:       model.Digest{ETag: summary.ETag, Checksum: summary.Checksum},
-		Key:          summary.Name,
-		VersionID:    formatVersionID(r, summary.VersionID),
-		Size:         summary.Size,
-		LastModified: time.UnixMilli(summary.ModifiedMillis),
-		DeleteMarker: summary.DeleteMarker,
-	}
+// describeSummary sets the fields of info that listings need.
+func describeSummary(r *userdata.Request, summary *envelope.Summary, info *model.ObjectInfo) {
+	info.ETag, info.Checksum, info.Key, info.Size = summary.ETag, summary.Checksum, summary.Name, summary.Size
+	info.VersionID, info.DeleteMarker = formatVersionID(r, summary.VersionID), summary.DeleteMarker
+	info.LastModified = time.UnixMilli(summary.ModifiedMillis)
 }
 
-func describeObject(r *userdata.Request, version *userdata.Record) model.ObjectInfo {
-	info := describeSummary(r, &version.Summary)
+// describeObject fills in info, which must be zero.
+func describeObject(r *userdata.Request, version *userdata.Record, info *model.ObjectInfo) {
+	describeSummary(r, &version.Summary, info)
 	info.LastModified, info.EarlierDates = version.GetLastModified(), model.DateRange(version.Attributes.EarlierDates)
-	info.Headers, info.Tags = toAPIFields(version.Headers), toAPIFields(version.Tags)
+	info.Headers, info.Tags = version.Headers, version.Tags
 	info.Expiration, info.Revision = version.AnnouncedExpiration, version.Revision
 	info.IsLatest = version.Key.Kind == envelope.KindCurrent
 	if version.UploadID != (envelope.ID{}) {
 		info.PartSizes = sliceutil.Map(version.Blobs, func(blob envelope.Blob) int64 { return blob.Size })
 	}
-	return info
-}
-
-func toStoredFields(fields []model.Field) []envelope.Field {
-	return sliceutil.Map(fields, func(field model.Field) envelope.Field { return envelope.Field(field) })
-}
-
-func toAPIFields(fields []envelope.Field) []model.Field {
-	return sliceutil.Map(fields, func(field envelope.Field) model.Field { return model.Field(field) })
 }

@@ -16,14 +16,15 @@ func requireNullVersion(r *userdata.Request, object envelope.ObjectID, expected 
 	if expected == nil {
 		return nil
 	}
-	version, err := FindVersion(r, object, model.NullVersionID)
+	var version userdata.Record
+	err := FindVersion(r, object, model.NullVersionID, &version)
 	if errors.Is(err, model.ErrNoSuchVersion) {
 		return model.ErrCopySourceChanged
 	} else if err != nil {
 		return err
 	}
-	if actual := describeObject(r, &version); actual.ETag != expected.ETag || !actual.LastModified.Equal(expected.LastModified) ||
-		!slices.Equal(actual.Headers, expected.Headers) || !slices.Equal(actual.Tags, expected.Tags) {
+	if version.ETag != expected.ETag || !version.GetLastModified().Equal(expected.LastModified) ||
+		!slices.Equal(version.Headers, expected.Headers) || !slices.Equal(version.Tags, expected.Tags) {
 		return model.ErrCopySourceChanged
 	}
 	r.Transaction.RequireRevision(version.Key, version.Revision)

@@ -16,39 +16,45 @@ import (
 // a noncurrent record. A commit that moves a version between the two is
 // conditional on the revisions of both.
 
-// FindVersion returns the version versionID of object, or its current version if
-// versionID is empty.
-func FindVersion(r *userdata.Request, object envelope.ObjectID, versionID string) (userdata.Record, error) {
-	current, err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object})
+// FindVersion overwrites version with the version versionID of object, or with its current version if
+// versionID is empty. After an error, version is zero.
+func FindVersion(r *userdata.Request, object envelope.ObjectID, versionID string, version *userdata.Record) error {
+	err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object}, version)
+	switch {
+	case err != nil:
+	case versionID != "":
+		err = findNamedVersion(r, versionID, version)
+	case !version.Exists():
+		err = model.ErrNoSuchKey
+	}
 	if err != nil {
-		return userdata.Record{}, err
+		*version = userdata.Record{}
 	}
-	if versionID == "" {
-		if !current.Exists() {
-			return userdata.Record{}, model.ErrNoSuchKey
-		}
-		return current, nil
-	}
+	return err
+}
+
+// findNamedVersion replaces version, which is an object's current record, with the object's version versionID.
+func findNamedVersion(r *userdata.Request, versionID string, version *userdata.Record) error {
 	id, err := parseVersionID(versionID)
 	if err != nil {
-		return userdata.Record{}, err
+		return err
 	}
 	// The version may move between the two reads. It did not if the current
 	// record is unchanged afterwards.
-	for checkedRevision := storageapi.AnyRevision; current.Revision != checkedRevision; {
-		if current.Exists() && current.VersionID == id {
-			return current, nil
+	currentKey := version.Key
+	for checkedRevision := storageapi.AnyRevision; version.Revision != checkedRevision; {
+		if version.Exists() && version.VersionID == id {
+			return nil
 		}
-		noncurrent, err := lifecycle.LoadRecord(r, userdata.GetNoncurrentKey(object, id))
-		if err != nil || noncurrent.Exists() {
-			return noncurrent, err
+		checkedRevision = version.Revision
+		if err := lifecycle.LoadRecord(r, userdata.GetNoncurrentKey(currentKey.Object, id), version); err != nil || version.Exists() {
+			return err
 		}
-		checkedRevision = current.Revision
-		if current, err = lifecycle.LoadRecord(r, current.Key); err != nil {
-			return userdata.Record{}, err
+		if err := lifecycle.LoadRecord(r, currentKey, version); err != nil {
+			return err
 		}
 	}
-	return userdata.Record{}, model.ErrNoSuchVersion
+	return model.ErrNoSuchVersion
 }
 
 func checkCondition(r *userdata.Record, condition *model.Condition) error {
@@ -58,26 +64,24 @@ func checkCondition(r *userdata.Record, condition *model.Condition) error {
 	})
 }
 
-// checkCurrentVersion checks condition and makes the transaction conditional on
-// the version that it returns. It reads nothing, and returns no version, if
-// neither condition nor the bucket's versioning needs it.
-func checkCurrentVersion(r *userdata.Request, object envelope.ObjectID, condition model.Condition) (userdata.Record, error) {
+// checkCurrentVersion reads the current record of object into current, checks condition, and makes the transaction
+// conditional on that record. It does nothing if neither condition nor the bucket's versioning needs the record.
+func checkCurrentVersion(r *userdata.Request, object envelope.ObjectID, condition *model.Condition, current *userdata.Record) error {
 	if condition.IsZero() && !r.Transaction.BucketFlags.IsVersioned() {
-		return userdata.Record{}, nil
+		return nil
 	}
-	current, err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object})
-	if err != nil {
-		return userdata.Record{}, err
+	if err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object}, current); err != nil {
+		return err
 	}
 	r.Transaction.RequireRevision(current.Key, current.Revision)
-	return current, checkCondition(&current, &condition)
+	return checkCondition(current, condition)
 }
 
 // planNewVersion adds to the transaction what makes version the current one. It
 // assigns the version's ID, sequence and time.
-func planNewVersion(r *userdata.Request, version *userdata.Record, condition model.Condition) error {
-	previous, err := checkCurrentVersion(r, version.Key.Object, condition)
-	if err != nil {
+func planNewVersion(r *userdata.Request, version *userdata.Record, condition *model.Condition) error {
+	var previous userdata.Record
+	if err := checkCurrentVersion(r, version.Key.Object, condition, &previous); err != nil {
 		return err
 	}
 	now, bucketFlags := r.GetWriteTime(), r.Transaction.BucketFlags
@@ -103,14 +107,15 @@ func planNewVersion(r *userdata.Request, version *userdata.Record, condition mod
 }
 
 // planVersionDeletion adds to the transaction the removal of one version, which it returns.
-func planVersionDeletion(r *userdata.Request, object envelope.ObjectID, versionID string, condition model.Condition) (userdata.Record, error) {
-	version, err := FindVersion(r, object, versionID)
+func planVersionDeletion(r *userdata.Request, object envelope.ObjectID, versionID string, condition *model.Condition) (userdata.Record, error) {
+	var version userdata.Record
+	err := FindVersion(r, object, versionID, &version)
 	if errors.Is(err, model.ErrNoSuchVersion) {
 		return planAbsentVersionDeletion(r, object, versionID, condition)
 	} else if err != nil {
 		return userdata.Record{}, err
 	}
-	if err := checkCondition(&version, &condition); err != nil {
+	if err := checkCondition(&version, condition); err != nil {
 		return version, err
 	}
 	r.Transaction.RequireRevision(version.Key, version.Revision)
@@ -138,14 +143,14 @@ func planVersionDeletion(r *userdata.Request, object envelope.ObjectID, versionI
 
 // planAbsentVersionDeletion leaves a tombstone, so that neither a running restore nor a returned
 // replica brings the version back.
-func planAbsentVersionDeletion(r *userdata.Request, object envelope.ObjectID, versionID string, condition model.Condition) (version userdata.Record, err error) {
+func planAbsentVersionDeletion(r *userdata.Request, object envelope.ObjectID, versionID string, condition *model.Condition) (version userdata.Record, err error) {
 	if version.VersionID, err = parseVersionID(versionID); err != nil {
 		return userdata.Record{}, err
 	} else if storageapi.VersionID(version.VersionID) == export.OverwriteMarkerID {
-		return version, checkCondition(&version, &condition) // No version has this ID.
+		return version, checkCondition(&version, condition) // No version has this ID.
 	}
-	current, err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object})
-	if err != nil {
+	var current userdata.Record
+	if err := lifecycle.LoadRecord(r, envelope.RecordKey{Object: object}, &current); err != nil {
 		return userdata.Record{}, err
 	}
 	if current.Exists() && current.VersionID == version.VersionID {
@@ -153,7 +158,7 @@ func planAbsentVersionDeletion(r *userdata.Request, object envelope.ObjectID, ve
 	}
 	r.Transaction.RequireRevision(envelope.RecordKey{Object: object}, current.Revision)
 	r.Transaction.DeleteRecord(userdata.GetNoncurrentKey(object, version.VersionID))
-	return version, checkCondition(&version, &condition)
+	return version, checkCondition(&version, condition)
 }
 
 // findNewestNoncurrent relies on the order of the record keys: the null version,
@@ -163,7 +168,8 @@ func findNewestNoncurrent(r *userdata.Request, object envelope.ObjectID) (newest
 		if err != nil {
 			return userdata.Record{}, err
 		}
-		candidate, err := r.DecryptRecord(stored)
+		var candidate userdata.Record
+		err = r.DecryptRecord(stored, &candidate)
 		isExpired := false
 		if err == nil && lifecycle.MayExpire(r, &candidate) {
 			isExpired, err = lifecycle.EvaluateAndExpire(r, &candidate)

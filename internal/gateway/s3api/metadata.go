@@ -95,10 +95,13 @@ func (x *exchange) addStoredHeaders(stored []model.Field) {
 		if header.Name == model.EncryptionHeader {
 			continue // Releases before 0.3.0 stored it.
 		}
-		if !strings.HasPrefix(header.Name, model.AmzPrefix) {
-			header.Name = http.CanonicalHeaderKey(header.Name)
-		} else {
+		switch {
+		case header.Name == "content-type":
+			header.Name = "Content-Type"
+		case strings.HasPrefix(header.Name, model.AmzPrefix):
 			header.Value = encodeMetadataValue(header.Value)
+		default:
+			header.Name = http.CanonicalHeaderKey(header.Name)
 		}
 		x.response.AddHeader(header.Name, header.Value)
 	}

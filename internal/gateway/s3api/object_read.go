@@ -107,8 +107,26 @@ func (x *exchange) addValidatorHeaders(info *model.ObjectInfo) {
 	x.response.AddHeader("Last-Modified", x.formatHTTPTime(info.LastModified))
 }
 
+// formatHTTPTime returns value in http.TimeFormat. Time.AppendFormat would interpret the layout for each response.
 func (x *exchange) formatHTTPTime(value time.Time) string {
-	return wipe.AliasString(value.UTC().AppendFormat(x.HTTP.Arena.Reserve(len(http.TimeFormat)), http.TimeFormat))
+	return wipe.AliasString(appendHTTPTime(x.HTTP.Arena.Reserve(len(http.TimeFormat)), value.UTC()))
+}
+
+func appendHTTPTime(buffer []byte, value time.Time) []byte {
+	appendPair := func(number int, suffix string) {
+		buffer = append(append(buffer, byte('0'+number/10%10), byte('0'+number%10)), suffix...)
+	}
+	year, month, day := value.Date()
+	hour, minute, second := value.Clock()
+	buffer = append(append(buffer, value.Weekday().String()[:3]...), ", "...)
+	appendPair(day, " ")
+	buffer = append(append(buffer, month.String()[:3]...), ' ')
+	appendPair(year/100, "")
+	appendPair(year, " ")
+	appendPair(hour, ":")
+	appendPair(minute, ":")
+	appendPair(second, " GMT")
+	return buffer
 }
 
 // sendContent reads a small range into the response, and streams a large one.

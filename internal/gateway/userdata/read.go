@@ -7,20 +7,22 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 )
 
-// ReadRecord reads and decrypts the record at key. If there is none, the result's Exists is false. It does not expire
-// a due record; lifecycle.LoadRecord does.
-func (r *Request) ReadRecord(key envelope.RecordKey) (Record, error) {
+// ReadRecord overwrites record with the decrypted record at key. If there is none, record.Exists is false. It does not
+// expire a due record; lifecycle.LoadRecord does.
+func (r *Request) ReadRecord(key envelope.RecordKey, record *Record) error {
 	var result storageapi.GetResult
+	var keyBuffer [envelope.MaxRecordKeyBytes]byte
 	err := r.RepeatForNewerRules(func() (_ storageapi.Revision, err error) {
-		if result, err = r.Storage.GetWithStages(r.Context, r.KeyHandle.StorageID(), key.Append(nil), r.Stages); err == nil {
+		if result, err = r.Storage.GetWithStages(r.Context, r.KeyHandle.StorageID(), key.Append(keyBuffer[:0]), r.Stages); err == nil {
 			err = r.CheckExists(result.ConfigRevision)
 		}
 		return result.ConfigRevision, err
 	})
 	if err != nil || !result.Found {
-		return Record{Key: key}, err
+		*record = Record{Key: key}
+		return err
 	}
-	return r.DecryptRecord(&result.Record)
+	return r.DecryptRecord(&result.Record, record)
 }
 
 // RepeatForNewerRules calls read, which returns the config revision that storage had when it read the records. If

@@ -10,7 +10,8 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
-// Record is a decrypted record with its storage attributes.
+// Record is a decrypted record with its storage attributes. It has about 600 bytes, so the functions of a request's path
+// fill in the caller's Record: each result by value would put three copies on the stack (journal/gateway-layers.md).
 type Record struct {
 	envelope.Record
 	Key envelope.RecordKey
@@ -100,54 +101,51 @@ func (r *Request) PutRecord(written *Record) error {
 	})
 }
 
-// DecryptRecord decrypts stored in place. The result is valid until r.plaintext is reset.
-func (r *Request) DecryptRecord(stored *storageapi.Record) (Record, error) {
+// DecryptRecord decrypts stored in place, and overwrites opened with the result, which is valid until r.Plaintext is reset.
+func (r *Request) DecryptRecord(stored *storageapi.Record, opened *Record) (err error) {
 	stored.Key = storageapi.GetOriginalKey(stored.Key)
-	key, err := envelope.ParseRecordKey(stored.Key)
-	if err != nil {
-		return Record{}, err
-	}
 	r.Plaintext.Adopt(stored.Meta)
 	r.Plaintext.Adopt(stored.Value)
 	if stored.Expiry.HasNoValue {
-		return r.DecryptScannedRecord(stored)
+		return r.DecryptScannedRecord(stored, opened)
+	}
+	*opened = Record{}
+	if opened.Key, err = envelope.ParseRecordKey(stored.Key); err != nil {
+		return err
 	}
 	label, _, _ := storageapi.SplitVersionLabel(stored.Key, stored.Meta)
-	opened := Record{Key: key, Revision: stored.Revision, BlobRefs: stored.Blobs, Attributes: stored.Attributes, TagChangeCount: label.TagChangeCount}
-	err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) (err error) {
-		opened.Record, err = envelope.DecryptRecord(userKey, stored.Key, stored.Meta, stored.Value)
-		return err
+	opened.Revision, opened.BlobRefs, opened.Attributes, opened.TagChangeCount = stored.Revision, stored.Blobs, stored.Attributes, label.TagChangeCount
+	err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
+		return envelope.DecryptRecord(userKey, stored.Key, stored.Meta, stored.Value, &opened.Record)
 	})
 	opened.SetStoredExpiry(stored.Expiry)
-	return opened, err
+	return err
 }
 
 // DecryptScannedRecord is DecryptRecord for a record without its value. It decrypts the Meta of
 // stored in place, which the caller must zero. It is safe for concurrent use.
-func (r *Request) DecryptScannedRecord(stored *storageapi.Record) (opened Record, err error) {
+func (r *Request) DecryptScannedRecord(stored *storageapi.Record, opened *Record) (err error) {
+	*opened = Record{}
 	opened.Revision, opened.Attributes, opened.IsSummaryOnly = stored.Revision, stored.Attributes, true
 	if opened.Key, err = envelope.ParseRecordKey(stored.Key); err == nil {
-		opened.Summary, err = r.DecryptSummary(stored)
+		err = r.DecryptSummary(stored, &opened.Summary)
 	}
 	opened.SetStoredExpiry(stored.Expiry)
-	return opened, err
+	return err
 }
 
 // DecryptSummary decrypts the Meta of stored in place, which the caller must zero.
-func (r *Request) DecryptSummary(stored *storageapi.Record) (summary envelope.Summary, err error) {
-	err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
-		summary, err = envelope.DecryptSummary(userKey, stored.Key, stored.Meta)
-		return err
+func (r *Request) DecryptSummary(stored *storageapi.Record, summary *envelope.Summary) error {
+	return r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
+		return envelope.DecryptSummary(userKey, stored.Key, stored.Meta, summary)
 	})
-	return summary, err
 }
 
 // DecryptTags decrypts meta and value in place, which the caller must zero. It is safe for concurrent use.
-func (r *Request) DecryptTags(key, meta, value []byte) (tags []envelope.Field, err error) {
-	err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
-		complete, err := envelope.DecryptRecord(userKey, key, meta, value)
-		tags = complete.Tags
-		return err
+func (r *Request) DecryptTags(key, meta, value []byte) ([]envelope.Field, error) {
+	var complete envelope.Record
+	err := r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
+		return envelope.DecryptRecord(userKey, key, meta, value, &complete)
 	})
-	return tags, err
+	return complete.Tags, err
 }

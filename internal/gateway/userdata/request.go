@@ -47,18 +47,13 @@ func Serve[Result any](ctx context.Context, s *Store, bucket string, operation f
 // ServeWithStages is Serve, and adds the waits for the key and for storage to record.
 func ServeWithStages[Result any](
 	ctx context.Context, s *Store, bucket string, record *stages.Record, operation func(*Request) (Result, error),
-) (Result, error) {
-	var none Result
-	record.EndStage(stages.Gateway)
-	request, err := s.OpenRequest(ctx, bucket)
-	record.EndStage(stages.Key)
+) (result Result, err error) {
+	err = s.RunWithStages(ctx, bucket, record, func(r *Request) (err error) {
+		result, err = operation(r)
+		return err
+	})
 	if err != nil {
-		return none, err
-	}
-	defer request.Close()
-	request.Stages = record
-	result, err := operation(request)
-	if err := cmp.Or(request.KeyHandle.Check(), err); err != nil {
+		var none Result
 		return none, err
 	}
 	return result, nil
@@ -66,8 +61,22 @@ func ServeWithStages[Result any](
 
 // RunForUser is Serve for an operation without a result.
 func (s *Store) RunForUser(ctx context.Context, bucket string, operation func(*Request) error) error {
-	_, err := Serve(ctx, s, bucket, func(r *Request) (struct{}, error) { return struct{}{}, operation(r) })
-	return err
+	return s.RunWithStages(ctx, bucket, nil, operation)
+}
+
+// RunWithStages is ServeWithStages for an operation without a result. After an error, the caller must discard
+// whatever operation has produced.
+func (s *Store) RunWithStages(ctx context.Context, bucket string, record *stages.Record, operation func(*Request) error) error {
+	record.EndStage(stages.Gateway)
+	request, err := s.OpenRequest(ctx, bucket)
+	record.EndStage(stages.Key)
+	if err != nil {
+		return err
+	}
+	defer request.Close()
+	request.Stages = record
+	err = operation(request)
+	return cmp.Or(request.KeyHandle.Check(), err)
 }
 
 // OpenRequest obtains the key of bucket, and fails if the user is erased or restricted. The caller must close the
