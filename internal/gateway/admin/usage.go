@@ -31,16 +31,15 @@ func (h *handlers) handleGetUsage(ctx context.Context, request *model.AdminReque
 		query := listing.Query{MaxCount: usagePageEntryCount}
 		for {
 			page, err := objects.ListPage(r, listing.ViewVersions, query)
-			for _, entry := range page.Entries {
-				addToUsage(&usage, entry)
+			var entry listing.Entry
+			for index := range page.GetEntryCount() {
+				page.ReadEntry(index, &entry)
+				addToUsage(&usage, &entry)
 			}
 			if err != nil || !page.Truncated {
-				page.Release()
 				return err
 			}
-			last := page.Entries[len(page.Entries)-1]
-			query.AfterName, query.AfterOrder = last.Name, new(last.Order)
-			page.Release()
+			query.AfterName, query.AfterOrder = entry.Name, new(entry.Order)
 		}
 	})
 	return http.StatusOK, usage, err

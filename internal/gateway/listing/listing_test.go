@@ -151,8 +151,10 @@ func generateQuery(random *rand.Rand) Query {
 
 func checkPage(page Page, query Query, expected []string) error {
 	var entries []string
-	for _, entry := range page.Entries {
-		entries = append(entries, formatEntry(entry))
+	for index := range page.GetEntryCount() {
+		var entry Entry
+		page.ReadEntry(index, &entry)
+		entries = append(entries, formatEntry(&entry))
 	}
 	actual := slices.Sorted(slices.Values(slices.Concat(entries, page.CommonPrefixes)))
 	isValid := slices.IsSorted(entries) && slices.IsSorted(page.CommonPrefixes) &&
@@ -248,8 +250,8 @@ func TestPagesDoNotRescan(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			listedCount += len(page.Entries)
-			query.AfterName, isTruncated = page.Entries[len(page.Entries)-1].Name, page.Truncated
+			listedCount += page.GetEntryCount()
+			query.AfterName, isTruncated = page.GetName(page.GetEntryCount()-1), page.Truncated
 		}
 		if listedCount != objectCount || store.scannedCount > maxScanCount*objectCount {
 			t.Errorf("capacityBytes=%d: listed %d of %d objects by scanning %d records", capacityBytes, listedCount, objectCount, store.scannedCount)
@@ -266,8 +268,8 @@ func TestConcurrentListingsSeeEarlierWrites(t *testing.T) {
 				name := fmt.Sprintf("%d/%03d", writerIndex, index)
 				store.addName(name)
 				page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPages, Query{Prefix: name, MaxCount: 1})
-				if err != nil || len(page.Entries) != 1 {
-					t.Errorf("listing of %s has %d entries and error %v", name, len(page.Entries), err)
+				if err != nil || page.GetEntryCount() != 1 {
+					t.Errorf("listing of %s has %d entries and error %v", name, page.GetEntryCount(), err)
 				}
 			}
 		})

@@ -1,9 +1,7 @@
 package listing
 
 import (
-	"slices"
 	"strings"
-	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
@@ -25,7 +23,6 @@ type Query struct {
 
 // Page is the answer to a Query.
 type Page struct {
-	Entries        []*Entry
 	CommonPrefixes []string
 	// Truncated reports that more may follow. Such a page is never empty, unless it has DueKeys.
 	Truncated bool
@@ -33,48 +30,33 @@ type Page struct {
 	// are none, the page is no valid answer: the caller must expire those records and list again.
 	DueKeys []string
 
-	memory *pageMemory
+	// The entries stay encoded in arena, which later changes of the index do not overwrite.
+	arena     arena
+	addresses []address
 }
 
-// pageMemory backs Page.Entries.
-type pageMemory struct {
-	entries  []Entry
-	pointers []*Entry
-}
+// GetEntryCount returns the number of entries, without the common prefixes.
+func (p *Page) GetEntryCount() int { return len(p.addresses) }
 
-var pageMemoryPool = sync.Pool{New: func() any { return new(pageMemory) }}
+// GetName returns the name of the entry at index.
+func (p *Page) GetName(index int) string { return p.arena.getName(p.addresses[index]) }
 
-func (p *Page) addEntry() *Entry {
-	p.memory.entries = p.memory.entries[:len(p.memory.entries)+1]
-	p.Entries = append(p.Entries, &p.memory.entries[len(p.memory.entries)-1])
-	p.memory.pointers = p.Entries
-	return p.Entries[len(p.Entries)-1]
-}
+// ReadEntry overwrites entry with the one at index.
+func (p *Page) ReadEntry(index int, entry *Entry) { p.arena.decodeEntry(p.addresses[index], entry) }
 
-// Release lets another page reuse the entries. Their strings stay valid. Calling it
-// is optional.
-func (p *Page) Release() {
-	if p.memory != nil {
-		clear(p.memory.entries) // They would keep an erased user's arena reachable.
-		pageMemoryPool.Put(p.memory)
-		*p = Page{}
-	}
-}
-
-func (p *Page) getCount() int { return len(p.Entries) + len(p.CommonPrefixes) }
+func (p *Page) getCount() int { return len(p.addresses) + len(p.CommonPrefixes) }
 
 // getCommonPrefix returns the common prefix that name is rolled up into, if any.
-func (q Query) getCommonPrefix(name string) (string, bool) {
-	rest, hasPrefix := strings.CutPrefix(name, q.Prefix)
-	if !hasPrefix || q.Delimiter == "" {
+func (q *Query) getCommonPrefix(name string) (string, bool) {
+	if q.Delimiter == "" || !strings.HasPrefix(name, q.Prefix) {
 		return "", false
 	}
-	_, suffix, hasDelimiter := strings.Cut(rest, q.Delimiter)
+	_, suffix, hasDelimiter := strings.Cut(name[len(q.Prefix):], q.Delimiter)
 	return name[:len(name)-len(suffix)], hasDelimiter
 }
 
 // getStart returns the first cursor that the page may include.
-func (q Query) getStart() Cursor {
+func (q *Query) getStart() Cursor {
 	if q.AfterName == "" || q.AfterName < q.Prefix {
 		return Cursor{Name: q.Prefix}
 	}
@@ -120,10 +102,7 @@ func incrementBytes(number []byte) []byte {
 // collectPage answers query. If the window ends before the query's prefix
 // does, the page is truncated there, and may be empty.
 func (w *window) collectPage(query Query) Page {
-	page := Page{memory: pageMemoryPool.Get().(*pageMemory)}
-	// Growing entries later would invalidate the pointers to them.
-	page.memory.entries = slices.Grow(page.memory.entries[:0], min(query.MaxCount, len(w.byName)))
-	page.Entries = page.memory.pointers[:0]
+	page := Page{arena: w.arena, addresses: make([]address, 0, min(query.MaxCount, len(w.byName)))}
 	for next := new(query.getStart()); next != nil; {
 		next = w.collectRun(query, *next, &page)
 	}
@@ -154,7 +133,7 @@ func (w *window) collectRun(query Query, start Cursor, page *Page) *Cursor {
 			page.CommonPrefixes = append(page.CommonPrefixes, commonPrefix)
 			return new(getCursorAfterPrefix(commonPrefix))
 		}
-		w.arena.decodeEntry(at, page.addEntry())
+		page.addresses = append(page.addresses, at)
 	}
 	return nil
 }

@@ -22,6 +22,11 @@ func newSemaphore(slotCount int) *semaphore { return &semaphore{slots: make(chan
 
 // acquire waits for a slot, and meanwhile reports the progress of the holders on ctx.
 func (s *semaphore) acquire(ctx context.Context) error {
+	select {
+	case s.slots <- struct{}{}:
+		return nil
+	default:
+	}
 	for seenCount, ticks := s.progressCount.Load(), time.Tick(progressCheckInterval); ctx.Err() == nil; {
 		select {
 		case s.slots <- struct{}{}:

@@ -48,8 +48,8 @@ func testLongScans(t *testing.T, readsPerPage int) {
 				ctx, cancel := progress.WithStallTimeout(t.Context(), 10*time.Second)
 				defer cancel()
 				page, err := cache.GetIndex(wire.StorageID{byte(index / listingsPerUser)}, ViewObjects).List(ctx, source, Query{MaxCount: nameCount})
-				if err != nil || ctx.Err() != nil || len(page.Entries) != nameCount {
-					t.Errorf("listing %d: %d entries, error %v, context error %v", index, len(page.Entries), err, ctx.Err())
+				if err != nil || ctx.Err() != nil || page.GetEntryCount() != nameCount {
+					t.Errorf("listing %d: %d entries, error %v, context error %v", index, page.GetEntryCount(), err, ctx.Err())
 				}
 			})
 		}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -35,56 +33,35 @@ var (
 		"The version-id-marker is null, and the key has no null version. Pass the NextVersionIdMarker of the previous page.")
 )
 
-// pagePool reuses the entries of listings, which would otherwise be most of a gateway's garbage.
-type pagePool[Entry any] struct{ pool sync.Pool }
-
-var (
-	objectPages pagePool[model.ObjectInfo]
-	uploadPages pagePool[model.UploadInfo]
-)
-
-func (p *pagePool[Entry]) takeEntries(count int) (_ []Entry, release func()) {
-	entries, isPooled := p.pool.Get().(*[]Entry)
-	if !isPooled {
-		entries = new([]Entry)
-	}
-	*entries = slices.Grow((*entries)[:0], count)[:count]
-	return *entries, func() {
-		clear(*entries) // They would keep an erased user's names reachable.
-		p.pool.Put(entries)
-	}
-}
-
 // ListObjects implements model.ObjectBackend.
 func (s *Service) ListObjects(ctx context.Context, query model.ListQuery) (model.Listing[model.ObjectInfo], error) {
-	return listView(ctx, s, listing.ViewObjects, query, &objectPages, func(r *userdata.Request, entry *listing.Entry, info *model.ObjectInfo) {
-		describeSummary(r, &entry.Summary, info)
+	return listView(ctx, s, listing.ViewObjects, query, func(_ userdata.CachedBucketFlags, entry *listing.Entry, info *model.ObjectInfo) {
+		describeSummary(&entry.Summary, info)
 	})
 }
 
 // ListVersions implements model.ObjectBackend.
 func (s *Service) ListVersions(ctx context.Context, query model.ListQuery) (model.Listing[model.ObjectInfo], error) {
-	return listView(ctx, s, listing.ViewVersions, query, &objectPages, describeVersionEntry)
+	return listView(ctx, s, listing.ViewVersions, query, describeVersionEntry)
 }
 
 // ListUploads implements model.UploadBackend.
 func (s *Service) ListUploads(ctx context.Context, query model.ListQuery) (model.Listing[model.UploadInfo], error) {
-	return listView(ctx, s, listing.ViewUploads, query, &uploadPages, func(_ *userdata.Request, entry *listing.Entry, info *model.UploadInfo) {
+	return listView(ctx, s, listing.ViewUploads, query, func(_ userdata.CachedBucketFlags, entry *listing.Entry, info *model.UploadInfo) {
 		*info = describeUploadSummary(entry.Order, &entry.Summary)
 	})
 }
 
-func describeVersionEntry(r *userdata.Request, entry *listing.Entry, info *model.ObjectInfo) {
-	describeSummary(r, &entry.Summary, info)
-	info.IsLatest = entry.SupersededAt == 0
+func describeVersionEntry(bucketFlags userdata.CachedBucketFlags, entry *listing.Entry, info *model.ObjectInfo) {
+	describeSummary(&entry.Summary, info)
+	info.VersionID, info.IsLatest, info.ResumeID = formatVersionID(bucketFlags, entry.VersionID), entry.SupersededAt == 0, ""
 	if entry.VersionID == (envelope.ID{}) {
 		info.ResumeID = FormatID(entry.Order) // The null version may be gone or replaced by the next page.
 	}
 }
 
 func listView[Entry any](
-	ctx context.Context, s *Service, view listing.View, query model.ListQuery,
-	pages *pagePool[Entry], describe func(*userdata.Request, *listing.Entry, *Entry),
+	ctx context.Context, s *Service, view listing.View, query model.ListQuery, describe func(userdata.CachedBucketFlags, *listing.Entry, *Entry),
 ) (model.Listing[Entry], error) {
 	ctx, cancel := context.WithTimeout(ctx, userdata.FullScanTimeout)
 	defer cancel()
@@ -96,12 +73,14 @@ func listView[Entry any](
 		page, err := ListPage(r, view, listing.Query{
 			Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder, MaxCount: query.MaxCount,
 		})
-		defer page.Release()
-		entries, release := pages.takeEntries(len(page.Entries))
-		for index, entry := range page.Entries {
-			describe(r, entry, &entries[index])
-		}
-		return model.Listing[Entry]{Entries: entries, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated, Release: release}, err
+		bucketFlags, decoded := r.GetBucketFlags(), new(listing.Entry)
+		return model.Listing[Entry]{
+			EntryCount: page.GetEntryCount(), GetKey: page.GetName, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated,
+			ReadEntry: func(index int, entry *Entry) {
+				page.ReadEntry(index, decoded)
+				describe(bucketFlags, decoded, entry)
+			},
+		}, err
 	})
 }
 
@@ -123,8 +102,6 @@ func ListPage(r *userdata.Request, view listing.View, query listing.Query) (list
 		if err != nil || len(page.DueKeys) == 0 {
 			return page, err
 		}
-		dueKeys := page.DueKeys
-		page.Release()
 		now, err := r.GetExpiryTime(query.Now)
 		if err != nil {
 			return listing.Page{}, err
@@ -132,7 +109,7 @@ func ListPage(r *userdata.Request, view listing.View, query listing.Query) (list
 			query.Now = now
 			continue
 		}
-		expiredCount, err := expireListedRecords(r, dueKeys)
+		expiredCount, err := expireListedRecords(r, page.DueKeys)
 		if err != nil {
 			return listing.Page{}, err
 		}

@@ -111,22 +111,23 @@ func (b decryptedBatch) yieldAndWipe(yield func(listing.Batch, error) bool, err 
 func (s *listingSource) decryptBatch(records []storageapi.Record) (decryptedBatch, error) {
 	batch := decryptedBatch{records: records}
 	entries, err := s.decryptEntries(records)
-	for index, entry := range entries {
-		if entry == nil {
-			batch.RemovedKeys = append(batch.RemovedKeys, wipe.AliasString(records[index].Key))
-		} else {
+	batch.Entries = make([]*listing.Entry, 0, len(entries))
+	for index := range entries {
+		if entry := &entries[index]; entry.RecordKey != "" {
 			batch.Entries = append(batch.Entries, entry)
+		} else {
+			batch.RemovedKeys = append(batch.RemovedKeys, wipe.AliasString(records[index].Key))
 		}
 	}
 	return batch, err
 }
 
 // decryptEntries returns the result of decryptEntry for each of records.
-func (s *listingSource) decryptEntries(records []storageapi.Record) ([]*listing.Entry, error) {
-	entries := make([]*listing.Entry, len(records))
+func (s *listingSource) decryptEntries(records []storageapi.Record) ([]listing.Entry, error) {
+	entries := make([]listing.Entry, len(records))
 	decryptShare := func(start int) (err error) {
 		for index := start; index < min(len(records), start+decryptionTaskRecords) && err == nil; index++ {
-			entries[index], err = s.decryptEntry(&records[index])
+			err = s.decryptEntry(&records[index], &entries[index])
 		}
 		return err
 	}
@@ -141,11 +142,11 @@ func (s *listingSource) decryptEntries(records []storageapi.Record) ([]*listing.
 	return entries, workers.Wait()
 }
 
-// decryptEntry returns the entry of stored in the view, or nil if it has none.
-func (s *listingSource) decryptEntry(stored *storageapi.Record) (*listing.Entry, error) {
+// decryptEntry sets entry, unless the view has none for stored.
+func (s *listingSource) decryptEntry(stored *storageapi.Record, entry *listing.Entry) error {
 	key, err := envelope.ParseRecordKey(stored.Key)
 	if err != nil || stored.Deleted || !isKindInView(key.Kind, s.view) {
-		return nil, err
+		return err
 	}
 	var decrypted userdata.Record
 	schedule, err := lifecycle.EvaluateScannedRecord(s.ctx, s.request, &s.rules, stored, &decrypted)
@@ -153,14 +154,14 @@ func (s *listingSource) decryptEntry(stored *storageapi.Record) (*listing.Entry,
 		schedule.DueAt, err = storageapi.DueAtOnce, nil // The listing then reads the record, and scans the changes again.
 	}
 	if err != nil || decrypted.DeleteMarker && s.view == listing.ViewObjects {
-		return nil, err
+		return err
 	}
-	entry := &listing.Entry{Summary: decrypted.Summary, Order: key.ID, RecordKey: wipe.AliasString(stored.Key), DueAt: schedule.DueAt}
+	entry.Summary, entry.Order, entry.RecordKey, entry.DueAt = decrypted.Summary, key.ID, wipe.AliasString(stored.Key), schedule.DueAt
 	entry.ModifiedMillis = decrypted.GetLastModified().UnixMilli()
 	if s.view == listing.ViewVersions {
 		entry.Order = getVersionOrder(&decrypted.Summary)
 	}
-	return entry, nil
+	return nil
 }
 
 func isKindInView(kind envelope.Kind, view listing.View) bool {

@@ -156,23 +156,23 @@ func describeWrite(r *userdata.Request, version *userdata.Record) model.WriteRes
 		version.Attributes.ModifiedMillis = r.Transaction.Commit.CommittedAtMillis
 	}
 	return model.WriteResult{
-		VersionID:    formatVersionID(r, version.VersionID),
+		VersionID:    formatVersionID(r.GetBucketFlags(), version.VersionID),
 		DeleteMarker: version.DeleteMarker,
 		LastModified: version.GetLastModified(),
 		Expiration:   version.AnnouncedExpiration,
 	}
 }
 
-// describeSummary sets the fields of info that listings need.
-func describeSummary(r *userdata.Request, summary *envelope.Summary, info *model.ObjectInfo) {
+// describeSummary sets the fields of info that all listings need.
+func describeSummary(summary *envelope.Summary, info *model.ObjectInfo) {
 	info.ETag, info.Checksum, info.Key, info.Size = summary.ETag, summary.Checksum, summary.Name, summary.Size
-	info.VersionID, info.DeleteMarker = formatVersionID(r, summary.VersionID), summary.DeleteMarker
-	info.LastModified = time.UnixMilli(summary.ModifiedMillis)
+	info.LastModified, info.DeleteMarker = time.UnixMilli(summary.ModifiedMillis), summary.DeleteMarker
 }
 
 // describeObject fills in info, which must be zero.
 func describeObject(r *userdata.Request, version *userdata.Record, info *model.ObjectInfo) {
-	describeSummary(r, &version.Summary, info)
+	describeSummary(&version.Summary, info)
+	info.VersionID = formatVersionID(r.GetBucketFlags(), version.VersionID)
 	info.LastModified, info.EarlierDates = version.GetLastModified(), model.DateRange(version.Attributes.EarlierDates)
 	info.Headers, info.Tags = version.Headers, version.Tags
 	info.Expiration, info.Revision = version.AnnouncedExpiration, version.Revision

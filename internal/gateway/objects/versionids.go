@@ -36,11 +36,11 @@ func parseID(text string) (id envelope.ID, isValid bool) {
 	return id, FormatID(id) == text && id != envelope.ID{}
 }
 
-func formatVersionID(r *userdata.Request, id envelope.ID) string {
+func formatVersionID(bucketFlags userdata.CachedBucketFlags, id envelope.ID) string {
 	switch {
 	case id != envelope.ID{}:
 		return FormatID(id)
-	case r.GetBucketFlags().IsVersioned():
+	case bucketFlags.IsVersioned():
 		return model.NullVersionID
 	}
 	return ""

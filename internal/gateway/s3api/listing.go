@@ -36,6 +36,8 @@ type page[Entry listEntry] struct {
 	isURLEncoded bool
 	// nextKey and nextID are empty unless the listing is truncated.
 	nextKey, nextID string
+	// entry is the result of the latest readEntry.
+	entry Entry
 }
 
 // startPage completes query from the parameters that all listings share, fetches
@@ -61,15 +63,14 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query m
 	if err != nil {
 		return nil, err
 	}
-	if count := len(p.Entries); p.Truncated && count > 0 {
-		p.nextKey, p.nextID = p.Entries[count-1].GetMarkers()
+	if p.Truncated && p.EntryCount > 0 {
+		p.nextKey, p.nextID = (*p.readEntry(p.EntryCount - 1)).GetMarkers()
 	}
 	if count := len(p.CommonPrefixes); p.Truncated && count > 0 && p.CommonPrefixes[count-1] > p.nextKey {
 		p.nextKey, p.nextID = p.CommonPrefixes[count-1], ""
 	}
 	sizeBytes := p.estimateBytes()
 	if err := x.reserveResponse(sizeBytes); err != nil {
-		p.releaseEntries()
 		return nil, err
 	}
 	p.Writer = x.startXML(root)
@@ -81,10 +82,15 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query m
 	return p, nil
 }
 
+// readEntry returns an entry that is valid until the next call.
+func (p *page[Entry]) readEntry(index int) *Entry {
+	p.ReadEntry(index, &p.entry)
+	return &p.entry
+}
+
 func (p *page[Entry]) estimateBytes() (sizeBytes int) {
-	for index := range p.Entries {
-		key, _ := p.Entries[index].GetMarkers()
-		sizeBytes += typicalEntryBytes + s3xml.GetEscapedLength(key)
+	for index := range p.EntryCount {
+		sizeBytes += typicalEntryBytes + s3xml.GetEscapedLength(p.GetKey(index))
 	}
 	for _, prefix := range p.CommonPrefixes {
 		sizeBytes += len("<CommonPrefixes><Prefix></Prefix></CommonPrefixes>") + s3xml.GetEscapedLength(prefix)
@@ -94,11 +100,17 @@ func (p *page[Entry]) estimateBytes() (sizeBytes int) {
 
 // addKey adds a key or a part of one, in the requested encoding.
 func (p *page[Entry]) addKey(name, key string) {
-	if !p.isURLEncoded {
-		p.AddText(name, key)
-		return
+	p.OpenElement(name)
+	p.addKeyText(key)
+	p.CloseElement(name)
+}
+
+func (p *page[Entry]) addKeyText(key string) {
+	if p.isURLEncoded {
+		p.AddURLEncoded(key)
+	} else {
+		p.AddEscaped(key)
 	}
-	p.AddURLEncoded(name, key)
 }
 
 func (p *page[Entry]) addOptionalKey(name, key string) {
@@ -114,13 +126,6 @@ func (p *page[Entry]) finishPage() {
 		p.CloseElement("CommonPrefixes")
 	}
 	p.Finish()
-	p.releaseEntries()
-}
-
-func (p *page[Entry]) releaseEntries() {
-	if p.Release != nil {
-		p.Release()
-	}
 }
 
 func (x *exchange) listObjectsV1() error {
@@ -152,7 +157,7 @@ func (x *exchange) listObjectsV2() error {
 	p.AddOptionalText("ContinuationToken", token)
 	nextToken := x.HTTP.Arena.Reserve(base64.RawURLEncoding.EncodedLen(len(p.nextKey)))
 	p.AddOptionalText("NextContinuationToken", wipe.AliasString(base64.RawURLEncoding.AppendEncode(nextToken, wipe.AliasBytes(p.nextKey))))
-	p.AddInteger("KeyCount", int64(len(p.Entries)+len(p.CommonPrefixes)))
+	p.AddInteger("KeyCount", int64(p.EntryCount+len(p.CommonPrefixes)))
 	finishObjectPage(p, x.GetParameter("fetch-owner") == "true")
 	return nil
 }
@@ -160,30 +165,45 @@ func (x *exchange) listObjectsV2() error {
 func finishObjectPage(p *page[model.ObjectInfo], hasOwner bool) {
 	p.AddText("Name", p.query.Bucket)
 	p.AddInteger("MaxKeys", int64(p.query.MaxCount))
-	for index := range p.Entries {
-		p.OpenElement("Contents")
-		addObjectDetails(p, &p.Entries[index], hasOwner)
-		p.CloseElement("Contents")
+	for index := range p.EntryCount {
+		p.AddMarkup("<Contents>")
+		addObjectDetails(p, p.readEntry(index), hasOwner)
+		p.AddMarkup("</Contents>")
 	}
 	p.finishPage()
 }
 
+// addObjectDetails runs for each listed object, so it adds constant markup in as few pieces as possible.
 func addObjectDetails(p *page[model.ObjectInfo], object *model.ObjectInfo, hasOwner bool) {
-	p.addKey("Key", object.Key)
-	p.AddTime("LastModified", object.LastModified)
+	w := p.Writer
+	w.AddMarkup("<Key>")
+	p.addKeyText(object.Key)
+	w.AddMarkup("</Key><LastModified>")
+	w.AddTimeText(object.LastModified)
+	w.AddMarkup("</LastModified>")
 	if hasOwner {
-		p.AddOwner("Owner")
+		w.AddOwner("Owner")
 	}
 	if object.DeleteMarker {
 		return
 	}
-	p.AddETag(object.ETag)
-	if algorithm, _ := object.SplitChecksum(); algorithm != nil {
-		p.AddText("ChecksumAlgorithm", algorithm.Name)
-		p.AddText("ChecksumType", object.GetChecksumType())
+	w.AddETag(object.ETag)
+	if object.Checksum != "" {
+		addChecksumAlgorithm(w, object.Digest)
 	}
-	p.AddInteger("Size", object.Size)
-	p.AddText("StorageClass", model.StorageClass)
+	w.AddMarkup("<Size>")
+	w.AddIntegerText(object.Size)
+	w.AddMarkup("</Size><StorageClass>" + model.StorageClass + "</StorageClass>")
+}
+
+func addChecksumAlgorithm(w *s3xml.Writer, digest model.Digest) {
+	if algorithm, _ := digest.SplitChecksum(); algorithm != nil {
+		w.AddMarkup("<ChecksumAlgorithm>")
+		w.AddMarkup(algorithm.Name)
+		w.AddMarkup("</ChecksumAlgorithm><ChecksumType>")
+		w.AddMarkup(digest.GetChecksumType())
+		w.AddMarkup("</ChecksumType>")
+	}
 }
 
 func (x *exchange) listVersions() error {
@@ -198,8 +218,8 @@ func (x *exchange) listVersions() error {
 	p.AddText("Name", x.Bucket)
 	p.AddInteger("MaxKeys", int64(p.query.MaxCount))
 	p.addMarkers("VersionIdMarker")
-	for index := range p.Entries {
-		version, name := &p.Entries[index], "Version"
+	for index := range p.EntryCount {
+		version, name := p.readEntry(index), "Version"
 		if version.DeleteMarker {
 			name = "DeleteMarker"
 		}
@@ -232,12 +252,13 @@ func (x *exchange) listUploads() error {
 	p.AddText("Bucket", x.Bucket)
 	p.AddInteger("MaxUploads", int64(p.query.MaxCount))
 	p.addMarkers("UploadIdMarker")
-	for _, upload := range p.Entries {
+	for index := range p.EntryCount {
+		upload := p.readEntry(index)
 		p.OpenElement("Upload")
 		p.addKey("Key", upload.Key)
 		p.AddText("UploadId", upload.UploadID)
 		p.AddTime("Initiated", upload.Initiated)
-		addUploadDetails(p.Writer, &upload)
+		addUploadDetails(p.Writer, upload)
 		p.CloseElement("Upload")
 	}
 	p.finishPage()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 )
 
@@ -21,6 +22,6 @@ func BenchmarkEncodeObjectPage(b *testing.B) {
 	var response httpserver.Response
 	for b.Loop() {
 		response = httpserver.Response{Body: response.Body[:0]}
-		finishObjectPage(&page[model.ObjectInfo]{Listing: model.Listing[model.ObjectInfo]{Entries: objects}, Writer: s3xml.Start(&response, "ListBucketResult", s3xml.Namespace)}, false)
+		finishObjectPage(&page[model.ObjectInfo]{Listing: s3apitest.NewListing(objects), Writer: s3xml.Start(&response, "ListBucketResult", s3xml.Namespace)}, false)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -18,7 +19,7 @@ import (
 type longNameBackend struct{ model.Backend }
 
 func (longNameBackend) ListObjects(context.Context, model.ListQuery) (model.Listing[model.ObjectInfo], error) {
-	return model.Listing[model.ObjectInfo]{Entries: slices.Repeat([]model.ObjectInfo{{Key: strings.Repeat(`"`, 1000)}}, 1000)}, nil
+	return s3apitest.NewListing(slices.Repeat([]model.ObjectInfo{{Key: strings.Repeat(`"`, 1000)}}, 1000)), nil
 }
 
 func TestUnreadResponsesKeepTheirMemoryReserved(t *testing.T) {

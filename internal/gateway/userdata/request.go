@@ -76,7 +76,10 @@ func (s *Store) RunWithStages(ctx context.Context, bucket string, record *stages
 	defer request.Close()
 	request.Stages = record
 	err = operation(request)
-	return cmp.Or(request.KeyHandle.Check(), err)
+	if err := cmp.Or(request.KeyHandle.Check(), err); err != nil {
+		return err
+	}
+	return nil
 }
 
 // OpenRequest obtains the key of bucket, and fails if the user is erased or restricted. The caller must close the

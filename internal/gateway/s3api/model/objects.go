@@ -144,13 +144,15 @@ type ListQuery struct {
 
 // Listing is one page of objects, versions or uploads.
 type Listing[Entry any] struct {
-	Entries        []Entry
+	EntryCount int
+	// GetKey and ReadEntry take an index below EntryCount. They decode on demand, so that a page
+	// needs no array of entries. ReadEntry sets the same fields of entry in each call.
+	GetKey         func(index int) string
+	ReadEntry      func(index int, entry *Entry)
 	CommonPrefixes []string
 	// Truncated reports that more entries or common prefixes follow. The server
 	// derives the next query from the last of either.
 	Truncated bool
-	// Release, unless nil, is called once Entries are no longer used.
-	Release func()
 }
 
 // BucketQuery selects one page of buckets.

@@ -157,13 +157,23 @@ func (b *Backend) GetObject(_ context.Context, ref model.ObjectRef, _ *wipe.Aren
 }
 
 // ListObjects returns all objects on one page.
-func (b *Backend) ListObjects(context.Context, model.ListQuery) (listing model.Listing[model.ObjectInfo], _ error) {
+func (b *Backend) ListObjects(context.Context, model.ListQuery) (model.Listing[model.ObjectInfo], error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	var objects []model.ObjectInfo
 	for _, key := range slices.Sorted(maps.Keys(b.objects)) {
-		listing.Entries = append(listing.Entries, b.objects[key].info)
+		objects = append(objects, b.objects[key].info)
 	}
-	return listing, nil
+	return NewListing(objects), nil
+}
+
+// NewListing returns a page of objects.
+func NewListing(objects []model.ObjectInfo) model.Listing[model.ObjectInfo] {
+	return model.Listing[model.ObjectInfo]{
+		EntryCount: len(objects),
+		GetKey:     func(index int) string { return objects[index].Key },
+		ReadEntry:  func(index int, object *model.ObjectInfo) { *object = objects[index] },
+	}
 }
 
 // CreateUpload implements model.Backend.

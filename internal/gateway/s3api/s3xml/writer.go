@@ -2,6 +2,7 @@
 package s3xml
 
 import (
+	"cmp"
 	"encoding/xml"
 	"strconv"
 	"time"
@@ -15,6 +16,9 @@ import (
 // Namespace is the namespace of S3's documents.
 const Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
 
+// maxMarkupBytes is the room that remains after each start tag and each escaped text.
+const maxMarkupBytes = 256
+
 // Writer appends a document to a response. encoding/xml is not used because
 // it replaces control characters, which would make a listing name a key that
 // does not exist. Like S3, Writer sends them as character references.
@@ -22,19 +26,19 @@ type Writer struct {
 	response *httpserver.Response
 	buffer   []byte
 	root     string
-	// formattedDate is the last date written, formattedDay days after 1970.
-	formattedDate string
-	formattedDay  int64
 }
 
 // Start begins a document in the body of response. An empty namespace is omitted.
 func Start(response *httpserver.Response, root, namespace string) *Writer {
 	w := &Writer{response: response, buffer: response.Body, root: root}
-	w.addMarkup(xml.Header, "<", root)
+	w.AddMarkup(xml.Header + "<")
+	w.AddMarkup(root)
 	if namespace != "" {
-		w.addMarkup(` xmlns="`, namespace, `"`)
+		w.AddMarkup(` xmlns="`)
+		w.AddMarkup(namespace)
+		w.AddMarkup(`"`)
 	}
-	w.addMarkup(">")
+	w.AddMarkup(">")
 	return w
 }
 
@@ -45,17 +49,16 @@ func (w *Writer) Finish() {
 	w.response.AddHeader("Content-Type", "application/xml")
 }
 
-func (w *Writer) addMarkup(pieces ...string) {
-	for _, piece := range pieces {
-		w.buffer = append(w.buffer, piece...)
-	}
-}
+// AddMarkup adds text that needs no escaping. Between two calls of OpenElement, AddEscaped or AddURLEncoded, a caller
+// may add maxMarkupBytes.
+func (w *Writer) AddMarkup(markup string) { w.buffer = append(w.buffer, markup...) }
 
 // reserveText makes room for text in its longest escaped form and for the markup up to
 // the next element, so that append never leaves a copy of the document behind.
 func (w *Writer) reserveText(text string) {
-	const maxMarkupBytes = 256
-	w.buffer = wipe.Grow(w.buffer, len("&quot;")*len(text)+maxMarkupBytes)
+	if extraBytes := len("&quot;")*len(text) + maxMarkupBytes; cap(w.buffer)-len(w.buffer) < extraBytes {
+		w.buffer = wipe.Grow(w.buffer, extraBytes)
+	}
 }
 
 // OpenElement adds the start tag of name.
@@ -79,14 +82,13 @@ func (w *Writer) AddText(name, text string) {
 // AddEscaped adds text to the open element.
 func (w *Writer) AddEscaped(text string) {
 	w.reserveText(text)
-	start := 0
-	for index := range len(text) {
-		if reference := xmlReferences[text[index]]; reference != "" {
-			w.addMarkup(text[start:index], reference)
-			start = index + 1
-		}
+	if GetEscapedLength(text) == len(text) {
+		w.AddMarkup(text)
+		return
 	}
-	w.addMarkup(text[start:])
+	for index := range len(text) {
+		w.AddMarkup(cmp.Or(xmlReferences[text[index]], text[index:index+1]))
+	}
 }
 
 var xmlReferences = func() [256]string {
@@ -97,10 +99,17 @@ var xmlReferences = func() [256]string {
 	return references
 }()
 
+var escapedLengths = func() (lengths [256]uint8) {
+	for character, reference := range &xmlReferences {
+		lengths[character] = uint8(max(len(reference), 1))
+	}
+	return lengths
+}()
+
 // GetEscapedLength returns the number of bytes that AddEscaped writes for text.
 func GetEscapedLength(text string) (length int) {
 	for index := range len(text) {
-		length += max(len(xmlReferences[text[index]]), 1)
+		length += int(escapedLengths[text[index]])
 	}
 	return length
 }
@@ -108,12 +117,10 @@ func GetEscapedLength(text string) (length int) {
 // ReserveBytes makes room for a document of about sizeBytes.
 func (w *Writer) ReserveBytes(sizeBytes int) { w.buffer = httpserver.GrowBody(w.buffer, sizeBytes) }
 
-// AddURLEncoded adds an element whose text is the percent-encoded key.
-func (w *Writer) AddURLEncoded(name, key string) {
-	w.OpenElement(name)
+// AddURLEncoded adds the percent-encoded key to the open element.
+func (w *Writer) AddURLEncoded(key string) {
 	w.reserveText(key)
 	w.buffer = sigv4.AppendEscapedPath(w.buffer, key)
-	w.CloseElement(name)
 }
 
 // AddOptionalText is AddText, but adds nothing if text is empty.
@@ -133,28 +140,39 @@ func (w *Writer) AddTexts(name string, texts []string) {
 // AddInteger adds an element with the decimal value.
 func (w *Writer) AddInteger(name string, value int64) {
 	w.OpenElement(name)
-	w.buffer = strconv.AppendInt(w.buffer, value, 10)
+	w.AddIntegerText(value)
 	w.CloseElement(name)
 }
+
+// AddIntegerText adds the decimal value to the open element, as markup.
+func (w *Writer) AddIntegerText(value int64) { w.buffer = strconv.AppendInt(w.buffer, value, 10) }
 
 // AddBoolean adds an element with the text true or false.
 func (w *Writer) AddBoolean(name string, value bool) { w.AddText(name, strconv.FormatBool(value)) }
 
-// AddTime drops fractions of a second, as S3 does, so that a listing agrees with
-// the Last-Modified header.
+// AddTime adds an element with the text of AddTimeText.
 func (w *Writer) AddTime(name string, value time.Time) {
 	w.OpenElement(name)
-	// Formatting every field was a third of the cost of a listed object's XML.
-	const secondsPerDay = 24 * 60 * 60
-	seconds := value.Unix()
-	if day := seconds / secondsPerDay; day != w.formattedDay || w.formattedDate == "" {
-		w.formattedDay, w.formattedDate = day, value.UTC().Format("2006-01-02T")
-	}
-	w.buffer = append(w.buffer, w.formattedDate...)
-	hour, minute, second := value.UTC().Clock()
-	w.buffer = append(w.buffer, byte('0'+hour/10), byte('0'+hour%10), ':', byte('0'+minute/10), byte('0'+minute%10), ':',
-		byte('0'+second/10), byte('0'+second%10), '.', '0', '0', '0', 'Z')
+	w.AddTimeText(value)
 	w.CloseElement(name)
+}
+
+// AddTimeText adds value to the open element, as markup. It drops fractions of a second, as S3 does, so that a listing
+// agrees with the Last-Modified header.
+func (w *Writer) AddTimeText(value time.Time) {
+	start := len(w.buffer)
+	w.AddMarkup("0000-00-00T00:00:00.000Z")
+	text := w.buffer[start:]
+	setPair := func(offset, number int) { text[offset], text[offset+1] = byte('0'+number/10), byte('0'+number%10) }
+	year, month, day := value.UTC().Date()
+	hour, minute, second := value.UTC().Clock()
+	setPair(0, year/100%100)
+	setPair(2, year%100)
+	setPair(5, int(month))
+	setPair(8, day)
+	setPair(11, hour)
+	setPair(14, minute)
+	setPair(17, second)
 }
 
 // AddOwner adds an element that describes the only owner, model.OwnerName.
