@@ -99,7 +99,8 @@ func (x *exchange) copyObject() error {
 	if err != nil {
 		return err
 	}
-	if source.ref == x.GetObjectRef() && x.GetHeader("x-amz-metadata-directive") != "REPLACE" &&
+	isOntoItself := source.ref == model.ObjectRef{Bucket: x.Bucket, Key: x.Key, VersionID: x.GetParameter("versionId")}
+	if isOntoItself && x.GetHeader("x-amz-metadata-directive") != "REPLACE" &&
 		algorithm == nil && x.GetHeader("x-amz-storage-class") == "" && x.GetHeader(model.EncryptionHeader) == "" {
 		return model.ErrInvalidRequest.WithMessage("A copy of an object onto itself must replace its metadata.")
 	}
