@@ -96,6 +96,8 @@ func testKMSRefusesBadInput(t *bucketTest) {
 			getError(gateway.Encrypt(ctx, &kms.EncryptInput{KeyId: alias, Plaintext: []byte{}})),
 			getError(gateway.Encrypt(ctx, &kms.EncryptInput{KeyId: alias, Plaintext: make([]byte, 4097)})),
 			getError(gateway.Encrypt(ctx, &kms.EncryptInput{KeyId: alias, Plaintext: altered, EncryptionAlgorithm: types.EncryptionAlgorithmSpecSm2pke})),
+			getError(gateway.Encrypt(ctx, &kms.EncryptInput{KeyId: alias, Plaintext: altered, EncryptionContext: map[string]string{"file": "a\xff"}})),
+			getError(gateway.Encrypt(ctx, &kms.EncryptInput{KeyId: alias, Plaintext: altered, EncryptionContext: map[string]string{"a\xfe": "file"}})),
 			getError(gateway.GenerateDataKey(ctx, &kms.GenerateDataKeyInput{KeyId: alias})),
 			getError(gateway.GenerateDataKey(ctx, &kms.GenerateDataKeyInput{KeyId: alias, NumberOfBytes: new(int32(-1))})),
 			getError(gateway.GenerateDataKey(ctx, &kms.GenerateDataKeyInput{KeyId: alias, NumberOfBytes: new(int32(16)), KeySpec: types.DataKeySpecAes128})),

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -127,11 +128,24 @@ func (x *exchange) readKMSRequest() (*kmsRequest, error) {
 		return nil, errKMSNotFound.WithMessage("KeyId is %.100q, expected alias/ and a user ID.", request.KeyID)
 	case cmp.Or(request.EncryptionAlgorithm, kmsAlgorithm) != kmsAlgorithm:
 		return nil, errKMSValidation.WithMessage("EncryptionAlgorithm is %.64q, expected %s.", request.EncryptionAlgorithm, kmsAlgorithm)
+	case hasReplacementCharacter(request.EncryptionContext):
+		return nil, errKMSValidation.WithMessage("EncryptionContext has invalid UTF-8, an unpaired surrogate or U+FFFD, expected Unicode text.")
 	case request.Recipient != nil:
 		return nil, errKMSOperation.WithMessage("The parameter Recipient is not supported.")
 	}
 	x.Bucket = alias[1]
 	return request, nil
+}
+
+// hasReplacementCharacter reports whether a name or value has U+FFFD. encoding/json puts it in place of
+// every invalid sequence, so different contexts would be equal after decoding.
+func hasReplacementCharacter(encryptionContext map[string]string) bool {
+	for name, value := range encryptionContext {
+		if strings.ContainsRune(name, utf8.RuneError) || strings.ContainsRune(value, utf8.RuneError) {
+			return true
+		}
+	}
+	return false
 }
 
 func checkKMSLength(name string, length, maxLength int) error {
