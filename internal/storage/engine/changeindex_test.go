@@ -53,6 +53,10 @@ func (f *fixture) restoreFrom(source *fixture, sinceIndex uint64) {
 	testutil.RequireNoError(f.t, view.VisitChanges(sinceIndex, true, func(item *Item) error {
 		return writer.WriteItem(&export.Item{Kind: export.KindRecord, User: item.User, Record: item.newRecord(nil, true)})
 	}))
+	testutil.RequireNoError(f.t, view.VisitSnapshotEntries(KindHold, sinceIndex, func(item *Item) error {
+		record := storageapi.Record{Key: item.Key, Revision: item.Revision, Value: item.Inline}
+		return writer.WriteItem(&export.Item{Kind: export.KindHold, User: item.User, Record: record})
+	}))
 	testutil.RequireNoError(f.t, writer.Close())
 	testutil.RequireNoError(f.t, f.partition.Restore(f.t.Context(), testutil.RequireValue(export.NewReader(&stream))))
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -80,6 +82,31 @@ func (t Transaction) raiseNameHorizon(user wire.StorageID, revision uint64) erro
 	return err
 }
 
+// VisitSnapshotEntries passes visit the entries of kind that a snapshot since sinceIndex has, with the tombstones.
+// It has every name horizon, however old: a repeated deletion makes a newer tombstone without a name, which
+// replaces one whose name the receiver still has.
+func (v *View) VisitSnapshotEntries(kind EntryKind, sinceIndex uint64, visit func(*Item) error) error {
+	if kind != KindHold {
+		return v.VisitEntries(kind, wire.StorageID{}, sinceIndex, true, visit)
+	}
+	return v.VisitEntries(kind, wire.StorageID{}, 0, true, func(item *Item) error {
+		isChanged := sinceIndex == 0 || storageapi.GetEntryIndex(item.Revision) > sinceIndex
+		if isChanged || bytes.Equal(item.Key, nameHorizonKey) {
+			return visit(item)
+		}
+		return nil
+	})
+}
+
+// wouldLowerNameHorizon reports whether item, of an incremental snapshot, is a name horizon that precedes the replica's own.
+func (p *Partition) wouldLowerNameHorizon(item *export.Item) (bool, error) {
+	if item.Kind != export.KindHold || !bytes.Equal(item.Record.Key, nameHorizonKey) {
+		return false, nil
+	}
+	horizon, _, err := p.GetEntry(KindHold, item.User, nameHorizonKey)
+	return horizon.Revision > item.Record.Revision, err
+}
+
 // isNamedTombstone is Entry.hasDeletedName for an encoded entry.
 func isNamedTombstone(value []byte) bool {
 	_, length := binary.Uvarint(value)
@@ -127,12 +154,12 @@ func (p *partitionMarking) removeOldNames(ctx context.Context) error {
 			kept.addName(&item.Entry)
 		default:
 			if expired = append(expired, item.Clone()); len(expired) == purgeBatchSize {
-				err, expired = p.view.partition.removeNames(expired), expired[:0]
+				err, expired = p.removeNames(expired), expired[:0]
 			}
 		}
 		return errors.Join(err, p.pass.scannedCount.countEntry(ctx))
 	})
-	if err = errors.Join(err, p.view.partition.removeNames(expired)); err == nil {
+	if err = errors.Join(err, p.removeNames(expired)); err == nil {
 		p.totals.nameSweepAt = kept.nameSweepAt
 	}
 	return err
@@ -154,18 +181,29 @@ func (p *partitionMarking) removeExcessNames(user wire.StorageID) error {
 		return err
 	}
 	slices.SortFunc(named, func(a, b Item) int { return cmp.Compare(a.Revision, b.Revision) })
-	return p.view.partition.removeNames(named[:max(len(named)-MaxDeletedNames, 0)])
+	return p.removeNames(named[:max(len(named)-MaxDeletedNames, 0)])
 }
 
 // removeNames removes the names from those of tombstones that are still at their revisions.
-func (p *Partition) removeNames(tombstones []Item) error {
+// It leaves them to the next pass while an incremental snapshot is restored, which could lower the horizon again.
+func (p *partitionMarking) removeNames(tombstones []Item) error {
+	partition := p.view.partition
 	for batch := range slices.Chunk(tombstones, purgeBatchSize) {
-		err := p.modify(func(transaction Transaction) (err error) {
+		isSuspended := false
+		err := partition.modify(func(transaction Transaction) (err error) {
+			if isSuspended = partition.isPurgingSuspended.Load(); isSuspended {
+				return nil
+			}
 			for index := 0; index < len(batch) && err == nil; index++ {
 				err = transaction.removeName(&batch[index])
 			}
 			return err
 		})
+		if isSuspended {
+			p.purge.hasSkippedItems = true
+			p.pass.engine.reclaimer.requestPass()
+			return err
+		}
 		if errors.Is(err, errRemoved) {
 			return nil
 		} else if err != nil {

@@ -103,6 +103,37 @@ func TestDeletionOfARecordWithoutMetaExpiresEarlierCursors(t *testing.T) {
 	f.expectDeletions(upperUser, end, 0)
 }
 
+func TestIncrementalSnapshotKeepsTheHigherNameHorizon(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, test := range map[string]struct {
+		// The ages are those of the first deletions when each replica last removed names. The second are two days newer.
+		senderAge, receiverAge time.Duration
+		countAfterFirst        int
+	}{
+		"of the sender":   {senderAge: 31*day + time.Hour, countAfterFirst: 2},
+		"of the receiver": {senderAge: 31*day + time.Hour, receiverAge: 34 * day, countAfterFirst: -1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender, receiver, now := newFixture(t), newFixture(t), time.Now()
+			var start, afterFirst storageapi.Stamp
+			for f, age := range map[*fixture]time.Duration{sender: test.senderAge, receiver: test.receiverAge} {
+				start = f.writeAndDelete(now, upperUser, 0, 0)
+				afterFirst = f.writeAndDelete(now, upperUser, 0, 1)
+				f.writeAndDelete(now.Add(2*day), upperUser, 1, 2)
+				testutil.RequireValue(f.engine.Reclaim(t.Context(), now.Add(age), math.MaxInt64))
+			}
+			sender.updateAt(now, func(transaction Transaction, revision uint64) {
+				repeated := Entry{Revision: revision, Deleted: true}
+				testutil.RequireNoError(t, transaction.AddDeletedName(upperUser, newHashedKey(0), &repeated, true))
+				transaction.Put(upperUser, newHashedKey(0), &repeated)
+			})
+			receiver.restoreFrom(sender, receiver.partition.GetAppliedIndex())
+			receiver.expectDeletions(upperUser, start, -1)
+			receiver.expectDeletions(upperUser, afterFirst, test.countAfterFirst)
+		})
+	}
+}
+
 func TestPositionOfAnotherLogHasExpired(t *testing.T) {
 	f := newFixture(t)
 	position := f.writeAndDelete(time.Now(), upperUser, 0, 0)

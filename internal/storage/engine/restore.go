@@ -49,6 +49,11 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 			if !state.Range.Contains(item.User) {
 				return fmt.Errorf("the snapshot of range %s holds another user: %w", state.Range, wire.ErrCorrupt)
 			}
+			if header.SinceIndex != 0 {
+				if isOutdated, err := p.wouldLowerNameHorizon(item); isOutdated || err != nil {
+					return err
+				}
+			}
 			return errors.Join(ctx.Err(), p.restoreItem(table, payloads, item))
 		})
 		if err == nil {

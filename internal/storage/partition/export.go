@@ -53,7 +53,7 @@ func (e *exporter) writeUser(user wire.StorageID, state engine.UserState, config
 func (e *exporter) writeEntries(ctx context.Context, kind engine.EntryKind, sinceIndex uint64) error {
 	var page []engine.Item
 	pageBytes := 0
-	err := e.view.VisitEntries(kind, wire.StorageID{}, sinceIndex, true, func(item *engine.Item) error {
+	err := e.view.VisitSnapshotEntries(kind, sinceIndex, func(item *engine.Item) error {
 		if kind >= engine.KindUpload {
 			record := storageapi.Record{Key: item.Key, Revision: item.Revision, Deleted: item.Deleted, Value: item.Inline}
 			return e.writer.WriteItem(&export.Item{Kind: engine.ExportKinds[kind], User: item.User, Record: record})
