@@ -64,6 +64,7 @@ An idle gateway went from 0.5% of a core to 1.4%, a storage node from 0.4% to 0.
 - **Among 600 nodes, a delayed gateway never noticed.** Its answers arrived after their round, when it was already probing other nodes.
 - **Overloaded gateways removed each other in a cycle.** At a load average of 350, a gateway that returned was idle, so the busy one seemed impaired against it, and two of three were out for minutes.
   A returning gateway is now no reference for 15 s, and delays remove at most half of the gateways. In the same 4 minutes the key leadership moved four times, because each new leader was starved in turn. That remains.
+  A repetition of 4 minutes, with the storage tier overloaded and a load average of 130 to 420, moved no leadership and removed one gateway twice.
 - **Packet loss is slow to show.** TCP repairs most losses within a round trip, so with 5% dropped the handover takes 3 to 4 s.
 
 ## Cost
