@@ -1,6 +1,9 @@
 package storageapi
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -143,11 +146,15 @@ func DecodeGetReply(decoder *wire.Decoder) GetReply {
 func (s *Scan) Append(buffer []byte) []byte {
 	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, s.User[:]...), s.Prefix), s.After)
 	buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(max(s.Limit, 0))), s.IncludeValues)
-	if buffer = wire.AppendUvarint(buffer, s.Since.Index); s.IsRetained || s.ToleratesDamage || s.IsForRestore {
+	hasKeyPrefixes := len(s.KeyPrefixes) > 0
+	if buffer = wire.AppendUvarint(buffer, s.Since.Index); s.IsRetained || s.ToleratesDamage || s.IsForRestore || hasKeyPrefixes {
 		buffer = wire.AppendBool(wire.AppendBool(buffer, s.IsRetained), s.ToleratesDamage)
 	}
-	if s.IsForRestore {
-		buffer = wire.AppendBool(buffer, true)
+	if s.IsForRestore || hasKeyPrefixes {
+		buffer = wire.AppendBool(buffer, s.IsForRestore)
+	}
+	for _, prefix := range s.KeyPrefixes {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(prefix))
 	}
 	return buffer
 }
@@ -164,6 +171,10 @@ func DecodeScan(decoder *wire.Decoder) (scan Scan) {
 		scan.IsRetained, scan.ToleratesDamage = decoder.Bool(), decoder.Bool()
 	}
 	scan.IsForRestore = decoder.Remaining() > 0 && decoder.Bool()
+	for range min(decoder.Remaining()/8, MaxScanKeyPrefixes) {
+		scan.KeyPrefixes = append(scan.KeyPrefixes, GetKeyPrefix(decoder.Next(8)))
+	}
+	slices.Sort(scan.KeyPrefixes)
 	return scan
 }
 

@@ -3,6 +3,7 @@
 package storageapi
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -231,6 +232,22 @@ type Scan struct {
 	ToleratesDamage bool
 	// IsForRestore also reads a user whom the partition's RecoveryState awaits. It needs wire.ClusterVersion3.
 	IsForRestore bool
+	// KeyPrefixes, unless empty, selects only the keys that have one of them. They ascend, and there are at most
+	// MaxScanKeyPrefixes. The scan's cost follows their number. It needs wire.ClusterVersion5.
+	KeyPrefixes []KeyPrefix
+}
+
+// MaxScanKeyPrefixes bounds Scan.KeyPrefixes.
+const MaxScanKeyPrefixes = 2048
+
+// KeyPrefix is the first eight bytes of a record's key, in big-endian order.
+type KeyPrefix uint64
+
+// GetKeyPrefix pads a shorter key with zeros.
+func GetKeyPrefix(key []byte) KeyPrefix {
+	var padded [8]byte
+	copy(padded[:], key)
+	return KeyPrefix(binary.BigEndian.Uint64(padded[:]))
 }
 
 // ScanResult is one page of a scan: a consistent view as of Position.

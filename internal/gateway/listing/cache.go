@@ -2,7 +2,8 @@
 //
 // Storage orders a user's records by a keyed hash, so the first listing scans
 // and sorts them all. Later pages apply only what changed since, which also
-// takes every page through the user's fence. A user too large for the cache is
+// takes every page through the user's fence. For a user too large for the cache, a
+// directory locates the records of each page. A user too large even for that is
 // indexed one window of names at a time.
 package listing
 
@@ -40,7 +41,7 @@ type indexKey struct {
 // Cache holds the most recently used indexes. It is safe for concurrent use.
 type Cache struct {
 	capacityBytes int
-	builds        *semaphore
+	builds        semaphore
 
 	mutex     sync.Mutex
 	usedBytes int
@@ -57,6 +58,8 @@ func NewCache(capacityBytes int) *Cache {
 		indexes:       map[indexKey]*Index{},
 	}
 }
+
+func (c *Cache) getIndexCapacityBytes() int { return c.capacityBytes / 2 }
 
 // GetIndex returns the index of one view of user, creating an empty one if
 // necessary. It does not block. Call it only while the user's key is in use, so

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -26,11 +27,19 @@ type Batch struct {
 	RuleGenerations [2]int64
 }
 
-// Source yields the pages of a scan, with the argument and errors of
-// storageclient.Client.Scan. The pages after the first may come in any order, but
-// none is read before the first. A page need be valid only until the next is requested.
-// A source may report progress within a page on ctx, from any goroutine.
-type Source func(ctx context.Context, since storageapi.PartitionPosition) iter.Seq2[Batch, error]
+// Source reads one view of a user from storage.
+type Source interface {
+	// ScanBatches yields the pages of a scan, with the errors of storageclient.Client.Scan. since and keyPrefixes are as
+	// in storageapi.Scan, but the number of keyPrefixes has no limit. The pages after the first may come in any order, but
+	// none is read before the first. A page need be valid only until the next is requested.
+	// A source may report progress within a page on ctx, from any goroutine.
+	ScanBatches(ctx context.Context, since storageapi.PartitionPosition, keyPrefixes []storageapi.KeyPrefix) iter.Seq2[Batch, error]
+	// SupportsKeyPrefixes reports whether ScanBatches may be given keyPrefixes.
+	SupportsKeyPrefixes() bool
+}
+
+// errDirectoryFull ends a scan whose directory has outgrown the cache.
+var errDirectoryFull = errors.New("the directory exceeds the capacity of an index")
 
 // Index is a sorted copy of one view of a user.
 type Index struct {
@@ -44,71 +53,147 @@ type Index struct {
 	startedPassCount atomic.Uint64
 
 	// lock guards the remaining fields.
-	lock *semaphore
-	// window is nil until a full scan has completed.
-	window *window
-	// position is a point up to which window holds every change.
+	lock semaphore
+	// contents is empty until a full scan has completed.
+	contents
+	// currentPass is the scan that left contents up to date, or zero.
+	currentPass uint64
+	// exceedsDirectory means that the last full scan found too many records even for a directory.
+	exceedsDirectory bool
+}
+
+// contents is what the scans of a user have produced. It has a window or a directory, or is empty.
+type contents struct {
+	window    *window
+	directory *directory
+	// position is a point up to which they hold every change.
 	position storageapi.PartitionPosition
 	// ruleGenerations are those of the entries of window.
 	ruleGenerations [2]int64
-	// snapshotPass is the scan that left window a consistent snapshot, or zero.
-	snapshotPass uint64
 }
+
+func (c *contents) isEmpty() bool { return c.window == nil && c.directory == nil }
 
 // List returns one page as of a moment during the call. It reports progress on ctx for each page of a scan.
 func (x *Index) List(ctx context.Context, source Source, query Query) (Page, error) {
+	for minPrefixCount := query.MaxCount; ; {
+		page, selected, position, err := x.listOrSelect(ctx, source, &query, minPrefixCount)
+		if err != nil || selected.directory == nil {
+			return page, err
+		}
+		loaded, err := x.loadSelection(ctx, source, &query, &selected, position)
+		if errors.Is(err, wire.ErrStale) {
+			continue
+		} else if err != nil {
+			return Page{}, err
+		}
+		if selected.needsRebuild(loaded.window) {
+			x.rebuildSegments(ctx, &selected, &loaded)
+		}
+		if page = loaded.window.collectPage(query); page.isAnswer() {
+			return page, nil
+		}
+		minPrefixCount = 2 * max(minPrefixCount, len(selected.keyPrefixes)) // The selected records have been deleted.
+	}
+}
+
+// listOrSelect brings the index up to date. If that has a window, it returns the page. Otherwise it returns the segments
+// that the page needs, and the position up to which they hold every change.
+func (x *Index) listOrSelect(
+	ctx context.Context, source Source, query *Query, minPrefixCount int,
+) (page Page, selected selection, position storageapi.PartitionPosition, err error) {
 	earlierPassCount := x.startedPassCount.Load()
-	if err := x.lock.acquire(ctx); err != nil {
-		return Page{}, err
+	if err = x.lock.acquire(ctx); err != nil {
+		return page, selected, position, err
 	}
 	defer x.lock.release()
 
 	if x.window != nil && !x.window.covers(query.getStart()) {
-		x.window = nil
+		x.contents = contents{}
 	}
 	for {
 		// Listings that waited for the same scan share it.
-		if x.window == nil || x.snapshotPass <= earlierPassCount {
-			if err := x.refresh(ctx, source, query); err != nil {
-				return Page{}, err
+		if x.isEmpty() || x.currentPass <= earlierPassCount {
+			if err = x.refresh(ctx, source, query); err != nil {
+				return Page{}, selected, position, err
 			}
 		}
-		page := x.window.collectPage(query)
-		if !page.Truncated || page.getCount() > 0 || len(page.DueKeys) > 0 {
-			return page, nil
+		if x.directory != nil {
+			return Page{}, x.directory.selectSegments(query, minPrefixCount), x.position, nil
+		}
+		if page = x.window.collectPage(*query); page.isAnswer() {
+			return page, selected, position, nil
 		}
 		// The rest of the window has been deleted.
-		x.window = nil
+		x.contents = contents{}
 	}
 }
 
-// refresh scans until one pass fits a single page, which makes the window an
-// exact snapshot at that page's position.
-func (x *Index) refresh(ctx context.Context, source Source, query Query) error {
-	x.snapshotPass = 0
+// refresh scans until one pass fits a single page, which makes a window an exact snapshot at that page's
+// position. A directory needs only one pass.
+func (x *Index) refresh(ctx context.Context, source Source, query *Query) error {
+	x.currentPass = 0
 	for {
-		pass := x.startedPassCount.Add(1)
-		isSnapshot, err := x.scanOnce(ctx, source, query)
+		pass, isFullScan := x.startedPassCount.Add(1), x.isEmpty()
+		isSinglePage, err := x.scanOnce(ctx, source, query)
 		switch {
-		case errors.Is(err, wire.ErrStale) && x.window != nil:
-			x.window = nil
+		case errors.Is(err, errDirectoryFull):
+			// After a scan for changes, a new directory omits the deleted records and may fit.
+			x.contents, x.exceedsDirectory = contents{}, isFullScan
+		case errors.Is(err, wire.ErrStale) && !isFullScan:
+			x.contents = contents{}
 		case err != nil:
 			return err
-		case isSnapshot:
-			x.snapshotPass = pass
+		case isSinglePage || x.directory != nil:
+			x.currentPass = pass
 			return nil
 		}
 	}
 }
 
-// scanOnce applies one pass: the changes since x.position or, without a window,
-// all records.
-func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSinglePage bool, err error) {
-	target, since := x.window, x.position
-	if target == nil {
-		target, since = newWindow(x.cache.capacityBytes/2), storageapi.PartitionPosition{}
+// scanOnce applies one pass: the changes since x.position or, if the index is empty, all records.
+func (x *Index) scanOnce(ctx context.Context, source Source, query *Query) (isSinglePage bool, _ error) {
+	target, isFullScan := &x.contents, x.isEmpty()
+	maxDirectoryBytes := x.cache.getIndexCapacityBytes()
+	if isFullScan {
+		target = &contents{window: newWindow(x.cache.getIndexCapacityBytes())}
+		maxDirectoryBytes -= maxDirectoryBytes / 8 // The rest is room for changes.
 	}
-	defer target.sortEntries()
+	isSinglePage, err := x.applyScan(ctx, source, target, nil, func(batch *Batch) error {
+		if target.directory != nil {
+			target.directory.addEntries(batch.Entries, !isFullScan)
+		} else if target.window.applyBatch(batch); target.window.isOverfull() && target.window.coversAllNames() && !x.exceedsDirectory && source.SupportsKeyPrefixes() {
+			target.window, target.directory = nil, newDirectory(target.window)
+		}
+		if target.directory == nil {
+			target.window.fitCapacity(query)
+			x.cache.chargeIndex(x, target.window.getUsedBytes())
+			return nil
+		}
+		if target.directory.usedBytes > maxDirectoryBytes {
+			return errDirectoryFull
+		}
+		x.cache.chargeIndex(x, target.directory.usedBytes)
+		return nil
+	})
+	if err != nil {
+		return false, err
+	}
+	x.contents = *target
+	x.exceedsDirectory = x.exceedsDirectory && !x.window.coversAllNames()
+	return isSinglePage, nil
+}
+
+// applyScan passes apply the pages of one scan for target: the changes since its position, or, if that is zero, the
+// records with keyPrefixes. It then sets the position of target.
+func (x *Index) applyScan(
+	ctx context.Context, source Source, target *contents, keyPrefixes []storageapi.KeyPrefix, apply func(*Batch) error,
+) (isSinglePage bool, _ error) {
+	defer func() {
+		if target.window != nil {
+			target.window.sortEntries()
+		}
+	}()
 	var first *Batch
 	var hasBuildSlot atomic.Bool
 	defer func() {
@@ -122,16 +207,17 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 			x.cache.builds.recordProgress()
 		}
 	})
-	for batch, err := range source(ctx, since) {
+	for batch, err := range source.ScanBatches(ctx, target.position, keyPrefixes) {
 		if err != nil {
 			return false, err
 		}
-		if first == nil && x.window != nil && batch.RuleGenerations != x.ruleGenerations {
+		if first == nil && target.position.Index != 0 && target.window != nil && batch.RuleGenerations != target.ruleGenerations {
 			return false, wire.ErrStale
 		}
 		progress.Report(ctx)
-		target.applyBatch(batch, query)
-		x.cache.chargeIndex(x, target.getUsedBytes())
+		if err := apply(&batch); err != nil {
+			return false, err
+		}
 		if first != nil {
 			continue
 		}
@@ -142,6 +228,42 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query Query) (isSin
 			hasBuildSlot.Store(true)
 		}
 	}
-	x.window, x.position, x.ruleGenerations = target, first.Position, first.RuleGenerations
+	target.position, target.ruleGenerations = first.Position, first.RuleGenerations
 	return !first.More, nil
+}
+
+// loadSelection returns a window of the selected names that is an exact snapshot. It fetches the selected records, and then
+// applies the changes since position, which include every record that selected lacks. It needs no lock.
+func (x *Index) loadSelection(
+	ctx context.Context, source Source, query *Query, selected *selection, position storageapi.PartitionPosition,
+) (contents, error) {
+	loaded := contents{window: newWindow(x.cache.getIndexCapacityBytes())}
+	loaded.window.start, loaded.window.end = selected.startCursor, selected.endCursor
+	apply := func(batch *Batch) error {
+		loaded.window.applyBatch(batch)
+		loaded.window.fitCapacity(query)
+		return nil
+	}
+	// An empty list would select all records, and a prefix too many does no harm.
+	keyPrefixes := slices.Concat(selected.keyPrefixes, []storageapi.KeyPrefix{0})
+	slices.Sort(keyPrefixes)
+	_, err := x.applyScan(ctx, source, &loaded, slices.Compact(keyPrefixes), apply)
+	loaded.position = position
+	for isSinglePage := false; err == nil && !isSinglePage; {
+		isSinglePage, err = x.applyScan(ctx, source, &loaded, nil, apply)
+	}
+	return loaded, err
+}
+
+// rebuildSegments replaces the selected segments with the records of loaded, unless the directory has changed its segments
+// or has passed the position of loaded. Its next scan therefore adds every record that loaded lacks.
+func (x *Index) rebuildSegments(ctx context.Context, selected *selection, loaded *contents) {
+	if x.lock.acquire(ctx) != nil {
+		return
+	}
+	defer x.lock.release()
+	if d := x.directory; d == selected.directory && d.generation == selected.generation && x.position.Index <= loaded.position.Index {
+		d.replaceSegments(selected.first, selected.end, loaded.window, rebuiltEntriesPerSegment)
+		x.cache.chargeIndex(x, d.usedBytes)
+	}
 }

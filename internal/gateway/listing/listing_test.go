@@ -29,6 +29,9 @@ type modelStore struct {
 	index, horizon  uint64
 	pageRecordCount int
 	scannedCount    int
+	// selectedCount is the number of key prefixes that scans have named.
+	selectedCount       int
+	supportsKeyPrefixes bool
 	// beforeScan, if set, may change the store or fail the scan.
 	beforeScan func() error
 }
@@ -54,10 +57,15 @@ func (s *modelStore) addName(name string) {
 	s.setRecord(name, &Entry{Summary: envelope.Summary{Name: name}})
 }
 
-func (s *modelStore) scanPages(_ context.Context, since storageapi.PartitionPosition) iter.Seq2[Batch, error] {
+func (s *modelStore) SupportsKeyPrefixes() bool { return s.supportsKeyPrefixes }
+
+func (s *modelStore) ScanBatches(_ context.Context, since storageapi.PartitionPosition, keyPrefixes []storageapi.KeyPrefix) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
+		s.mutex.Lock()
+		s.selectedCount += len(keyPrefixes)
+		s.mutex.Unlock()
 		for after := ""; ; {
-			if batch, err := s.scanPage(since, &after); !yield(batch, err) || !batch.More {
+			if batch, err := s.scanPage(since, keyPrefixes, &after); !yield(batch, err) || !batch.More {
 				return
 			}
 		}
@@ -65,7 +73,7 @@ func (s *modelStore) scanPages(_ context.Context, since storageapi.PartitionPosi
 }
 
 // scanPage returns the page that follows the key after, and advances that.
-func (s *modelStore) scanPage(since storageapi.PartitionPosition, after *string) (Batch, error) {
+func (s *modelStore) scanPage(since storageapi.PartitionPosition, keyPrefixes []storageapi.KeyPrefix, after *string) (Batch, error) {
 	if s.beforeScan != nil {
 		if err := s.beforeScan(); err != nil {
 			return Batch{}, err
@@ -78,7 +86,8 @@ func (s *modelStore) scanPage(since storageapi.PartitionPosition, after *string)
 	}
 	batch := Batch{Position: storageapi.PartitionPosition{Index: s.index}}
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(s.changedAt)), func(key string) bool {
-		return key <= *after || s.changedAt[key] <= since.Index || since.Index == 0 && s.entries[key] == nil
+		_, isListed := slices.BinarySearch(keyPrefixes, storageapi.GetKeyPrefix([]byte(key)))
+		return keyPrefixes != nil && !isListed || key <= *after || s.changedAt[key] <= since.Index || since.Index == 0 && s.entries[key] == nil
 	})
 	if len(keys) > s.pageRecordCount {
 		keys = keys[:s.pageRecordCount]
@@ -180,7 +189,7 @@ func TestMarkerIsDueOnlyWithoutOlderVersions(t *testing.T) {
 		{MaxCount: 10, Now: testNow, Delimiter: "ole"}: {"sole", "unlisted"},
 		{MaxCount: 10, Now: testNow - 1}:               nil,
 	} {
-		if page, err := index.List(t.Context(), store.scanPages, query); err != nil || !slices.Equal(page.DueKeys, expected) {
+		if page, err := index.List(t.Context(), store, query); err != nil || !slices.Equal(page.DueKeys, expected) {
 			t.Errorf("query %+v: DueKeys = %q, error = %v, expected %q", query, page.DueKeys, err, expected)
 		}
 	}
@@ -189,7 +198,7 @@ func TestMarkerIsDueOnlyWithoutOlderVersions(t *testing.T) {
 // listAfterExpiry deletes the due records that a page names until one names none.
 func (s *modelStore) listAfterExpiry(ctx context.Context, cache *Cache, query Query) (Page, error) {
 	for {
-		page, err := cache.GetIndex(wire.StorageID{}, ViewVersions).List(ctx, s.scanPages, query)
+		page, err := cache.GetIndex(wire.StorageID{}, ViewVersions).List(ctx, s, query)
 		if err != nil || len(page.DueKeys) == 0 {
 			return page, err
 		}
@@ -205,10 +214,12 @@ func (s *modelStore) listAfterExpiry(ctx context.Context, cache *Cache, query Qu
 // TestListMatchesModel changes records between the pages of each scan, fails
 // scans and expires their history, with caches too small and large enough.
 func TestListMatchesModel(t *testing.T) {
-	for seed := range uint64(60) {
+	selectedCount := 0
+	for seed := range uint64(120) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		capacityBytes := []int{2 << 10, 12 << 10, 1 << 20}[seed%3]
 		cache, store := NewCache(capacityBytes), newModelStore(4+random.IntN(40))
+		store.supportsKeyPrefixes = seed >= 60
 		store.beforeScan = func() error {
 			for range random.IntN(3) {
 				store.changeRandomRecord(random)
@@ -234,6 +245,10 @@ func TestListMatchesModel(t *testing.T) {
 				t.Fatalf("seed %d: cache uses %d bytes, limit is %d", seed, cache.GetUsedBytes(), capacityBytes)
 			}
 		}
+		selectedCount += store.selectedCount
+	}
+	if selectedCount == 0 {
+		t.Error("no listing used a directory")
 	}
 }
 
@@ -246,7 +261,7 @@ func TestPagesDoNotRescan(t *testing.T) {
 		}
 		listedCount := 0
 		for query, isTruncated := (Query{MaxCount: 10}), true; isTruncated; {
-			page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPages, query)
+			page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store, query)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -267,7 +282,7 @@ func TestConcurrentListingsSeeEarlierWrites(t *testing.T) {
 			for index := range 50 {
 				name := fmt.Sprintf("%d/%03d", writerIndex, index)
 				store.addName(name)
-				page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPages, Query{Prefix: name, MaxCount: 1})
+				page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store, Query{Prefix: name, MaxCount: 1})
 				if err != nil || page.GetEntryCount() != 1 {
 					t.Errorf("listing of %s has %d entries and error %v", name, page.GetEntryCount(), err)
 				}
@@ -282,7 +297,7 @@ func TestCachedListingPassesFence(t *testing.T) {
 	store.addName("name")
 	for _, expected := range []error{nil, wire.ErrErased, wire.ErrErased} {
 		store.beforeScan = func() error { return expected }
-		if _, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store.scanPages, Query{MaxCount: 1}); !errors.Is(err, expected) {
+		if _, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store, Query{MaxCount: 1}); !errors.Is(err, expected) {
 			t.Fatalf("error = %v, expected %v", err, expected)
 		}
 	}
@@ -295,7 +310,7 @@ func TestIndexDroppedDuringScanStaysDropped(t *testing.T) {
 		cache.DropUsers([]wire.StorageID{user})
 		return nil
 	}
-	if _, err := cache.GetIndex(user, ViewUploads).List(t.Context(), store.scanPages, Query{MaxCount: 1}); err != nil {
+	if _, err := cache.GetIndex(user, ViewUploads).List(t.Context(), store, Query{MaxCount: 1}); err != nil {
 		t.Fatal(err)
 	}
 	if cache.GetUsedBytes() != 0 || len(cache.indexes) != 0 {

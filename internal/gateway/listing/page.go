@@ -44,6 +44,9 @@ func (p *Page) GetName(index int) string { return p.arena.getName(p.addresses[in
 // ReadEntry overwrites entry with the one at index.
 func (p *Page) ReadEntry(index int, entry *Entry) { p.arena.decodeEntry(p.addresses[index], entry) }
 
+// isAnswer is false for a page that ends with its window, and has nothing to return.
+func (p *Page) isAnswer() bool { return !p.Truncated || p.getCount() > 0 || len(p.DueKeys) > 0 }
+
 func (p *Page) getCount() int { return len(p.addresses) + len(p.CommonPrefixes) }
 
 // getCommonPrefix returns the common prefix that name is rolled up into, if any.

@@ -18,7 +18,7 @@ type semaphore struct {
 	progressCount atomic.Uint64
 }
 
-func newSemaphore(slotCount int) *semaphore { return &semaphore{slots: make(chan struct{}, slotCount)} }
+func newSemaphore(slotCount int) semaphore { return semaphore{slots: make(chan struct{}, slotCount)} }
 
 // acquire waits for a slot, and meanwhile reports the progress of the holders on ctx.
 func (s *semaphore) acquire(ctx context.Context) error {

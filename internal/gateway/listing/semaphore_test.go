@@ -19,7 +19,7 @@ func TestListingsThatWaitForLongScansDoNotStall(t *testing.T) {
 	t.Run("progress within pages", func(t *testing.T) { testLongScans(t, 15) })
 }
 
-// testLongScans lists from a source that reports progress after each of readsPerPage reads of 1 s.
+// testLongScans lists from a slowSource.
 func testLongScans(t *testing.T, readsPerPage int) {
 	synctest.Test(t, func(t *testing.T) {
 		const nameCount, listingsPerUser = 30, 2
@@ -31,17 +31,7 @@ func testLongScans(t *testing.T, readsPerPage int) {
 			time.Sleep(time.Second)
 			return nil
 		}
-		source := func(ctx context.Context, since storageapi.PartitionPosition) iter.Seq2[Batch, error] {
-			return func(yield func(Batch, error) bool) {
-				store.scanPages(ctx, since)(func(batch Batch, err error) bool {
-					for range readsPerPage {
-						time.Sleep(time.Second)
-						progress.Report(ctx)
-					}
-					return yield(batch, err)
-				})
-			}
-		}
+		source := slowSource{store, readsPerPage}
 		var listings sync.WaitGroup
 		for index := range listingsPerUser * (maxConcurrentBuilds + 1) {
 			listings.Go(func() {
@@ -55,4 +45,22 @@ func testLongScans(t *testing.T, readsPerPage int) {
 		}
 		listings.Wait()
 	})
+}
+
+// slowSource reports progress after each of readsPerPage reads of 1 s.
+type slowSource struct {
+	*modelStore
+	readsPerPage int
+}
+
+func (s slowSource) ScanBatches(ctx context.Context, since storageapi.PartitionPosition, keyPrefixes []storageapi.KeyPrefix) iter.Seq2[Batch, error] {
+	return func(yield func(Batch, error) bool) {
+		s.modelStore.ScanBatches(ctx, since, keyPrefixes)(func(batch Batch, err error) bool {
+			for range s.readsPerPage {
+				time.Sleep(time.Second)
+				progress.Report(ctx)
+			}
+			return yield(batch, err)
+		})
+	}
 }

@@ -72,9 +72,12 @@ func (w *window) covers(cursor Cursor) bool {
 	return cursor.compare(w.start) >= 0 && (w.end == nil || cursor.compare(*w.end) < 0)
 }
 
-// applyBatch updates the window, which keeps covering the start of query. Call
-// sortEntries at the end of each scan.
-func (w *window) applyBatch(batch Batch, query Query) {
+func (w *window) coversAllNames() bool { return w.start == Cursor{} && w.end == nil }
+
+func (w *window) isOverfull() bool { return w.getUsedBytes() > w.capacityBytes }
+
+// applyBatch updates the window. Call fitCapacity after each batch, and sortEntries at the end of each scan.
+func (w *window) applyBatch(batch *Batch) {
 	for _, recordKey := range batch.RemovedKeys {
 		w.removeRecord(recordKey)
 	}
@@ -92,7 +95,11 @@ func (w *window) applyBatch(batch Batch, query Query) {
 		w.arena, w.added = w.arena.appendEntry(entry), append(w.added, address(at))
 		w.liveBytes += len(w.arena) - at
 	}
-	if w.getUsedBytes() > w.capacityBytes {
+}
+
+// fitCapacity narrows the window if necessary. It keeps covering the start of query.
+func (w *window) fitCapacity(query *Query) {
+	if w.isOverfull() {
 		w.narrow(query.getStart())
 	}
 	if cap(w.arena) > 2*w.getUsedBytes()+minReplacedBytes {

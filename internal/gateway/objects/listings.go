@@ -98,7 +98,7 @@ func ListPage(r *userdata.Request, view listing.View, query listing.Query) (list
 	source := &listingSource{request: r, view: view}
 	query.Now = r.GetWriteTime().Unix()
 	for smallRoundCount := 0; ; {
-		page, err := index.List(r.Context, source.scanBatches, query)
+		page, err := index.List(r.Context, source, query)
 		if err != nil || len(page.DueKeys) == 0 {
 			return page, err
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
@@ -31,11 +32,22 @@ type listingSource struct {
 	rules userdata.ExpiryRules
 }
 
-// scanBatches is a listing.Source.
-func (s *listingSource) scanBatches(ctx context.Context, since storageapi.PartitionPosition) iter.Seq2[listing.Batch, error] {
+// SupportsKeyPrefixes implements listing.Source.
+func (s *listingSource) SupportsKeyPrefixes() bool {
+	return s.request.GetClusterVersion() >= wire.ClusterVersion5
+}
+
+// ScanBatches implements listing.Source.
+func (s *listingSource) ScanBatches(
+	ctx context.Context, since storageapi.PartitionPosition, keyPrefixes []storageapi.KeyPrefix,
+) iter.Seq2[listing.Batch, error] {
 	return func(yield func(listing.Batch, error) bool) {
 		s.ctx = ctx
 		scan := storageapi.Scan{User: s.request.KeyHandle.StorageID(), Since: since}
+		if len(keyPrefixes) > 0 {
+			s.scanKeyPrefixes(scan, keyPrefixes, yield)
+			return
+		}
 		first, err := s.scanFirstBatch(&scan)
 		if !first.yieldAndWipe(yield, err) || err != nil || !first.More {
 			return
@@ -68,6 +80,20 @@ func (s *listingSource) scanBatches(ctx context.Context, since storageapi.Partit
 	}
 }
 
+// scanKeyPrefixes yields the records that have one of keyPrefixes, one page after another.
+func (s *listingSource) scanKeyPrefixes(scan storageapi.Scan, keyPrefixes []storageapi.KeyPrefix, yield func(listing.Batch, error) bool) {
+	for readBatch := s.scanFirstBatch; len(keyPrefixes) > 0; readBatch = s.scanNextBatch {
+		scan.KeyPrefixes = keyPrefixes[:min(len(keyPrefixes), storageapi.MaxScanKeyPrefixes)]
+		batch, err := readBatch(&scan)
+		if !batch.More {
+			keyPrefixes = keyPrefixes[len(scan.KeyPrefixes):]
+		}
+		if batch.More = len(keyPrefixes) > 0; !batch.yieldAndWipe(yield, err) || err != nil {
+			return
+		}
+	}
+}
+
 // scanFirstBatch returns the first page of scan, and advances scan.After.
 func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, error) {
 	var page storageapi.ScanResult
@@ -83,6 +109,19 @@ func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, e
 	if err != nil {
 		return decryptedBatch{}, err
 	}
+	return s.decryptPage(scan, &page)
+}
+
+// scanNextBatch returns a later page of scan, and advances scan.After.
+func (s *listingSource) scanNextBatch(scan *storageapi.Scan) (decryptedBatch, error) {
+	page, err := s.request.Storage.ScanWithStages(s.ctx, *scan, s.request.Stages)
+	if err != nil {
+		return decryptedBatch{}, err
+	}
+	return s.decryptPage(scan, &page)
+}
+
+func (s *listingSource) decryptPage(scan *storageapi.Scan, page *storageapi.ScanResult) (decryptedBatch, error) {
 	if page.More {
 		scan.After = page.Records[len(page.Records)-1].Key
 	}

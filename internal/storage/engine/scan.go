@@ -102,6 +102,8 @@ type cursor struct {
 	buffered    []keyValue
 	// objectKey, unless nil, is the index key of the only object that the cursor reads.
 	objectKey []byte
+	// keyPrefixes is as in storageapi.Scan.
+	keyPrefixes []storageapi.KeyPrefix
 	// iterator is nil if buffered holds everything.
 	iterator *changeIterator
 	// candidateCount counts the buffered changes that were examined, and visitedCount the entries that were read.
@@ -121,7 +123,7 @@ func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
 			lower = upper
 		}
 	}
-	c := &cursor{kind: kind, user: scan.User, minRevision: getMinRevision(scan.Since.Index)}
+	c := &cursor{kind: kind, user: scan.User, minRevision: getMinRevision(scan.Since.Index), keyPrefixes: scan.KeyPrefixes}
 	if len(scan.Prefix) >= storageapi.ObjectIDBytes {
 		c.objectKey = upper[:objectKeyBytes]
 	}
@@ -136,7 +138,26 @@ func (p *Partition) openCursor(scan *storageapi.Scan) (*cursor, error) {
 	nextIngestion := p.engine.nextIngestion.Load()
 	iterator, err := p.engine.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	c.iterator = p.engine.newChangeIterator(iterator, kind.getSection(), nextIngestion, c.minRevision)
+	if len(c.keyPrefixes) > 0 {
+		c.iterator.findKeys = c.getSelectedKeys
+	}
 	return c, err
+}
+
+func (c *cursor) getSelectedKeys(wire.StorageID) []keyInterval {
+	intervals := make([]keyInterval, len(c.keyPrefixes))
+	for index, prefix := range c.keyPrefixes {
+		intervals[index].first, intervals[index].last = uint64(prefix), uint64(prefix)
+	}
+	return intervals
+}
+
+func (c *cursor) isSelected(key []byte) bool {
+	if len(c.keyPrefixes) == 0 {
+		return true
+	}
+	_, isListed := slices.BinarySearch(c.keyPrefixes, storageapi.GetKeyPrefix(key))
+	return isListed
 }
 
 // visitAndClose passes visit each item until it returns false. Tombstones are
@@ -146,7 +167,7 @@ func (c *cursor) visitAndClose(visit func(*Item) bool) error {
 	var err error
 	for pair := range c.mergeSources {
 		c.visitedCount++
-		if len(pair.value) == 0 || decodeRevision(pair.value) < c.minRevision {
+		if len(pair.value) == 0 || decodeRevision(pair.value) < c.minRevision || !c.isSelected(pair.key[userKeyBytes:]) {
 			continue
 		}
 		item.Key = pair.key[userKeyBytes:]
