@@ -2,12 +2,14 @@ package gateway_test
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -45,11 +47,20 @@ func testListingContinuesAfterNullVersion(t *bucketTest) {
 
 func TestVersionListingCrossesWindows(t *testing.T) {
 	t.Parallel()
-	const keyCount = 300
+	testVersionListingWithSmallCache(t, 300, 5000) // Not even a directory fits.
+}
+
+// TestVersionListingThroughDirectory has so many keys that the usage needs several scans for key prefixes.
+func TestVersionListingThroughDirectory(t *testing.T) {
+	t.Parallel()
+	testVersionListingWithSmallCache(t, storageapi.MaxScanKeyPrefixes+100, 100_000)
+}
+
+func testVersionListingWithSmallCache(t *testing.T, keyCount, cacheBytes int) {
 	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3})
 	gateway := cluster.ListNodes(wire.RoleGateway)[1]
 	gateway.Stop()
-	gateway.Command = append(gateway.Command, "--listing-cache-bytes", "10000")
+	gateway.Command = append(gateway.Command, "--listing-cache-bytes", strconv.Itoa(cacheBytes))
 	cluster.StartNodes(gateway)
 	test := newBucketTest(t, cluster)
 	for _, status := range []types.BucketVersioningStatus{types.BucketVersioningStatusEnabled, types.BucketVersioningStatusSuspended} {
@@ -63,5 +74,5 @@ func TestVersionListingCrossesWindows(t *testing.T) {
 	if count := len(test.listVersions(test.gateways[1])); count != 2*keyCount {
 		t.Errorf("the listing has %d entries, expected a version and a marker for each of %d keys", count, keyCount)
 	}
-	test.requireUsage(client.Usage{NoncurrentVersions: keyCount, DeleteMarkers: keyCount})
+	test.requireUsage(client.Usage{NoncurrentVersions: int64(keyCount), DeleteMarkers: int64(keyCount)})
 }
