@@ -1,7 +1,6 @@
 package listing
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"iter"
@@ -44,10 +43,9 @@ var errDirectoryFull = errors.New("the directory exceeds the capacity of an inde
 // Index is a sorted copy of one view of a user.
 type Index struct {
 	cache *Cache
-	key   indexKey
-	// element, nil once evicted, and chargedBytes are guarded by cache.mutex.
-	element      *list.Element
-	chargedBytes int
+	// slot, zero once evicted, and userCount are guarded by cache.mutex.
+	slot      slotIndex
+	userCount int
 
 	// startedPassCount numbers the scans of storage.
 	startedPassCount atomic.Uint64

@@ -195,10 +195,16 @@ func TestMarkerIsDueOnlyWithoutOlderVersions(t *testing.T) {
 	}
 }
 
+func listOnce(ctx context.Context, cache *Cache, user wire.StorageID, source Source, query Query) (Page, error) {
+	index := cache.GetIndex(user, ViewVersions)
+	defer index.Release()
+	return index.List(ctx, source, query)
+}
+
 // listAfterExpiry deletes the due records that a page names until one names none.
 func (s *modelStore) listAfterExpiry(ctx context.Context, cache *Cache, query Query) (Page, error) {
 	for {
-		page, err := cache.GetIndex(wire.StorageID{}, ViewVersions).List(ctx, s, query)
+		page, err := listOnce(ctx, cache, wire.StorageID{}, s, query)
 		if err != nil || len(page.DueKeys) == 0 {
 			return page, err
 		}
@@ -261,7 +267,7 @@ func TestPagesDoNotRescan(t *testing.T) {
 		}
 		listedCount := 0
 		for query, isTruncated := (Query{MaxCount: 10}), true; isTruncated; {
-			page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store, query)
+			page, err := listOnce(t.Context(), cache, wire.StorageID{}, store, query)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -282,7 +288,7 @@ func TestConcurrentListingsSeeEarlierWrites(t *testing.T) {
 			for index := range 50 {
 				name := fmt.Sprintf("%d/%03d", writerIndex, index)
 				store.addName(name)
-				page, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store, Query{Prefix: name, MaxCount: 1})
+				page, err := listOnce(t.Context(), cache, wire.StorageID{}, store, Query{Prefix: name, MaxCount: 1})
 				if err != nil || page.GetEntryCount() != 1 {
 					t.Errorf("listing of %s has %d entries and error %v", name, page.GetEntryCount(), err)
 				}
@@ -297,7 +303,7 @@ func TestCachedListingPassesFence(t *testing.T) {
 	store.addName("name")
 	for _, expected := range []error{nil, wire.ErrErased, wire.ErrErased} {
 		store.beforeScan = func() error { return expected }
-		if _, err := cache.GetIndex(wire.StorageID{}, ViewObjects).List(t.Context(), store, Query{MaxCount: 1}); !errors.Is(err, expected) {
+		if _, err := listOnce(t.Context(), cache, wire.StorageID{}, store, Query{MaxCount: 1}); !errors.Is(err, expected) {
 			t.Fatalf("error = %v, expected %v", err, expected)
 		}
 	}
@@ -310,7 +316,7 @@ func TestIndexDroppedDuringScanStaysDropped(t *testing.T) {
 		cache.DropUsers([]wire.StorageID{user})
 		return nil
 	}
-	if _, err := cache.GetIndex(user, ViewUploads).List(t.Context(), store, Query{MaxCount: 1}); err != nil {
+	if _, err := listOnce(t.Context(), cache, user, store, Query{MaxCount: 1}); err != nil {
 		t.Fatal(err)
 	}
 	if cache.GetUsedBytes() != 0 || len(cache.indexes) != 0 {

@@ -88,7 +88,8 @@ func (w *window) applyBatch(batch *Batch) {
 		if !w.covers(entry.getCursor()) {
 			continue
 		}
-		if entryBytes := entry.getMaxEncodedBytes(); cap(w.arena)-len(w.arena) < entryBytes {
+		entryBytes := entry.getMaxEncodedBytes() + packedBytesPerEntry
+		if cap(w.arena)-len(w.arena) < entryBytes+getPackingBytes(len(w.byName)+len(w.added)) {
 			w.replaceArena(entryBytes * (len(batch.Entries) - index))
 		}
 		at := len(w.arena)
@@ -138,7 +139,7 @@ func (w *window) sortEntries() {
 // of a page become adjacent.
 func (w *window) replaceArena(extraBytes int) {
 	w.deleteRemoved()
-	replacement := allocateArena(w.liveBytes + max(extraBytes, w.liveBytes*2/5))
+	replacement := allocateArena(w.liveBytes + max(extraBytes+getPackingBytes(len(w.byName)+len(w.added)), w.liveBytes*2/5))
 	for _, addresses := range [...][]address{w.byName, w.added} {
 		for index, at := range addresses {
 			replacement = w.arena.moveEntry(at, replacement)

@@ -95,6 +95,7 @@ func ListPage(r *userdata.Request, view listing.View, query listing.Query) (list
 	if err != nil {
 		return listing.Page{}, err
 	}
+	defer index.Release()
 	source := &listingSource{request: r, view: view}
 	query.Now = r.GetWriteTime().Unix()
 	for smallRoundCount := 0; ; {
