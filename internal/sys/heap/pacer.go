@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// A collection scans every stack, and slows requests meanwhile. The intended
-	// time between two collections therefore grows with the number of goroutines.
+	// A collection slows requests for as long as it marks. The intended time between two collections is
+	// therefore intervalFactor times the CPU time of one, divided by the number of CPUs.
 	minCollectionInterval  = 2 * time.Second
 	maxCollectionInterval  = 10 * time.Second
-	intervalPerGoroutine   = time.Millisecond
+	intervalFactor         = 2000
 	maxHeadroomBytes       = 2 << 30
 	maxHeadroomBytesPerCPU = 192 << 20
 	// The headroom is at most 1/memoryDivisor of the memory, most of which the page cache needs.
@@ -47,20 +47,25 @@ type usage struct {
 	sampledAt time.Time
 	// allocatedBytes is cumulative. GOGC is a percentage of scannedBytes.
 	allocatedBytes, scannedBytes uint64
-	goroutineCount, cpuCount     int
-	memoryLimitBytes             uint64
+	// collectionCount and collectionTime, which is CPU time, are cumulative.
+	collectionCount  uint64
+	collectionTime   time.Duration
+	cpuCount         int
+	memoryLimitBytes uint64
 }
 
 func readUsage() usage {
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"},
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"},
 	}
 	metrics.Read(samples)
 	current := usage{
 		sampledAt: time.Now(), allocatedBytes: samples[0].Value.Uint64(),
-		goroutineCount: runtime.NumGoroutine(), cpuCount: runtime.GOMAXPROCS(0), memoryLimitBytes: uint64(ReadMemoryLimit()),
+		collectionCount: samples[1].Value.Uint64(), collectionTime: time.Duration(samples[2].Value.Float64() * float64(time.Second)),
+		cpuCount: runtime.GOMAXPROCS(0), memoryLimitBytes: uint64(ReadMemoryLimit()),
 	}
-	for _, sample := range samples[1:] {
+	for _, sample := range samples[3:] {
 		current.scannedBytes += sample.Value.Uint64()
 	}
 	return current
@@ -88,10 +93,11 @@ func (p *pacer) adjustHeadroom() {
 func (p *pacer) computeGCPercent(current usage) int {
 	elapsed := current.sampledAt.Sub(p.windowStart.sampledAt)
 	bytesPerSecond := float64(current.allocatedBytes-p.windowStart.allocatedBytes) / max(elapsed, minCollectionInterval).Seconds()
+	timePerCollection := (current.collectionTime - p.windowStart.collectionTime) / time.Duration(max(current.collectionCount-p.windowStart.collectionCount, 1))
 	if elapsed >= minCollectionInterval {
 		p.bytesPerSecond, p.windowStart = bytesPerSecond, current
 	}
-	interval := min(minCollectionInterval+time.Duration(current.goroutineCount)*intervalPerGoroutine, maxCollectionInterval)
+	interval := min(max(intervalFactor*timePerCollection/time.Duration(current.cpuCount), minCollectionInterval), maxCollectionInterval)
 	headroomBytes := uint64(max(bytesPerSecond, p.bytesPerSecond) * interval.Seconds())
 	headroomBytes = min(headroomBytes, uint64(current.cpuCount)*maxHeadroomBytesPerCPU, maxHeadroomBytes)
 	if current.memoryLimitBytes > 0 {
