@@ -72,7 +72,9 @@ func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID { return []w
 func (c *testCluster) SaveJobState(context.Context, JobState) error { return nil }
 func (c *testCluster) IsLeader(wire.PartitionID) bool               { return true }
 func (c *testCluster) GetRange() wire.Range                         { return wire.Range{} }
-func (c *testCluster) GetLostSpans() storageapi.SpanSet             { return nil }
+func (c *testCluster) GetDateHistory() storageapi.DateHistory       { return storageapi.DateHistory{} }
+
+func (c *testCluster) GetLostSpans() storageapi.SpanSet { return nil }
 
 func (c *testCluster) WaitForArchivedUsers(context.Context) (keyapi.ArchivedUsers, error) {
 	return keyapi.ArchivedUsers{ListingChunkCount: new(uint64(testListingChunkCount))}, nil

@@ -97,6 +97,7 @@ func (f *filler) changeFill(ctx context.Context, kind storageapi.CommandKind, ch
 func (f *filler) beginFill(ctx context.Context) (err error) {
 	change, reader := storageapi.RecoveryState{BackupID: f.task.BackupID}, layers.NewReader(f.files.withPriority())
 	var partialRanges []wire.Range
+	version := f.worker.config.Endpoint.GetClusterVersion()
 	for _, entry := range f.task.Entries {
 		index, err := reader.ReadRestorableIndex(ctx, entry)
 		if err != nil {
@@ -106,7 +107,12 @@ func (f *filler) beginFill(ctx context.Context) (err error) {
 		if entry.UnavailableObjects > 0 || len(index.IncompleteUsers) > 0 {
 			partialRanges = append(partialRanges, entry.Range)
 		}
-		change.Sources = append(change.Sources, listFillSources(&index, f.worker.config.Endpoint.GetClusterVersion())...)
+		change.Sources = append(change.Sources, listFillSources(&index, version)...)
+		for _, position := range index.Positions {
+			if version >= wire.ClusterVersion5 && position.Range.Overlaps(index.Range) {
+				change.Dates = change.Dates.Join(position.Dates)
+			}
+		}
 	}
 	if err := f.changeFill(ctx, storageapi.CommandBeginFill, change); err != nil {
 		return err

@@ -22,6 +22,8 @@ type View interface {
 	GetTerm() uint64
 	// GetCoverage returns which commands the view reflects for users. Below wire.ClusterVersion5 it is empty, and the items have no stamps.
 	GetCoverage(users wire.Range) storageapi.Coverage
+	// GetDateHistory returns the dates that the partition's deleted versions may have had.
+	GetDateHistory() storageapi.DateHistory
 	// GetLostSpans returns the partition's storageapi.RecoveryState.LostSpans.
 	GetLostSpans() storageapi.SpanSet
 	// KnowsChangesSince reports whether the view holds every deletion after index.

@@ -22,19 +22,6 @@ type WriteAttributes struct {
 	Stamps Stamps
 }
 
-// DateRange is an inclusive range of Unix times in seconds.
-type DateRange struct{ First, Last int64 }
-
-// Append encodes the range.
-func (r DateRange) Append(buffer []byte) []byte {
-	return wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(r.First)), uint64(r.Last))
-}
-
-// DecodeDateRange reads the output of DateRange.Append.
-func DecodeDateRange(decoder *wire.Decoder) DateRange {
-	return DateRange{First: int64(decoder.Uvarint()), Last: int64(decoder.Uvarint())}
-}
-
 // The flags in the first byte of encoded WriteAttributes.
 const (
 	attributesModifiedFlag byte = 1 << iota

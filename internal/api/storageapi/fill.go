@@ -16,7 +16,7 @@ var ErrAwaitingRestore = fmt.Errorf("the user has not been restored yet: %w", wi
 // Command.Fill that it names, and needs wire.ClusterVersion3. All but the first fail
 // with StatusConditionFailed unless Revision is that of the partition's active fill.
 const (
-	// CommandBeginFill selects BackupID and Sources. If the partition was being filled
+	// CommandBeginFill selects BackupID, Sources and Dates. If the partition was being filled
 	// from another backup, no user is done any more.
 	CommandBeginFill CommandKind = iota + 32
 	// CommandResetUser deletes what earlier backups have left of User. StatusDeferred
@@ -63,6 +63,7 @@ const (
 	fillTermsFlag
 	fillLostSpansFlag
 	fillCoverageFlag
+	fillDatesFlag
 )
 
 // IsFill reports whether the command has a RecoveryState.
@@ -97,6 +98,8 @@ type RecoveryState struct {
 	// LostSpans is where the backup was unreadable, so that an absent record or config may have existed. It
 	// needs wire.ClusterVersion4. After a split it also has spans outside the partition's range.
 	LostSpans SpanSet
+	// Dates, only in a CommandBeginFill, is that of the backup. It needs wire.ClusterVersion5.
+	Dates DateHistory
 }
 
 // FillSource says that the users of Range were copied as of Position.
@@ -168,6 +171,9 @@ func (f *RecoveryState) encodeFlags() (flags byte) {
 	if len(f.LostSpans) > 0 {
 		flags |= fillLostSpansFlag
 	}
+	if f.Dates.LastMillis != 0 {
+		flags |= fillDatesFlag
+	}
 	return flags
 }
 
@@ -193,6 +199,9 @@ func (f *RecoveryState) Append(buffer []byte) []byte {
 	}
 	if flags&fillLostSpansFlag != 0 {
 		buffer = f.LostSpans.appendTo(buffer)
+	}
+	if flags&fillDatesFlag != 0 {
+		buffer = f.Dates.Unused.Append(wire.AppendUvarint(buffer, uint64(f.Dates.LastMillis)))
 	}
 	return buffer
 }
@@ -222,6 +231,9 @@ func DecodeRecoveryState(decoder *wire.Decoder) RecoveryState {
 	}
 	if flags&fillLostSpansFlag != 0 {
 		fill.LostSpans = decodeSpanSet(decoder)
+	}
+	if flags&fillDatesFlag != 0 {
+		fill.Dates = DateHistory{LastMillis: int64(decoder.Uvarint()), Unused: DecodeDateRange(decoder)}
 	}
 	return fill
 }

@@ -45,7 +45,9 @@ func (generatedView) VisitBlobRecords(wire.Range, func(*export.Item) error) erro
 	return errors.ErrUnsupported
 }
 
-func (generatedView) GetRange() wire.Range               { return wire.Range{} }
+func (generatedView) GetRange() wire.Range                     { return wire.Range{} }
+func (v generatedView) GetDateHistory() storageapi.DateHistory { return storageapi.DateHistory{} }
+
 func (v generatedView) GetLostSpans() storageapi.SpanSet { return nil }
 
 func (v generatedView) GetCoverage(wire.Range) storageapi.Coverage { return nil }

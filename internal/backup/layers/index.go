@@ -82,6 +82,8 @@ type CopyPosition struct {
 	LogIndex uint64     `json:"log_index"`
 	// Coverage is that of the copies. Releases up to 0.5.0 wrote none.
 	Coverage storageapi.Coverage `json:"coverage,omitempty"`
+	// Dates is that of the partition. Releases up to 0.5.0 wrote none.
+	Dates storageapi.DateHistory `json:"dates,omitzero"`
 }
 
 // UserSize is a number of bytes of the user at Position.

@@ -199,7 +199,9 @@ type modelView struct {
 	users wire.Range
 }
 
-func (v modelView) GetRange() wire.Range             { return v.users }
+func (v modelView) GetRange() wire.Range                   { return v.users }
+func (v modelView) GetDateHistory() storageapi.DateHistory { return storageapi.DateHistory{} }
+
 func (v modelView) GetLostSpans() storageapi.SpanSet { return nil }
 
 func (v modelView) GetCoverage(wire.Range) storageapi.Coverage { return nil }

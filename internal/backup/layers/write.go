@@ -110,7 +110,9 @@ func (w *layerWriter) buildIndex(covered wire.Range) Index {
 	kept := covered.ListGaps(w.plan.rewritten)
 	index := w.plan.base.clip(kept...)
 	index.Range, index.JobID, index.Lineage, index.LogIndex = covered, w.request.JobID, w.request.Lineage, w.view.GetIndex()
-	index.Positions = []CopyPosition{{Range: covered, Term: w.view.GetTerm(), LogIndex: index.LogIndex, Coverage: w.view.GetCoverage(covered)}}
+	index.Positions = []CopyPosition{{
+		Range: covered, Term: w.view.GetTerm(), LogIndex: index.LogIndex, Coverage: w.view.GetCoverage(covered), Dates: w.view.GetDateHistory(),
+	}}
 	index.HasLocations, index.LostSpans = w.request.StoresLocations, w.view.GetLostSpans().SelectUsers(covered)
 	if len(kept) == 0 {
 		index.CompactedAt = w.request.StartedAt

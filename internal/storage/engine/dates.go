@@ -25,6 +25,8 @@ type futureDates struct {
 	// beforeStep holds the dates that were given before the last backward step and that the time had not reached after
 	// it. A key that was deleted before the step may have had any of them.
 	beforeStep storageapi.DateRange
+	// replaced includes the dates that Transaction.KeepReplacedDate has stored.
+	replaced storageapi.DateRange
 }
 
 // AdvanceTime sets TimeMillis from the time in the header of the batch at entryIndex.
@@ -79,6 +81,35 @@ func (s *State) GetEarlierDates(dateMillis int64) storageapi.DateRange {
 	return storageapi.DateRange{}
 }
 
+// GetDateHistory is State.getDateHistory.
+func (v *View) GetDateHistory() storageapi.DateHistory { return v.state.getDateHistory() }
+
+// getDateHistory returns the dates that deleted versions may have had.
+func (s *State) getDateHistory() storageapi.DateHistory {
+	now, deleted := s.TimeMillis/secondMillis, s.futureDates.beforeStep.Join(s.futureDates.replaced)
+	if deleted.Last <= now {
+		return storageapi.DateHistory{LastMillis: s.TimeMillis, Unused: s.skippedDates}
+	}
+	return storageapi.DateHistory{LastMillis: deleted.Last * secondMillis, Unused: storageapi.DateRange{First: now + 1, Last: deleted.First - 1}}
+}
+
+// InheritDates continues the history of the backup that begins to fill the partition at entryIndex. The time starts
+// at the end of that history, so an earlier current time counts as a backward step of the clocks.
+func (s *State) InheritDates(history storageapi.DateHistory, entryIndex uint64) {
+	if history.LastMillis == 0 {
+		return
+	}
+	// The partition has dated versions itself only if another backup has filled some of its users.
+	if s.Fill.HasLeftovers {
+		history = history.Join(s.getDateHistory())
+	}
+	nowMillis := s.TimeMillis
+	s.TimeMillis, s.skippedDates = history.LastMillis, history.Unused
+	if nowMillis != 0 {
+		s.AdvanceTime(nowMillis, entryIndex)
+	}
+}
+
 // computeLeadMillis returns the whole seconds that take nowMillis into a later second than that of dateMillis.
 func computeLeadMillis(dateMillis, nowMillis int64) int64 {
 	return (dateMillis/secondMillis - nowMillis/secondMillis + 1) * secondMillis
@@ -130,6 +161,9 @@ func (t Transaction) KeepReplacedDate(user wire.StorageID, key []byte, dateMilli
 	if err == nil && dateMillis > recordedMillis {
 		entry := Entry{Revision: revision, Inline: wire.AppendUvarint(nil, uint64(dateMillis))}
 		t.PutEntry(KindHold, user, newReplacedDateKey(key), &entry)
+		if future, date := &t.GetState().futureDates, dateMillis/secondMillis; future.latestMillis != 0 {
+			future.replaced = future.replaced.Join(storageapi.DateRange{First: date, Last: date})
+		}
 	}
 	return err
 }
@@ -161,12 +195,12 @@ func (s *State) isFutureDate(entry *Entry) bool {
 
 func (f *futureDates) encode(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(f.latestMillis)), uint64(f.leadMillis))
-	return f.beforeStep.Append(wire.AppendUvarint(buffer, f.secondIndex))
+	return f.replaced.Append(f.beforeStep.Append(wire.AppendUvarint(buffer, f.secondIndex)))
 }
 
 func decodeFutureDates(decoder *wire.Decoder) futureDates {
 	return futureDates{
 		latestMillis: int64(decoder.Uvarint()), leadMillis: int64(decoder.Uvarint()), secondIndex: decoder.Uvarint(),
-		beforeStep: storageapi.DecodeDateRange(decoder),
+		beforeStep: storageapi.DecodeDateRange(decoder), replaced: storageapi.DecodeDateRange(decoder),
 	}
 }

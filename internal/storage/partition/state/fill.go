@@ -77,6 +77,7 @@ func (a *Applier) applyFillCommand(command *storageapi.Command, revision uint64)
 		if fill.BackupID != change.BackupID {
 			fill.HasLeftovers = fill.BackupID != ""
 			fill.BackupID, fill.Revision, fill.Done, fill.Report = change.BackupID, revision, nil, nil
+			state.InheritDates(change.Dates, a.entry.Index)
 		}
 		fill.Sources = change.Sources
 	case change.Revision != fill.Revision:
