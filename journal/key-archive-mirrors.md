@@ -67,6 +67,17 @@ Wrong guesses:
 No receipt can be lost this way, because its seal round makes every earlier copy unopenable. The release of seal rounds after 20 hours is unchanged, so a pending erasure still outranks the mirror.
 The Spin model has no second incarnation, and does not cover this.
 
+## A newer mirror that returns late
+
+Two mirrors can agree with an outdated copy while the third is stopped and has a user who was created as the others failed. That was only logged. The leader of a recovered cluster now repeats
+the comparison with every storage node, and `status` names such a mirror. It does not stop, because the new incarnation has acknowledged changes by then, so either choice loses some.
+
+The manual said that a second `recover` brings such files back. `TestLateNewerMirrorRecoversItsUsers` showed that it does not: the repository and the mirror both have the later incarnation, which wins.
+The test now runs the steps that work. They are manual, because an option that prefers an earlier incarnation would discard acknowledged changes after one mistyped flag.
+
+A copy from before cluster version 5 is now compared too. It was exempt because a storage node of release 0.5.0 answers an unknown method like a node that is starting. The leader tells them apart by the version
+of the TLS handshake. A key node of that release ignores the flag in `StartIncarnation`, and compares nothing while it leads.
+
 ## Cost
 
 The leader signs, sends and reads back each file four times instead of once, and each key node keeps 32 MiB more. The mirrors get as many segments as the repository. Sign-ups need no mirror while the repository works

@@ -125,6 +125,9 @@ func TestKeyOfNewUserIsServedOnlyAfterTheWaitForTheArchive(t *testing.T) {
 		testutil.WaitUntil(t, testTimeout, "the creation is applied", func() bool { return leader.state.View().UserCount > userCount })
 		testutil.WaitUntil(t, testTimeout, "the key is served", func() bool {
 			_, err := c.lookupStorageID("marek")
+			if err != nil { // The lookup may time out during the wait, but must not deny that the user exists.
+				requireErrorClass(t, err, wire.ErrUnavailable)
+			}
 			return err == nil
 		})
 		if lag := time.Since(currentAt); lag < maxCreationLag {

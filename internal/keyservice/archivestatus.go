@@ -114,6 +114,9 @@ func (a *archiver) getStatus(view *state.View) keyapi.ArchiveStatus {
 		return view.IsOutgoing(member) || !health.HasShare || (member.ShareSequence > archivedSequence && !health.HasOlderKey)
 	})
 	status := keyapi.ArchiveStatus{Enabled: true, Mirrors: a.term.mirrors.getStatus(view), NeedsMirrors: view.Archive.Mirrors.IsRequired}
+	if addresses := a.term.mirrors.newerAddresses.Load(); addresses != nil {
+		status.NewerMirrors = *addresses
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if archivedSequence < view.Mark.Sequence {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/mirrorapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -13,6 +15,10 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/mirrors"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
+
+// After a recovery, the leader repeats each storage node's originCheck: at agreedOriginInterval if it has
+// passed, since the node may return with another disk, and otherwise at originCheckInterval.
+const originCheckInterval, agreedOriginInterval = 5 * time.Second, 10 * time.Minute
 
 var errOutdatedRecovery = errors.New("the last recovery read an outdated archive; stop the key nodes and run 'shredstore key-service recover' " +
 	"again with --mirror or, to give up the newer changes, delete the directory " + mirrorapi.DirectoryName + " on each storage node")
@@ -47,7 +53,7 @@ func (c *mirrorComparison) compareOrigin(ctx context.Context, view *state.View) 
 	named := listMirrorNodes(record.MirrorPlan)
 	var currentCount, failedCount int
 	var firstErr error
-	checks := c.checkOrigins(ctx, view)
+	checks := c.term.mirrors.checkOrigins(ctx, view, func(wire.NodeID) bool { return true })
 	for _, check := range checks {
 		switch {
 		case errors.Is(check.err, archive.ErrBeyondOrigin):
@@ -83,11 +89,11 @@ func (c *mirrorComparison) registerStorageNodes(view *state.View) error {
 	return nil
 }
 
-// checkOrigins returns a result for each known storage node, unless it was removed.
-func (c *mirrorComparison) checkOrigins(ctx context.Context, view *state.View) []originCheck {
+// checkOrigins returns a result for each known storage node that isSelected accepts, unless it was removed.
+func (s *mirrorSet) checkOrigins(ctx context.Context, view *state.View, isSelected func(wire.NodeID) bool) []originCheck {
 	var checks []originCheck
-	for _, peer := range c.term.Endpoint.ListPeers(wire.RoleStorage) {
-		if !c.term.Endpoint.IsDenied(peer.ID) {
+	for _, peer := range s.term.Endpoint.ListPeers(wire.RoleStorage) {
+		if !s.term.Endpoint.IsDenied(peer.ID) && isSelected(peer.ID) {
 			checks = append(checks, originCheck{Mirror: state.Mirror{Node: peer.ID, Address: peer.Address}})
 		}
 	}
@@ -96,10 +102,44 @@ func (c *mirrorComparison) checkOrigins(ctx context.Context, view *state.View) [
 	var listings sync.WaitGroup
 	for index := range checks {
 		check := &checks[index]
-		listings.Go(func() { check.hasBase, check.err = c.term.mirrors.openMirror(check.Node).CheckOrigin(ctx, view) })
+		listings.Go(func() {
+			check.hasBase, check.err = s.openMirror(check.Node).CheckOrigin(ctx, view)
+			if errors.Is(check.err, wire.ErrUnavailable) && view.Version < wire.ClusterVersion5 && s.predatesMirrors(ctx, check.Mirror) {
+				check.err = nil
+			}
+		})
 	}
 	listings.Wait()
 	return checks
+}
+
+// predatesMirrors reports whether node runs a release without mirrors, which it could not after wire.ClusterVersion5.
+func (s *mirrorSet) predatesMirrors(ctx context.Context, node state.Mirror) bool {
+	peer, version, err := s.term.Endpoint.IdentifyWithVersion(ctx, wire.RoleStorage, node.Address)
+	return err == nil && peer.ID == node.Node && version < wire.ClusterVersion5
+}
+
+// watchOrigins keeps newerAddresses current. It finds the mirrors that compareOrigin did not wait for. The key
+// service keeps serving, because it may have acknowledged changes that a second recovery would lose.
+func (s *mirrorSet) watchOrigins() {
+	agreedAt, newer := map[wire.NodeID]time.Time{}, map[wire.NodeID]string{}
+	isDue := func(node wire.NodeID) bool { return time.Since(agreedAt[node]) >= agreedOriginInterval }
+	for waitForEvent(s.term.ctx, originCheckInterval, nil) {
+		view := s.term.state.View()
+		if view.Archive.OriginIncarnation == 0 || !s.isEnabled() || !s.term.mirrorComparison.hasSucceeded() {
+			continue
+		}
+		for _, check := range s.checkOrigins(s.term.ctx, view, isDue) {
+			if check.err == nil {
+				agreedAt[check.Node] = time.Now()
+				delete(newer, check.Node)
+			} else if errors.Is(check.err, archive.ErrBeyondOrigin) {
+				newer[check.Node] = check.Address
+			}
+		}
+		maps.DeleteFunc(newer, func(node wire.NodeID, _ string) bool { return s.term.Endpoint.IsDenied(node) })
+		s.newerAddresses.Store(new(slices.Sorted(maps.Values(newer))))
+	}
 }
 
 // emptyMirror deletes every file on node. If some are beyond the last recovery, it logs that and deletes none.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -134,5 +135,71 @@ func TestMirrorKeepsTheChangesThatARecoveryGaveUp(t *testing.T) {
 		if count := len(listSegments(c.mirrors[0].getPath())); count != expectedCount || count == 0 {
 			t.Errorf("the mirror has %d segments of the first incarnation, expected %d", count, expectedCount)
 		}
+	})
+}
+
+// recoverWithoutTheNewerMirror leaves the user "halina" only on the first mirror, which returns after the two others have agreed.
+func (c *mirroredCluster) recoverWithoutTheNewerMirror() (storageID wire.StorageID) {
+	c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
+		stopMirrors(c.mirrors[1:]...)
+		storageID = c.createUser("halina")
+		time.Sleep(time.Second) // The creation does not wait for a minority of the mirrors.
+	})
+	c.startMirrors(c.mirrors[1:]...)
+	c.waitUntilHealthy(c.nodes...)
+	c.createUser("marek")
+	c.startMirrors(c.mirrors[0])
+	testutil.WaitUntil(c.t, testTimeout, "the status names the newer mirror", func() bool { return len(c.getStatus().Archive.NewerMirrors) == 1 })
+	c.waitForMirrors()
+	return storageID
+}
+
+func TestStatusNamesALateNewerMirrorUntilItIsDeleted(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		c.recoverWithoutTheNewerMirror()
+		testutil.RequireNoError(t, os.RemoveAll(c.mirrors[0].getPath()))
+		testutil.WaitUntil(t, testTimeout, "the status names no newer mirror", func() bool { return len(c.getStatus().Archive.NewerMirrors) == 0 })
+	})
+}
+
+func TestLateNewerMirrorRecoversItsUsers(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		storageID := c.recoverWithoutTheNewerMirror()
+		c.loseKeyDirectories()
+		// These are the steps of docs/disaster-recovery.md.
+		c.deleteArchive()
+		earlier := filepath.Dir(listSegments(c.mirrors[0].getPath())[0])
+		copyDirectory(t, earlier, filepath.Join(c.settings.BackupRepository, strings.TrimPrefix(earlier, c.mirrors[0].getPath())))
+		testutil.RequireValue(c.recoverAll(RecoveryConfig{AllowsMissingMirrors: true}))
+		c.startNodes(c.nodes...)
+		testutil.RequireNoError(t, ConfirmArchive(c.ctx, c.settings))
+		c.requireLive("halina", storageID)
+		c.eraseUser("halina")
+	})
+}
+
+func TestCopyFromBeforeClusterVersion5IsComparedWithTheMirrors(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := &mirroredCluster{}
+		var version atomic.Uint32
+		version.Store(uint32(wire.ClusterVersion4))
+		startCluster(t, 3, func(started *testCluster) {
+			c.testCluster, started.settings.InitialVersion = started, wire.ClusterVersion4
+			c.instrumentNode = func(n *node) {
+				n.GetClusterVersion = func() wire.ClusterVersion { return wire.ClusterVersion(version.Load()) }
+			}
+			c.addMirrors(3)
+		})
+		c.waitForPins(c.nodes...)
+		c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
+			version.Store(uint32(wire.ClusterVersion5))
+			c.waitForMirrors()
+			c.createUser("halina")
+		})
+		time.Sleep(comparisonTimeout)
+		c.startMirrors(c.mirrors...)
+		c.waitForOutdatedRecovery()
 	})
 }

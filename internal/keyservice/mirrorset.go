@@ -49,6 +49,8 @@ type mirrorSet struct {
 	writeRequested    signal
 	// copyTimedOutAt is the last expiry of creationCopyTimeout, or nil.
 	copyTimedOutAt atomic.Pointer[time.Time]
+	// newerAddresses is keyapi.ArchiveStatus.NewerMirrors, or nil.
+	newerAddresses atomic.Pointer[[]string]
 
 	mutex   sync.Mutex
 	writers map[wire.NodeID]*mirrorWriter
@@ -75,6 +77,7 @@ func (s *mirrorSet) start() {
 		s.term.logic.Go(s.followRecord)
 		s.term.logic.Go((&mirrorPlanner{mirrorSet: s}).run)
 		s.term.logic.Go(s.markSealStores)
+		s.term.logic.Go(s.watchOrigins)
 	}
 }
 

@@ -310,7 +310,7 @@ func (s *archiveSearch) countIntactMirrors() (readCount int) {
 func (s *archiveSearch) needsMirrorComparison() bool {
 	view := s.newest.State.View()
 	isLossAccepted := s.AllowsMissingMirrors || s.newest.UnusedFile != "" || s.newest.IsUnconfirmed || s.fork != nil
-	return view.Version >= wire.ClusterVersion5 && !isLossAccepted && s.countIntactMirrors() < view.Archive.Mirrors.Majority()
+	return !isLossAccepted && s.countIntactMirrors() < view.Archive.Mirrors.Majority()
 }
 
 // appendProblems adds to err why the named mirrors were not used.

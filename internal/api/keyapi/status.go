@@ -111,6 +111,8 @@ type ArchiveStatus struct {
 	Mirrors []MirrorStatus `json:"mirrors,omitempty"`
 	// NeedsMirrors means that a recovery must read a majority of Mirrors, because the repository has recently failed.
 	NeedsMirrors bool `json:"needs_mirrors,omitempty"`
+	// NewerMirrors has the addresses of the storage nodes whose mirrors have changes that the last recovery lacked.
+	NewerMirrors []string `json:"newer_mirrors,omitempty"`
 }
 
 // CountCurrentMirrors returns the number of Mirrors without a problem.

@@ -66,7 +66,7 @@ type StartIncarnation struct {
 	AtMillis  int64               `json:"at_millis,omitempty"`
 	// MayLackChanges sets keyapi.ControllerState.MayBeOutdated.
 	MayLackChanges bool `json:"may_lack_changes,omitempty"`
-	// IsOriginUnverified sets the field of ArchiveRecord. It needs wire.ClusterVersion5.
+	// IsOriginUnverified sets the field of ArchiveRecord. Release 0.5.0 ignores it, and no command depends on that field.
 	IsOriginUnverified bool `json:"origin_unverified,omitempty"`
 }
 
