@@ -77,7 +77,9 @@ func (w worker) sendRead(owner *user) history.Reply {
 	case percent < 60:
 		reply = w.client.getPresigned(request)
 	case percent < 70:
-		reply = w.listFromFeed(w.client, target.newListingRequest())
+		// The feed is read in addition to the object, so that it takes no share from the GETs.
+		w.listFromFeed(w.client, target.newListingRequest())
+		fallthrough
 	default:
 		reply = w.client.Get(request)
 	}
