@@ -90,4 +90,20 @@ While the clocks are ahead, no partition can know that a date is in the future, 
 | The range in place of the entries for deleted keys | It does not cover restored dates or those of release 0.5.0, and `Last-Modified` would fall for more keys. |
 
 **Limits.** A version whose own date is in the range never gets 304 for that date. `If-Unmodified-Since` and `If-Range` accept that date, although a deleted version may have shared it, as two writes in one second do. If the former did not, a client that reads the date and retries would never succeed.
-The range is part of the partition's state, so a partition that is restored from a backup before the clocks have caught up gives it to no new version.
+
+## Restored partitions
+
+The range was only in the partition's state, and the dates of deleted keys only in its index. After a restore, a new version had neither, and the deleted date got 304.
+
+- **Fix:** a backup stores a `DateHistory` with each copy position: the last date that a deleted version may have had, and one earlier range without any. `CommandBeginFill` sets the partition's time to that date.
+  The next batch is then an ordinary backward step, or none. That covers a backup from before or after the correction, and a correction after the restore.
+- **Test:** `TestFutureDateOfADeletedKeyValidatesNoVersionAfterARestore` in the simulation, with those three orders and a key that was deleted after the correction.
+- **Cost:** about 70 bytes for each copy position, and 2 to 10 in the state. Throughput was not measured.
+
+| Option, rejected on paper | Reason |
+|---|---|
+| Back up the entries of deleted keys | It needs a new kind of item in every layer, restore and damage report, and misses keys that were deleted before the correction. The range costs only a 200 in place of some 304s. |
+| Let the filler compute the range from its clock | It would miss a correction after the restore. |
+
+**No fix exists for a version that was written after the backup.** Take two histories that differ only in whether such a version was written and cached. After the loss of its partition they have the same
+state, but a request with its date needs 200 in one and 304 in the other.

@@ -46,6 +46,18 @@ lagging replica had the rule, and the object was written after the restore.
 
 The first scenario used a rule that was due at once, and failed with the fix too: the lagging replica had already committed the expiry. Both now cross a midnight between the loss and the merge.
 
+## A majority returned before the disks of a later incarnation
+
+A partition was lost and restored twice, and the second incarnation had relaxed a rule. The merge of a majority of the first then expired an object at once.
+A majority now gets the 7 days of a single replica if another incarnation came between its own and the partition's.
+
+| How the merge knows | Outcome |
+|---|---|
+| The difference of the incarnation orders | Impossible: they are log indexes, not consecutive. |
+| The source of the restore | Rejected: both restores may have used one backup. |
+| The difference of the replica generations | Rejected: a recovery of the key service skips generations too, so due objects would stay without any doubt about their rules. |
+| The controller records the order that each incarnation replaces | Chosen. |
+
 ## Evidence
 
 Each of these cases has a test in test/simulation/merge_test.go that failed before its fix. The busy test then passed 48 of 48 runs, which alone would prove little.
@@ -53,5 +65,5 @@ Each of these cases has a test in test/simulation/merge_test.go that failed befo
 ## Limits
 
 - If the replica that has relaxed a rule returns more than 7 days after a lagging one was merged, the outdated rule has applied by then. No bound is right for a disk that may never return.
-- A majority proves the rules of its own incarnation only. It gets no 7 days although the replicas of a later lost incarnation may still be missing.
+- A rebuilt controller has forgotten the replaced orders, so a majority then gets no 7 days. One that has them gives the 7 days even if the later incarnation has been merged.
 - Between the restore and the merge, new writes expire by the backup's rules, which clients can read and change.

@@ -24,9 +24,10 @@ type ReturnedReplica struct {
 	placement.ReturnedReplica
 	Node placement.Node `json:"node"`
 	// These are as in returned.Merge.
-	IsNewestOfMajority     bool `json:"newest_of_majority,omitempty"`
-	IsOnlyUnorderedRestore bool `json:"only_unordered_restore,omitempty"`
-	IsDiscarded            bool `json:"discarded,omitempty"`
+	IsNewestOfMajority      bool `json:"newest_of_majority,omitempty"`
+	IsOnlyUnorderedRestore  bool `json:"only_unordered_restore,omitempty"`
+	PrecedesLostIncarnation bool `json:"precedes_lost_incarnation,omitempty"`
+	IsDiscarded             bool `json:"discarded,omitempty"`
 }
 
 // FormatID returns the ID of the replica in the admin API.
@@ -196,7 +197,7 @@ func (w *Worker) recoverReplica(ctx context.Context, files *taskRepository, task
 		merge := returned.Merge{
 			Replica: description, IsNewestOfMajority: task.Returned.IsNewestOfMajority, IsOnlyUnorderedRestore: task.Returned.IsOnlyUnorderedRestore,
 			Fill: fill, Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
-			IsDiscarded: task.Returned.IsDiscarded,
+			IsDiscarded: task.Returned.IsDiscarded, PrecedesLostIncarnation: task.Returned.PrecedesLostIncarnation,
 		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects

@@ -117,6 +117,7 @@ func (l *leader) recoverPartitions(ctx context.Context, request adminapi.Recover
 	}
 	l.config.Logger.Warn("recovering partitions from surviving replicas", "partition_count", len(plan.Survivors))
 	recovery.Incarnation, recovery.UsesGenerationRange = l.allocateIncarnation(), true
+	recovery.RecordsReplacedOrder = l.getClusterVersion() >= wire.ClusterVersion5
 	return plan, l.changeTopology(ctx, topology.Command{Recover: &recovery})
 }
 

@@ -61,6 +61,7 @@ func (l *leader) replaceLostPartitions(ctx context.Context, request adminapi.Bac
 	}
 	l.config.Logger.Warn("re-creating lost partitions for a restore", "partition_count", len(ids))
 	creation := &topology.Creation{Incarnation: l.allocateIncarnation(), Partitions: moves, OriginIndex: placement.NewOriginIndex(l.clock.Now())}
+	creation.RecordsReplacedOrder = l.getClusterVersion() >= wire.ClusterVersion5
 	return ids, l.changeTopology(ctx, topology.Command{Create: creation})
 }
 

@@ -40,8 +40,13 @@ func (l *leader) ListReturned() (replicas []backup.ReturnedReplica) {
 	})
 	records := l.machine.takeSnapshot().Records
 	for index := range replicas {
-		replicas[index].IsOnlyUnorderedRestore = !slices.ContainsFunc(records.ListOverlapping(replicas[index].Range), func(partition *topology.Partition) bool {
+		replica := &replicas[index]
+		partitions := records.ListOverlapping(replica.Range)
+		replica.IsOnlyUnorderedRestore = !slices.ContainsFunc(partitions, func(partition *topology.Partition) bool {
 			return !partition.IsOnlyUnorderedRestore()
+		})
+		replica.PrecedesLostIncarnation = slices.ContainsFunc(partitions, func(partition *topology.Partition) bool {
+			return partition.ReplacedOrder > replica.IncarnationOrder
 		})
 	}
 	slices.SortFunc(replicas, func(a, b backup.ReturnedReplica) int {

@@ -218,6 +218,59 @@ func TestWriteAfterARestoreOutlivesTheRuleOfALaggingReplica(t *testing.T) {
 	})
 }
 
+// The first incarnation has an object and a rule that becomes due. The second, whose disks return last, has relaxed that rule.
+func TestVersionOfAMajorityOutlivesARuleThatALaterLostIncarnationHadReplaced(t *testing.T) {
+	const userID, name = "halina", "thesis"
+	for caseName, isRuleInBackup := range map[string]bool{"rule of the backup": true, "rule of the majority": false} {
+		t.Run(caseName, func(t *testing.T) {
+			simulate(t, laggingLayout, func(c *cluster) {
+				ctx, s3Client, nodes := c.t.Context(), c.newS3Client(0), c.listMachines(wire.RoleStorage)
+				renameDirectories := func(oldSuffix, newSuffix string) {
+					for _, m := range nodes {
+						testutil.RequireNoError(c.t, os.Rename(m.config.DataDirectory+oldSuffix, m.config.DataDirectory+newSuffix))
+					}
+				}
+				putObject := func() { testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, []byte("text"))) }
+				testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+				if isRuleInBackup {
+					c.setExpirationDate(userID, firstMidnight)
+				}
+				backupID := c.createQuietBackup()
+				if isRuleInBackup {
+					putObject()
+				} else {
+					c.setExpirationDate(userID, firstMidnight)
+				}
+				c.loseAndRestorePartitions(backupID)
+				renameDirectories(".unmounted", ".first")
+				c.setExpirationYear(userID, futureYear)
+				c.loseAndRestorePartitions(backupID)
+				renameDirectories(".unmounted", ".second")
+				if !isRuleInBackup {
+					putObject()
+				}
+				time.Sleep(time.Until(firstMidnight))
+				expectExpirationAfterMerge := func(suffix, expected string) {
+					for _, m := range nodes[:2] {
+						testutil.RequireNoError(c.t, os.Rename(m.config.DataDirectory+suffix, m.config.DataDirectory+".unmounted"))
+						c.remountDataDirectory(m)
+					}
+					c.runJob(mergeRequest)
+					time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.
+					head, err := s3Client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(userID), Key: new(name)})
+					if err != nil || head.Expiration == nil || !strings.Contains(*head.Expiration, expected) {
+						c.t.Fatalf("HEAD after the merge of the directories %q = %+v, %v, expected an expiration containing %q", suffix, head, err, expected)
+					}
+				}
+				expectExpirationAfterMerge(".first", "09 Jan 2000")
+				if isRuleInBackup { // Otherwise both incarnations have changed the settings, which a merge leaves to the operator.
+					expectExpirationAfterMerge(".second", fmt.Sprint(futureYear))
+				}
+			})
+		})
+	}
+}
+
 func TestRestoreAfterADeletionKeepsTheReturnedDeletionOfAnotherVersion(t *testing.T) {
 	const userID, name = "halina", "thesis"
 	simulate(t, layout{storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {

@@ -34,7 +34,7 @@ func (m *Merge) mergeConfig(ctx context.Context, item *object) error {
 		merged = returned
 		merged.NeedsPass = hasOtherRules || current.NeedsPass || returned.NeedsPass
 		merged.GraceEnd = max(current.GraceEnd, returned.GraceEnd)
-		if hasOtherRules && !m.IsNewestOfMajority {
+		if hasOtherRules && m.mayLackNewerRules() {
 			// A missing replica may have replaced these rules, which would also expire the writes since the restore.
 			merged.GraceEnd = m.getGraceEnd()
 		}

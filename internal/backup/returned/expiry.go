@@ -17,7 +17,7 @@ func (m *Merge) adjustExpiry(user wire.StorageID, put *storageapi.Mutation) {
 	if put.Operation != storageapi.OperationPut || storageapi.IsUploadKey(put.Key) || fixed.HasTimes() || fixed.HasNoValue || isHiddenByLegacyRelease {
 		return
 	}
-	if _, lacksRules := m.usersWithUnmergedRules.Load(user); lacksRules || !m.IsNewestOfMajority {
+	if _, lacksRules := m.usersWithUnmergedRules.Load(user); lacksRules || m.mayLackNewerRules() {
 		stored.NotBefore = m.getGraceEnd()
 	} else if stored != (storageapi.Expiry{}) {
 		return // A hint names its rules, and is void under any others.
@@ -27,6 +27,10 @@ func (m *Merge) adjustExpiry(user wire.StorageID, put *storageapi.Mutation) {
 		IsHint: true, SupersededAt: now, NotBefore: stored.NotBefore, ChangedAtMillis: stored.ChangedAtMillis, PayloadRevision: put.Expiry.PayloadRevision,
 	}
 }
+
+// mayLackNewerRules reports whether a replica that has not been merged may have replaced the rules of m.Replica.
+// A majority proves the rules of its own incarnation only.
+func (m *Merge) mayLackNewerRules() bool { return !m.IsNewestOfMajority || m.PrecedesLostIncarnation }
 
 // getGraceEnd returns the Unix time at which an export.RestoreGracePeriod ends that begins now.
 func (m *Merge) getGraceEnd() int64 {

@@ -54,6 +54,8 @@ type Merge struct {
 	Replica Description
 	// IsNewestOfMajority means that a majority of the group has returned, so Replica has every committed entry.
 	IsNewestOfMajority bool
+	// PrecedesLostIncarnation means that another incarnation came between that of Replica and the partition's.
+	PrecedesLostIncarnation bool
 	// IsOnlyUnorderedRestore means that the partition was restored once, and below wire.ClusterVersion3.
 	IsOnlyUnorderedRestore bool
 	// Fill is that of Target.

@@ -18,6 +18,9 @@ type Partition struct {
 	Voters []wire.ReplicaID `json:"voters,omitempty"`
 	// Lost lists possible members whose store is gone.
 	Lost []wire.ReplicaID `json:"lost,omitempty"`
+	// ReplacedOrder is the order of the incarnation that the current one has replaced. It is zero if a
+	// command below wire.ClusterVersion5 replaced it, or if the records have been rebuilt since.
+	ReplacedOrder uint64 `json:"replaced_order,omitempty"`
 	// CreatedIndex and ModifiedIndex are log indexes of the controller.
 	CreatedIndex  uint64 `json:"created,omitempty"`
 	ModifiedIndex uint64 `json:"modified"`
@@ -88,7 +91,15 @@ func (p *Partition) create(move Move, creation *Creation, logIndex uint64) {
 	}
 	slices.Sort(assignment.Target)
 	assignment.InitialVoters = assignment.Target
-	*p = Partition{Assignment: assignment, Voters: assignment.Target, CreatedIndex: logIndex}
+	*p = Partition{Assignment: assignment, Voters: assignment.Target, CreatedIndex: logIndex, ReplacedOrder: p.getNextReplacedOrder(creation.RecordsReplacedOrder)}
+}
+
+// getNextReplacedOrder returns the ReplacedOrder of a new incarnation, or zero unless isRecorded.
+func (p *Partition) getNextReplacedOrder(isRecorded bool) uint64 {
+	if !isRecorded {
+		return 0
+	}
+	return p.GetIncarnationOrder()
 }
 
 func (p *Partition) applyMove(move Move) {

@@ -15,6 +15,8 @@ type Recovery struct {
 	Survivors   []Survivor `json:"survivors"`
 	// UsesGenerationRange applies getMinVersion. It needs wire.ClusterVersion4.
 	UsesGenerationRange bool `json:"uses_generation_range,omitempty"`
+	// RecordsReplacedOrder sets Partition.ReplacedOrder. It needs wire.ClusterVersion5.
+	RecordsReplacedOrder bool `json:"records_replaced_order,omitempty"`
 }
 
 // Survivor names the node that has the newest data of a partition without a majority.
@@ -45,7 +47,8 @@ func (s *State) recoverPartitions(recovery *Recovery) error {
 			others := slices.DeleteFunc(slices.Collect(p.Replicas()), func(replica wire.ReplicaID) bool {
 				return replica.Node() == survivor.Node || s.Nodes[replica.Node()].IsRemoved
 			})
-			*p = Partition{Voters: voters, CreatedIndex: s.logIndex, Assignment: placement.Assignment{
+			replacedOrder := p.getNextReplacedOrder(recovery.RecordsReplacedOrder)
+			*p = Partition{Voters: voters, CreatedIndex: s.logIndex, ReplacedOrder: replacedOrder, Assignment: placement.Assignment{
 				Partition: p.Partition, Descriptor: p.getNextDescriptor(), Incarnation: recovery.Incarnation, Version: version,
 				OriginIndex: p.getMinOriginIndex(),
 				Target:      voters, Outgoing: others, PreferredLeader: survivor.Node, IsChanging: true, IsRestoring: true, RecoveredReplica: voters[0],
