@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"

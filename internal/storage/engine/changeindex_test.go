@@ -67,6 +67,9 @@ func TestScanForChangesOfLargeUserReadsOnlyChangedZones(t *testing.T) {
 	f.putEntries(upperUser, 0, objectCount)
 	f.reclaim()
 	sinceIndex := f.partition.GetAppliedIndex()
+	if actual, visitedCount := f.scanChanges(upperUser, sinceIndex); actual != 0 || visitedCount != 0 {
+		t.Errorf("without a change: found %d changes in %d entries, expected to read none", actual, visitedCount)
+	}
 	f.putEntries(upperUser, objectCount-changeCount/2, changeCount)
 	expectCheapScan := func(f *fixture, event string, expectedCount int) {
 		t.Helper()

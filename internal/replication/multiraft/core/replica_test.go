@@ -187,6 +187,20 @@ func TestTakeoverSucceedsOnlyWithoutRecentTarget(t *testing.T) {
 	})
 }
 
+// A slow leader hands over by a transfer, which a membership change that never ends must not prevent.
+func TestTransferInterruptsMembershipChange(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 4)
+		leader, followers := s.findLeader()
+		// The fourth node runs no replica, so the change never ends.
+		target := raftlog.NewMembership([]wire.ReplicaID{followers[0].id, leader.id, s.nodes[3].id}, nil)
+		leader.deliver(func(r *Replica) { r.SetTarget(target) })
+		s.runFor(time.Second)
+		leader.deliver(func(r *Replica) { r.TransferLeadershipTo(followers[0].id.Node()) })
+		s.runUntil("the follower leads", time.Second, followers[0].replica.isServing)
+	})
+}
+
 func TestElectionDoesNotNeedRemovedVoter(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		s := newSimulation(t, seed, 4, 4)
