@@ -46,5 +46,6 @@ The difference includes the key lookup and waking idle processes, but was not pr
 ## Limits
 
 - An expiry is reported when it is committed. Unless a request sees it first, that waits for the leader's next search, and for the end of a recovery.
-- If all clocks step back between the leader's announcement of an expiry and a device's request, that device learns of the expiry only once some request has read the object.
+- If all clocks step back after the leader's announcement of an expiry, a device's cursor would pass the record before it is due. The gateway therefore withdraws such an announcement, and the leader repeats it.
+  The device gets the unchanged object once more (`TestFeedReportsAnExpiryThatWasAnnouncedBeforeTheClocksSteppedBack`).
 - A deleted version's size and ETag stay with its name, because storage nodes cannot split the ciphertext.

@@ -212,3 +212,22 @@ func TestFeedReportsTagsExpiryRestoresAndMerges(t *testing.T) {
 		}
 	})
 }
+
+func TestFeedReportsAnExpiryThatWasAnnouncedBeforeTheClocksSteppedBack(t *testing.T) {
+	simulate(t, layout{storageNodeCount: 3, partitionCount: 1, startDelay: 24*time.Hour - 20*time.Second}, func(c *cluster) {
+		const step, searchTimeout = 70 * time.Second, 45 * time.Second
+		device := c.newDevice("halina")
+		testutil.RequireValue(c.newS3Client(0).PutBucketVersioning(c.t.Context(), &s3.PutBucketVersioningInput{
+			Bucket: &device.UserID, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+		}))
+		c.setExpirationDate(device.UserID, firstMidnight)
+		c.putNotes(device.UserID, "a")
+		c.expectChanges(device, "a write", "a")
+		time.Sleep(time.Until(firstMidnight.Add(searchTimeout)))
+		forEach(c.listMachines(wire.AllRoles), func(m *machine) { m.clock.SetWallOffset(-step) })
+		time.Sleep(8 * time.Second)
+		c.expectChanges(device, "the announcement", "a")
+		time.Sleep(time.Until(firstMidnight.Add(step + searchTimeout)))
+		c.expectChanges(device, "the expiry", "-a")
+	})
+}

@@ -54,6 +54,7 @@ func DecodeChangeScan(request *wire.Decoder) (scan ChangeScan, _ error) {
 type ChangePage struct {
 	// Records holds the current record of each object at Position. A deleted one has only the Meta of
 	// the last version. Another one lacks its Value if that was dropped by an expiry, or is damaged on every replica.
+	// Unlike other replies, they keep Expiry.IsAnnounced.
 	Records []Record
 	// More reports that the scan must continue after the last of Records.
 	More bool
@@ -80,7 +81,8 @@ func DecodeChangePage(body []byte) (ChangePage, error) {
 	page := ChangePage{Position: DecodeStamp(decoder), More: decoder.Bool(), IsExpired: decoder.Bool(), ConfigRevision: decoder.Uvarint()}
 	page.Records = make([]Record, decoder.Count(ObjectIDBytes))
 	for index := range page.Records {
-		page.Records[index] = decodeServedRecord(decoder)
+		page.Records[index] = DecodeRecord(decoder)
+		page.Records[index].clearBookkeeping()
 	}
 	return page, decoder.Finish()
 }

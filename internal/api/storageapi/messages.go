@@ -202,6 +202,9 @@ func DecodeScanResult(position PartitionPosition, body []byte) (ScanResult, erro
 // decodeServedRecord omits the partition's bookkeeping, so a record that no rule has evaluated has the zero Expiry.
 func decodeServedRecord(decoder *wire.Decoder) Record {
 	record := DecodeRecord(decoder)
-	record.Expiry.PayloadRevision, record.Expiry.IsAnnounced, record.Attributes.Stamps = 0, false, Stamps{}
+	record.clearBookkeeping()
+	record.Expiry.IsAnnounced = false
 	return record
 }
+
+func (r *Record) clearBookkeeping() { r.Expiry.PayloadRevision, r.Attributes.Stamps = 0, Stamps{} }

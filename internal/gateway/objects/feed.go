@@ -121,7 +121,8 @@ func (f *feedReader) reportRecords(records []storageapi.Record) (isComplete bool
 
 // reportRecord adds the current state of the object of stored to the page, if that is within the prefix.
 func (f *feedReader) reportRecord(stored *storageapi.Record) (err error) {
-	r := f.request
+	r, isAnnounced := f.request, stored.Expiry.IsAnnounced
+	stored.Expiry.IsAnnounced = false
 	var version userdata.Record
 	if len(stored.Value) == 0 {
 		r.Plaintext.Adopt(stored.Meta)
@@ -136,6 +137,11 @@ func (f *feedReader) reportRecord(stored *storageapi.Record) (err error) {
 	isDamaged := version.IsSummaryOnly && !stored.Expiry.HasNoValue
 	if !stored.Deleted && !isDamaged && lifecycle.MayExpire(r, &version) {
 		if err := expireIfDue(r, &version); err != nil {
+			return err
+		}
+	}
+	if isAnnounced && version.Revision == stored.Revision {
+		if err := lifecycle.WithdrawEarlyAnnouncement(r, stored); err != nil {
 			return err
 		}
 	}
