@@ -78,6 +78,14 @@ The test now runs the steps that work. They are manual, because an option that p
 A copy from before cluster version 5 is now compared too. It was exempt because a storage node of release 0.5.0 answers an unknown method like a node that is starting. The leader tells them apart by the version
 of the TLS handshake. A key node of that release ignores the flag in `StartIncarnation`, and compares nothing while it leads.
 
+## A revoked access key worked before the comparison
+
+An independent tester recovered from a copy that preceded a revocation, with the storage nodes stopped. Only key lookups waited for the comparison, so the gateway's lease carried the revoked admin key.
+Now every call of a gateway but the status waits, and so do the enrollment of gateways and the tokens of key nodes (`TestGatewaysGetNoAccessKeysBeforeTheMirrorsAreCompared`).
+
+Admitting only `node remove`, which was the way past lost storage nodes, is no fix: the revoked key could remove the stopped mirrors, and would then be valid for good. The leader cannot tell that from
+an operator who removes lost nodes after a recovery from a current repository. So that step is now a second `recover` with `--storage-lost`, which needs the seal stores, and loses nothing because nothing was served.
+
 ## Cost
 
 The leader signs, sends and reads back each file four times instead of once, and each key node keeps 32 MiB more. The mirrors get as many segments as the repository. Sign-ups need no mirror while the repository works

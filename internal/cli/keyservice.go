@@ -189,7 +189,8 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 		fmt.Fprintln(output, "Warning: too few mirrors were read, so users that the repository lacks may be lost.")
 	}
 	if recovery.NeedsMirrorComparison && !o.isCheck {
-		fmt.Fprintln(output, "Too few mirrors were read to show that this repository is current. The key service will serve users once it has read them, so start the storage nodes.")
+		fmt.Fprintln(output, "Too few mirrors were read to show that this repository is current. The key service will serve gateways once it has read them, "+
+			"so start the storage nodes. If they are lost, repeat this command with --storage-lost on an empty data directory.")
 	}
 	if recovery.UnusedFile != "" {
 		fmt.Fprintf(output, "Warning: an archive file before %s is missing or damaged, so later changes are lost.\n", recovery.UnusedFile)

@@ -23,6 +23,9 @@ const originCheckInterval, agreedOriginInterval = 5 * time.Second, 10 * time.Min
 var errOutdatedRecovery = errors.New("the last recovery read an outdated archive; stop the key nodes and run 'shredstore key-service recover' " +
 	"again with --mirror or, to give up the newer changes, delete the directory " + mirrorapi.DirectoryName + " on each storage node")
 
+// pendingOriginAdvice needs the key nodes' hosts and no access key, because any key of the recovered state may have been revoked.
+const pendingOriginAdvice = "start the storage nodes or, if they are lost, stop the key nodes and run 'shredstore key-service recover' again with --storage-lost"
+
 // originCheck is the result of archive.Archive.CheckOrigin on one storage node.
 type originCheck struct {
 	state.Mirror
@@ -35,10 +38,11 @@ func needsOriginComparison(view *state.View) bool {
 	return view.Archive.IsOriginUnverified && view.Archive.Mirrors.Generation < view.GetFirstMirrorGeneration()
 }
 
-// checkOriginVerified fails while a mirror may have an erasure request that view lacks, so that no key may be served.
-func (c *mirrorComparison) checkOriginVerified(view *state.View) error {
-	if needsOriginComparison(view) && !c.hasSucceeded() {
-		return fmt.Errorf("the recovered key service has not read the key archive's mirrors; start the storage nodes: %w", wire.ErrUnavailable)
+// checkOriginVerified fails while a mirror may have an erasure request or a revocation that the state lacks. No gateway is
+// served or enrolled meanwhile, and no key node joins with a token. Only storage nodes enroll, because the comparison needs them.
+func (c *mirrorComparison) checkOriginVerified() error {
+	if !c.hasSucceeded() && needsOriginComparison(c.term.state.View()) {
+		return fmt.Errorf("the recovered key service has not read the key archive's mirrors; %s: %w", pendingOriginAdvice, wire.ErrUnavailable)
 	}
 	return nil
 }
@@ -71,7 +75,7 @@ func (c *mirrorComparison) compareOrigin(ctx context.Context, view *state.View) 
 		return nil
 	}
 	return fmt.Errorf("the last recovery read too few of the key archive's mirrors, which may have changes that it lacks, and %d storage nodes "+
-		"have not answered; start them, or remove those that are lost: %w: %w", failedCount, wire.ErrUnavailable, firstErr)
+		"have not answered; %s: %w: %w", failedCount, pendingOriginAdvice, wire.ErrUnavailable, firstErr)
 }
 
 // registerStorageNodes adds the archived storage nodes to the peers, since a rebuilt controller names only those that run.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
@@ -201,5 +202,43 @@ func TestCopyFromBeforeClusterVersion5IsComparedWithTheMirrors(t *testing.T) {
 		time.Sleep(comparisonTimeout)
 		c.startMirrors(c.mirrors...)
 		c.waitForOutdatedRecovery()
+	})
+}
+
+func TestGatewaysGetNoAccessKeysBeforeTheMirrorsAreCompared(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c, revoked := startMirroredCluster(t, 3), wire.GenerateAccessKey(wire.AllPermissions)
+		testutil.RequireNoError(t, c.client.CreateAccessKey(c.ctx, revoked))
+		c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
+			testutil.RequireNoError(t, c.client.RevokeAccessKey(c.ctx, revoked.ID))
+			testutil.RequireNoError(t, c.client.WaitUntilArchived(c.ctx))
+		})
+		time.Sleep(comparisonTimeout)
+		gateway := transport.NewLeaderClient(c.network.AddEndpoint("gateway-2", wire.RoleGateway))
+		for method, request := range map[wire.Method]any{
+			keyapi.MethodRenewLease:      keyapi.LeaseRequest{Session: "session"},
+			keyapi.MethodListAccessKeys:  struct{}{},
+			keyapi.MethodCreateAccessKey: wire.GenerateAccessKey(wire.AllPermissions),
+		} {
+			if _, err := callWithTimeout[any](c.ctx, 2*time.Second, gateway, method, request); err == nil || !strings.Contains(err.Error(), "--storage-lost") {
+				t.Errorf("method %#x = %v, expected a refusal that names --storage-lost", method, err)
+			}
+		}
+		c.startMirrors(c.mirrors...)
+		c.waitForOutdatedRecovery()
+	})
+}
+
+func TestSecondRecoveryGivesUpLostStorageNodes(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		storageID := c.createUser("halina")
+		c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {})
+		time.Sleep(comparisonTimeout)
+		c.loseKeyDirectories()
+		testutil.RequireValue(c.recoverAll(RecoveryConfig{AllowsMissingMirrors: true}))
+		c.startNodes(c.nodes...)
+		c.requireLive("halina", storageID)
+		c.createUser("marek")
 	})
 }

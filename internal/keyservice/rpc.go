@@ -49,11 +49,18 @@ func onLeader[Request, Reply any](
 			if err = t.State.View().Credentials.CheckNotRemoved(peer.ID); err != nil {
 				return err
 			}
+			call := leaderCall{term: t.Services.(*term), peer: peer}
+			if peer.Role == wire.RoleGateway && requirement != withoutRoot {
+				if err = call.mirrorComparison.checkOriginVerified(); err != nil {
+					return err
+				}
+			}
 			if hasIdentity && requirement != withoutRoot {
 				ctx = wire.WithRequestIdentity(ctx, identity)
 				defer func() { err = t.CommitOutcome(ctx, err) }()
 			}
-			reply, err = handle(leaderCall{term: t.Services.(*term), ctx: ctx, peer: peer}, request)
+			call.ctx = ctx
+			reply, err = handle(call, request)
 			return err
 		})
 		if errors.Is(err, driver.ErrNotServing) {

@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -46,6 +47,9 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 	}
 	role := request.Node.Role
 	err = use.Check(credentials)
+	if err == nil && (role == wire.RoleGateway || role == wire.RoleKey && use.TokenID != "") {
+		err = c.mirrorComparison.checkOriginVerified()
+	}
 	if err == nil {
 		err = c.checkTokenUseIsFree(use)
 	}
@@ -202,5 +206,5 @@ func (c leaderCall) checkCandidateToken(signer receipt.Member) error {
 		return fmt.Errorf("key node %s was replaced, and needs a join token to become a member again: %w", signer.Name, wire.ErrDenied)
 	}
 	use := state.EnrollNode{TokenID: c.peer.TokenID, Name: signer.Name, Role: wire.RoleKey, Time: c.scheduler.GetWallTime()}
-	return use.Check(&view.Credentials)
+	return cmp.Or(use.Check(&view.Credentials), c.mirrorComparison.checkOriginVerified())
 }

@@ -26,9 +26,6 @@ func (c leaderCall) lookupKeys(payload []byte) ([]byte, error) {
 	defer cipher.Destroy()
 	// The position is read first, so every tombstone up to it is seen below.
 	view := c.state.View()
-	if err := c.mirrorComparison.checkOriginVerified(view); err != nil {
-		return nil, err
-	}
 	reply := append(make([]byte, 0, (len(userIDs)+1)*(1+keymem.WrappedKeySize)), publicKey[:]...)
 	reply = wire.AppendUint64(reply, view.GetFeedPosition(view.RevocationCount))
 	results, err := c.wrapUserKeys(userIDs, cipher)

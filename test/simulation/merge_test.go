@@ -218,6 +218,20 @@ func TestWriteAfterARestoreOutlivesTheRuleOfALaggingReplica(t *testing.T) {
 	})
 }
 
+// expectExpirationAfterMerge merges two of the directories with suffix, and expects the object name to expire at a date that contains expected.
+func (c *cluster) expectExpirationAfterMerge(suffix, userID, name, expected string) {
+	for _, m := range c.listMachines(wire.RoleStorage)[:2] {
+		testutil.RequireNoError(c.t, os.Rename(m.config.DataDirectory+suffix, m.config.DataDirectory+".unmounted"))
+		c.remountDataDirectory(m)
+	}
+	c.runJob(mergeRequest)
+	time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.
+	head, err := c.newS3Client(0).HeadObject(c.t.Context(), &s3.HeadObjectInput{Bucket: &userID, Key: &name})
+	if err != nil || head.Expiration == nil || !strings.Contains(*head.Expiration, expected) {
+		c.t.Fatalf("HEAD after the merge of the directories %q = %+v, %v, expected an expiration containing %q", suffix, head, err, expected)
+	}
+}
+
 // The first incarnation has an object and a rule that becomes due. The second, whose disks return last, has relaxed that rule.
 func TestVersionOfAMajorityOutlivesARuleThatALaterLostIncarnationHadReplaced(t *testing.T) {
 	const userID, name = "halina", "thesis"
@@ -250,21 +264,9 @@ func TestVersionOfAMajorityOutlivesARuleThatALaterLostIncarnationHadReplaced(t *
 					putObject()
 				}
 				time.Sleep(time.Until(firstMidnight))
-				expectExpirationAfterMerge := func(suffix, expected string) {
-					for _, m := range nodes[:2] {
-						testutil.RequireNoError(c.t, os.Rename(m.config.DataDirectory+suffix, m.config.DataDirectory+".unmounted"))
-						c.remountDataDirectory(m)
-					}
-					c.runJob(mergeRequest)
-					time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.
-					head, err := s3Client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(userID), Key: new(name)})
-					if err != nil || head.Expiration == nil || !strings.Contains(*head.Expiration, expected) {
-						c.t.Fatalf("HEAD after the merge of the directories %q = %+v, %v, expected an expiration containing %q", suffix, head, err, expected)
-					}
-				}
-				expectExpirationAfterMerge(".first", "09 Jan 2000")
+				c.expectExpirationAfterMerge(".first", userID, name, "09 Jan 2000")
 				if isRuleInBackup { // Otherwise both incarnations have changed the settings, which a merge leaves to the operator.
-					expectExpirationAfterMerge(".second", fmt.Sprint(futureYear))
+					c.expectExpirationAfterMerge(".second", userID, name, fmt.Sprint(futureYear))
 				}
 			})
 		})
