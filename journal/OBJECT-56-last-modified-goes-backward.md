@@ -100,6 +100,9 @@ The range was only in the partition's state, and the dates of deleted keys only 
 - **Test:** `TestFutureDateOfADeletedKeyValidatesNoVersionAfterARestore` in the simulation, with those three orders and a key that was deleted after the correction.
 - **Cost:** about 70 bytes for each copy position, and 2 to 10 in the state. Throughput was not measured.
 
+That test failed once on a busy machine, in the safe direction: the range began at the corrected time, so the new version's own date got 200. It did not repeat in 60 runs.
+One way to that state is a late batch with the wrong clocks' time, after which the correction is a second step. The partition now keeps the rest of the skipped range across a step, and a unit test covers that order. Whether it was the cause is not proved.
+
 | Option, rejected on paper | Reason |
 |---|---|
 | Back up the entries of deleted keys | It needs a new kind of item in every layer, restore and damage report, and misses keys that were deleted before the correction. The range costs only a 200 in place of some 304s. |

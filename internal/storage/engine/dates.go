@@ -36,6 +36,7 @@ func (s *State) AdvanceTime(batchMillis int64, entryIndex uint64) {
 		return
 	}
 	s.TimeMillis = batchMillis
+	s.trimSkippedDates(previousMillis / secondMillis)
 	future := &s.futureDates
 	if batchMillis < previousMillis {
 		future.latestMillis = max(future.latestMillis, previousMillis)
@@ -48,6 +49,15 @@ func (s *State) AdvanceTime(batchMillis int64, entryIndex uint64) {
 		*future = futureDates{}
 	} else if batchMillis/secondMillis != previousMillis/secondMillis {
 		future.secondIndex = entryIndex
+	}
+}
+
+// trimSkippedDates removes the dates up to given, in seconds, from State.skippedDates if a backward step has led into it.
+func (s *State) trimSkippedDates(given int64) {
+	if skipped := &s.skippedDates; given == skipped.Last {
+		*skipped = storageapi.DateRange{}
+	} else if given >= skipped.First && given < skipped.Last {
+		skipped.First = given + 1
 	}
 }
 
@@ -70,7 +80,6 @@ func (s *State) recordBackwardStep(previous int64) {
 		first = skipped.Last + 1
 	}
 	future.beforeStep = storageapi.DateRange{First: first, Last: max(previous, future.beforeStep.Last)}
-	s.skippedDates = storageapi.DateRange{}
 }
 
 // GetEarlierDates returns the WriteAttributes.EarlierDates of a version that is dated dateMillis.

@@ -23,6 +23,7 @@ func TestEarlierDatesCoverEveryDateThatTheTimeHasNotReachedAgain(t *testing.T) {
 		{"correction to before the jump", []int64{0, 10, hour, 5}, 5, hour},
 		{"correction to after the jump", []int64{0, 100, 150, 200, 120}, 120, 200},
 		{"second step back", []int64{0, hour, 10, 20, 15}, 15, hour},
+		{"late batch of the wrong clocks", []int64{0, hour, 10, hour + 1, 11}, hour, hour + 1},
 		{"second jump", []int64{0, hour, 10, 3 * hour, 20}, 20, 3 * hour},
 	} {
 		state := newState(placement.Descriptor{})
