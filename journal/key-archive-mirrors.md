@@ -86,6 +86,14 @@ Now every call of a gateway but the status waits, and so do the enrollment of ga
 Admitting only `node remove`, which was the way past lost storage nodes, is no fix: the revoked key could remove the stopped mirrors, and would then be valid for good. The leader cannot tell that from
 an operator who removes lost nodes after a recovery from a current repository. So that step is now a second `recover` with `--storage-lost`, which needs the seal stores, and loses nothing because nothing was served.
 
+## Segments without a base
+
+On a busy machine, `recover` refused a cluster that was seconds old: each mirror had two commands beyond the repository, but no complete base. A mirror gets segments while its base is written, so that the buffer need not last that long.
+Nothing was at risk, because no acknowledgement counts such a mirror. But a listing cannot tell it from one that has lost its base beside an outdated repository, so the refusal is right.
+
+Until a mirror has its base, its segments now stop at the end of a working repository (`TestMirrorsThatAwaitTheirBaseDoNotPreventARecovery`). Ignoring mirrors without a base would have hidden an outdated repository.
+While the repository fails they may still overtake it, and a recovery at that moment needs another mirror or `--allow-gap`.
+
 ## Cost
 
 The leader signs, sends and reads back each file four times instead of once, and each key node keeps 32 MiB more. The mirrors get as many segments as the repository. Sign-ups need no mirror while the repository works

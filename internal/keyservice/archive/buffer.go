@@ -140,13 +140,13 @@ func (b *Buffer) countBytesAfter(sequence uint64) int64 {
 
 // getMark returns the buffered mark that is nearest to sequence.
 func (b *Buffer) getMark(sequence uint64) state.HistoryPosition {
-	start, _, _ := b.readSegment(sequence, 0)
+	start, _, _ := b.readSegment(sequence, 0, 0)
 	return start
 }
 
 // readSegment encodes about limitBytes of the commands after the buffered mark
-// that is nearest to sequence.
-func (b *Buffer) readSegment(sequence uint64, limitBytes int) (start, end state.HistoryPosition, body []byte) {
+// that is nearest to sequence, and none beyond maxSequence.
+func (b *Buffer) readSegment(sequence, maxSequence uint64, limitBytes int) (start, end state.HistoryPosition, body []byte) {
 	b.mutex.Lock()
 	skippedCount := min(max(sequence, b.start.Sequence)-b.start.Sequence, uint64(len(b.commands)))
 	if start = b.start; skippedCount > 0 {
@@ -155,7 +155,7 @@ func (b *Buffer) readSegment(sequence uint64, limitBytes int) (start, end state.
 	var selected [][]byte
 	end, sizeBytes := start, 0
 	for _, command := range b.commands[skippedCount:] {
-		if sizeBytes >= limitBytes {
+		if sizeBytes >= limitBytes || command.end.Sequence > maxSequence {
 			break
 		}
 		selected, end, sizeBytes = append(selected, command.data), command.end, sizeBytes+len(command.data)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -134,8 +135,12 @@ func (w *Writer) WriteSegments(ctx context.Context) (sequence uint64, isFull boo
 // putSegments writes segments in order, since a crash would otherwise leave a gap that stops
 // a recovery. Each but the last is read back by one of readers while the next is written.
 func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segments []sizedSegment, _ error) {
+	maxSequence := uint64(math.MaxUint64)
+	if w.source.GetBaselessLimit != nil && !w.IsContiguous() {
+		maxSequence = w.source.GetBaselessLimit()
+	}
 	for sequence := w.runEnd; ; {
-		start, end, body := w.source.Buffer.readSegment(sequence, maxSegmentBytes)
+		start, end, body := w.source.Buffer.readSegment(sequence, maxSequence, maxSegmentBytes)
 		if start.Sequence > sequence {
 			w.recordGap(start.Sequence)
 		}
