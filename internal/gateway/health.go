@@ -11,6 +11,13 @@ import (
 func watchStorageNodes(config Config) {
 	var listed *placement.Map
 	var nodes []wire.NodeID
+	config.Endpoint.GetMonitor().SetPartitions(func(yield func([]wire.NodeID) bool) {
+		for _, partition := range config.Placement.GetMap().ListPartitions() {
+			if !yield(partition.Nodes) {
+				return
+			}
+		}
+	})
 	config.Endpoint.GetMonitor().Watch(wire.RoleStorage, func() []wire.NodeID {
 		if current := config.Placement.GetMap(); current != listed {
 			listed, nodes = current, nil

@@ -19,7 +19,7 @@ import (
 
 const (
 	// checkInterval is that of deploy/haproxy/haproxy.cfg, which acts on the first answer that differs.
-	checkInterval = 700 * time.Millisecond
+	checkInterval = 500 * time.Millisecond
 
 	// meteredRequestInterval spaces the requests of a latencyMeter.
 	meteredRequestInterval = 20 * time.Millisecond

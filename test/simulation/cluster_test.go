@@ -65,8 +65,6 @@ type cluster struct {
 	load *workload.Workload
 	// allowsExits means that a node may exit by itself, as it may after a disk error.
 	allowsExits atomic.Bool
-	// losesPackets is set by losePackets.
-	losesPackets bool
 	// faultGeneration counts the calls of endFaults.
 	faultGeneration atomic.Int64
 

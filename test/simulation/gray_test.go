@@ -20,8 +20,6 @@ const (
 	reactionTime    = 2 * time.Second
 	meteredDuration = 10 * time.Second
 	maxFaultLatency = 250 * time.Millisecond
-	// lossReactionTime replaces reactionTime for random losses. With so few requests, the time until several have happened varies widely.
-	lossReactionTime = 10 * time.Second
 	// calmDuration outlasts the verdicts that the start of a cluster may cause.
 	calmDuration = 6 * time.Second
 )
@@ -55,6 +53,19 @@ func (c *cluster) findKeyLeader() *machine {
 	return leader
 }
 
+func (c *cluster) findControllerLeader() *machine {
+	_, leader := c.findLeaders()
+	return leader
+}
+
+// listPartitionMachines returns the replicas of the first partition.
+func (c *cluster) listPartitionMachines() (machines []*machine) {
+	for _, name := range c.listPartitions()[0].Nodes {
+		machines = append(machines, c.getMachine(name))
+	}
+	return machines
+}
+
 func (c *cluster) findFirstGateway() *machine { return c.listMachines(wire.RoleGateway)[0] }
 
 // listZone returns the machines in the zone of member.
@@ -83,13 +94,9 @@ func (c *cluster) measureFault(inject func() (culprits []*machine)) *latencyMete
 	culprits := inject()
 	injectedAt := time.Now()
 	c.logEvent("the fault of %v has begun", culprits)
-	allowedTime := reactionTime
-	if c.losesPackets {
-		allowedTime = lossReactionTime
-	}
-	time.Sleep(allowedTime + meteredDuration)
+	time.Sleep(reactionTime + meteredDuration)
 	meter.stop()
-	meter.requireService(injectedAt.Add(allowedTime), meteredDuration, maxFaultLatency)
+	meter.requireService(injectedAt.Add(reactionTime), meteredDuration, maxFaultLatency)
 	c.requireNoBlame(logOffset, culprits...)
 	return meter
 }
@@ -149,10 +156,7 @@ func stallSyncs(_ *cluster, m *machine) {
 	})
 }
 
-func losePackets(c *cluster, m *machine) {
-	c.losesPackets = true
-	c.degradeAllLinks(m, simnet.Link{LossPercent: 5})
-}
+func losePackets(c *cluster, m *machine) { c.degradeAllLinks(m, simnet.Link{LossPercent: 5}) }
 
 func TestDelayedKeyLeaderHandsOver(t *testing.T) {
 	simulateGrayFault(t, (*cluster).findKeyLeader, delayAllLinks(500*time.Millisecond))
@@ -171,11 +175,11 @@ func TestKeyLeaderThatOneGatewayCannotReachHandsOver(t *testing.T) {
 }
 
 func TestControllerLeaderThatStorageCannotReachHandsOver(t *testing.T) {
-	findControllerLeader := func(c *cluster) *machine {
-		_, leader := c.findLeaders()
-		return leader
-	}
-	simulateGrayFault(t, findControllerLeader, degradeLinksToRole(wire.RoleStorage, simnet.Link{IsCut: true}))
+	simulateGrayFault(t, (*cluster).findControllerLeader, degradeLinksToRole(wire.RoleStorage, simnet.Link{IsCut: true}))
+}
+
+func TestControllerLeaderThatOneGatewayCannotReachHandsOver(t *testing.T) {
+	simulateGrayFault(t, (*cluster).findControllerLeader, degradeLinkToFirstGateway(simnet.Link{IsCut: true}))
 }
 
 func TestStarvedStorageNodeHandsOver(t *testing.T) {
@@ -218,9 +222,43 @@ func TestStorageNodeThatOneGatewayCannotReachHandsOver(t *testing.T) {
 	simulateGrayFault(t, (*cluster).findBusiestStorageNode, degradeLinkToFirstGateway(simnet.Link{IsCut: true}))
 }
 
+func TestReplicaThatBothGatewaysReachTakesOver(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		c.measureFault(func() []*machine {
+			culprits := c.shuffleMachines(wire.RoleStorage)[:2]
+			for index, culprit := range culprits {
+				c.cutLinks([]*machine{culprit}, c.listMachines(wire.RoleGateway)[index:index+1])
+			}
+			return culprits
+		})
+	})
+}
+
+// The new replica receives no snapshot, so the move lasts for the whole fault.
+func TestLeaderThatOneGatewayCannotReachHandsOverDuringAMove(t *testing.T) {
+	simulate(t, layout{storageNodeCount: 4, gatewayCount: 3, partitionCount: 1}, func(c *cluster) {
+		replicas, culprit := c.listPartitionMachines(), c.findBusiestStorageNode()
+		destination := c.listOthers(wire.RoleStorage, replicas...)[0]
+		c.setLinks(replicas, []*machine{destination}, simnet.Link{IsCut: true})
+		drained := replicas[slices.IndexFunc(replicas, func(m *machine) bool { return m.config.Zone == destination.config.Zone })]
+		testutil.RequireValue(c.admin.DrainNode(c.t.Context(), client.DrainRequest{Node: drained.name}))
+		c.measureFault(func() []*machine {
+			degradeLinkToFirstGateway(simnet.Link{IsCut: true})(c, culprit)
+			return []*machine{culprit, destination}
+		})
+		if partition := c.listPartitions()[0]; partition.State != "moving" {
+			c.t.Errorf("partition state = %q, expected the move to outlast the fault", partition.State)
+		}
+	})
+}
+
 // simulateImpairedGateway checks that the load balancer removes that gateway once, and no other.
 func simulateImpairedGateway(t *testing.T, inject func(*cluster, *machine)) {
-	simulate(t, grayLayout, func(c *cluster) {
+	simulateImpairedGatewayIn(t, grayLayout, inject)
+}
+
+func simulateImpairedGatewayIn(t *testing.T, layout layout, inject func(*cluster, *machine)) {
+	simulate(t, layout, func(c *cluster) {
 		meter := c.measureFault(func() []*machine {
 			inject(c, c.findFirstGateway())
 			return []*machine{c.findFirstGateway()}
@@ -241,6 +279,35 @@ func TestGatewayWithoutStorageIsRemoved(t *testing.T) {
 
 func TestGatewayWithoutKeyNodesIsRemoved(t *testing.T) {
 	simulateImpairedGateway(t, degradeLinksToRole(wire.RoleKey, simnet.Link{IsCut: true}))
+}
+
+// In manyNodeLayout, the replicas of one partition are a third of the storage nodes.
+var manyNodeLayout = layout{storageNodeCount: 9, gatewayCount: 3, partitionCount: 9}
+
+func TestGatewayWithoutOnePartitionIsRemoved(t *testing.T) {
+	simulateImpairedGatewayIn(t, manyNodeLayout, func(c *cluster, gateway *machine) {
+		c.cutLinks([]*machine{gateway}, c.listPartitionMachines())
+	})
+}
+
+func TestGatewaysThatAllLoseOnePartitionStayInService(t *testing.T) {
+	simulate(t, layout{storageNodeCount: 12, gatewayCount: 3, partitionCount: 12}, func(c *cluster) {
+		meter, replicas := c.startLatencyMeter(), c.listPartitionMachines()
+		for _, inject := range []func(){
+			func() { c.cutLinks(c.listMachines(wire.RoleGateway), replicas) },
+			func() { forEach(replicas, (*machine).losePower) },
+		} {
+			c.sleepUpTo(time.Second)
+			inject()
+			time.Sleep(calmDuration)
+			c.endFaults()
+			c.waitForRepair()
+		}
+		meter.stop()
+		if count := meter.removalCount.Load(); count > 0 {
+			c.t.Errorf("the load balancer removed gateways %d times, expected 0", count)
+		}
+	})
 }
 
 func TestDelayedGatewayIsRemoved(t *testing.T) {

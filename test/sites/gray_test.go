@@ -195,6 +195,13 @@ func starveNode(ctx context.Context, _ *grayCluster, node *harness.Node) {
 	}
 }
 
+// pauseNode pauses node until the metered time has ended.
+func pauseNode(ctx context.Context, _ *grayCluster, node *harness.Node) {
+	node.Pause()
+	defer node.Resume()
+	_ = wait.Sleep(ctx, reactionTime+meteredDuration)
+}
+
 // BenchmarkGrayFaults reports what clients see during each fault, at 70% of the rate of a closed loop. docs/health.md has the results.
 func BenchmarkGrayFaults(b *testing.B) {
 	keyLeader, storageLeader, gateway := (*grayCluster).FindKeyLeader, (*grayCluster).findStorageLeader, (*grayCluster).findFirstGateway
@@ -208,6 +215,8 @@ func BenchmarkGrayFaults(b *testing.B) {
 		{"gateway-without-storage", gateway, cutLinks(wire.RoleStorage)},
 		{"gateway-delayed", gateway, delayLinks(wire.AllRoles, 300*time.Millisecond)},
 		{"gateway-starved", gateway, starveNode},
+		{"gateway-paused", gateway, pauseNode},
+		{"gateway-lossy", gateway, loseEveryTwentiethWrite},
 		{"zone-isolated", keyLeader, isolateZone},
 		{"key-leader-delayed", keyLeader, delayLinks(wire.AllRoles, 500*time.Millisecond)},
 		{"key-leader-starved", keyLeader, starveNode},

@@ -67,7 +67,7 @@ func startBalancer(t testing.TB, cluster *harness.Cluster, replacements ...strin
 		config = strings.ReplaceAll(config, replacements[index], replacements[index+1])
 	}
 	if scheme == "http" {
-		config = tlsSettingsPattern.ReplaceAllString(config, "")
+		config = strings.Replace(tlsSettingsPattern.ReplaceAllString(config, ""), "timeout check 2s", "timeout check 500ms", 1)
 	}
 	harness.RequireNoError(t, os.WriteFile(configPath, []byte(config), 0o600))
 	process := exec.CommandContext(t.Context(), executable, "-db", "-f", configPath)

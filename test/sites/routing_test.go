@@ -105,7 +105,7 @@ func TestHAProxySpreadsBusyBucket(t *testing.T) {
 func TestHAProxyEndsAMigrationRequestAtAPausedGateway(t *testing.T) {
 	t.Parallel()
 	// The gateway stays in rotation, so that the request reaches it however late it is sent.
-	b := startBalancer(t, startRoutedCluster(t, 1), "set-timeout server 40s", "set-timeout server 1s", "fall 4", "fall 1000", "timeout connect 3s", "timeout connect 6m")
+	b := startBalancer(t, startRoutedCluster(t, 1), "set-timeout server 40s", "set-timeout server 1s", "fall 3", "fall 1000", "timeout connect 3s", "timeout connect 6m")
 	client := b.newClient(true).Options().HTTPClient
 	gateway := b.ListNodes(wire.RoleGateway)[0]
 	defer gateway.Resume()

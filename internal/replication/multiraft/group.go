@@ -51,6 +51,9 @@ type Group struct {
 	spareProposals []Proposal
 	commitSample   commitSample
 
+	// electedAt is when the replica last became leader, or nil.
+	electedAt atomic.Pointer[time.Time]
+
 	mutex         sync.Mutex
 	events        groupEvents
 	hasEvents     bool

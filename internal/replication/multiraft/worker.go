@@ -235,6 +235,7 @@ func (e groupEnvironment) PublishStatus(status Status) {
 	}
 	if status.IsLeader && !wasLeader {
 		e.host.metrics.electionsWon.Inc()
+		e.electedAt.Store(new(time.Now()))
 		e.host.config.Logger.Debug("became leader", "group", e.id, "term", status.Term)
 	}
 }

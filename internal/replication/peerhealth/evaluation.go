@@ -28,14 +28,15 @@ func (g *probeGroup) finishRound(current round) time.Duration {
 
 // measureGroupLocked updates what is known about the typical node of the group, and about the prober itself.
 func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration, timerLateness time.Duration, now time.Time) {
-	var delays, roundTripTimes []time.Duration
+	var delays, changes, roundTripTimes []time.Duration
 	var peerSyncs []syncSummary
 	g.summaries, g.newSummaries = g.newSummaries, nil
 	for index, t := range current.targets {
 		if index >= current.rotatedCount || latencies[index] == unansweredLatency {
 			continue
 		}
-		delays = append(delays, latencies[index])
+		delays, changes = append(delays, latencies[index]), append(changes, (latencies[index]-t.previousLatency).Abs())
+		t.previousLatency = latencies[index]
 		if roundTripTime := t.peer.GetRoundTripTime(now); roundTripTime > 0 {
 			roundTripTimes = append(roundTripTimes, roundTripTime)
 		}
@@ -44,6 +45,7 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 		}
 	}
 	g.roundTripTime, g.isDelayed = findLowerMedian(roundTripTimes), findLowerMedian(delays) >= verySlowExcess
+	g.jitter.recordRound(max(findLowerMedian(changes), timerLateness))
 	if g == g.monitor.getPeerGroupLocked() {
 		g.monitor.syncs.setPeers(peerSyncs)
 	}
@@ -66,6 +68,10 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 		lostPercent: uint8(100 * lostCount / max(len(g.targets), 1)),
 		delay:       max(findLowerMedian(delays), g.answeredDelay),
 		stallCount:  g.stalls.countRounds(current.rotatedCount, now),
+		isSaturated: g.jitter.isSaturated(),
+	}
+	if lostCount > 0 {
+		g.quality.lostPartitionCount = g.countLostPartitionsLocked(now)
 	}
 	lacksMajority := silentCount > 0 && 2*silentCount >= len(g.targets)
 	if lacksMajority != g.lacksMajority || lacksMajority && silentCount < g.silentCount {
@@ -95,16 +101,18 @@ func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration
 		case baseline != unansweredLatency:
 			t.history.addSample(computeExcess(latencies[index], baseline), now)
 		}
-		t.opinion = t.history.formOpinion(findUpperMedian(omitIndex(stallCounts, index)))
+		t.opinion = t.history.formOpinion(findUpperMedian(omitIndex(stallCounts, index)), g.quality.isSaturated)
 	}
 	g.unreachableNodes = nil
 	// While most nodes are failing one after the other, it is not yet known which the prober keeps.
 	hasCause := g.quality.lostPercent < minLostPercent || g.lacksMajority && g.silentCount < len(g.targets)
-	if !isSettled || !hasCause || g == g.monitor.getPeerGroupLocked() {
+	// A gateway that is about to be unready for a lost partition needs no handover.
+	isLeaving := g.quality.lostPartitionCount > 0 && g.monitor.readiness.isLeaving(g.monitor.reportedCounts, now)
+	if !isSettled || !hasCause || isLeaving || g == g.monitor.getPeerGroupLocked() {
 		return
 	}
 	minRoundCount := minFailedRoundCount
-	if findUpperMedian(stallCounts) > 0 {
+	if findUpperMedian(stallCounts) > 0 || g.quality.isSaturated {
 		minRoundCount = minNoisyFailedRoundCount
 	}
 	for _, t := range g.targets {
@@ -128,9 +136,7 @@ func (g *probeGroup) chooseIntervalLocked(current round, now time.Time) time.Dur
 		g.activeAt = now
 	}
 	isUnsettled := g.role == ownRole && g.uninformedCount > 0
-	if ownRole == wire.RoleGateway && g.quality.stallCount < minGatewayStallCount {
-		isUnsettled = isUnsettled || g.stalls.hasUnexplainedStall(&g.monitor.Table, now)
-	}
+	isUnsettled = isUnsettled || g.suspectsOwnLinkLocked(now)
 	hasComplaint := len(g.unreachableNodes) > 0
 	var proberCounts []int
 	for _, t := range current.targets {

@@ -3,6 +3,7 @@ package peerhealth
 import (
 	"cmp"
 	"context"
+	"iter"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,7 @@ type Monitor struct {
 	mutex        sync.Mutex
 	groups       map[wire.Role]*probeGroup
 	getDiskState func() DiskState
+	replicaSets  iter.Seq[[]wire.NodeID]
 	votes        voteTable
 	// complaints holds what peers have passed on about this node.
 	complaints complaintTimers
@@ -129,6 +131,17 @@ func (m *Monitor) NoteActivity() {
 
 // GetSlowness returns the verdict on this node.
 func (m *Monitor) GetSlowness() Slowness { return Slowness(m.slowness.Load()) }
+
+// HasInheritedSlowness reports whether this node has become slow with a group that it won at electedAt:
+// node became slow shortly before that election, this node shortly after it, and node has recovered since.
+func (m *Monitor) HasInheritedSlowness(node wire.NodeID, electedAt time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	slowSince, hasRecovered := m.GetPeer(node).getLatestVerdict()
+	// The report of node may arrive just after the leadership.
+	isInOrder := slowSince.Before(electedAt.Add(steadyInterval)) && electedAt.Before(m.verdict.since)
+	return hasRecovered && isInOrder && m.verdict.since.Sub(slowSince) < inheritanceWindow
+}
 
 // GetOwnReport returns what this node says about itself.
 func (m *Monitor) GetOwnReport() Report {
@@ -233,6 +246,7 @@ func (m *Monitor) assessLocked(now time.Time) {
 	}
 	previous := m.report
 	m.report = Report{Slowness: m.verdict.update(evidence, now), syncs: syncs, proberCount: len(m.votes), isDoubted: m.votes.isDoubted()}
+	m.report.isRecovering = m.report.Slowness != NotSlow && evidence == NotSlow
 	if m.getDiskState != nil {
 		m.report.Disk = m.getDiskState()
 	}
@@ -246,7 +260,7 @@ func (m *Monitor) assessLocked(now time.Time) {
 	default:
 		m.config.Logger.Warn("this node is slow, so it hands over its leaderships", "reason", slowness.String())
 	}
-	hasChanged := m.report.Slowness != previous.Slowness || m.report.Disk != previous.Disk
+	hasChanged := m.report.Slowness != previous.Slowness || m.report.Disk != previous.Disk || m.report.isRecovering != previous.isRecovering
 	if peers := m.groups[role]; peers != nil && hasChanged {
 		peers.announceReportLocked()
 	}
@@ -273,19 +287,7 @@ func (m *Monitor) updateReadinessLocked(now time.Time) {
 	if !exists {
 		return
 	}
-	var summaries []connectivity
-	var stalls string
-	lacksMajority := false
-	for index, role := range gatewayTargetRoles {
-		// A gateway tells others the worst that may be true, and judges itself by what is certain.
-		group := m.groups[role]
-		own[index].delay, summaries = group.answeredDelay, append(summaries, group.summaries...)
-		lacksMajority = lacksMajority || group.lacksMajority
-		if group.latestSummary != nil {
-			stalls = cmp.Or(stalls, describeStalls(role, own[index], group.latestSummary[index]))
-		}
-	}
-	previous, reason := m.GetImpairment(), m.readiness.update(cmp.Or(describeImpairment(own, summaries), stalls), lacksMajority, m.reportedCounts, now)
+	previous, reason := m.GetImpairment(), m.readiness.update(m.compareGatewaysLocked(own), m.reportedCounts, now)
 	m.impairment.Store(&reason)
 	if m.readiness.isUndecided(now) {
 		for _, group := range m.groups {
@@ -297,4 +299,31 @@ func (m *Monitor) updateReadinessLocked(now time.Time) {
 	} else if previous != "" && reason == "" {
 		m.config.Logger.Info("this gateway is no longer impaired")
 	}
+}
+
+func (m *Monitor) compareGatewaysLocked(own connectivity) comparison {
+	var summaries []connectivity
+	var stalls string
+	result, isSaturated := comparison{delay: impairmentDelay}, false
+	for index, role := range gatewayTargetRoles {
+		// A gateway tells others the worst that may be true, and judges itself by what is certain.
+		group := m.groups[role]
+		own[index].delay, summaries = group.answeredDelay, append(summaries, group.summaries...)
+		result.lacksMajority = result.lacksMajority || group.lacksMajority
+		result.lacksPartition = result.lacksPartition || own[index].lostPartitionCount > 0
+		if group.latestSummary != nil {
+			other := group.latestSummary[index]
+			stalls = cmp.Or(stalls, describeStalls(role, own[index], other))
+			isSaturated = isSaturated || other.isSaturated
+		}
+	}
+	result.reason = cmp.Or(describeImpairment(own, summaries), stalls)
+	if lostPartitions := describeLostPartitions(own, summaries); result.reason == "" && lostPartitions != "" {
+		// The other gateways must have had time to probe the same nodes.
+		result.reason, result.delay = lostPartitions, impairmentDelay+m.groups[wire.RoleStorage].getRotationDuration()
+	}
+	if isSaturated && !result.lacksMajority {
+		result.delay = max(result.delay, saturatedImpairmentDelay)
+	}
+	return result
 }

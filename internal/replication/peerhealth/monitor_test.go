@@ -215,6 +215,55 @@ func TestSaturatedClusterBlamesNoNodeInTenMinutes(t *testing.T) {
 	})
 }
 
+// Every node stalls at random, and often enough to answer several probes in a row late.
+func TestOversubscribedHostsBlameNoNodeInTenMinutes(t *testing.T) {
+	const meanLatency = 30 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 3, 3)
+		var isStalled sync.Map
+		c.setLatency(func(source, destination *testNode) time.Duration {
+			latency := time.Duration(rand.ExpFloat64() * float64(meanLatency))
+			for _, node := range []*testNode{source, destination} {
+				if _, exists := isStalled.Load(node); exists {
+					latency += 250 * time.Millisecond
+				}
+			}
+			return latency
+		})
+		time.Sleep(3 * time.Second)
+		for range 100 {
+			node := c.nodes[rand.IntN(len(c.nodes))]
+			isStalled.Store(node, true)
+			time.Sleep(1500 * time.Millisecond)
+			isStalled.Delete(node)
+			time.Sleep(4500 * time.Millisecond)
+		}
+		c.requireBlame(nil, 0)
+	})
+}
+
+func TestSlownessIsInheritedOnlyWithALeadershipFromANodeThatRecovers(t *testing.T) {
+	const previousLeader = 1
+	start := time.Now()
+	for name, test := range map[string]struct {
+		electedAfter, slowAfter time.Duration
+		hasRecovered, expected  bool
+	}{
+		"the slowness follows the leadership": {time.Second, 2 * time.Second, true, true},
+		"the previous leader is still slow":   {time.Second, 2 * time.Second, false, false},
+		"this node already led":               {-time.Second, 2 * time.Second, true, false},
+		"this node was already slow":          {2 * time.Second, time.Second, true, false},
+		"the slowness begins much later":      {time.Second, inheritanceWindow, true, false},
+	} {
+		m := NewMonitor(MonitorConfig{})
+		m.GetPeer(previousLeader).RecordReport(Report{Slowness: SlowForClients, isRecovering: test.hasRecovered}, start)
+		m.verdict.update(SlowForClients, start.Add(test.slowAfter))
+		if actual := m.HasInheritedSlowness(previousLeader, start.Add(test.electedAfter)); actual != test.expected {
+			t.Errorf("%s: HasInheritedSlowness = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
 // The ready gateways share more load than they can carry, and the first of them suffers most.
 func TestOverloadRemovesAtMostOneOfThreeGateways(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -231,6 +280,18 @@ func TestOverloadRemovesAtMostOneOfThreeGateways(t *testing.T) {
 			if unready := slices.DeleteFunc(slices.Clone(c.gateways), isReady); len(unready) > 1 {
 				t.Fatalf("%d gateways are unready, expected at most 1", len(unready))
 			}
+		}
+	})
+}
+
+func TestFailedProbesAddNoRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 3, 2)
+		c.degradeLinks(cutLatency, func(a, b *testNode) bool { return a == c.gateways[0] && b == c.storageNodes[0] })
+		time.Sleep(2 * time.Second)
+		peer := c.gateways[0].GetPeer(c.storageNodes[0].config.Self)
+		if shortest, longest := peer.GetRoundTripTime(time.Now()), peer.ExtendTimeout(0, 1, time.Now()); shortest != linkLatency || longest != linkLatency {
+			t.Errorf("round trips = %s to %s, expected %s", shortest, longest, linkLatency)
 		}
 	})
 }
@@ -301,6 +362,14 @@ func TestDiskStateIsExchangedWithRelease050(t *testing.T) {
 	decoder := wire.NewDecoder(decoded.encode())
 	if latency, code := decoder.Uvarint(), decoder.Byte(); latency != 0 || code != encodedLow {
 		t.Errorf("latency = %d and disk code = %d, expected 0 and %d", latency, code, encodedLow)
+	}
+}
+
+// A leader of that release returns a partition to its preferred leader unless that reports a higher latency than its own.
+func TestSlowNodeReportsALatencyToRelease050(t *testing.T) {
+	probe := message{Report: Report{Slowness: SlowSyncs}}
+	if latency := time.Duration(wire.NewDecoder(probe.encode()).Uvarint()); latency < maxRoundTripTime {
+		t.Errorf("latency = %s, expected at least %s", latency, maxRoundTripTime)
 	}
 }
 

@@ -45,6 +45,8 @@ var (
 	verySlowRule = opinionRule{verySlowExcess, 9, 10}
 	// The smaller the excess, the longer it must last.
 	slowRules = []opinionRule{{lateExcess, 4, 6}, {10 * time.Millisecond, historyLength - 2, historyLength}}
+	// saturatedRule replaces all others while the prober's jitterLog shows saturation.
+	saturatedRule = opinionRule{lateExcess, 24, historyLength}
 )
 
 // computeExcess returns how much of latency is due to the probed node. baseline is the latency of a typical
@@ -97,10 +99,14 @@ func (h *history) isUnsettled() bool {
 }
 
 // formOpinion takes the result of countStalls for a typical other node.
-func (h *history) formOpinion(typicalStallCount int) opinion {
+func (h *history) formOpinion(typicalStallCount int, isSaturated bool) opinion {
 	stallCount := h.countStalls()
 	hasStalls := stallCount >= minStallCount || min(stallCount, h.countRuns(verySlowExcess)) >= minStallCount-1
 	switch {
+	case isSaturated && h.matchesRule(saturatedRule):
+		return opinionSlow
+	case isSaturated:
+		return opinionNormal
 	case h.matchesRule(verySlowRule) && typicalStallCount == 0:
 		return opinionVerySlow
 	case slices.ContainsFunc(slowRules, h.matchesRule), hasStalls && stallCount > stallRatio*typicalStallCount:

@@ -25,6 +25,9 @@ const (
 	// reconnectionDelay replaces impairmentDelay at the end of an outage that all gateways have shared,
 	// because TCP's retransmissions make them reconnect at different times.
 	reconnectionDelay = 3 * time.Second
+	// saturatedImpairmentDelay replaces impairmentDelay while most gateways are saturated. Each of
+	// them then stalls now and then, and removing one takes capacity from a cluster that lacks it.
+	saturatedImpairmentDelay = 10 * time.Second
 	// For returnDuration after it is ready again, a gateway has too little load to show what a typical one sees.
 	returnDuration = 15 * time.Second
 	// maxUnreadyHoldDuration is short, because an unready gateway's capacity is missing.
@@ -75,6 +78,10 @@ type pathQuality struct {
 	delay time.Duration
 	// stallCount is the result of stallLog.countRounds.
 	stallCount uint8
+	// lostPartitionCount is the result of countLostPartitionsLocked.
+	lostPartitionCount uint8
+	// isSaturated is the result of jitterLog.isSaturated.
+	isSaturated bool
 }
 
 // stall is a probe that was answered much later than is usual for its node.
@@ -113,7 +120,8 @@ type connectivity [len(gatewayTargetRoles)]pathQuality
 func (t voteTable) summarizeConnectivity() (summary connectivity, exists bool) {
 	for index := range summary {
 		var delays []time.Duration
-		var stallCounts []uint8
+		var stallCounts, lostPartitionCounts []uint8
+		saturatedCount := 0
 		summary[index].lostPercent = 100
 		for _, v := range t {
 			if v.hasConnectivity {
@@ -122,9 +130,14 @@ func (t voteTable) summarizeConnectivity() (summary connectivity, exists bool) {
 			if v.hasConnectivity && v.gatewayState == gatewayReady {
 				delays = append(delays, v.connectivity[index].delay)
 				stallCounts = append(stallCounts, v.connectivity[index].stallCount)
+				lostPartitionCounts = append(lostPartitionCounts, v.connectivity[index].lostPartitionCount)
+				if v.connectivity[index].isSaturated {
+					saturatedCount++
+				}
 			}
 		}
 		summary[index].delay, summary[index].stallCount = findLowerMedian(delays), findLowerMedian(stallCounts)
+		summary[index].lostPartitionCount, summary[index].isSaturated = findLowerMedian(lostPartitionCounts), 2*saturatedCount > len(delays)
 	}
 	return summary, exists
 }
@@ -137,6 +150,16 @@ func describeStalls(role wire.Role, own, other pathQuality) string {
 	}
 	return fmt.Sprintf("answers of %s nodes to this gateway stalled %d times in %s, compared with %d for other gateways",
 		role, own.stallCount, stallWindow, other.stallCount)
+}
+
+// describeLostPartitions returns the empty string unless own has lost more partitions than one of summaries.
+func describeLostPartitions(own connectivity, summaries []connectivity) string {
+	for _, summary := range summaries {
+		if ownCount, otherCount := own[0].lostPartitionCount, summary[0].lostPartitionCount; ownCount > otherCount {
+			return fmt.Sprintf("no replica of %d partitions answers this gateway, compared with %d partitions for other gateways", ownCount, otherCount)
+		}
+	}
+	return ""
 }
 
 // describeImpairment returns the empty string unless own is much worse than one of summaries,
@@ -166,30 +189,38 @@ func describeImpairment(own connectivity, summaries []connectivity) string {
 type impairmentTimer struct {
 	// since is zero unless every result since then was an impairment.
 	since time.Time
-	// outageSince is zero unless the gateway has lacked a majority of one role since then.
+	// outageSince is zero unless the gateway has lacked a partition, or a majority of one role, since then.
 	outageSince time.Time
 	reason      string
 	hold        holdTimer
 }
 
-// update returns the reason for which the gateway is unready, or the empty string. A gateway that
-// lacksMajority of one role cannot serve, so it is unready however many others are.
-func (t *impairmentTimer) update(reason string, lacksMajority bool, counts gatewayCounts, now time.Time) string {
-	delay := impairmentDelay
+// comparison is the result of one comparison of a gateway with the others.
+type comparison struct {
+	// reason is empty unless the gateway is impaired. It must hold for delay.
+	reason string
+	delay  time.Duration
+	// A gateway that lacksMajority of one role cannot serve, so it is unready however many others are.
+	lacksMajority, lacksPartition bool
+}
+
+// update returns the reason for which the gateway is unready, or the empty string.
+func (t *impairmentTimer) update(result comparison, counts gatewayCounts, now time.Time) string {
+	reason, delay := result.reason, result.delay
 	switch {
-	case !lacksMajority:
+	case !result.lacksMajority && !result.lacksPartition:
 		t.outageSince = time.Time{}
 	case t.outageSince.IsZero():
 		t.outageSince = now
 	case t.since.Sub(t.outageSince) > impairmentDelay:
-		delay = reconnectionDelay
+		delay = max(delay, reconnectionDelay)
 	}
 	switch {
 	case reason == "":
 		t.since = time.Time{}
 	case t.since.IsZero():
 		t.since = now
-	case now.Sub(t.since) >= delay && (lacksMajority || counts.canSpare(t.getState(now))):
+	case now.Sub(t.since) >= delay && (result.lacksMajority || counts.canSpare(t.getState(now))):
 		t.reason = reason
 		t.hold.recordEvidence(maxUnreadyHoldDuration, now)
 	}
@@ -202,6 +233,11 @@ func (t *impairmentTimer) update(reason string, lacksMajority bool, counts gatew
 // isUndecided reports whether the gateway will be unready if the latest comparison keeps holding.
 func (t *impairmentTimer) isUndecided(now time.Time) bool {
 	return !t.since.IsZero() && !t.hold.isHeld(now)
+}
+
+// isLeaving is isUndecided for a gateway without which enough others remain.
+func (t *impairmentTimer) isLeaving(counts gatewayCounts, now time.Time) bool {
+	return t.isUndecided(now) && counts.canSpare(t.getState(now))
 }
 
 func (t *impairmentTimer) getState(now time.Time) gatewayState {

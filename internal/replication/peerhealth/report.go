@@ -48,6 +48,9 @@ func (s Slowness) String() string { return slownessTexts[min(int(s), len(slownes
 // IsUnreachable reports whether some requests would not reach the node at all if it led.
 func (s Slowness) IsUnreachable() bool { return s >= UnreachableFromStorage }
 
+// MayComeFromLoad reports whether the work of a leader can cause s. Followers sync as much as a leader does.
+func (s Slowness) MayComeFromLoad() bool { return s == SlowForPeers || s == SlowForClients }
+
 // Report is what a node says about itself.
 type Report struct {
 	Disk     DiskState
@@ -57,6 +60,8 @@ type Report struct {
 	proberCount int
 	// isDoubted is the result of voteTable.isDoubted.
 	isDoubted bool
+	// isRecovering means that the verdict is held, although its evidence has ended.
+	isRecovering bool
 }
 
 // message is a probe, or the answer to one.
@@ -80,12 +85,19 @@ type message struct {
 // encodedDiskStates is indexed by the encoded state.
 var encodedDiskStates = []DiskState{DiskHealthy, DiskUnusable, DiskLow, DiskUnknown}
 
+// slowLegacyLatency keeps a leader of release 0.5.0 from returning a partition to a slow node, which would hand it back.
+const slowLegacyLatency = 10 * time.Second
+
 // encode starts with the two fields that storage nodes of release 0.5.0 exchange: a latency, for which
 // zero means unknown, and the disk state. Those nodes ignore the other fields.
 func (m *message) encode() []byte {
-	payload := append(make([]byte, 0, 32), 0, byte(slices.Index(encodedDiskStates, m.Disk)))
+	var latency time.Duration
+	if m.Slowness != NotSlow {
+		latency = slowLegacyLatency
+	}
+	payload := append(wire.AppendUvarint(make([]byte, 0, 48), uint64(latency)), byte(slices.Index(encodedDiskStates, m.Disk)))
 	payload = append(payload, byte(m.Slowness), byte(m.opinion), byte(m.complainantRoles))
-	payload = wire.AppendBool(payload, m.isDoubted)
+	payload = wire.AppendBool(wire.AppendBool(payload, m.isDoubted), m.isRecovering)
 	payload = wire.AppendUvarint(payload, uint64(m.syncs.mean))
 	payload = wire.AppendUvarint(payload, uint64(m.syncs.stallSum))
 	payload = wire.AppendUvarint(payload, uint64(m.proberCount))
@@ -98,7 +110,8 @@ func (m *message) encode() []byte {
 	}
 	if m.hasConnectivity {
 		for _, path := range m.connectivity {
-			payload = wire.AppendUvarint(append(payload, path.lostPercent, path.stallCount), uint64(path.delay))
+			payload = append(payload, path.lostPercent, path.stallCount, path.lostPartitionCount)
+			payload = wire.AppendUvarint(wire.AppendBool(payload, path.isSaturated), uint64(path.delay))
 		}
 	}
 	return payload
@@ -116,7 +129,7 @@ func decodeMessage(payload []byte) (m message, _ error) {
 	decodeCount := func() int { return int(min(decoder.Uvarint(), maxProberCount)) }
 	decodeDuration := func(limit time.Duration) time.Duration { return time.Duration(min(decoder.Uvarint(), uint64(limit))) }
 	m.Slowness, m.opinion, m.complainantRoles = Slowness(decoder.Byte()), opinion(decoder.Byte()), wire.Role(decoder.Byte())
-	m.isDoubted = decoder.Bool()
+	m.isDoubted, m.isRecovering = decoder.Bool(), decoder.Bool()
 	m.syncs = syncSummary{mean: decodeDuration(time.Minute), stallSum: decodeDuration(time.Minute)}
 	m.proberCount = decodeCount()
 	m.voteLifetime = decodeDuration(maxVoteLifetime)
@@ -127,7 +140,10 @@ func decodeMessage(payload []byte) (m message, _ error) {
 	}
 	if m.hasConnectivity = decoder.Remaining() > 0; m.hasConnectivity {
 		for index := range m.connectivity {
-			m.connectivity[index] = pathQuality{lostPercent: decoder.Byte(), stallCount: decoder.Byte(), delay: decodeDuration(time.Minute)}
+			m.connectivity[index] = pathQuality{
+				lostPercent: decoder.Byte(), stallCount: decoder.Byte(), lostPartitionCount: decoder.Byte(),
+				isSaturated: decoder.Bool(), delay: decodeDuration(time.Minute),
+			}
 		}
 	}
 	return m, decoder.Err()

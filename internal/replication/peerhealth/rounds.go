@@ -75,6 +75,7 @@ type probeGroup struct {
 	// latestSummary is kept through the rounds in which a stall leaves none.
 	latestSummary *connectivity
 	stalls        stallLog
+	jitter        jitterLog
 	// latestRoundTrips holds those of the latest answers from any node, newest first.
 	latestRoundTrips [rotationCount + focusCount]time.Duration
 	// answeredDelay is quality.delay without the probes that are still pending.
@@ -139,6 +140,9 @@ func (g *probeGroup) startRound() round {
 			payload := g.buildProbeLocked(t, now).encode()
 			t.pendingSince = append(t.pendingSince, now)
 			m.config.StartGoroutine(func(ctx context.Context) { g.sendProbe(ctx, t, payload, now) })
+			if g.needsBurstLocked(t, now) {
+				m.config.StartGoroutine(func(ctx context.Context) { g.sendBurst(ctx, t.id, payload) })
+			}
 		}
 	}
 	return current

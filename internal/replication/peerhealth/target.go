@@ -19,6 +19,8 @@ type target struct {
 	answeredProbeAt time.Time
 	// baseRoundTrip follows a shorter round trip at once, and a longer one slowly.
 	baseRoundTrip time.Duration
+	// previousLatency is the result of measureLatency in the last round that took the node in turn.
+	previousLatency time.Duration
 
 	failedRoundCount int
 	failedAt         time.Time

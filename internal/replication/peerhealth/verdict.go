@@ -22,6 +22,9 @@ const (
 	minHoldDuration     = 5 * time.Second
 	maxSlowHoldDuration = 160 * time.Second
 	holdResetDuration   = 3 * time.Minute
+
+	// inheritanceWindow exceeds the time in which a new leader's probers form an opinion with any of their rules.
+	inheritanceWindow = 15 * time.Second
 )
 
 // vote is the latest probe of one prober.
@@ -110,11 +113,12 @@ type verdict struct {
 	hold holdTimer
 	// slowness is the worst evidence since the verdict began.
 	slowness Slowness
+	since    time.Time
 }
 
 func (v *verdict) update(evidence Slowness, now time.Time) Slowness {
 	if !v.hold.isHeld(now) {
-		v.slowness = NotSlow
+		v.slowness, v.since = NotSlow, now
 	}
 	if evidence != NotSlow {
 		v.hold.recordEvidence(maxSlowHoldDuration, now)

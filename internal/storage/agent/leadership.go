@@ -26,6 +26,12 @@ func isFitToLead(report, own peerhealth.Report) bool {
 	return report.Slowness == peerhealth.NotSlow && own.Disk != peerhealth.DiskUnusable && !own.Disk.IsBetterThan(report.Disk)
 }
 
+// isCaughtUp reports whether node is a voter that lags neither in the group with status nor, as one of catchingUp, in another.
+func isCaughtUp(node wire.NodeID, status multiraft.Status, catchingUp []wire.NodeID) bool {
+	isSuccessor := slices.ContainsFunc(status.ListSuccessors(), func(voter wire.ReplicaID) bool { return voter.Node() == node })
+	return isSuccessor && !slices.Contains(catchingUp, node)
+}
+
 // selectSuccessor returns the node that should lead a group that this node leads now. Only a
 // better disk is a reason to select one of catchingUp, which are busy with the logs of other groups.
 // If this node is slow, its multiraft.Host hands over.
@@ -37,8 +43,7 @@ func (s *replicaSet) selectSuccessor(r *replica, status multiraft.Status, own pe
 		return s.self
 	}
 	preferred := r.PreferredLeader
-	isCaughtUp := slices.ContainsFunc(status.ListSuccessors(), func(voter wire.ReplicaID) bool { return voter.Node() == preferred })
-	if isCaughtUp && !slices.Contains(catchingUp, preferred) && isFitToLead(s.health.endpoint.GetHealth(preferred).GetReport(now), own) {
+	if isCaughtUp(preferred, status, catchingUp) && isFitToLead(s.health.endpoint.GetHealth(preferred).GetReport(now), own) {
 		return preferred
 	}
 	return s.self

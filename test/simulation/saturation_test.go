@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+// saturateHosts pauses every node briefly and often, as an oversubscribed host does, until ctx ends.
+func (c *cluster) saturateHosts(ctx context.Context, goroutines *sync.WaitGroup) {
+	const meanPause, maxPause, meanRunDuration = 30 * time.Millisecond, 120 * time.Millisecond, 40 * time.Millisecond
+	drawDuration := func(mean time.Duration) time.Duration { return time.Duration(rand.ExpFloat64() * float64(mean)) }
+	for _, m := range c.machines {
+		goroutines.Go(func() {
+			for ctx.Err() == nil {
+				duration := min(drawDuration(meanPause), maxPause)
+				m.pause(duration)
+				_ = wait.Sleep(ctx, duration+drawDuration(meanRunDuration))
+			}
+		})
+	}
+}
+
+func TestSaturatedHostsBlameNoNodeButADelayedOne(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		ctx, cancel := context.WithCancel(c.t.Context())
+		var goroutines sync.WaitGroup
+		defer goroutines.Wait()
+		defer cancel()
+		time.Sleep(calmDuration)
+		logOffset, leader := c.getLogOffset(), c.findKeyLeader()
+		c.saturateHosts(ctx, &goroutines)
+		time.Sleep(time.Minute)
+		c.requireNoBlame(logOffset)
+		c.degradeAllLinks(leader, newDelayedLink(300*time.Millisecond))
+		time.Sleep(meteredDuration)
+		if c.findKeyLeader() == leader {
+			c.t.Errorf("%s leads the key service after a delay of %s, expected another node", leader, meteredDuration)
+		}
+	})
+}
+
+// Whichever node leads the key service answers the gateways late, as if its own work used up its CPU time.
+func TestHotKeyLeadershipStopsMoving(t *testing.T) {
+	const maxMoveCount = 2
+	simulate(t, grayLayout, func(c *cluster) {
+		time.Sleep(calmDuration)
+		var previous *machine
+		moveCount := -1
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+			if leader := c.findKeyLeader(); leader != previous {
+				c.network.Heal()
+				degradeLinksToRole(wire.RoleGateway, newDelayedLink(80*time.Millisecond))(c, leader)
+				previous, moveCount = leader, moveCount+1
+			}
+		}
+		if moveCount > maxMoveCount {
+			c.t.Errorf("the key leadership moved %d times, expected at most %d", moveCount, maxMoveCount)
+		}
+		c.cutLinks([]*machine{previous}, []*machine{c.findFirstGateway()})
+		time.Sleep(reactionTime)
+		if c.findKeyLeader() == previous {
+			c.t.Errorf("%s leads the key service although a gateway cannot reach it", previous)
+		}
+	})
+}
