@@ -17,9 +17,7 @@ import (
 )
 
 const (
-	// segmentInterval bounds the lag of the commands that nobody waits for.
-	segmentInterval = 500 * time.Millisecond
-	// archivePollInterval is how soon a command that someone waits for is archived.
+	// archivePollInterval separates the checks of a command that waits for capacity.
 	archivePollInterval = 20 * time.Millisecond
 	// maxCreationLag is the archive's lag from which the creation of a user no longer waits for it.
 	maxCreationLag = 5 * time.Second
@@ -31,6 +29,7 @@ const (
 type archiver struct {
 	term     *term
 	advanced signal
+	demand   segmentDemand
 	// hadArchive means that an earlier release may have created the archive.
 	hadArchive bool
 	// writer is nil from a failure until the archive is open again.
@@ -40,8 +39,6 @@ type archiver struct {
 	inheritedUsers atomic.Pointer[archive.UnarchivedUsers]
 
 	mutex sync.Mutex
-	// requestedSequence is the largest sequence that a caller waits for.
-	requestedSequence uint64
 	// currentAt is the last time at which every applied command was archived.
 	currentAt time.Time
 	// checkedAt is the last time at which the repository was seen to have the archive's end.
@@ -117,12 +114,10 @@ func (a *archiver) writeArchive() error {
 	loops.Go(func() { fail(a.term.maintainBase(ctx, writer, &a.advanced, publish)) })
 	loops.Go(func() { fail(a.checkTail(ctx, writer)) })
 	// The mirrors write concurrently, so that a wait for both locations takes only as long as the slower one.
-	shareAwaitedSequence := func() uint64 {
-		sequence := a.getAwaitedSequence()
-		a.term.mirrors.requestWrite(sequence)
-		return sequence
+	requestMirrorWrite := func() {
+		a.term.mirrors.demand.requestAtOnce(max(a.demand.urgentSequence.Load(), a.demand.awaitedSequence.Load()))
 	}
-	fail(writeSegments(ctx, writer, shareAwaitedSequence, new(signal), publish, func(writtenAt time.Time) {
+	fail(writeSegments(ctx, writer, &a.demand, requestMirrorWrite, publish, func(writtenAt time.Time) {
 		a.updateStatus(func() { a.currentAt = writtenAt })
 	}))
 	loops.Wait()
@@ -184,16 +179,6 @@ func (a *archiver) publishProgress(ctx context.Context, writer *archive.Writer) 
 	return nil
 }
 
-// getAwaitedSequence returns the last sequence that a member or a caller waits for.
-func (a *archiver) getAwaitedSequence() uint64 {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if replacement := a.term.state.View().Replacement; replacement != nil {
-		return max(a.requestedSequence, replacement.Sequence)
-	}
-	return a.requestedSequence
-}
-
 // waitForCapacity delays a bulk command while the archive works but is behind, since an
 // overflow of the buffer would leave a gap. It fails only if ctx ends.
 func (a *archiver) waitForCapacity(ctx context.Context) error {
@@ -207,9 +192,7 @@ func (a *archiver) waitForCapacity(ctx context.Context) error {
 
 // waitForSequence reports whether the repository reached sequence within timeout. It then also waits for working mirrors.
 func (a *archiver) waitForSequence(ctx context.Context, sequence uint64, timeout time.Duration) bool {
-	a.mutex.Lock()
-	a.requestedSequence = max(a.requestedSequence, sequence)
-	a.mutex.Unlock()
+	a.demand.requestSoon(sequence)
 	if !a.advanced.waitUntil(ctx, timeout, func() bool { return a.term.logic.GetArchivedSequence() >= sequence }) {
 		return false
 	}
@@ -221,8 +204,8 @@ func (a *archiver) waitForSequence(ctx context.Context, sequence uint64, timeout
 // only if the repository has failed or is maxCreationLag behind. Without mirrors it then returns nil, so
 // that an outage of the repository does not stop the caller.
 func (a *archiver) waitUntilStored(ctx context.Context, sequence uint64) error {
+	a.demand.requestAtOnce(sequence)
 	a.mutex.Lock()
-	a.requestedSequence = max(a.requestedSequence, sequence)
 	timeout := maxCreationLag - time.Since(a.currentAt)
 	a.mutex.Unlock()
 	a.advanced.waitUntil(ctx, max(timeout, 0), func() bool {

@@ -12,6 +12,12 @@ import (
 
 // These limits apply to the repository and to each mirror.
 const (
+	// segmentInterval bounds the lag of the commands that nobody waits for.
+	segmentInterval = 500 * time.Millisecond
+	// awaitedSegmentInterval lets erasure requests and seal rounds share a segment, usually that of a creation.
+	awaitedSegmentInterval = 30 * time.Millisecond
+	// minSegmentInterval applies to creations, which the sequencer has spaced already.
+	minSegmentInterval = 2 * time.Millisecond
 	// Listings take at most 1/listingPauseRatio of the time, within these intervals.
 	listingPauseRatio  = 100
 	maxListingInterval = 5 * time.Minute
@@ -41,19 +47,53 @@ func (t *term) confirmLeadership(ctx context.Context) error {
 	return nil
 }
 
-// writeSegments writes every segmentInterval, and at once up to the awaited sequence, which it polls and also reads after
-// awaitedChanged. It calls publish after each write, and recordCurrent with a time at which writer had every applied command.
-func writeSegments(ctx context.Context, writer *archive.Writer, getAwaitedSequence func() uint64, awaitedChanged *signal,
+// segmentDemand is what the callers of one location wait for. The zero value is ready to use.
+type segmentDemand struct {
+	// urgentSequence is written at once, and awaitedSequence with the next segment or after awaitedSegmentInterval.
+	urgentSequence, awaitedSequence atomicMaximum
+	raised                          signal
+}
+
+func (d *segmentDemand) requestAtOnce(sequence uint64) {
+	if d.urgentSequence.raise(sequence) {
+		d.raised.Broadcast()
+	}
+}
+
+func (d *segmentDemand) requestSoon(sequence uint64) {
+	if d.awaitedSequence.raise(sequence) {
+		d.raised.Broadcast()
+	}
+}
+
+// waitUntilDue returns true once a segment should follow the one that began at writtenAt and
+// ended with writtenSequence, and false if ctx ends first.
+func (d *segmentDemand) waitUntilDue(ctx context.Context, writtenAt time.Time, writtenSequence uint64) bool {
+	for ctx.Err() == nil {
+		raised, interval := d.raised.Subscribe(), segmentInterval
+		if d.urgentSequence.Load() > writtenSequence {
+			interval = minSegmentInterval
+		} else if d.awaitedSequence.Load() > writtenSequence {
+			interval = awaitedSegmentInterval
+		}
+		delay := interval - time.Since(writtenAt)
+		if delay <= 0 {
+			return true
+		}
+		waitForEvent(ctx, delay, raised)
+	}
+	return false
+}
+
+// writeSegments writes whenever demand is due. It calls beforeWrite before each write, publish after it,
+// and recordCurrent with a time at which writer had every applied command.
+func writeSegments(ctx context.Context, writer *archive.Writer, demand *segmentDemand, beforeWrite func(),
 	publish func() error, recordCurrent func(time.Time),
 ) error {
 	var writtenAt time.Time
 	var writtenSequence uint64
-	var changed <-chan struct{}
-	for isRunning := true; isRunning; isRunning = waitForEvent(ctx, archivePollInterval, changed) {
-		changed = awaitedChanged.Subscribe()
-		if time.Since(writtenAt) < segmentInterval && getAwaitedSequence() <= writtenSequence {
-			continue
-		}
+	for demand.waitUntilDue(ctx, writtenAt, writtenSequence) {
+		beforeWrite()
 		writtenAt = time.Now()
 		for isFull := true; isFull; {
 			var err error

@@ -38,6 +38,7 @@ func (s *mirrorSet) markSealStores() {
 		if s.getMirroredSequence(view) < record.Sequence {
 			if s.awaitedSequence.Load() > s.securedSequence.Load() {
 				s.awaitedSequence.raise(record.Sequence)
+				s.demand.requestAtOnce(record.Sequence)
 			}
 			return
 		}

@@ -44,9 +44,8 @@ type mirrorSet struct {
 	// markedGeneration has passed step 3, and securedSequence step 4.
 	markedGeneration atomic.Uint64
 	securedSequence  atomicMaximum
-	// requestedSequence is to be written at once, although nothing depends on it. writeRequested follows it.
-	requestedSequence atomicMaximum
-	writeRequested    signal
+	// demand also covers what the repository is writing, although nothing depends on that.
+	demand segmentDemand
 	// copyTimedOutAt is the last expiry of creationCopyTimeout, or nil.
 	copyTimedOutAt atomic.Pointer[time.Time]
 	// newerAddresses is keyapi.ArchiveStatus.NewerMirrors, or nil.
@@ -179,16 +178,6 @@ func (s *mirrorSet) checkAvailability() error {
 	return nil
 }
 
-func (s *mirrorSet) requestWrite(sequence uint64) {
-	if s.requestedSequence.raise(sequence) {
-		s.writeRequested.Broadcast()
-	}
-}
-
-func (s *mirrorSet) getRequestedSequence() uint64 {
-	return max(s.awaitedSequence.Load(), s.requestedSequence.Load())
-}
-
 // hasWorkingMajority reports whether a majority of the mirrors of view is complete and answers.
 func (s *mirrorSet) hasWorkingMajority(view *state.View) bool {
 	record, workingCount := &view.Archive.Mirrors, 0
@@ -203,7 +192,7 @@ func (s *mirrorSet) hasWorkingMajority(view *state.View) bool {
 // waitForCopy lets the command at sequence, which the repository has, survive the loss of the repository.
 // It returns true once a majority of the mirrors has the command or no majority works, and false after timeout.
 func (s *mirrorSet) waitForCopy(ctx context.Context, sequence uint64, timeout time.Duration) bool {
-	s.requestWrite(sequence)
+	s.demand.requestAtOnce(sequence)
 	return s.changed.waitUntil(ctx, timeout, func() bool {
 		view := s.term.state.View()
 		return s.getMirroredSequence(view) >= sequence || !s.hasWorkingMajority(view)
@@ -220,6 +209,7 @@ func (s *mirrorSet) waitUntilStored(ctx context.Context, sequence uint64) error 
 		}
 		return nil
 	}
+	s.demand.requestAtOnce(sequence)
 	if s.awaitedSequence.raise(sequence) {
 		s.changed.Broadcast()
 	}

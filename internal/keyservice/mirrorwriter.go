@@ -85,7 +85,7 @@ func (w *mirrorWriter) writeMirror(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { fail(w.set.term.maintainBase(ctx, writer, &advanced, publish)) })
 	loops.Go(func() { fail(w.checkTail(ctx, writer)) })
-	fail(writeSegments(ctx, writer, w.set.getRequestedSequence, &w.set.writeRequested, publish, func(time.Time) {}))
+	fail(writeSegments(ctx, writer, &w.set.demand, func() {}, publish, func(time.Time) {}))
 	loops.Wait()
 	return context.Cause(ctx)
 }

@@ -100,7 +100,7 @@ func (n *node) registerClientHandlers() {
 	const gateways, everyRole = wire.RoleGateway, wire.AllRoles
 	n.Endpoint.Handle(keyapi.MethodLookupKeys, gateways, onLeader(n, withRoot, leaderCall.lookupKeys))
 	n.Endpoint.Handle(keyapi.MethodLookupKeysUnderLease, gateways, onLeader(n, withRootUnderLease, leaderCall.lookupKeys))
-	n.Endpoint.Handle(keyapi.MethodCreateUsers, gateways, onLeader(n, withRoot, leaderCall.acceptCreations))
+	n.Endpoint.Handle(keyapi.MethodCreateUsers, gateways, onLeader(n, withRootUnderLease, leaderCall.acceptCreations))
 	n.Endpoint.Handle(keyapi.MethodGetCompressedErasures, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getCompressedErasures)))
 	n.Endpoint.Handle(keyapi.MethodGetErasureStates, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasureStates)))
 	handleJSON(n, keyapi.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)

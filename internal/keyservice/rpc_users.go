@@ -100,6 +100,7 @@ func (c leaderCall) getLiveUserState(subject wire.Subject) (keyapi.UserState, er
 	return keyapi.UserExists, err
 }
 
+// acceptCreations needs no ReadIndex: a new key is proposed, and the other answers are those of a lookup.
 func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
 	userIDs, err := keyapi.DecodeUserIDs(wire.NewDecoder(payload))
 	// A batch waits outside the creation queue, so that single creations pass it.

@@ -10,7 +10,7 @@ const (
 	// batchesPerRoundTrip, so a busy leader or network gets fewer and larger ones
 	// (journal/key-lookups.md).
 	batchesPerRoundTrip    = 4
-	minBatchInterval       = time.Millisecond
+	minBatchInterval       = 2 * time.Millisecond
 	maxBatchInterval       = 4 * time.Millisecond
 	averagedRoundTripCount = 8
 

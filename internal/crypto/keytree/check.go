@@ -59,10 +59,10 @@ func (c *Change) requireNode(nodeIndex NodeIndex) error {
 
 func (c *Change) checkInsertion() error {
 	nodes, users := c.update.Nodes, c.update.Users
-	if err := runTasks(len(nodes), len(users), func(index int) error { return c.checkNewNode(nodes[index].NodeIndex) }); err != nil {
+	if err := runTasks(len(nodes), len(users)/minCheckedSubjectsPerWorker, func(index int) error { return c.checkNewNode(nodes[index].NodeIndex) }); err != nil {
 		return err
 	}
-	return runTasks(len(users), len(users), func(index int) error { return c.checkNewUser(users[index].Subject) })
+	return runTasks(len(users), len(users)/minCheckedSubjectsPerWorker, func(index int) error { return c.checkNewUser(users[index].Subject) })
 }
 
 func (c *Change) checkNewNode(nodeIndex NodeIndex) error {
@@ -148,7 +148,7 @@ func (c *Change) checkRewrappedNodes(parents []NodeIndex) error {
 // of leaves, with unchanged versions.
 func (c *Change) checkRewrappedUsers(leaves []NodeIndex) error {
 	remainingCounts := make([]int, len(leaves))
-	err := runTasks(len(leaves), len(leaves), func(index int) error {
+	err := runTasks(len(leaves), len(leaves)/minCheckedSubjectsPerWorker, func(index int) error {
 		rewrapped, removed := c.update.listUsers(leaves[index]), c.update.listRemoved(leaves[index])
 		remainingUsers, err := c.tree.appendRemainingUsers(make([]UserEntry, 0, len(rewrapped)), leaves[index], removed)
 		if err == nil && !slices.EqualFunc(remainingUsers, rewrapped, hasSameVersion) {

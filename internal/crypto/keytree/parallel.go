@@ -8,14 +8,15 @@ import (
 
 const (
 	maxWorkerCount = 8
-	// minSubjectsPerWorker keeps small batches on the calling goroutine.
-	minSubjectsPerWorker = 64
+	// A worker gets at least about half a millisecond of work, so small batches stay on the calling goroutine.
+	minBuiltSubjectsPerWorker   = 32
+	minCheckedSubjectsPerWorker = 256
 )
 
 // runTasks calls run for each index below taskCount and returns the error of
 // the lowest failing index. It leaves half of the processors to lookups.
-func runTasks(taskCount, subjectCount int, run func(index int) error) error {
-	workerCount := max(1, min(taskCount, subjectCount/minSubjectsPerWorker, runtime.GOMAXPROCS(0)/2, maxWorkerCount))
+func runTasks(taskCount, usefulWorkerCount int, run func(index int) error) error {
+	workerCount := max(1, min(taskCount, usefulWorkerCount, runtime.GOMAXPROCS(0)/2, maxWorkerCount))
 	failures := make([]error, workerCount)
 	runWorker := func(workerIndex int) {
 		end := taskCount * (workerIndex + 1) / workerCount

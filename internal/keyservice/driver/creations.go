@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -16,6 +17,10 @@ const (
 	maxQueuedUserCount     = 64 * keyapi.MaxBatchUserCount
 	// creationBatchUserCount is the size at which a batch takes no more requests.
 	creationBatchUserCount = 8192
+	// creationInterval separates commands of fewer than minUnspacedUserCount users, since each costs
+	// a log sync on every member and a file in the key archive and in each mirror.
+	creationInterval     = 20 * time.Millisecond
+	minUnspacedUserCount = 256
 )
 
 type creationRequest struct {
@@ -41,8 +46,17 @@ func (q *creationQueue) addRequest(request *creationRequest) error {
 	}
 	q.requests = append(q.requests, request)
 	q.userCount += len(request.userIDs)
-	q.queued.Broadcast()
+	// The sequencer knows of the earlier requests, so this one matters only if it ends their interval.
+	if len(q.requests) == 1 || q.userCount >= minUnspacedUserCount {
+		q.queued.Broadcast()
+	}
 	return nil
+}
+
+func (q *creationQueue) countUsers() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.userCount
 }
 
 // creationBatch holds the requests of one command.

@@ -20,7 +20,10 @@ func (r *Replica) ConfirmTerm(voter wire.ReplicaID, leader wire.NodeID, term uin
 func (t *Term) useLeaderLease() bool {
 	status := t.replica.Group.GetStatus()
 	if recordConfirmation := t.leaderLease.StartRenewal(); recordConfirmation != nil {
-		t.replica.Group.NoteActivity()
+		// New entries are activity already.
+		if index := t.State.View().AppliedIndex; t.renewalIndex.Swap(index) == index {
+			t.replica.Group.NoteActivity()
+		}
 		t.queryVoters(status, recordConfirmation)
 	}
 	return t.leaderLease.IsValid(status.Voters)

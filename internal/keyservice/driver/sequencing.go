@@ -15,7 +15,8 @@ type sequencerLoop struct {
 	*Term
 	sequencer *erasure.Sequencer
 	// inFlight is ordered oldest first.
-	inFlight []treeProposal
+	inFlight       []treeProposal
+	nextCreationAt time.Duration
 }
 
 // treeProposal is an epoch, unless it has a batch.
@@ -40,9 +41,9 @@ func (l *sequencerLoop) runStep() {
 	for len(l.inFlight) > 0 && isClosed(l.inFlight[0].done) {
 		l.finishOldest()
 	}
-	hasCreated := l.proposeCreations()
-	delay := l.proposeDueEpoch()
-	if hasCreated || delay == 0 {
+	creationDelay := l.proposeDueCreations()
+	delay := min(creationDelay, l.proposeDueEpoch())
+	if delay == 0 {
 		return
 	}
 	var oldestDone <-chan struct{}
@@ -52,12 +53,16 @@ func (l *sequencerLoop) runStep() {
 	l.replica.Wait(l.Context, delay, controlChanged, requestsChanged, creationQueued, oldestDone)
 }
 
-// proposeCreations proposes the oldest queued requests as one command, and reports
-// whether it took any.
-func (l *sequencerLoop) proposeCreations() bool {
+// proposeDueCreations proposes the oldest queued requests as one command. It returns the
+// time until that is due, or zero if it took any.
+func (l *sequencerLoop) proposeDueCreations() time.Duration {
+	now, userCount := l.replica.GetMonotonicTime(), l.creations.countUsers()
+	if userCount > 0 && userCount < minUnspacedUserCount && now < l.nextCreationAt {
+		return l.nextCreationAt - now
+	}
 	batch := l.creations.takeBatch(l.sequencer.CanCreate)
 	if len(batch.requests) == 0 {
-		return false
+		return NoTimeout
 	}
 	// A user who signs up once the controller has reported a version must follow state.Control.UpgradeChunkCount.
 	l.reportProblem("raise cluster version", l.raiseVersion())
@@ -68,11 +73,12 @@ func (l *sequencerLoop) proposeCreations() bool {
 	}
 	if err != nil || batch.creation.Command == nil {
 		batch.answerRequests(nil, err)
-		return true
+		return 0
 	}
+	l.nextCreationAt = now + creationInterval
 	l.sequencer.AddCreation(batch.creation.Command)
 	l.inFlight = append(l.inFlight, treeProposal{proposal: l.startProposal(batch.creation.Command), batch: batch})
-	return true
+	return 0
 }
 
 // proposeDueEpoch returns the time until the next epoch, or zero if it proposed one.

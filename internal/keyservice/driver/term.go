@@ -36,7 +36,9 @@ type Term struct {
 
 	replica     *Replica
 	leaderLease *leases.LeaderLease
-	isServing   atomic.Bool
+	// renewalIndex is the applied index at the last renewal of leaderLease.
+	renewalIndex atomic.Uint64
+	isServing    atomic.Bool
 	// users counts the tasks and calls that may use Unlocked.
 	users     useCount
 	schedule  EpochSchedule

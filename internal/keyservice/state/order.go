@@ -111,6 +111,9 @@ func (c *ApplyOnce) checkOrder(tx *transaction, conflicting []wire.RequestID) (r
 	var maxSignedAtMillis int64
 	var maxPosition uint64
 	for _, changeID := range conflicting {
+		if !tx.cancellations.mayContain(changeID) {
+			continue
+		}
 		for _, id := range []wire.RequestID{changeID, encodeSignerChangeID(changeID, c.Request.AccessKeyID)} {
 			outcome, found, err := tx.GetRequestOutcome(id)
 			if err != nil {

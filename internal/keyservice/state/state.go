@@ -33,13 +33,14 @@ type Config struct {
 // State is one replica's state. One goroutine at a time may call Apply; all
 // other methods are safe concurrently with it.
 type State struct {
-	cluster    wire.ClusterID
-	store      Store
-	tree       *keytree.Tree
-	log        *receiptlog.Log
-	view       atomic.Pointer[View]
-	unremoved  unremovedSet
-	tombstones tombstoneFilter
+	cluster       wire.ClusterID
+	store         Store
+	tree          *keytree.Tree
+	log           *receiptlog.Log
+	view          atomic.Pointer[View]
+	unremoved     unremovedSet
+	tombstones    tombstoneFilter
+	cancellations cancellationIndex
 }
 
 // Open returns the state in config.Store. Its cost does not depend on the user count.
@@ -57,7 +58,7 @@ func Open(config Config) (*State, error) {
 	if s.log, err = receiptlog.Open(config.Store, view.LogSize); err != nil {
 		return nil, err
 	}
-	return s, s.loadUnremoved()
+	return s, errors.Join(s.loadUnremoved(), s.loadCancellationIndex())
 }
 
 // Cluster returns the ID of the cluster.
@@ -167,6 +168,9 @@ func (tx *transaction) commit() error {
 	}
 	if err != nil {
 		return err
+	}
+	for _, write := range tx.writes {
+		tx.cancellations.followWrite(write.Key, write.Value)
 	}
 	for _, subject := range tx.requested {
 		tx.tombstones.addSubject(subject)
