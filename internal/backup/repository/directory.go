@@ -39,6 +39,7 @@ type directory struct {
 	// One of markers must exist under root, unless there are none.
 	markers    []string
 	unreadable unreadableDetector
+	synced     syncedDirectories
 	// writeMutex is held during each write of writeStepBytes.
 	writeMutex sync.Mutex
 }
@@ -100,10 +101,8 @@ func (d *directory) putFile(ctx context.Context, name string, content []byte, ch
 		defer root.Close()
 		err = d.writeAtomically(root, name, content, checkWritten)
 	}
-	// Another process may have created an ancestor without syncing it yet, so all of them are synced.
-	for parent := name; err == nil && parent != "."; {
-		parent = path.Dir(parent)
-		err = syncDirectory(root.Open(parent))
+	if err == nil {
+		err = d.synced.syncAncestors(root, name)
 	}
 	if err != nil {
 		return fmt.Errorf("write repository file %s: %w", name, err)

@@ -147,17 +147,19 @@ func (t *Tracker) CheckStoredShares(view *state.View) error {
 func (t *Tracker) ListWallTimes(view *state.View) (times []time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, member := range view.Members {
-		if wallTime, isKnown := t.getWallTimeLocked(&member); isKnown {
+	now := t.clock.GetMonotonicTime()
+	times = make([]time.Time, 0, len(view.Members))
+	for index := range view.Members {
+		if wallTime, isKnown := t.getWallTimeLocked(&view.Members[index], now); isKnown {
 			times = append(times, wallTime)
 		}
 	}
 	return times
 }
 
-func (t *Tracker) getWallTimeLocked(member *state.Member) (wallTime time.Time, isKnown bool) {
+func (t *Tracker) getWallTimeLocked(member *state.Member, now time.Duration) (wallTime time.Time, isKnown bool) {
 	report := t.reports[member.Replica]
-	age := t.clock.GetMonotonicTime() - report.receivedAt
+	age := now - report.receivedAt
 	return time.UnixMilli(report.WallTimeMillis).Add(age), report.WallTimeMillis != 0 && age <= reportTimeout
 }
 
@@ -167,7 +169,7 @@ func (t *Tracker) GetClockOffset(view *state.View, member *state.Member) time.Du
 	interval := clustertime.Agree(t.ListWallTimes(view), view.Majority())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	wallTime, isKnown := t.getWallTimeLocked(member)
+	wallTime, isKnown := t.getWallTimeLocked(member, t.clock.GetMonotonicTime())
 	if interval.IsZero() || !isKnown {
 		return 0
 	}
