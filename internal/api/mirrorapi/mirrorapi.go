@@ -9,7 +9,7 @@ import (
 
 // The RPCs that storage nodes serve. They need wire.ClusterVersion5, and each takes a Request.
 const (
-	// MethodPut returns once Request.Content has durably replaced the file. Only key nodes may call it.
+	// MethodPut returns once Request.Content has been read back, and has durably replaced the file. Only key nodes may call it.
 	MethodPut = wire.MirrorMethodBase + iota
 	// MethodDelete is for key nodes too. A missing file is no error.
 	MethodDelete

@@ -191,6 +191,10 @@ func (w *Writer) writeFile(ctx context.Context, described file, body []byte) err
 	return readBack()
 }
 
+// SelfChecking is a repository whose Put succeeds only once the file has been read back. That saves
+// a round trip and half of the bytes that a Writer would otherwise transfer.
+type SelfChecking interface{ ReadsBackEachPut() }
+
 // putFile stores a file. Nothing may rely on it until readBack has returned nil.
 func (w *Writer) putFile(ctx context.Context, described file, body []byte) (readBack func() error, _ error) {
 	name := described.getName(w.archive.Cluster)
@@ -200,6 +204,9 @@ func (w *Writer) putFile(ctx context.Context, described file, body []byte) (read
 	}
 	content := encodeFile(name, described.kind, body, signature)
 	readBack = func() error {
+		if _, isChecked := w.archive.Repository.(SelfChecking); isChecked {
+			return nil
+		}
 		stored, err := w.archive.Repository.Get(ctx, name)
 		if err == nil && !bytes.Equal(stored, content) {
 			err = fmt.Errorf("key archive file %s differs from what was just written: %w", name, wire.ErrCorrupt)

@@ -53,16 +53,24 @@ func (l *sequencerLoop) runStep() {
 	l.replica.Wait(l.Context, delay, controlChanged, requestsChanged, creationQueued, oldestDone)
 }
 
-// proposeDueCreations proposes the oldest queued requests as one command. It returns the
-// time until that is due, or zero if it took any.
+// proposeDueCreations returns the time until the next creation, or zero if it took any request.
 func (l *sequencerLoop) proposeDueCreations() time.Duration {
-	now, userCount := l.replica.GetMonotonicTime(), l.creations.countUsers()
-	if userCount > 0 && userCount < minUnspacedUserCount && now < l.nextCreationAt {
-		return l.nextCreationAt - now
+	delay, userCount := l.nextCreationAt-l.replica.GetMonotonicTime(), l.creations.countUsers()
+	switch {
+	case delay > 0 && userCount > 0 && userCount < minUnspacedUserCount:
+		return delay
+	case l.proposeCreations():
+		return 0
 	}
+	return NoTimeout
+}
+
+// proposeCreations proposes the oldest queued requests as one command, and reports
+// whether it took any.
+func (l *sequencerLoop) proposeCreations() bool {
 	batch := l.creations.takeBatch(l.sequencer.CanCreate)
 	if len(batch.requests) == 0 {
-		return NoTimeout
+		return false
 	}
 	// A user who signs up once the controller has reported a version must follow state.Control.UpgradeChunkCount.
 	l.reportProblem("raise cluster version", l.raiseVersion())
@@ -73,12 +81,12 @@ func (l *sequencerLoop) proposeDueCreations() time.Duration {
 	}
 	if err != nil || batch.creation.Command == nil {
 		batch.answerRequests(nil, err)
-		return 0
+		return true
 	}
-	l.nextCreationAt = now + creationInterval
+	l.nextCreationAt = l.replica.GetMonotonicTime() + creationInterval
 	l.sequencer.AddCreation(batch.creation.Command)
 	l.inFlight = append(l.inFlight, treeProposal{proposal: l.startProposal(batch.creation.Command), batch: batch})
-	return 0
+	return true
 }
 
 // proposeDueEpoch returns the time until the next epoch, or zero if it proposed one.
@@ -94,6 +102,7 @@ func (l *sequencerLoop) proposeDueEpoch() time.Duration {
 	if delay := l.schedule.GetDelay(work, view.UserCount); delay > 0 {
 		return delay
 	}
+	l.proposeCreations() // They would otherwise also wait while the epoch is built, sent and applied.
 	epoch, err := l.sequencer.BuildEpoch(view, l.schedule.GetRemovalLimit(view.UserCount))
 	if err != nil {
 		l.reportProblem("build epoch", err)

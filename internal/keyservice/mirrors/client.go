@@ -71,6 +71,9 @@ func (c client) Put(ctx context.Context, name string, content []byte) error {
 	return err
 }
 
+// ReadsBackEachPut implements archive.SelfChecking.
+func (client) ReadsBackEachPut() {}
+
 func (c client) Get(ctx context.Context, name string) ([]byte, error) {
 	return c.call(ctx, mirrorapi.MethodGet, mirrorapi.Request{Name: name, MaxBytes: transport.MaxPayloadBytes})
 }

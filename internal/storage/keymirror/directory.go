@@ -1,6 +1,7 @@
 package keymirror
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -60,9 +61,10 @@ func (d *directory) prepareWrite(parent string, sizeBytes int) error {
 	return nil
 }
 
-// writeFile returns nil once content has atomically and durably replaced the file.
+// writeFile returns nil once content has been read back, and has atomically and durably replaced the file.
 func (d *directory) writeFile(name string, content []byte) error {
-	parent, temporaryPath := d.getPath(path.Dir(name)), d.getPath(temporaryPrefix+rand.Text())
+	temporaryName := temporaryPrefix + rand.Text()
+	parent, temporaryPath := d.getPath(path.Dir(name)), d.getPath(temporaryName)
 	if err := d.prepareWrite(parent, len(content)); err != nil {
 		return err
 	}
@@ -72,12 +74,23 @@ func (d *directory) writeFile(name string, content []byte) error {
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = d.checkContent(temporaryName, content)
+	}
+	if err == nil {
 		err = d.filesystem.Rename(temporaryPath, d.getPath(name))
 	}
 	if err != nil {
 		return errors.Join(err, d.filesystem.Remove(temporaryPath))
 	}
 	return durable.SyncDirectory(d.filesystem, parent)
+}
+
+func (d *directory) checkContent(name string, expected []byte) error {
+	stored, err := d.readFile(name, uint64(len(expected))+1)
+	if err == nil && !bytes.Equal(stored, expected) {
+		return fmt.Errorf("a mirror file of %d bytes differs from what was just written: %w", len(expected), wire.ErrCorrupt)
+	}
+	return err
 }
 
 func (d *directory) readFile(name string, maxBytes uint64) ([]byte, error) {

@@ -60,3 +60,25 @@ func TestWrittenFileSurvivesAPowerLoss(t *testing.T) {
 		t.Errorf("files = %v, expected %v", files, expected)
 	}
 }
+
+// corruptingFS flips a bit of each write.
+type corruptingFS struct{ vfs.FS }
+
+type corruptingFile struct{ vfs.File }
+
+func (f corruptingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	return corruptingFile{file}, err
+}
+
+func (f corruptingFile) Write(data []byte) (int, error) {
+	return f.File.Write(append([]byte{data[0] ^ 1}, data[1:]...))
+}
+
+func TestFileThatReadsBackDifferentlyIsNotStored(t *testing.T) {
+	files := &directory{filesystem: corruptingFS{vfs.NewMem()}, root: "/data/mirror"}
+	testutil.RequireError(t, files.writeFile("keys/1/segment", []byte("content")), wire.ErrCorrupt)
+	if listed := testutil.RequireValue(files.listFiles("", "")); len(listed) > 0 {
+		t.Errorf("files = %v, expected none", listed)
+	}
+}
