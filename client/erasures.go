@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -13,6 +15,8 @@ import (
 
 const (
 	receiptPollWait = 10 * time.Second
+	// maxReceiptPollCount bounds the concurrent POST receipts requests of one WaitForErasures.
+	maxReceiptPollCount = 10
 	// maxErasureRequestCount bounds a client's concurrent POST erasures requests.
 	// Further calls wait in the client, where they cost the cluster nothing.
 	maxErasureRequestCount = 64
@@ -84,20 +88,38 @@ func (c *Client) GetErasures(ctx context.Context, request ReceiptsRequest, wait 
 // ErrNotFound if one of the erasures was never requested, or was cancelled.
 func (c *Client) WaitForErasures(ctx context.Context, request ReceiptsRequest) ([]ErasureStatus, error) {
 	getUserID := func(result ErasureStatus) string { return result.User }
-	return callInBatches(request.Users, MaxBatchReceipts, getUserID, func(batch []string) ([]ErasureStatus, error) {
+	return callInBatches(request.Users, maxReceiptPollCount*MaxBatchReceipts, getUserID, func(batch []string) ([]ErasureStatus, error) {
 		statuses := make([]ErasureStatus, len(batch))
 		for index, userID := range batch {
 			statuses[index] = ErasureStatus{User: userID, State: ErasurePending}
 		}
-		for attempt := 0; ; attempt++ {
-			if err := c.pollPendingErasures(ctx, statuses, request.StatesOnly); !isUnavailable(err) {
-				return statuses, err
-			}
-			if err := retryBackoff.Sleep(ctx, attempt); err != nil {
-				return nil, err
-			}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var polls sync.WaitGroup
+		var failure sync.Once
+		var firstErr error
+		for polled := range slices.Chunk(statuses, MaxBatchReceipts) {
+			polls.Go(func() {
+				if err := c.pollUntilComplete(ctx, polled, request.StatesOnly); err != nil {
+					failure.Do(func() { firstErr = err })
+					cancel()
+				}
+			})
 		}
+		polls.Wait()
+		return statuses, firstErr
 	})
+}
+
+func (c *Client) pollUntilComplete(ctx context.Context, statuses []ErasureStatus, statesOnly bool) error {
+	for attempt := 0; ; attempt++ {
+		if err := c.pollPendingErasures(ctx, statuses, statesOnly); !isUnavailable(err) {
+			return err
+		}
+		if err := retryBackoff.Sleep(ctx, attempt); err != nil {
+			return err
+		}
+	}
 }
 
 // pollPendingErasures updates the pending elements of statuses, so that no receipt is

@@ -31,7 +31,7 @@ const (
 
 func (t *term) newArchiveSource() archive.Source {
 	return archive.Source{
-		State: t.state, Buffer: t.machine.unarchived, Sign: t.signArchiveFile,
+		State: t.state, Buffer: t.machine.unarchived, Sign: t.signArchiveFile, Signatures: &t.segmentSignatures,
 		ListVoters: func() []wire.ReplicaID { return t.logic.GetGroupStatus().Voters },
 		ReportUndeleted: func(fileCount int, err error) {
 			t.Logger.Warn("the key archive keeps files that a new base has replaced", "file_count", fileCount, "error", err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 	"github.com/harbornote/shredstore/internal/keyservice/pacing"
@@ -28,9 +29,10 @@ type term struct {
 	// hasRoot is set by Start.
 	hasRoot atomic.Bool
 
-	archiver archiver
-	mirrors  mirrorSet
-	// mirrorComparison precedes the writes of both.
+	archiver          archiver
+	mirrors           mirrorSet
+	segmentSignatures archive.SharedSignatures
+	// mirrorComparison precedes the writes of archiver and mirrors.
 	mirrorComparison mirrorComparison
 	// receiptSlots holds one element for each call that is building receipts.
 	receiptSlots chan struct{}

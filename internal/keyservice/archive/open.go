@@ -48,6 +48,8 @@ type Source struct {
 	Buffer *Buffer
 	// Sign, if set, signs the files.
 	Sign FileSigner
+	// Signatures may be nil.
+	Signatures *SharedSignatures
 	// ListVoters returns those of the Raft group. It is needed with Sign.
 	ListVoters func() []wire.ReplicaID
 	// HasArchive means that the archive exists even if State has no record of it, as

@@ -198,7 +198,11 @@ type SelfChecking interface{ ReadsBackEachPut() }
 // putFile stores a file. Nothing may rely on it until readBack has returned nil.
 func (w *Writer) putFile(ctx context.Context, described file, body []byte) (readBack func() error, _ error) {
 	name := described.getName(w.archive.Cluster)
-	signature, err := w.source.signFile(name, body)
+	shared := w.source.Signatures
+	if described.kind != KindSegment {
+		shared = nil
+	}
+	signature, err := shared.signSegment(name, func() ([]byte, error) { return w.source.signFile(name, body) })
 	if err != nil {
 		return nil, err
 	}
