@@ -56,7 +56,7 @@ func (w *segmentWriter) writeUntilClosed() error {
 		written, isIdle = next, false
 		switch {
 		case next != nil:
-			scheduler.RecordForeground()
+			scheduler.RecordLogWrite(next.getPaddedBytes())
 			startTime := time.Now()
 			if err := w.writeBatch(next); err != nil {
 				return err

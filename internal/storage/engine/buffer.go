@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/storage/engine/values"
@@ -14,85 +15,134 @@ import (
 
 var hashSeed = maphash.MakeSeed()
 
+// A buffer's arena grows by chunks of these sizes, so that no update waits for a large allocation or copy.
+const (
+	minArenaChunkBytes = 2 << 10
+	maxArenaChunkBytes = 128 << 10
+)
+
 // writeBuffer holds a partition's index changes since the last flush. An
 // empty value removes its key. It contains no pointers per change, so the
 // collector ignores it, and slices of its arena never change. A nil buffer is
 // empty.
 type writeBuffer struct {
-	arena   []byte
+	arena     [][]byte
+	sizeBytes int64
+	// changes holds the latest value of each key, and updates has an element for each call of set.
 	changes []change
-	// byKey maps the hash of a key, incremented on collision, to its change.
-	byKey map[uint64]uint32
-	// lastByUser maps the hash of a user to one plus the index of the user's last
-	// new key. Colliding users share a chain.
-	lastByUser map[uint64]uint32
-	objects    objectChains
+	updates []update
+	// byKey holds indexes of changes.
+	byKey hashTable[uint32]
+	// Users with equal hashes share their chains.
+	byUser  hashTable[userChains]
+	objects objectChains
 	// oldestSegment is the lowest segment that a change points into.
 	oldestSegment wal.SegmentID
 }
 
+// In each chain a link is one plus an index, or zero at the end.
+type userChains struct{ lastChange, changeCount, lastUpdate uint32 }
+
 type change struct {
-	offset, keyLength, valueLength uint32
-	// previousOfUser continues the chain of lastByUser.
+	chunk, offset, keyLength, valueLength uint32
+	// previousOfUser continues the chain of userChains.lastChange.
+	previousOfUser uint32
+	// lastUpdate is the index of the update that has set the value.
+	lastUpdate uint32
+}
+
+type update struct {
+	// logIndex never falls from one update to the next. No revision up to this update belongs to a later entry.
+	logIndex uint64
+	change   uint32
+	// previousOfUser continues the chain of userChains.lastUpdate.
 	previousOfUser uint32
 }
 
 type keyValue struct{ key, value []byte }
 
-// newWriteBuffer returns an empty buffer with room for changeCount changes.
-func newWriteBuffer(changeCount int) *writeBuffer {
-	const typicalChangeBytes = 160
+// bufferCounts sizes a new buffer.
+type bufferCounts struct{ changeCount, updateCount, userCount int }
+
+func newWriteBuffer(expected bufferCounts) *writeBuffer {
 	return &writeBuffer{
 		oldestSegment: values.ImportedSegmentBit,
-		arena:         make([]byte, 0, changeCount*typicalChangeBytes),
-		changes:       make([]change, 0, changeCount),
-		byKey:         make(map[uint64]uint32, changeCount),
-		lastByUser:    make(map[uint64]uint32, changeCount/2),
+		changes:       make([]change, 0, expected.changeCount),
+		updates:       make([]update, 0, expected.updateCount),
+		byKey:         newHashTable[uint32](expected.changeCount),
+		byUser:        newHashTable[userChains](expected.userCount),
 	}
 }
 
-func hashUser(user wire.StorageID) uint64 {
-	return binary.BigEndian.Uint64(user[:]) ^ binary.LittleEndian.Uint64(user[8:])
+func (b *writeBuffer) getCounts() bufferCounts {
+	if b == nil {
+		return bufferCounts{}
+	}
+	return bufferCounts{len(b.changes), len(b.updates), b.byUser.usedCount}
 }
 
+func hashUser(user wire.StorageID) uint32 { return shortenHash(maphash.Comparable(hashSeed, user)) }
+
 func (b *writeBuffer) getKeyValue(index uint32) keyValue {
-	change := b.changes[index]
-	data := b.arena[change.offset:]
+	change := &b.changes[index]
+	data := b.arena[change.chunk][change.offset:]
 	return keyValue{key: data[:change.keyLength], value: data[change.keyLength:][:change.valueLength]}
 }
 
-func (b *writeBuffer) findChange(key []byte) (hash uint64, index uint32, exists bool) {
-	for hash = maphash.Bytes(hashSeed, key); ; hash++ {
-		if index, exists = b.byKey[hash]; !exists || bytes.Equal(b.getKeyValue(index).key, key) {
-			return hash, index, exists
-		}
-	}
+func (b *writeBuffer) findKey(key []byte) (hash uint32, slot *hashSlot[uint32]) {
+	hash = shortenHash(maphash.Bytes(hashSeed, key))
+	return hash, b.byKey.findSlot(hash, func(index uint32) bool { return bytes.Equal(b.getKeyValue(index).key, key) })
 }
 
 func (b *writeBuffer) get(key []byte) (value []byte, exists bool) {
 	if b == nil {
 		return nil, false
 	}
-	if _, index, exists := b.findChange(key); exists {
-		return b.getKeyValue(index).value, true
+	if _, slot := b.findKey(key); slot.hash != 0 {
+		return b.getKeyValue(slot.value).value, true
 	}
 	return nil, false
 }
 
-func (b *writeBuffer) set(key, value []byte) {
-	next := change{offset: uint32(len(b.arena)), keyLength: uint32(len(key)), valueLength: uint32(len(value))}
-	b.arena = append(append(b.arena, key...), value...)
-	hash, index, exists := b.findChange(key)
-	if exists {
+func (b *writeBuffer) appendToArena(key, value []byte) change {
+	sizeBytes, last := len(key)+len(value), len(b.arena)-1
+	if last < 0 || cap(b.arena[last])-len(b.arena[last]) < sizeBytes {
+		chunkBytes := int(min(max(b.sizeBytes, minArenaChunkBytes), maxArenaChunkBytes))
+		b.arena, last = append(b.arena, make([]byte, 0, max(chunkBytes, sizeBytes))), last+1
+	}
+	added := change{chunk: uint32(last), offset: uint32(len(b.arena[last])), keyLength: uint32(len(key)), valueLength: uint32(len(value))}
+	b.arena[last] = append(append(b.arena[last], key...), value...)
+	b.sizeBytes += int64(sizeBytes)
+	return added
+}
+
+// set changes key. logIndex is that of the last entry that the partition has applied or is applying.
+func (b *writeBuffer) set(key, value []byte, logIndex uint64) {
+	userHash := hashUser(decodeKeyUser(key))
+	userSlot := b.byUser.findSlot(userHash, nil)
+	keyHash, keySlot := b.findKey(key)
+	next, chains, index := b.appendToArena(key, value), userSlot.value, keySlot.value
+	next.lastUpdate = uint32(len(b.updates))
+	if keySlot.hash != 0 {
 		next.previousOfUser = b.changes[index].previousOfUser
 		b.changes[index] = next
-		return
+	} else {
+		index, next.previousOfUser = uint32(len(b.changes)), chains.lastChange
+		b.changes = append(b.changes, next)
+		b.byKey.fillSlot(keySlot, keyHash, index)
+		chains.lastChange, chains.changeCount = index+1, chains.changeCount+1
 	}
-	userHash := hashUser(decodeKeyUser(key))
-	next.previousOfUser = b.lastByUser[userHash]
-	b.byKey[hash] = uint32(len(b.changes))
-	b.changes = append(b.changes, next)
-	b.lastByUser[userHash] = uint32(len(b.changes))
+	logIndex = max(logIndex, storageapi.GetEntryIndex(decodeRevision(value)))
+	if len(b.updates) > 0 {
+		logIndex = max(logIndex, b.updates[len(b.updates)-1].logIndex)
+	}
+	b.updates = append(b.updates, update{logIndex: logIndex, change: index, previousOfUser: chains.lastUpdate})
+	chains.lastUpdate = uint32(len(b.updates))
+	if userSlot.hash != 0 {
+		userSlot.value = chains
+	} else {
+		b.byUser.fillSlot(userSlot, userHash, chains)
+	}
 }
 
 // appendRange appends, unsorted, the changes from lower up to upper that concern
@@ -162,5 +212,5 @@ func (b *writeBuffer) getSizeBytes() int64 {
 	if b == nil {
 		return 0
 	}
-	return int64(len(b.arena))
+	return b.sizeBytes
 }

@@ -21,7 +21,7 @@ const (
 type objectChains struct {
 	// mutex is needed because lookups share the partition's read lock.
 	mutex sync.Mutex
-	// lastByObject and previous are like writeBuffer.lastByUser and change.previousOfUser.
+	// lastByObject and previous are like userChains.lastChange and change.previousOfUser.
 	lastByObject map[uint64]uint32
 	previous     []uint32
 }
@@ -32,21 +32,38 @@ func hashObject(key []byte) uint64 {
 
 // visitCandidates passes visit every change that may concern reader, and some others.
 func (b *writeBuffer) visitCandidates(reader *cursor, visit func(keyValue)) {
-	last := b.lastByUser[hashUser(reader.user)]
-	if reader.objectKey != nil && b.isLongUserChain(last) {
+	chains := b.byUser.findSlot(hashUser(reader.user), nil).value
+	if reader.objectKey != nil && chains.changeCount > maxUserChainSteps {
 		b.visitObjectChain(reader.objectKey, visit)
 		return
 	}
-	for next := last; next != 0; next = b.changes[next-1].previousOfUser {
+	if end, isShorter := b.findOlderUpdate(chains, storageapi.GetEntryIndex(reader.minRevision)); isShorter {
+		for next := chains.lastUpdate; next != end; next = b.updates[next-1].previousOfUser {
+			if index := b.updates[next-1].change; b.changes[index].lastUpdate == next-1 {
+				visit(b.getKeyValue(index))
+			}
+		}
+		return
+	}
+	for next := chains.lastChange; next != 0; next = b.changes[next-1].previousOfUser {
 		visit(b.getKeyValue(next - 1))
 	}
 }
 
-func (b *writeBuffer) isLongUserChain(next uint32) bool {
-	for stepCount := 0; next != 0 && stepCount < maxUserChainSteps; stepCount++ {
-		next = b.changes[next-1].previousOfUser
+// findOlderUpdate returns the link to the user's last update before firstIndex, if
+// the later updates are not more than the user's changes.
+func (b *writeBuffer) findOlderUpdate(chains userChains, firstIndex uint64) (link uint32, isFound bool) {
+	if firstIndex == 0 {
+		return 0, false
 	}
-	return next != 0
+	link = chains.lastUpdate
+	for stepCount := uint32(0); link != 0 && b.updates[link-1].logIndex >= firstIndex; stepCount++ {
+		if stepCount == chains.changeCount {
+			return 0, false
+		}
+		link = b.updates[link-1].previousOfUser
+	}
+	return link, true
 }
 
 func (b *writeBuffer) visitObjectChain(objectKey []byte, visit func(keyValue)) {

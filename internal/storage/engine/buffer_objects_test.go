@@ -6,7 +6,7 @@ import (
 )
 
 func TestLookupOfAnObjectVisitsFewChangesOfALargeUser(t *testing.T) {
-	buffer := newWriteBuffer(0)
+	buffer := newWriteBuffer(bufferCounts{})
 	expectRecords := func(number, expectedCount int) {
 		t.Helper()
 		objectKey := appendEntryKey(nil, KindRecord, crashUser, newKey(number))
@@ -20,9 +20,9 @@ func TestLookupOfAnObjectVisitsFewChangesOfALargeUser(t *testing.T) {
 	for number := range 2000 {
 		expectRecords(number, 0)
 		for _, suffix := range []string{"", "version", ""} {
-			buffer.set(appendEntryKey(nil, KindRecord, crashUser, append(newKey(number), suffix...)), nil)
+			buffer.set(appendEntryKey(nil, KindRecord, crashUser, append(newKey(number), suffix...)), nil, 1)
 		}
-		buffer.set(appendEntryKey(nil, KindHold, crashUser, nil), nil)
+		buffer.set(appendEntryKey(nil, KindHold, crashUser, nil), nil, 1)
 		expectRecords(number, 2)
 		expectRecords(number/2, 2)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 const (
@@ -164,23 +165,23 @@ func (e *Engine) buildRequestedZoneMaps(ctx context.Context) {
 			return
 		case user := <-e.zoneMaps.requests:
 			// After an error the user has no map. The index reports its damage through Config.OnFailure.
-			_ = e.buildZoneMap(ctx, user)
+			_ = e.buildZoneMap(ctx, user, nil)
 		}
 	}
 }
 
 // buildZoneMap reads all entries of user if needsBuild is true.
-func (e *Engine) buildZoneMap(ctx context.Context, user wire.StorageID) error {
+func (e *Engine) buildZoneMap(ctx context.Context, user wire.StorageID, pacer *iosched.Pacer) error {
 	if !e.zoneMaps.needsBuild(user) {
 		return nil
 	}
-	e.ingestMutex.Lock()
+	e.ingestMutex.lockInBackground()
 	built := &zoneMap{firstIngestion: e.nextIngestion.Load().number}
 	e.zoneMaps.replaceMap(user, built)
 	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: appendRecordKey(nil, user, nil), UpperBound: appendRecordKey(nil, user, keyUpperBound)})
 	e.ingestMutex.Unlock()
 	var zones []zone
-	var entryCount entryCounter
+	entryCount := entryCounter{pacer: pacer}
 	if err == nil {
 		zones, err = readZones(ctx, iterator, &entryCount)
 		err = errors.Join(err, iterator.Close())
@@ -191,7 +192,7 @@ func (e *Engine) buildZoneMap(ctx context.Context, user wire.StorageID) error {
 	}
 	e.zoneMaps.mutex.Lock()
 	defer e.zoneMaps.mutex.Unlock()
-	built.zones, built.entryCount = zones, int(entryCount)
+	built.zones, built.entryCount = zones, int(entryCount.count)
 	for _, change := range built.pending {
 		built.addChange(change.start, change.maxRevision)
 	}

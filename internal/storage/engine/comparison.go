@@ -7,17 +7,23 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 // cancellationCheckInterval is the number of entries between context checks.
 const cancellationCheckInterval = 4096
 
 // entryCounter counts the index entries that a pass has read.
-type entryCounter int64
+type entryCounter struct {
+	count int64
+	pacer *iosched.Pacer
+}
 
-// countEntry counts one entry, and checks ctx once per cancellationCheckInterval entries.
+// countEntry counts one entry, may pause, and checks ctx once per cancellationCheckInterval entries.
 func (c *entryCounter) countEntry(ctx context.Context) error {
-	if *c++; *c%cancellationCheckInterval != 0 {
+	c.pacer.CountItem()
+	if c.count++; c.count%cancellationCheckInterval != 0 {
 		return nil
 	}
 	return ctx.Err()

@@ -35,6 +35,7 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/ringcache"
 	"github.com/harbornote/shredstore/internal/sys/clock"
 	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/heap"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -47,9 +48,13 @@ const (
 )
 
 const (
-	defaultIndexCacheBytes  = 128 << 20
-	defaultWriteBufferBytes = 48 << 20
-	defaultMinReclaimBytes  = 128 << 20
+	defaultIndexCacheBytes = 128 << 20
+	defaultMinReclaimBytes = 128 << 20
+	// By default the write buffers take 1/writeBufferMemoryDivisor of the memory, within these bounds. Each
+	// flush that they force before Config.FlushInterval has passed adds to the compactions of the index.
+	writeBufferMemoryDivisor = 128
+	minWriteBufferBytes      = 48 << 20
+	maxWriteBufferBytes      = 192 << 20
 )
 
 // Config configures an Engine. Sizes have defaults.
@@ -74,7 +79,7 @@ type Config struct {
 	IndexCacheBytes int64
 	// WriteBufferBytes of buffered index changes trigger a flush.
 	WriteBufferBytes int64
-	// FlushInterval is the least time between flushes that are not urgent.
+	// FlushInterval is the mean time between flushes that are not urgent.
 	// Larger flushes absorb more overwrites and cause less index compaction.
 	FlushInterval time.Duration
 	// MinReclaimBytes is the least growth that makes reclamation urgent.
@@ -98,22 +103,25 @@ type Engine struct {
 	lastCacheScope atomic.Uint64
 
 	bufferedBytes  atomic.Int64
-	lastFlushAt    atomic.Pointer[time.Time]
+	nextFlushAt    atomic.Pointer[time.Time]
 	flushRequests  chan struct{}
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
 	// ingestMutex orders all changes to the database. It guards flushErr and checkpoints,
 	// and precedes the mutexes of the engine and of partitions.
-	ingestMutex   sync.Mutex
+	ingestMutex   ingestLock
 	flushErr      error
 	nextIngestion atomic.Pointer[ingestion]
 	// startedFlushCount grows under ingestMutex, before a flush freezes the buffers.
 	startedFlushCount atomic.Uint64
+	// sublevelCount is the depth of level 0 after the last flush.
+	sublevelCount atomic.Int32
 	// checkpoints, oldest first, and zoneMaps are the change index.
 	checkpoints []checkpoint
 	zoneMaps    zoneMaps
 
-	indexPrefetches errgroup.Group
+	indexPrefetches   errgroup.Group
+	dueReadaheadCount atomic.Int32
 
 	reclaimer reclaimer
 	// hasAllMetas means that MigrateMetas has nothing to do.
@@ -128,12 +136,12 @@ type Engine struct {
 // is damaged.
 func Open(config Config) (*Engine, error) {
 	config.IndexCacheBytes = cmp.Or(config.IndexCacheBytes, defaultIndexCacheBytes)
-	config.WriteBufferBytes = cmp.Or(config.WriteBufferBytes, defaultWriteBufferBytes)
+	memoryShareBytes := cmp.Or(config.MemoryBytes, heap.ReadMemoryLimit()) / writeBufferMemoryDivisor
+	config.WriteBufferBytes = cmp.Or(config.WriteBufferBytes, min(max(memoryShareBytes, minWriteBufferBytes), maxWriteBufferBytes))
 	config.MinReclaimBytes = cmp.Or(config.MinReclaimBytes, defaultMinReclaimBytes)
 	config.Scheduler = cmp.Or(config.Scheduler, new(iosched.Scheduler))
 	e := &Engine{
 		config:        config,
-		options:       newIndexOptions(config),
 		entryCache:    newEntryCache(config),
 		temporary:     fileio.NewTemporaryFiles(filepath.Join(config.Directory, temporaryDirectory)),
 		flushRequests: make(chan struct{}, 1),
@@ -141,6 +149,7 @@ func Open(config Config) (*Engine, error) {
 		views:         make(map[*View]struct{}),
 		zoneMaps:      zoneMaps{requests: make(chan wire.StorageID, maxZoneMapRequests), byUser: make(map[wire.StorageID]*zoneMap)},
 	}
+	e.options = newIndexOptions(config, e.getIndexCompactionUrgency)
 	e.indexPrefetches.SetLimit(maxIndexPrefetches)
 	e.nextIngestion.Store(new(ingestion))
 	e.chunkFiles = chunkfiles.NewRoot(chunkfiles.Config{

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 // stallFactor is the multiple of Config.WriteBufferBytes at which updates wait
@@ -22,17 +24,17 @@ func (e *Engine) RequestFlush() {
 	}
 }
 
-// FlushUnlessRecent is Flush unless the last one is recent.
+// FlushUnlessRecent is a paced Flush unless the last one is recent.
 func (e *Engine) FlushUnlessRecent() error {
 	if e.hasRecentFlush() {
 		return nil
 	}
-	return e.Flush()
+	return e.flushInBackground()
 }
 
 func (e *Engine) hasRecentFlush() bool {
-	last := e.lastFlushAt.Load()
-	return last != nil && time.Since(*last) < e.config.FlushInterval
+	next := e.nextFlushAt.Load()
+	return next != nil && time.Now().Before(*next)
 }
 
 func (e *Engine) startFlush() {
@@ -48,7 +50,7 @@ func (e *Engine) runFlushes(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-e.flushRequests:
-			if e.Flush() != nil {
+			if e.flushInBackground() != nil {
 				return
 			}
 		}
@@ -85,14 +87,23 @@ func newFrozenPartition(partition *Partition, state *State, changes *writeBuffer
 // Flush makes every update that has returned durable, and visible to views.
 // A failure is permanent.
 func (e *Engine) Flush() error {
-	return e.flushUnlessStartedAfter(e.startedFlushCount.Load())
+	flushCount := e.startedFlushCount.Load()
+	e.ingestMutex.Lock()
+	defer e.ingestMutex.Unlock()
+	return e.flushUnlessStartedAfter(flushCount, nil)
+}
+
+// flushInBackground is Flush for a caller that no request waits for.
+func (e *Engine) flushInBackground() error {
+	flushCount := e.startedFlushCount.Load()
+	e.ingestMutex.lockInBackground()
+	defer e.ingestMutex.Unlock()
+	return e.flushUnlessStartedAfter(flushCount, e.config.Scheduler.NewPacer(e.getFlushUrgency))
 }
 
 // flushUnlessStartedAfter lets the callers that wait for ingestMutex share one flush. One that
-// has started after they read startedFlushCount includes their updates, and has ended.
-func (e *Engine) flushUnlessStartedAfter(flushCount uint64) error {
-	e.ingestMutex.Lock()
-	defer e.ingestMutex.Unlock()
+// has started after they read startedFlushCount includes their updates, and has ended. It requires ingestMutex.
+func (e *Engine) flushUnlessStartedAfter(flushCount uint64, pacer *iosched.Pacer) error {
 	if e.flushErr != nil || e.startedFlushCount.Load() > flushCount {
 		return e.flushErr
 	}
@@ -105,9 +116,11 @@ func (e *Engine) flushUnlessStartedAfter(flushCount uint64) error {
 		return nil
 	}
 	now := time.Now()
-	e.lastFlushAt.Store(&now)
+	// The replicas of a partition apply the same writes. A random interval keeps them from flushing, and
+	// then compacting and reclaiming, at the same moments, which would leave no fast majority.
+	e.nextFlushAt.Store(new(now.Add(e.config.FlushInterval*3/4 + rand.N(e.config.FlushInterval/2+1))))
 	e.addCheckpoint(now)
-	if err := e.ingestTable(func(table *tableWriter) error { return writeFrozen(table, frozen) }); err != nil {
+	if err := e.ingestPacedTable(pacer, func(table *tableWriter) error { return writeFrozen(table, frozen) }); err != nil {
 		e.flushErr = fmt.Errorf("flush index: %w", err)
 		e.config.OnFailure(e.flushErr)
 		return e.flushErr
@@ -118,6 +131,7 @@ func (e *Engine) flushUnlessStartedAfter(flushCount uint64) error {
 		}
 		share.partition.releaseFrozen(share.appliedIndex)
 	}
+	e.sublevelCount.Store(e.database.Metrics().Levels[0].Sublevels)
 	// Requests are repeated while they are unmet, so one that arrived during this
 	// flush would only cause a second, nearly empty one.
 	select {
@@ -157,10 +171,7 @@ func (p *Partition) appendFrozen(frozen []frozenPartition) []frozenPartition {
 	if !p.isDirty {
 		return frozen
 	}
-	p.frozen, p.lastChangeCount = p.active, 0
-	if p.frozen != nil {
-		p.lastChangeCount = len(p.frozen.changes)
-	}
+	p.frozen, p.lastCounts = p.active, p.active.getCounts()
 	p.discardChanges()
 	return append(frozen, newFrozenPartition(p, &p.state, p.frozen))
 }

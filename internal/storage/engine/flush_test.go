@@ -2,6 +2,7 @@ package engine
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
@@ -11,7 +12,9 @@ func TestCallersThatWaitForAFlushShareTheNextOne(t *testing.T) {
 	f.put(crashUser, newKey(0), newPayload(0))
 	awaitedIndex, flushCount := f.partition.GetAppliedIndex(), f.engine.startedFlushCount.Load()
 	for number := range 2 {
-		testutil.RequireNoError(t, f.engine.flushUnlessStartedAfter(flushCount))
+		f.engine.ingestMutex.Lock()
+		testutil.RequireNoError(t, f.engine.flushUnlessStartedAfter(flushCount, nil))
+		f.engine.ingestMutex.Unlock()
 		if durableIndex := f.partition.GetDurableIndex(); durableIndex != awaitedIndex {
 			t.Errorf("durable index = %d after caller %d, expected %d", durableIndex, number, awaitedIndex)
 		}
@@ -41,4 +44,17 @@ func TestFullSnapshotNeedsNoFlush(t *testing.T) {
 	if entry, _, err := f.engine.OpenPartition(childPartition).Get(upperUser, newKey(0)); entry.Revision != 0 || err != nil {
 		t.Errorf("the child kept a change from before its snapshot: revision = %d, error = %v", entry.Revision, err)
 	}
+}
+
+func TestWaitingCallerEndsThePausesOfAFlush(t *testing.T) {
+	f := newFixture(t)
+	f.engine.ingestMutex.lockInBackground()
+	if urgency := f.engine.getFlushUrgency(); urgency >= 1 {
+		t.Errorf("urgency = %g without a waiting caller, expected less than 1", urgency)
+	}
+	result := make(chan error)
+	go func() { result <- f.engine.Flush() }()
+	testutil.WaitUntil(t, time.Minute, "the flush is urgent", func() bool { return f.engine.getFlushUrgency() >= 1 })
+	f.engine.ingestMutex.Unlock()
+	testutil.RequireNoError(t, <-result)
 }

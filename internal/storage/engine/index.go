@@ -18,17 +18,21 @@ import (
 
 var errUnsupportedVersion = errors.New("written by another release")
 
-func newIndexOptions(config Config) *pebble.Options {
+// compactedSublevelCount is the number of overlapping flushes at which level 0 is compacted.
+const compactedSublevelCount = 4
+
+func newIndexOptions(config Config, getCompactionUrgency func() float64) *pebble.Options {
 	const bloomBitsPerKey, maxCompactions = 10, 3
+	scheduledFS := schedulingFS{FS: config.FS, scheduler: config.Scheduler, getUrgency: getCompactionUrgency}
 	options := &pebble.Options{
-		FS:                 durable.NewPebbleFS(&reservingFS{FS: schedulingFS{FS: config.FS, scheduler: config.Scheduler}, onFull: config.OnFailure}),
+		FS:                 durable.NewPebbleFS(&reservingFS{FS: scheduledFS, onFull: config.OnFailure}),
 		Logger:             indexLogger{config.Logger, config.Exit},
 		CacheSize:          config.IndexCacheBytes,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Every change arrives as an ingested table, so the memtable stays empty.
 		DisableWAL:                 true,
 		MemTableSize:               256 << 10,
-		L0CompactionThreshold:      8,
+		L0CompactionThreshold:      2 * compactedSublevelCount,
 		L0StopWritesThreshold:      math.MaxInt32,
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },

@@ -2,11 +2,13 @@ package engine
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
+	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -15,12 +17,15 @@ const (
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	// compactionReadBytes is the size of a compaction's reads from the disk.
 	compactionReadBytes = 512 << 10
+	tableExtension      = ".sst"
 )
 
 // schedulingFS passes the I/O of Pebble's compactions through the device's scheduler.
 type schedulingFS struct {
 	vfs.FS
 	scheduler *iosched.Scheduler
+	// getUrgency is the argument of Scheduler.NewPacer.
+	getUrgency func() float64
 }
 
 func (f schedulingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -28,7 +33,15 @@ func (f schedulingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil || category != compactionCategory {
 		return file, err
 	}
-	return fileio.ScheduleWrites(file, f.scheduler, iosched.IndexCompaction), nil
+	return fileio.ScheduleWrites(file, f.scheduler, iosched.IndexCompaction, f.scheduler.NewPacer(f.getUrgency)), nil
+}
+
+// Remove frees the blocks of a table gradually. Pebble removes one only when it has no reader.
+func (f schedulingFS) Remove(path string) error {
+	if filepath.Ext(path) != tableExtension {
+		return f.FS.Remove(path)
+	}
+	return durable.RemoveGradually(f.FS, path)
 }
 
 // Open recognizes the input of a compaction by its request for the kernel's readahead, and replaces

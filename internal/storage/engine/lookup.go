@@ -80,6 +80,7 @@ func (p *Partition) loadValue(indexKey []byte) ([]byte, error) {
 	value, err := readValue(p.engine.database, indexKey)
 	p.mutex.RLock()
 	if _, isBuffered := p.getBufferedValue(indexKey); err == nil && !isBuffered && p.databaseVersion == databaseVersion {
+		p.hasCachedEntries.Store(true)
 		p.engine.entryCache.Set(p.getCacheKey(indexKey), value)
 	}
 	return value, err

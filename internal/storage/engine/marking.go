@@ -69,7 +69,7 @@ func (m *marking) closeViews() {
 // openViews excludes ingestions, so that the snapshot and the view of each partition show the same
 // index. A view that opens later is no older than those.
 func (m *marking) openViews() (*pebble.Snapshot, *ingestion, error) {
-	m.engine.ingestMutex.Lock()
+	m.engine.ingestMutex.lockInBackground()
 	defer m.engine.ingestMutex.Unlock()
 	m.exportViews = m.engine.retainViews()
 	for _, partition := range m.engine.ListPartitions() {

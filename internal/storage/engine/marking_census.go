@@ -53,7 +53,7 @@ func (c *userCensus) finishUser() {
 func (c *userCensus) finishCensus(ctx context.Context) (err error) {
 	c.finishUser()
 	for index := 0; index < len(c.largeUsers) && err == nil; index++ {
-		err = c.pass.engine.buildZoneMap(ctx, c.largeUsers[index])
+		err = c.pass.engine.buildZoneMap(ctx, c.largeUsers[index], c.pass.scannedCount.pacer)
 	}
 	for _, user := range c.usersWithExcessNames {
 		if partition := c.pass.findPartition(user); partition != nil {

@@ -64,7 +64,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 				case choice < 188:
 					f.expectScan(drawScan(random, user, key, f.partition.GetAppliedIndex()), models[user])
 				case choice < 190:
-					testutil.RequireNoError(t, f.engine.buildZoneMap(t.Context(), user))
+					testutil.RequireNoError(t, f.engine.buildZoneMap(t.Context(), user, nil))
 				case choice < 195:
 					testutil.RequireNoError(t, f.engine.Flush())
 				case choice < 199:

@@ -32,7 +32,7 @@ func (lockFreeFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 // function may retain the record.
 func VisitPackedRecords(directory string, visit func(wire.StorageID, storageapi.Record) error) (err error) {
 	config := Config{Directory: directory, FS: lockFreeFS{vfs.Default}, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}
-	options := newIndexOptions(config)
+	options := newIndexOptions(config, nil)
 	options.ReadOnly = true
 	database, err := pebble.Open(filepath.Join(directory, indexDirectory), options)
 	if err != nil {

@@ -45,12 +45,16 @@ type Partition struct {
 	cacheScope uint64
 	// databaseVersion counts the changes of the database that buffers do not shadow.
 	databaseVersion uint64
-	// lastChangeCount sizes the next buffer.
-	lastChangeCount int
-	isDirty         bool
-	isRemoved       bool
-	keyScratch      []byte
-	valueScratch    []byte
+	// hasCachedEntries means that entryCache may hold a value of cacheScope. A follower's never does.
+	hasCachedEntries atomic.Bool
+	// updateIndex is the applied index that the current or last update leads to.
+	updateIndex uint64
+	// lastCounts sizes the next buffer.
+	lastCounts   bufferCounts
+	isDirty      bool
+	isRemoved    bool
+	keyScratch   []byte
+	valueScratch []byte
 }
 
 func newPartition(engine *Engine, id wire.PartitionID) *Partition {
@@ -79,6 +83,7 @@ func (p *Partition) load() error {
 	p.discardChanges()
 	p.cacheScope = p.engine.lastCacheScope.Add(1)
 	p.databaseVersion++
+	p.updateIndex = 0
 	p.state, p.hasRange, p.users = view.state, true, make(map[wire.StorageID]UserState)
 	p.state.Sessions, p.state.Uploads = maps.Clone(view.state.Sessions), maps.Clone(view.state.Uploads)
 	p.state.Pins = maps.Clone(view.state.Pins)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
@@ -11,12 +12,27 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
+const (
+	// A read that takes minDiskReadDuration has probably waited for the disk, so
+	// the next readaheadsPerDiskRead calls of StartRead take effect.
+	minDiskReadDuration   = 60 * time.Microsecond
+	readaheadsPerDiskRead = 64
+)
+
 // ReadRecord returns the verified record of item, with its value and blobs if
 // includeValue is set. The record aliases item and scratch, which grows as needed. It fails
 // with wire.ErrCorrupt if the payload is damaged, and also if it was reclaimed
 // because the record has changed.
 func (e *Engine) ReadRecord(item *Item, includeValue bool, scratch *[]byte) (storageapi.Record, error) {
-	return readRecord(e.values, item, includeValue, scratch)
+	if !includeValue && item.HasMeta() {
+		return readRecord(e.values, item, includeValue, scratch)
+	}
+	startedAt := time.Now()
+	record, err := readRecord(e.values, item, includeValue, scratch)
+	if time.Since(startedAt) >= minDiskReadDuration {
+		e.dueReadaheadCount.Store(readaheadsPerDiskRead)
+	}
+	return record, err
 }
 
 func readRecord(store *values.Store, item *Item, includeValue bool, scratch *[]byte) (storageapi.Record, error) {
@@ -64,7 +80,12 @@ func listPointers(items []Item) []values.Pointer {
 }
 
 // StartRead starts to load a payload into the page cache, and does not wait for it. ReadRecord reports any error.
-func (e *Engine) StartRead(pointer values.Pointer) { e.values.StartRead(pointer) }
+// It saves its system call while all payloads seem to be cached.
+func (e *Engine) StartRead(pointer values.Pointer) {
+	if e.ExceedsMemory() || e.dueReadaheadCount.Load() > 0 && e.dueReadaheadCount.Add(-1) >= 0 {
+		e.values.StartRead(pointer)
+	}
+}
 
 // DropCachedValues makes the next read of each value come from the disk.
 func (e *Engine) DropCachedValues() { e.values.DropCachedPages() }

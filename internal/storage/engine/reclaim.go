@@ -89,7 +89,7 @@ func (e *Engine) IsReclaimDue(now time.Time, minInterval time.Duration, freeDisk
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	growthBytes := values.SumFileBytes(e.values.ListCandidates()) - r.fileBytes + r.addedChunkBytes.Load()
-	urgentBytes := max(e.config.MinReclaimBytes, values.GetUrgentGrowthBytes(r.liveBytes, freeDiskBytes))
+	urgentBytes := max(e.config.MinReclaimBytes, values.GetUrgentGrowthBytes(r.liveBytes, freeDiskBytes, r.getMaxUnsortedBytes()))
 	if growthBytes >= urgentBytes || r.hasBacklog {
 		return true
 	}
@@ -113,19 +113,23 @@ func (e *Engine) Reclaim(ctx context.Context, now time.Time, freeDiskBytes int64
 	// views are opened, so the views include every pointer into them.
 	candidates := e.values.ListCandidates()
 	policy := e.beginPass(now, candidates, freeDiskBytes)
-	marks := &marking{engine: e, now: now, liveness: &r.live, compaction: values.NewCompaction(r.live.references, now)}
+	pacer := e.newReclaimPacer(policy)
+	marks := &marking{
+		engine: e, now: now, liveness: &r.live, scannedCount: entryCounter{pacer: pacer},
+		compaction: values.NewCompaction(r.live.references, now, pacer),
+	}
 	defer marks.closeViews()
 	var err error
 	if e.hasRecentFlush() && !e.hasBufferedPointers(candidates) {
 		r.hasChanges.CompareAndSwap(false, e.hasUnsavedUpdates())
 	} else {
-		err = e.Flush()
+		err = e.flushInBackground()
 	}
 	changedUserCount, isIncremental := r.changedUserCount.Swap(0), r.live.snapshot != nil
 	if err == nil {
 		err = marks.markLiveData(ctx)
 	}
-	marks.report.ScannedEntryCount = int64(marks.scannedCount)
+	marks.report.ScannedEntryCount = marks.scannedCount.count
 	if isIncremental && changedUserCount > 0 {
 		r.entriesPerUser = marks.report.ScannedEntryCount / changedUserCount
 	}
@@ -151,7 +155,7 @@ func (e *Engine) beginPass(now time.Time, candidates []*values.Candidate, freeDi
 	r.memoryBytes = cmp.Or(e.config.MemoryBytes, heap.ReadMemoryLimit())
 	r.live.references.BeginPass(r.memoryBytes)
 	policy := values.Policy{
-		FreeDiskBytes: freeDiskBytes, IsDiskFull: freeDiskBytes < e.config.MinReclaimBytes,
+		FreeDiskBytes: freeDiskBytes, LiveBytes: r.liveBytes, IsDiskFull: freeDiskBytes < e.config.MinReclaimBytes,
 		MaxCopiedPayloads: max(values.MinCopiedPayloads, r.recordCount/values.CopiedPayloadsDivisor), MaxUnsortedBytes: r.getMaxUnsortedBytes(),
 	}
 	growthBytes := values.SumFileBytes(candidates) - r.fileBytes

@@ -37,7 +37,7 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 	state.Origin = nil
 	payloads := e.values.NewImporter()
 	defer payloads.Release()
-	written, err := e.writeTable(iosched.Repair, func(table *tableWriter) error {
+	written, err := e.writeTable(iosched.Repair, nil, func(table *tableWriter) error {
 		if header.SinceIndex != 0 {
 			dropped = previous.Range.ListGaps([]wire.Range{state.Range})
 			state.TombstoneHorizon = max(state.TombstoneHorizon, p.suspendPurging())

@@ -18,6 +18,7 @@ type Transaction struct {
 // partition refuses every operation until the engine is opened again.
 func (p *Partition) Update(appliedIndex uint64, apply func(Transaction) error) error {
 	return p.modify(func(transaction Transaction) error {
+		p.updateIndex = appliedIndex
 		if err := apply(transaction); err != nil {
 			p.discardChanges()
 			p.isRemoved = true
@@ -133,8 +134,10 @@ func (t Transaction) setEntryValue(kind EntryKind, user wire.StorageID, key, val
 func (t Transaction) setValue(indexKey, value []byte) {
 	p := t.partition
 	if p.active == nil {
-		p.active = newWriteBuffer(p.lastChangeCount)
+		p.active = newWriteBuffer(p.lastCounts)
 	}
-	p.active.set(indexKey, value)
-	p.engine.entryCache.Replace(p.getCacheKey(indexKey), value)
+	p.active.set(indexKey, value, max(p.updateIndex, p.state.AppliedIndex))
+	if p.hasCachedEntries.Load() {
+		p.engine.entryCache.Replace(p.getCacheKey(indexKey), value)
+	}
 }

@@ -176,6 +176,7 @@ func (p *Partition) FindWork(ctx context.Context, request WorkRequest) (WorkRepo
 	w.applyHints(hints)
 	request.EntryBudget += entriesPerHint * len(hints)
 	search := workSearch{WorkRequest: request, view: view, report: WorkReport{Index: view.GetIndex()}}
+	search.pacer = p.engine.config.Scheduler.NewPacer(func() float64 { return float64(search.report.ScannedEntryCount) / leaderWorkEntryCount })
 	err = w.scanDueSpans(ctx, &search)
 	if err == nil {
 		err = search.flushExpired()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 const (
@@ -57,6 +58,7 @@ func (v *View) visitFirstUsers(users wire.Range, minRecordCount int, lastKind En
 type workSearch struct {
 	WorkRequest
 	view            *View
+	pacer           *iosched.Pacer
 	report          WorkReport
 	expired         []Item
 	deadUploadCount int
@@ -70,6 +72,7 @@ func (s *workSearch) scanSpan(users wire.Range) (_ span, end wire.StorageID, err
 	s.report.ScannedEntryCount += seekEntryCount
 	end, err = s.view.visitFirstUsers(users, spanEntryCount, KindUpload, func(item *Item, isFenced bool) error {
 		s.report.ScannedEntryCount++
+		s.pacer.CountItem()
 		switch {
 		case item.Deleted:
 			return nil

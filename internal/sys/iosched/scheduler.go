@@ -1,6 +1,7 @@
 // Package iosched shares a device between foreground and background I/O. It bounds
 // the bytes in flight, which bounds the time that a log sync waits behind them, and
-// divides the device among classes so that none starves.
+// divides the device among classes so that none starves. A Pacer spreads the computation
+// of a background task in the same way.
 package iosched
 
 import (
@@ -54,6 +55,7 @@ var policies = [classCount]struct {
 // Scheduler orders the I/O of one device. The zero value is ready for use.
 type Scheduler struct {
 	foregroundAt atomic.Pointer[time.Time]
+	log          logMeter
 
 	mutex        sync.Mutex
 	pendingBytes int64
@@ -100,7 +102,7 @@ func FindScheduler(filesystem vfs.FS, path string) *Scheduler {
 }
 
 // RecordForeground tells the scheduler of foreground I/O that is never queued, such
-// as a read or a log sync.
+// as a read.
 func (s *Scheduler) RecordForeground() {
 	if last := s.foregroundAt.Load(); last == nil || time.Since(*last) > foregroundMemory/4 {
 		s.foregroundAt.Store(new(time.Now()))
@@ -150,7 +152,11 @@ func (s *Scheduler) finishOperation(class Class, request *waiter) {
 	s.pendingBytes, state.runningCount = s.pendingBytes-request.sizeBytes, state.runningCount-1
 	if class != Foreground && state.runningCount == 0 && s.hasForeground() {
 		state.isPaused = true
-		time.AfterFunc(min(time.Duration(policies[class].pauseFactor)*time.Since(state.batchStartedAt), maxPause), func() {
+		pause := time.Duration(policies[class].pauseFactor) * time.Since(state.batchStartedAt)
+		if class != Repair {
+			pause = s.scalePause(pause)
+		}
+		time.AfterFunc(min(pause, maxPause), func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			state.isPaused = false

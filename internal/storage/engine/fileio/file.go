@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -25,39 +26,62 @@ const (
 	writebackBytes = 512 << 10
 )
 
-// scheduledFile writes a file back as it grows. Each step waits for the device, so its duration
-// tells the scheduler how busy the device is, and the pause that follows leaves the device to the log.
+// scheduledFile collects writes, and writes them back in steps of writebackBytes. Each step waits for the device, so its
+// duration tells the scheduler how busy the device is, and the pause that follows leaves the device to the log.
 type scheduledFile struct {
 	vfs.File
-	scheduler                  *iosched.Scheduler
-	class                      iosched.Class
-	writtenBytes, startedBytes int64
+	scheduler    *iosched.Scheduler
+	class        iosched.Class
+	pacer        *iosched.Pacer
+	writtenBytes int64
+	buffer       []byte
 }
 
-// ScheduleWrites returns file with a writeback that scheduler paces as I/O of class.
-func ScheduleWrites(file vfs.File, scheduler *iosched.Scheduler, class iosched.Class) vfs.File {
-	return &scheduledFile{File: file, scheduler: scheduler, class: class}
+// ScheduleWrites returns file with a writeback that scheduler paces as I/O of class. pacer, which may be nil, pauses
+// the writes, and thereby the computation that produces them. Close discards what was written after the last sync.
+func ScheduleWrites(file vfs.File, scheduler *iosched.Scheduler, class iosched.Class, pacer *iosched.Pacer) vfs.File {
+	return &scheduledFile{File: file, scheduler: scheduler, class: class, pacer: pacer}
 }
 
-func (f *scheduledFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	f.writtenBytes += int64(count)
-	if err != nil || f.writtenBytes-f.startedBytes < writebackBytes {
-		return count, err
+func (f *scheduledFile) Write(data []byte) (writtenCount int, err error) {
+	f.pacer.PauseIfDue()
+	for writtenCount < len(data) && err == nil {
+		count := min(len(data)-writtenCount, writebackBytes-len(f.buffer))
+		f.buffer, writtenCount = append(f.buffer, data[writtenCount:][:count]...), writtenCount+count
+		if len(f.buffer) < writebackBytes {
+			break
+		}
+		if err = f.writeBuffer(); err == nil {
+			err = f.pacer.Exclude(f.writeBack)
+		}
 	}
-	// The last, partial block would be written twice.
-	end := f.writtenBytes &^ (directio.BlockBytes - 1)
-	err = f.scheduler.Run(context.Background(), f.class, int(end-f.startedBytes), func() error {
+	return writtenCount, err
+}
+
+func (f *scheduledFile) writeBuffer() error {
+	if len(f.buffer) == 0 {
+		return nil
+	}
+	count, err := f.File.Write(f.buffer)
+	// After an error the remainder stays, so that no later sync succeeds without it.
+	f.writtenBytes, f.buffer = f.writtenBytes+int64(count), slices.Delete(f.buffer, 0, count)
+	return err
+}
+
+func (f *scheduledFile) writeBack() error {
+	return f.scheduler.Run(context.Background(), f.class, writebackBytes, func() error {
 		// SyncTo waits only for the writeback that an earlier call has started.
-		isSynced, err := f.SyncTo(end)
+		isSynced, err := f.SyncTo(f.writtenBytes)
 		if err == nil && !isSynced {
-			_, err = f.SyncTo(end)
+			_, err = f.SyncTo(f.writtenBytes)
 		}
 		return err
 	})
-	f.startedBytes = end
-	return count, err
 }
+
+func (f *scheduledFile) Sync() error { return errors.Join(f.writeBuffer(), f.File.Sync()) }
+
+func (f *scheduledFile) SyncData() error { return errors.Join(f.writeBuffer(), f.File.SyncData()) }
 
 // Writer writes a file sequentially, and leaves it in the page cache. Finish returns the first error.
 type Writer struct {
@@ -69,7 +93,8 @@ type Writer struct {
 
 // NewWriter takes ownership of file, which Finish or Close closes.
 func NewWriter(file vfs.File) *Writer {
-	return &Writer{file: file, buffered: bufio.NewWriterSize(file, writebackBytes)}
+	const bufferBytes = 64 << 10
+	return &Writer{file: file, buffered: bufio.NewWriterSize(file, bufferBytes)}
 }
 
 func (w *Writer) Write(data []byte) {

@@ -25,13 +25,14 @@ type Compaction struct {
 	store      *Store
 	references *ReferenceTable
 	now        time.Time
+	pacer      *iosched.Pacer
 	// kept holds the payloads that Keep has added to each file.
 	kept map[FileID][]Reference
 }
 
-// NewCompaction starts a pass at now. The payloads in references are live.
-func NewCompaction(references *ReferenceTable, now time.Time) *Compaction {
-	return &Compaction{store: references.store, references: references, now: now, kept: make(map[FileID][]Reference)}
+// NewCompaction starts a pass at now. The payloads in references are live. pacer may be nil.
+func NewCompaction(references *ReferenceTable, now time.Time, pacer *iosched.Pacer) *Compaction {
+	return &Compaction{store: references.store, references: references, now: now, pacer: pacer, kept: make(map[FileID][]Reference)}
 }
 
 // Keep makes a payload live for this pass only, because an older view of the index refers to it.
@@ -54,7 +55,7 @@ func (c *Compaction) compact(ctx context.Context, victims []*Candidate, policy P
 	if err := c.store.log.SetRecycleLimit(policy.getRecycleLimit()); err != nil {
 		return err
 	}
-	copier := &extentCopier{store: c.store, unreadable: c.store.unreadable}
+	copier := &extentCopier{store: c.store, pacer: c.pacer, unreadable: c.store.unreadable}
 	for len(victims) > 0 {
 		groupSize := countFilesOfNextPack(victims)
 		err := c.replaceFiles(ctx, victims[:groupSize], copier)
@@ -88,7 +89,7 @@ func (c *Compaction) replaceFiles(ctx context.Context, files []*Candidate, copie
 	copier.resetStaged(int(liveBytes))
 	var moved [][]Reference
 	for _, file := range files {
-		live, err := c.references.listLive(file.FileID)
+		live, err := c.references.listLive(file.FileID, c.pacer)
 		if err != nil {
 			return err
 		}
@@ -114,13 +115,14 @@ func (c *Compaction) replaceFiles(ctx context.Context, files []*Candidate, copie
 	for _, live := range moved {
 		for _, next := range live {
 			c.references.AddReference(next)
+			c.pacer.CountItem()
 		}
 	}
 	return err
 }
 
 func (c *Compaction) writePack(copier *extentCopier) error {
-	writer, err := c.store.createPack(iosched.Reclaim)
+	writer, err := c.store.createPack(iosched.Reclaim, c.pacer)
 	if err != nil {
 		return err
 	}

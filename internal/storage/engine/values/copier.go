@@ -59,10 +59,19 @@ func countNearbyExtents(extents []extent) int {
 	return len(extents)
 }
 
+// sortPaced is slices.SortFunc with pauses. Sorting the payloads of one pack takes tens of milliseconds.
+func sortPaced[T any](pacer *iosched.Pacer, elements []T, compare func(a, b T) int) {
+	slices.SortFunc(elements, func(a, b T) int {
+		pacer.CountItem()
+		return compare(a, b)
+	})
+}
+
 // extentCopier copies payloads to a pack. It verifies nothing: the checksums are
 // in the index, so damage is carried along until a read or scrub repairs it.
 type extentCopier struct {
 	store *Store
+	pacer *iosched.Pacer
 	// staged holds the payloads of the next pack, and stagedExtents lists them.
 	staged        []byte
 	stagedExtents []extent
@@ -89,7 +98,7 @@ func (c *extentCopier) stageFile(ctx context.Context, payloads []Reference) erro
 	if len(extents) == 0 {
 		return err
 	}
-	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
+	sortPaced(c.pacer, extents, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
 	file, err := c.openSource()
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.salvageRuns(splitIntoRuns(extents)...)
@@ -110,7 +119,7 @@ func (c *extentCopier) stageFile(ctx context.Context, payloads []Reference) erro
 func (c *extentCopier) locatePayloads(payloads []Reference) ([]extent, error) {
 	// Several entries may share a payload, and one of them may have dropped its value. Only the longest reference is
 	// kept.
-	slices.SortFunc(payloads, comparePayloads)
+	sortPaced(c.pacer, payloads, comparePayloads)
 	payloads = slices.CompactFunc(payloads, func(a, b Reference) bool { return a.Address == b.Address })
 	located := make([]extent, 0, len(payloads))
 	for _, next := range payloads {
@@ -150,9 +159,12 @@ func (c *extentCopier) copyRuns(ctx context.Context, file vfs.File, runs []exten
 		reads[index], totalBytes = runRead{offset: offset, length: length}, totalBytes+length
 	}
 	c.buffer = slices.Grow(c.buffer[:0], totalBytes)
-	err := c.store.scheduler.Run(ctx, iosched.Reclaim, totalBytes, func() error {
-		readInParallel(file, reads, c.buffer[:totalBytes])
-		return nil
+	c.pacer.PauseIfDue()
+	err := c.pacer.Exclude(func() error {
+		return c.store.scheduler.Run(ctx, iosched.Reclaim, totalBytes, func() error {
+			readInParallel(file, reads, c.buffer[:totalBytes])
+			return nil
+		})
 	})
 	if err != nil {
 		return err
@@ -190,12 +202,12 @@ func (c *extentCopier) addRun(run extentRun, data []byte) {
 
 // writeStaged adds the staged payloads to writer in the order of their keys.
 func (c *extentCopier) writeStaged(writer *packWriter) {
-	slices.SortFunc(c.stagedExtents, func(a, b extent) int { return cmp.Compare(a.rank, b.rank) })
+	sortPaced(c.pacer, c.stagedExtents, func(a, b extent) int { return cmp.Compare(a.rank, b.rank) })
 	for index := range c.stagedExtents {
 		next := &c.stagedExtents[index]
 		next.offset = writer.writePayload(c.staged[next.offset:][:next.length])
 	}
-	slices.SortFunc(c.stagedExtents, func(a, b extent) int { return cmp.Compare(a.address, b.address) })
+	sortPaced(c.pacer, c.stagedExtents, func(a, b extent) int { return cmp.Compare(a.address, b.address) })
 	for _, next := range c.stagedExtents {
 		writer.addRow(next.address, next.offset)
 	}

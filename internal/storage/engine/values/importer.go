@@ -21,7 +21,7 @@ func (i *Importer) Add(meta, value []byte) (pointer Pointer, err error) {
 		return Pointer{}, nil
 	}
 	if i.writer == nil {
-		if i.writer, err = i.store.createPack(iosched.Repair); err != nil {
+		if i.writer, err = i.store.createPack(iosched.Repair, nil); err != nil {
 			return Pointer{}, err
 		}
 	}

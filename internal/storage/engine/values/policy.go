@@ -18,11 +18,11 @@ const (
 	// is mostly wasted.
 	graceSeconds     = 30
 	graceDiskDivisor = 16
-	// A log that is not idle may keep recycleSeconds of its growth in freed segments,
-	// within these bounds. Deleting one costs a discard, and its successor an allocation.
-	recycleSeconds   = 2
+	// A log that is not idle keeps the freed segments that it will fill before the next pass has ended, up to
+	// recycleSeconds of its growth. It would take that space anyway. Deleting a segment costs a discard, and its
+	// successor needs new blocks and new memory, which doubles the time of each sync.
+	recycleSeconds   = 20
 	minRecycledBytes = 384 << 20
-	maxRecycledBytes = 1 << 30
 	// IdleBytesPerSecond is the growth below which a file with less than minUtilization is
 	// always compacted.
 	IdleBytesPerSecond = 8 << 20
@@ -43,8 +43,8 @@ const (
 
 // Policy decides which files a pass compacts.
 type Policy struct {
-	FreeDiskBytes, GrowthBytesPerSecond int64
-	MaxCopiedPayloads, MaxUnsortedBytes int64
+	FreeDiskBytes, LiveBytes, GrowthBytesPerSecond int64
+	MaxCopiedPayloads, MaxUnsortedBytes            int64
 	// IsDiskFull means that new data is refused, or will be before the next pass.
 	IsDiskFull bool
 }
@@ -58,7 +58,8 @@ func (p Policy) getRecycleLimit() int64 {
 	if p.isIdle() {
 		return 0
 	}
-	return min(max(recycleSeconds*p.GrowthBytesPerSecond, minRecycledBytes), maxRecycledBytes, p.FreeDiskBytes/8)
+	neededBytes := GetUrgentGrowthBytes(p.LiveBytes, p.FreeDiskBytes, p.MaxUnsortedBytes) + GetPacedGrowthBytes(p.LiveBytes, p.FreeDiskBytes)
+	return min(max(min(neededBytes, recycleSeconds*p.GrowthBytesPerSecond), minRecycledBytes), p.FreeDiskBytes/8)
 }
 
 // Candidate is a file that compaction may replace: a retired segment or a pack.
@@ -151,7 +152,7 @@ func (p Policy) selectSparseFiles(candidates []*Candidate) (victims, kept []*Can
 		garbageBytes += file.getGarbageBytes()
 	}
 	slices.SortFunc(candidates, func(a, b *Candidate) int { return cmp.Compare(a.getUtilization(), b.getUtilization()) })
-	graceBytes := min(graceSeconds*p.GrowthBytesPerSecond, p.FreeDiskBytes/graceDiskDivisor, p.MaxUnsortedBytes/2)
+	graceBytes := min(graceSeconds*p.GrowthBytesPerSecond, getMaxGraceBytes(p.FreeDiskBytes, p.MaxUnsortedBytes))
 	allowedGarbageBytes := min(int64(maxGarbageRatio*float64(liveBytes))+graceBytes, p.FreeDiskBytes/2)
 	garbageDivisor := int64(minGarbageDivisor)
 	if p.IsDiskFull {
@@ -178,8 +179,20 @@ const (
 	smallGrowthBytes = 1 << 30
 )
 
-// GetUrgentGrowthBytes returns the growth of a node's files from which a pass is urgent.
-func GetUrgentGrowthBytes(liveBytes, freeDiskBytes int64) int64 {
+// GetUrgentGrowthBytes returns the growth of a node's files from which a pass is urgent. It is at least half of
+// the most recent garbage that a pass would keep, because more passes would read the index again and free little.
+func GetUrgentGrowthBytes(liveBytes, freeDiskBytes, maxUnsortedBytes int64) int64 {
 	const freeDiskDivisor = 4
-	return min(max(liveBytes/growthDivisor, min(2*liveBytes/growthDivisor, smallGrowthBytes)), freeDiskBytes/freeDiskDivisor)
+	proportionalBytes := max(liveBytes/growthDivisor, min(2*liveBytes/growthDivisor, smallGrowthBytes))
+	return min(max(proportionalBytes, getMaxGraceBytes(freeDiskBytes, maxUnsortedBytes)/2), freeDiskBytes/freeDiskDivisor)
+}
+
+func getMaxGraceBytes(freeDiskBytes, maxUnsortedBytes int64) int64 {
+	return min(freeDiskBytes/graceDiskDivisor, maxUnsortedBytes/2)
+}
+
+// GetPacedGrowthBytes returns how much the log may grow during a pass before that stops pausing.
+func GetPacedGrowthBytes(liveBytes, freeDiskBytes int64) int64 {
+	const liveDivisor, freeDiskDivisor = 128, 16
+	return min(max(liveBytes/liveDivisor, smallGrowthBytes), freeDiskBytes/freeDiskDivisor)
 }

@@ -28,7 +28,7 @@ func TestModelledDiskUseOfALargeNode(t *testing.T) {
 	policy := Policy{
 		FreeDiskBytes: liveBytes, GrowthBytesPerSecond: 15 << 20, MaxCopiedPayloads: recordCount / CopiedPayloadsDivisor, MaxUnsortedBytes: MaxPrefetchedBytes,
 	}
-	growthBytes := GetUrgentGrowthBytes(liveBytes, policy.FreeDiskBytes)
+	growthBytes := GetUrgentGrowthBytes(liveBytes, policy.FreeDiskBytes, policy.MaxUnsortedBytes)
 	var peakBytes, copiedCount int64
 	for range 100 {
 		var overwrittenCount int64
@@ -58,5 +58,17 @@ func TestModelledDiskUseOfALargeNode(t *testing.T) {
 	t.Logf("%.3f disk bytes per live byte at the peak; %.2f bytes copied per byte written", ratio, float64(copiedCount*payloadBytes)/float64(growthBytes))
 	if ratio > 1.6 {
 		t.Errorf("the node holds %.3f bytes per live byte, expected at most 1.6", ratio)
+	}
+}
+
+func TestBusyLogRecyclesTheSegmentsOfOnePass(t *testing.T) {
+	policy := Policy{FreeDiskBytes: 100 << 30, LiveBytes: 5 << 30, GrowthBytesPerSecond: 130 << 20, MaxUnsortedBytes: MaxPrefetchedBytes}
+	passBytes := GetUrgentGrowthBytes(policy.LiveBytes, policy.FreeDiskBytes, policy.MaxUnsortedBytes)
+	if limitBytes := policy.getRecycleLimit(); limitBytes < passBytes || limitBytes > 2*passBytes {
+		t.Errorf("recycle limit = %d bytes, expected once to twice the %d bytes that a pass frees", limitBytes, passBytes)
+	}
+	policy.GrowthBytesPerSecond = 0
+	if limitBytes := policy.getRecycleLimit(); limitBytes != 0 {
+		t.Errorf("recycle limit of an idle log = %d bytes, expected 0", limitBytes)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -177,7 +176,7 @@ func (t *ReferenceTable) readLog(log *referenceLog) ([]Reference, error) {
 
 // listLive returns the references to file that have not been removed. It fails with
 // ErrInvalidReferences unless each removal matches an addition.
-func (t *ReferenceTable) listLive(file FileID) ([]Reference, error) {
+func (t *ReferenceTable) listLive(file FileID, pacer *iosched.Pacer) ([]Reference, error) {
 	log := t.logs[file]
 	if log == nil {
 		return nil, nil
@@ -186,7 +185,7 @@ func (t *ReferenceTable) listLive(file FileID) ([]Reference, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrInvalidReferences, err.Error())
 	}
-	slices.SortFunc(references, func(a, b Reference) int { return cmp.Or(comparePayloads(a, b), cmp.Compare(b.Length, a.Length)) })
+	sortPaced(pacer, references, func(a, b Reference) int { return cmp.Or(comparePayloads(a, b), cmp.Compare(b.Length, a.Length)) })
 	live := references[:0]
 	for _, next := range references {
 		switch last := len(live) - 1; {

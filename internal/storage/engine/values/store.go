@@ -199,7 +199,7 @@ func (s segmentSource) readAt(offset int64, buffer []byte) error {
 }
 
 // createPack starts a pack in the temporary directory.
-func (s *Store) createPack(class iosched.Class) (*packWriter, error) {
+func (s *Store) createPack(class iosched.Class, pacer *iosched.Pacer) (*packWriter, error) {
 	s.mutex.Lock()
 	s.lastPackNumber++
 	number := s.lastPackNumber
@@ -209,7 +209,7 @@ func (s *Store) createPack(class iosched.Class) (*packWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &packWriter{number: number, path: path, output: fileio.NewWriter(fileio.ScheduleWrites(file, s.scheduler, class))}, nil
+	return &packWriter{number: number, path: path, output: fileio.NewWriter(fileio.ScheduleWrites(file, s.scheduler, class, pacer))}, nil
 }
 
 func (s *Store) discardPack(writer *packWriter) error {

@@ -1,0 +1,101 @@
+// Command sustainedwrites appends to three logs at a fixed rate, in new or in recycled files. For every few seconds it
+// prints the rate, the mean time of a write and of a sync, and the longest of both. See journal/background-pacing.md.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	logCount, segmentBytes, batchBytes = 3, 64 << 20, 512 << 10
+	period                             = 3 * time.Second
+)
+
+var (
+	bytesPerSecond = flag.Int("rate", 500e6, "bytes per second of all logs")
+	duration       = flag.Duration("duration", time.Minute, "length of the run")
+	ringSize       = flag.Int("ring", 1<<20, "segments of each log, after which the oldest is overwritten")
+)
+
+type sample struct {
+	batchCount                   int
+	writeTime, syncTime, maxTime time.Duration
+}
+
+type recorder struct {
+	startedAt time.Time
+	mutex     sync.Mutex
+	samples   []sample
+}
+
+func (r *recorder) writeBatch(file *os.File, batch []byte, offset int) error {
+	startedAt := time.Now()
+	_, err := file.WriteAt(batch, int64(offset))
+	writtenAt := time.Now()
+	err = errors.Join(err, unix.Fdatasync(int(file.Fd())))
+	syncedAt := time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := &r.samples[min(int(startedAt.Sub(r.startedAt)/period), len(r.samples)-1)]
+	current.batchCount++
+	current.writeTime += writtenAt.Sub(startedAt)
+	current.syncTime += syncedAt.Sub(writtenAt)
+	current.maxTime = max(current.maxTime, syncedAt.Sub(startedAt))
+	return err
+}
+
+func (r *recorder) writeLog(prefix string) error {
+	batch := make([]byte, batchBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(batch)
+	ticks := time.Tick(logCount * batchBytes * time.Second / time.Duration(*bytesPerSecond))
+	for segment := 0; time.Since(r.startedAt) < *duration; segment++ {
+		file, err := os.OpenFile(fmt.Sprintf("%s-%d", prefix, segment%*ringSize), os.O_CREATE|os.O_RDWR, 0o600)
+		if err != nil {
+			return err
+		}
+		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, segmentBytes)
+		for offset := 0; offset < segmentBytes && err == nil; offset += batchBytes {
+			<-ticks
+			err = r.writeBatch(file, batch, offset)
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func main() {
+	flag.Parse()
+	directory, err := os.MkdirTemp("", "sustainedwrites")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
+	r := &recorder{startedAt: time.Now(), samples: make([]sample, *duration/period+1)}
+	var writers sync.WaitGroup
+	for index := range logCount {
+		writers.Go(func() {
+			if err := r.writeLog(filepath.Join(directory, fmt.Sprint(index))); err != nil {
+				log.Print(err)
+			}
+		})
+	}
+	writers.Wait()
+	fmt.Println("second, MB/s, write µs, sync µs, longest ms")
+	for index, next := range r.samples[:len(r.samples)-1] {
+		count := int64(max(next.batchCount, 1))
+		fmt.Printf("%.0f %.0f %d %d %d\n", float64(index)*period.Seconds(), float64(next.batchCount*batchBytes)/1e6/period.Seconds(),
+			next.writeTime.Microseconds()/count, next.syncTime.Microseconds()/count, next.maxTime.Milliseconds())
+	}
+}
