@@ -17,9 +17,9 @@ const failoverTime = 2 * time.Second
 // newModelRoute returns a route of client whose partition answers each batch of writes with serve.
 func newModelRoute(client *Client, serve func(ctx context.Context, requestCount int) error) *route {
 	r := newRoute(client, 0)
-	r.writes.send = func(ctx context.Context, _ *clientSession, _ []byte, requestCount int) (writeReply, error) {
+	replaceWriteCalls(r, func(ctx context.Context, requestCount int) (writeReply, error) {
 		return writeReply{}, serve(ctx, requestCount)
-	}
+	})
 	return r
 }
 
@@ -69,7 +69,7 @@ func TestStalledPartitionHoldsFewRequests(t *testing.T) {
 			}
 		}
 		close(recovered)
-		time.Sleep(maxPacingDelay)
+		time.Sleep(maxTickInterval)
 		r.client.pacer.pendingCount.Add(minContendedRequests) // Those of other partitions.
 		if refusedCount := runLoad(r, 2*failoverTime); refusedCount > 0 {
 			t.Errorf("refused %d requests after the partition recovered, expected none", refusedCount)

@@ -2,6 +2,7 @@ package storageclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -47,6 +48,14 @@ func (c *Client) listObservedEntries(_ context.Context, _ transport.Peer, reques
 		reply = observed.Append(reply)
 	}
 	return reply, decoder.Err()
+}
+
+var errNeedsObserverCall = errors.New("the reply's entry must be checked with further calls")
+
+// needsObserverCallLocked reports whether observeEntryLocked would block.
+func (r *route) needsObserverCallLocked(entry storageapi.CommittedEntry) bool {
+	isLaterTerm := r.observed.Incarnation == entry.Incarnation && r.observed.Term < entry.Term
+	return r.client.observer != nil && entry.Index != 0 && (r.observed.Index == 0 || isLaterTerm)
 }
 
 // observeEntryLocked records the entry in a reply of node. It fails unless the history of that entry has every

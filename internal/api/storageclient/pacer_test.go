@@ -1,37 +1,57 @@
 package storageclient
 
 import (
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-func TestPacingDelayFollowsLoad(t *testing.T) {
-	for pendingCount, expected := range map[int32]time.Duration{1: 0, 24: 0, 50: 2 * time.Millisecond, 100_000: maxPacingDelay} {
+// tickRecorder receives the time of each tick.
+type tickRecorder chan time.Time
+
+func (r tickRecorder) sendAtTick(*transport.FlushGroup) { r <- time.Now() }
+
+func TestTickIntervalFollowsLoadAndStorageNodes(t *testing.T) {
+	for _, test := range []struct {
+		pendingCount            int32
+		flushInterval, expected time.Duration
+	}{
+		{1, 0, 0}, {24, 0, 0}, {50, 0, 2 * time.Millisecond}, {100_000, 0, maxTickInterval},
+		{1, 5 * time.Millisecond, 0}, {24, 5 * time.Millisecond, 5 * time.Millisecond},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			p := pacer{delayPerRequest: getDelayPerRequest(2)}
-			p.pendingCount.Store(pendingCount)
+			p, ticks := pacer{delayPerRequest: getDelayPerRequest(2)}, make(tickRecorder)
+			p.pendingCount.Store(test.pendingCount)
+			p.recordFlushInterval(test.flushInterval)
 			start := time.Now()
-			if p.waitForNextSend(); time.Since(start) != expected {
-				t.Errorf("pendingCount=%d: delay = %s, expected %s", pendingCount, time.Since(start), expected)
+			for index := range 2 {
+				p.addPipeline(ticks)
+				if actual := (<-ticks).Sub(start); actual != time.Duration(index)*test.expected {
+					t.Errorf("%+v: tick %d came after %s", test, index, actual)
+				}
 			}
+			time.Sleep(time.Second)
 		})
 	}
 }
 
-func TestPacedBatchesAreReleasedTogether(t *testing.T) {
+func TestPacedBatchesAreSentTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := pacer{delayPerRequest: getDelayPerRequest(64)}
-		p.pendingCount.Store(100_000)
+		const pipelineCount = 3
 		start := time.Now()
-		var senders sync.WaitGroup
-		for range 3 {
-			senders.Go(p.waitForNextSend)
-			time.Sleep(maxPacingDelay / 4)
+		p, ticks := pacer{delayPerRequest: getDelayPerRequest(64), lastTickAt: start}, make(tickRecorder, pipelineCount)
+		p.pendingCount.Store(100_000)
+		for range pipelineCount {
+			p.addPipeline(ticks)
+			time.Sleep(maxTickInterval / (pipelineCount + 1))
 		}
-		if senders.Wait(); time.Since(start) != maxPacingDelay {
-			t.Errorf("the last batch was released after %s, expected %s", time.Since(start), maxPacingDelay)
+		for range pipelineCount {
+			if actual := (<-ticks).Sub(start); actual != maxTickInterval {
+				t.Errorf("a batch was sent after %s, expected %s", actual, maxTickInterval)
+			}
 		}
+		time.Sleep(time.Second)
 	})
 }

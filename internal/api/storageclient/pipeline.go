@@ -3,11 +3,12 @@ package storageclient
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 const (
@@ -30,11 +31,6 @@ type pipelineLimits struct {
 	maxBatchesInFlight int
 }
 
-// clientSession is the right to have one batch in flight.
-type clientSession struct {
-	id, sequence uint64
-}
-
 // batch is a group of requests that share one call, one timer and one wake-up.
 type batch[Reply any] struct {
 	payload      *[]byte
@@ -50,19 +46,26 @@ type batch[Reply any] struct {
 }
 
 // pipeline batches the requests to one partition. A request is sent at once if
-// a session is idle, and otherwise joins the next batch, so batches grow with
+// a sender is idle and the client is not busy, and otherwise joins the next batch, so batches grow with
 // the load and cost a lone request nothing.
 type pipeline[Reply any] struct {
-	limits pipelineLimits
-	send   func(ctx context.Context, sender *clientSession, payload []byte, requestCount int) (Reply, error)
-	// pacer delays the batches that are not full.
-	pacer *pacer
+	route    *route
+	limits   pipelineLimits
+	protocol batchProtocol[Reply]
+	// startBatch is batchSender.startBatch, except in tests.
+	startBatch func(*batchSender[Reply], *transport.FlushGroup, *batch[Reply])
 
-	mutex        sync.Mutex
-	queue        []*batch[Reply]
-	queuedBytes  int
-	idleSessions []*clientSession
-	senderCount  int
+	mutex         sync.Mutex
+	queue         []*batch[Reply]
+	queuedBytes   int
+	idleSenders   []*batchSender[Reply]
+	inFlightCount int
+	// awaitsTick means that the pacer will call sendAtTick.
+	awaitsTick bool
+}
+
+func (p *pipeline[Reply]) initialize(r *route, limits pipelineLimits, protocol batchProtocol[Reply]) {
+	p.route, p.limits, p.protocol, p.startBatch = r, limits, protocol, (*batchSender[Reply]).startBatch
 }
 
 // enqueue adds the request that encode appends, of about sizeBytes, and returns
@@ -92,56 +95,14 @@ func (p *pipeline[Reply]) getOpenBatch(sizeBytes int) *batch[Reply] {
 	*open.payload = append((*open.payload)[:0], make([]byte, p.limits.headerBytes)...)
 	p.queue = append(p.queue, open)
 	p.queuedBytes += p.limits.headerBytes
-	if p.senderCount < p.limits.maxBatchesInFlight {
-		p.senderCount++
-		go p.sendBatches(p.takeSession())
-	}
+	p.requestSendLocked()
 	return open
-}
-
-func (p *pipeline[Reply]) takeSession() *clientSession {
-	if len(p.idleSessions) == 0 {
-		return &clientSession{id: max(rand.Uint64(), 1)}
-	}
-	last := len(p.idleSessions) - 1
-	taken := p.idleSessions[last]
-	p.idleSessions = p.idleSessions[:last]
-	return taken
-}
-
-func (p *pipeline[Reply]) sendBatches(sender *clientSession) {
-	for next := p.takeBatch(sender); next != nil; next = p.takeBatch(sender) {
-		ctx, cancel := context.WithDeadline(context.Background(), next.createdAt.Add(requestTimeout))
-		next.reply, next.err = p.send(ctx, sender, *next.payload, next.requestCount)
-		cancel()
-		next.finish()
-		payloadPool.Put(next.payload)
-	}
-}
-
-// takeBatch closes and returns the oldest batch. If there is none, it releases
-// sender and returns nil.
-func (p *pipeline[Reply]) takeBatch(sender *clientSession) *batch[Reply] {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.queue) == 1 {
-		p.mutex.Unlock()
-		p.pacer.waitForNextSend()
-		p.mutex.Lock()
-	}
-	if len(p.queue) == 0 {
-		p.idleSessions = append(p.idleSessions, sender)
-		p.senderCount--
-		return nil
-	}
-	return p.removeOldestBatch()
 }
 
 // removeOldestBatch requires the pipeline's mutex.
 func (p *pipeline[Reply]) removeOldestBatch() *batch[Reply] {
 	oldest := p.queue[0]
-	p.queue[0] = nil
-	p.queue = p.queue[1:]
+	p.queue = slices.Delete(p.queue, 0, 1)
 	p.queuedBytes -= len(*oldest.payload)
 	return oldest
 }

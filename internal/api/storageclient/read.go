@@ -88,12 +88,14 @@ func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest, reco
 	}
 }
 
-func (r *route) sendReads(ctx context.Context, _ *clientSession, payload []byte, requestCount int) (readReply, error) {
+var readProtocol = batchProtocol[readReply]{method: storageapi.MethodGet, encodeHeader: encodeReadHeader, decodeReply: decodeReadReply}
+
+func encodeReadHeader(r *route, _ *clientSession, payload []byte) []byte {
 	storageapi.AppendPartition(payload[:0], r.partition)
-	reply, err := r.callLeader(ctx, transport.LaneDefault, storageapi.MethodGet, payload)
-	if err != nil {
-		return readReply{}, err
-	}
+	return payload
+}
+
+func decodeReadReply(_ *clientSession, reply leaderReply, requestCount int) (readReply, error) {
 	decoder := wire.NewDecoder(reply.body)
 	replies := make([]storageapi.GetReply, requestCount)
 	for index := range replies {
@@ -131,7 +133,6 @@ func (c *Client) ScanWithStages(ctx context.Context, scan storageapi.Scan, recor
 	c.pacer.pendingCount.Add(1)
 	defer c.pacer.pendingCount.Add(-1)
 	record.EndStage(stages.Gateway)
-	c.pacer.waitForNextSend()
 	// Most listings are one small page, which can share the packets of other requests.
 	lane := transport.LaneDefault
 	if scan.IncludeValues || len(scan.After) > 0 {

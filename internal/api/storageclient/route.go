@@ -51,9 +51,9 @@ type leaderReply struct {
 func newRoute(client *Client, partition wire.PartitionID) *route {
 	r := &route{client: client, partition: partition}
 	r.queues = r.newAdmissionQueues()
-	r.writes.limits, r.writes.send, r.writes.pacer = writeLimits, r.sendWrites, &client.pacer
-	r.deletions.limits, r.deletions.send, r.deletions.pacer = deletionLimits, r.sendDeletions, &client.pacer
-	r.reads.limits, r.reads.send, r.reads.pacer = readLimits, r.sendReads, &client.pacer
+	r.writes.initialize(r, writeLimits, newWriteProtocol(storageapi.MethodWrite))
+	r.deletions.initialize(r, deletionLimits, newWriteProtocol(storageapi.MethodWriteDeletions))
+	r.reads.initialize(r, readLimits, readProtocol)
 	return r
 }
 
@@ -68,22 +68,55 @@ func (r *route) getSeenPosition() storageapi.PartitionPosition {
 	return r.seen
 }
 
-// callLeader repeats a request until the leader answers or ctx ends. It refuses
-// an answer from a group that is behind a position seen before the call.
+// leaderCall is a request to a partition's leader, with its latest attempt.
+type leaderCall struct {
+	lane    transport.Lane
+	method  wire.Method
+	payload []byte
+	// group, unless nil, defers the first attempt.
+	group *transport.FlushGroup
+	// seen is the position that the client had seen before the call.
+	seen      storageapi.PartitionPosition
+	startedAt time.Time
+
+	node   wire.NodeID
+	sentAt time.Time
+	// hasOutcome means that answer and err come from an attempt which completeCall has not examined.
+	hasOutcome bool
+	answer     []byte
+	err        error
+}
+
+func (r *route) newLeaderCall(lane transport.Lane, method wire.Method, payload []byte) leaderCall {
+	now := time.Now()
+	return leaderCall{lane: lane, method: method, payload: payload, seen: r.getSeenPosition(), startedAt: now, sentAt: now}
+}
+
+// callLeader sends a request that is no batch. A listing on the default lane leaves with the batches of the next tick.
 func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire.Method, payload []byte) (leaderReply, error) {
 	defer r.endCall(time.AfterFunc(admission.MaxQueueDelay, func() { r.overdueCallCount.Add(1) }))
-	seen := r.getSeenPosition()
+	call := r.newLeaderCall(lane, method, payload)
+	if method == storageapi.MethodScan && lane == transport.LaneDefault {
+		call.group = r.client.pacer.joinNextTick()
+	}
+	return r.completeCall(ctx, &call)
+}
+
+// completeCall repeats call until the leader answers or ctx ends. It refuses
+// an answer from a group that is behind a position seen before the call.
+func (r *route) completeCall(ctx context.Context, call *leaderCall) (leaderReply, error) {
 	isOutcomeUnknown := false
-	startedAt := time.Now()
-	for attempt, sentAt := 0, startedAt; ; attempt, sentAt = attempt+1, time.Now() {
-		if err := r.checkHistory(); err != nil {
-			return leaderReply{}, err
+	for attempt := 0; ; attempt++ {
+		if !call.hasOutcome {
+			if err := r.checkHistory(); err != nil {
+				return leaderReply{}, err
+			}
+			r.callNode(ctx, call)
 		}
-		node := r.selectNode()
-		reply, err := r.callNode(ctx, node, lane, method, payload, seen)
+		call.hasOutcome, call.group = false, nil
+		reply, err := r.acceptAnswer(ctx, call, true)
 		if err == nil {
 			reply.followsUnknownOutcome = isOutcomeUnknown
-			reply.call.StartedAt, reply.call.SentAt, reply.call.RepliedAt = startedAt, sentAt, time.Now()
 			return reply, nil
 		}
 		if !wire.IsTransient(err) || (errors.Is(err, wire.ErrOverloaded) && !isOutcomeUnknown) {
@@ -92,19 +125,20 @@ func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire
 		isOutcomeUnknown = isOutcomeUnknown || errors.Is(err, wire.ErrUnavailable)
 		// After a timeout the next request asks a follower, which then verifies the leader.
 		if !errors.Is(ctx.Err(), context.Canceled) {
-			r.recordFailure(node, err)
+			r.recordFailure(call.node, err)
 		}
 		const immediateRetryCount = 2
 		if ctx.Err() != nil || (attempt >= immediateRetryCount && !r.refreshAndWait(ctx, attempt-immediateRetryCount)) {
 			return leaderReply{}, fmt.Errorf("partition %d is %w after %d attempts: %s", r.partition, wire.ErrUnavailable, attempt+1, err.Error())
 		}
-		if current := r.getSeenPosition(); current.Incarnation != seen.Incarnation {
-			if (method == storageapi.MethodWrite || method == storageapi.MethodWriteDeletions) && seen.Index > 0 {
+		if current := r.getSeenPosition(); current.Incarnation != call.seen.Incarnation {
+			if (call.method == storageapi.MethodWrite || call.method == storageapi.MethodWriteDeletions) && call.seen.Index > 0 {
 				// The batch's session, revisions and handles belong to the old group.
 				return leaderReply{}, fmt.Errorf("partition %d was re-created during the write: %w", r.partition, wire.ErrUnavailable)
 			}
-			seen = storageapi.PartitionPosition{Incarnation: current.Incarnation}
+			call.seen = storageapi.PartitionPosition{Incarnation: current.Incarnation}
 		}
+		call.sentAt = time.Now()
 	}
 }
 
@@ -119,15 +153,23 @@ func (r *route) refreshAndWait(ctx context.Context, attempt int) bool {
 	return retryBackoff.Sleep(ctx, attempt) == nil
 }
 
-func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.Lane, method wire.Method, payload []byte, seen storageapi.PartitionPosition) (leaderReply, error) {
-	if node == 0 {
-		return leaderReply{}, fmt.Errorf("the partition has no replicas in service: %w", wire.ErrNotLeader)
+// callNode makes one attempt.
+func (r *route) callNode(ctx context.Context, call *leaderCall) {
+	if call.node = r.selectNode(); call.node == 0 {
+		call.err = fmt.Errorf("the partition has no replicas in service: %w", wire.ErrNotLeader)
+		return
 	}
-	answer, err := r.client.endpoint.Call(ctx, node, lane, method, payload)
-	if err != nil {
-		return leaderReply{}, err
+	call.answer, call.err = r.client.endpoint.CallInGroup(ctx, call.group, call.node, call.lane, call.method, call.payload)
+}
+
+// acceptAnswer checks the outcome of call's latest attempt, and may be repeated. If the check needs further calls
+// and mayBlock is false, it returns errNeedsObserverCall.
+func (r *route) acceptAnswer(ctx context.Context, call *leaderCall, mayBlock bool) (leaderReply, error) {
+	if call.err != nil {
+		return leaderReply{}, call.err
 	}
-	answer, measured, err := storageapi.CutReplyStages(answer)
+	node, seen := call.node, call.seen
+	answer, measured, err := storageapi.CutReplyStages(call.answer)
 	if err != nil {
 		return leaderReply{}, err
 	}
@@ -136,6 +178,9 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 	position := storageapi.PartitionPosition{Incarnation: seen.Incarnation, Index: index}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if !mayBlock && r.needsObserverCallLocked(entry) {
+		return leaderReply{}, errNeedsObserverCall
+	}
 	if err := r.observeEntryLocked(ctx, node, entry); err != nil {
 		return leaderReply{}, err
 	}
@@ -147,7 +192,8 @@ func (r *route) callNode(ctx context.Context, node wire.NodeID, lane transport.L
 	if r.seen.Incarnation == position.Incarnation {
 		r.seen.Index = max(r.seen.Index, position.Index)
 	}
-	return leaderReply{position: position, body: answer[decoder.Offset():], payload: answer, call: stages.Call{Node: node, Storage: measured}}, decoder.Err()
+	timing := stages.Call{Node: node, StartedAt: call.startedAt, SentAt: call.sentAt, RepliedAt: time.Now(), Storage: measured}
+	return leaderReply{position: position, body: answer[decoder.Offset():], payload: answer, call: timing}, decoder.Err()
 }
 
 func (r *route) listNodes() []wire.NodeID {

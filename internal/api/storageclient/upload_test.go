@@ -17,12 +17,12 @@ func TestKeepAliveRenewsAnUploadWithoutChunks(t *testing.T) {
 		const minuteCount = 17
 		client := New(nil, placement.NewStaticWatcher(1, placement.Assignment{}))
 		var commandCount atomic.Int32
-		client.getUserRoute(wire.StorageID{}).writes.send = func(context.Context, *clientSession, []byte, int) (writeReply, error) {
+		replaceWriteCalls(client.getUserRoute(wire.StorageID{}), func(context.Context, int) (writeReply, error) {
 			if commandCount.Add(1) == 1 {
 				return writeReply{}, wire.ErrUnavailable
 			}
 			return writeReply{statuses: []byte{byte(storageapi.StatusOK)}}, nil
-		}
+		})
 		upload := &Upload{volumeWriter: &volumeWriter{client: client, opened: make(chan struct{})}}
 		close(upload.opened)
 		ctx, cancel := context.WithTimeout(t.Context(), minuteCount*time.Minute+time.Second)

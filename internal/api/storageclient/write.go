@@ -10,7 +10,6 @@ import (
 	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 var writeLimits = pipelineLimits{headerBytes: storageapi.DatedBatchHeaderBytes, maxBatchRequests: storageapi.MaxBatchCommands, maxBatchesInFlight: 4}
@@ -224,46 +223,41 @@ func (c *Client) runForUsers(ctx context.Context, command storageapi.Command, us
 	return errs
 }
 
-func (r *route) sendWrites(ctx context.Context, sender *clientSession, payload []byte, commandCount int) (writeReply, error) {
-	return r.sendBatch(ctx, storageapi.MethodWrite, sender, payload, commandCount)
+func newWriteProtocol(method wire.Method) batchProtocol[writeReply] {
+	return batchProtocol[writeReply]{method: method, encodeHeader: encodeWriteHeader, decodeReply: decodeWriteReply}
 }
 
-func (r *route) sendDeletions(ctx context.Context, sender *clientSession, payload []byte, commandCount int) (writeReply, error) {
-	return r.sendBatch(ctx, storageapi.MethodWriteDeletions, sender, payload, commandCount)
+func encodeWriteHeader(r *route, session *clientSession, payload []byte) []byte {
+	session.sequence++
+	header := storageapi.BatchHeader{
+		Partition: r.partition, Session: session.id, Sequence: session.sequence, SeenIndex: r.getSeenPosition().Index,
+		TimeMillis: r.client.getBatchTime(),
+	}
+	session.isBatchDated = header.TimeMillis != 0
+	if !session.isBatchDated {
+		payload = payload[storageapi.DatedBatchHeaderBytes-storageapi.BatchHeaderBytes:]
+	}
+	header.Append(payload[:0])
+	return payload
 }
 
-func (r *route) sendBatch(ctx context.Context, method wire.Method, sender *clientSession, payload []byte, commandCount int) (writeReply, error) {
-	for {
-		sender.sequence++
-		header := storageapi.BatchHeader{
-			Partition: r.partition, Session: sender.id, Sequence: sender.sequence, SeenIndex: r.getSeenPosition().Index,
-			TimeMillis: r.client.getBatchTime(),
-		}
-		encoded := payload
-		if header.TimeMillis == 0 {
-			encoded = payload[storageapi.DatedBatchHeaderBytes-storageapi.BatchHeaderBytes:]
-		}
-		header.Append(encoded[:0])
-		reply, err := r.callLeader(ctx, transport.LaneDefault, method, encoded)
-		if err != nil {
-			return writeReply{}, err
-		}
-		decoder, result := wire.NewDecoder(reply.body), writeReply{entryIndex: reply.position.Index, call: reply.call}
-		if header.TimeMillis != 0 {
-			result.timeMillis = int64(decoder.Uvarint())
-		}
-		result.statuses = decoder.Next(decoder.Remaining())
-		switch {
-		case len(result.statuses) == 1 && storageapi.Status(result.statuses[0]) == storageapi.StatusSessionExpired:
-			// The reply has advanced the seen position, so a new batch is accepted.
-			if reply.followsUnknownOutcome {
-				return writeReply{}, convertStatus(storageapi.StatusSessionExpired)
-			}
-		case len(result.statuses) != commandCount:
-			return writeReply{}, fmt.Errorf("%d statuses for %d commands: %w", len(result.statuses), commandCount, wire.ErrUnavailable)
-		default:
-			return result, nil
-		}
+func decodeWriteReply(session *clientSession, reply leaderReply, commandCount int) (writeReply, error) {
+	decoder, result := wire.NewDecoder(reply.body), writeReply{entryIndex: reply.position.Index, call: reply.call}
+	if session.isBatchDated {
+		result.timeMillis = int64(decoder.Uvarint())
+	}
+	result.statuses = decoder.Next(decoder.Remaining())
+	isExpired := len(result.statuses) == 1 && storageapi.Status(result.statuses[0]) == storageapi.StatusSessionExpired
+	switch {
+	case isExpired && reply.followsUnknownOutcome:
+		return writeReply{}, convertStatus(storageapi.StatusSessionExpired)
+	case isExpired:
+		// The reply has advanced the seen position, so a new batch is accepted.
+		return writeReply{}, errRepeatBatch
+	case len(result.statuses) != commandCount:
+		return writeReply{}, fmt.Errorf("%d statuses for %d commands: %w", len(result.statuses), commandCount, wire.ErrUnavailable)
+	default:
+		return result, nil
 	}
 }
 

@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -19,6 +21,7 @@ type groupConfirmation struct {
 	// reads is nil once they have been answered.
 	reads            []pendingRead
 	confirmingVoters []wire.ReplicaID
+	voterBuffer      [2]wire.ReplicaID
 	unansweredCount  int
 }
 
@@ -52,22 +55,25 @@ func newConfirmer(host *Host) *confirmer {
 }
 
 // readOutcomes collects answers, which are delivered without a lock.
-type readOutcomes struct{ confirmed, failed []pendingRead }
+type readOutcomes struct{ settled []settledReads }
+
+// settledReads are the reads of one group. Those that began in confirmedTerm are confirmed, which is none if that is zero.
+type settledReads struct {
+	reads         []pendingRead
+	confirmedTerm uint64
+}
 
 // settleGroup takes the reads of group if their outcome is certain.
 func (o *readOutcomes) settleGroup(group *groupConfirmation) {
 	isConfirmed := group.state.IsConfirmedBy(group.confirmingVoters)
-	if !isConfirmed && group.unansweredCount > 0 {
+	if group.reads == nil || !isConfirmed && group.unansweredCount > 0 {
 		return
 	}
-	for _, read := range group.reads {
-		if isConfirmed && read.term == group.state.Term {
-			o.confirmed = append(o.confirmed, read)
-		} else {
-			o.failed = append(o.failed, read)
-		}
+	settled := settledReads{reads: group.reads}
+	if isConfirmed {
+		settled.confirmedTerm = group.state.Term
 	}
-	group.reads = nil
+	o.settled, group.reads = append(o.settled, settled), nil
 }
 
 // recordAnswers takes one byte for each query, which is 1 for a confirmation. Missing ones count as 0.
@@ -82,23 +88,31 @@ func (o *readOutcomes) recordAnswers(queries []confirmationQuery, answers []byte
 }
 
 func (o *readOutcomes) deliverOutcomes() {
-	for _, read := range o.confirmed {
-		read.ObserveConfirmation(true)
-	}
-	for _, read := range o.failed {
-		read.ObserveConfirmation(false)
+	for _, settled := range o.settled {
+		for _, read := range settled.reads {
+			read.ObserveConfirmation(read.term == settled.confirmedTerm)
+		}
 	}
 }
 
-// startRound requires that all of reads have begun.
-func (c *confirmer) startRound(reads map[*Group][]pendingRead) {
+// startRound requires that all of reads have begun. It takes over the slice. flushGroup may be nil.
+func (c *confirmer) startRound(flushGroup *transport.FlushGroup, reads []pendingRead) {
+	if len(reads) == 0 {
+		return
+	}
+	slices.SortFunc(reads, func(a, b pendingRead) int { return cmp.Compare(a.group.id, b.group.id) })
 	var outcomes readOutcomes
 	defer outcomes.deliverOutcomes()
 	round := &confirmationRound{queries: map[wire.NodeID][]confirmationQuery{}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for group, groupReads := range reads {
-		confirmation := &groupConfirmation{state: group.getTermState(), reads: groupReads}
+	for len(reads) > 0 {
+		group, count := reads[0].group, 1
+		for count < len(reads) && reads[count].group == group {
+			count++
+		}
+		confirmation := &groupConfirmation{state: group.getTermState(), reads: reads[:count]}
+		confirmation.confirmingVoters, reads = confirmation.voterBuffer[:0], reads[count:]
 		for _, voter := range confirmation.state.Voters {
 			if node := voter.Node(); node != c.host.nodeID && c.host.detector.IsReachable(node) && !c.isClosed {
 				round.queries[node] = append(round.queries[node], confirmationQuery{confirmation, group.id, voter})
@@ -114,11 +128,11 @@ func (c *confirmer) startRound(reads map[*Group][]pendingRead) {
 	c.rounds[c.lastRoundID] = round
 	c.host.clock.requestFastTicks()
 	for node, queries := range round.queries {
-		c.sendQueries(node, c.lastRoundID, queries)
+		c.sendQueries(flushGroup, node, c.lastRoundID, queries)
 	}
 }
 
-func (c *confirmer) sendQueries(node wire.NodeID, roundID uint64, queries []confirmationQuery) {
+func (c *confirmer) sendQueries(flushGroup *transport.FlushGroup, node wire.NodeID, roundID uint64, queries []confirmationQuery) {
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	*buffer = wire.AppendUint64((*buffer)[:0], roundID)
@@ -128,7 +142,7 @@ func (c *confirmer) sendQueries(node wire.NodeID, roundID uint64, queries []conf
 		}
 	}
 	c.host.detector.MarkAwaited(node)
-	c.host.sendPayload(node, transport.LaneDefault, methodConfirmationQuery, *buffer)
+	c.host.sendPayload(flushGroup, node, transport.LaneDefault, methodConfirmationQuery, *buffer)
 }
 
 // handleQueries answers on the connection's goroutine.
@@ -146,7 +160,8 @@ func (c *confirmer) handleQueries(request transport.Request) {
 		*buffer = wire.AppendBool(*buffer, isRunning && group.getTermState().ConfirmsLeader(leader, term))
 	}
 	if decoder.Err() == nil {
-		host.sendPayload(leader, transport.LaneDefault, methodConfirmationAnswer, *buffer)
+		// With long rounds the answer leaves with the next appends, and so before the acknowledgment of the leader's round.
+		host.sendPayload(host.rounds.getReplyGroup(), leader, transport.LaneDefault, methodConfirmationAnswer, *buffer)
 	}
 }
 

@@ -36,7 +36,6 @@ type Host struct {
 	confirmer        *confirmer
 	pacer            *catchUpPacer
 	rounds           roundScheduler
-	burst            burstTracker
 	metrics          *hostMetrics
 	clock            hostClock
 	sinceLeaderCheck time.Duration
@@ -115,7 +114,7 @@ func newHost(config Config) *Host {
 		ObserveLateAnswer: h.clock.congestion.RecordLateAnswer,
 		IsDisconnected:    func(node wire.NodeID) bool { return config.Endpoint.IsDisconnected(node, transport.LaneControl) },
 	}
-	h.confirmer, h.rounds.host, h.burst.host = newConfirmer(h), h, h
+	h.confirmer, h.rounds.host = newConfirmer(h), h
 	h.metrics = newHostMetrics(h)
 	return h
 }

@@ -54,8 +54,8 @@ func (h *Host) removeHandlers() {
 	})
 }
 
-// sendMessage relies on the transport to batch the frames for one peer.
-func (h *Host) sendMessage(m *core.Message) {
+// sendMessage leaves it to flushGroup, which may be nil, to batch the frames for one peer.
+func (h *Host) sendMessage(flushGroup *transport.FlushGroup, m *core.Message) {
 	node := wire.ReplicaID(m.To).Node()
 	if node == h.nodeID {
 		return // The recipient is another generation of this node.
@@ -65,12 +65,12 @@ func (h *Host) sendMessage(m *core.Message) {
 	}
 	buffer := bufferPool.Get().(*[]byte)
 	*buffer = core.AppendMessage((*buffer)[:0], m)
-	h.sendPayload(node, selectLane(m), methodMessage, *buffer)
+	h.sendPayload(flushGroup, node, selectLane(m), methodMessage, *buffer)
 	bufferPool.Put(buffer)
 }
 
-func (h *Host) sendPayload(node wire.NodeID, lane transport.Lane, method wire.Method, payload []byte) {
-	if err := h.config.Endpoint.Send(node, lane, method, payload); errors.Is(err, wire.ErrUnavailable) {
+func (h *Host) sendPayload(flushGroup *transport.FlushGroup, node wire.NodeID, lane transport.Lane, method wire.Method, payload []byte) {
+	if err := h.config.Endpoint.SendInGroup(flushGroup, node, lane, method, payload); errors.Is(err, wire.ErrUnavailable) {
 		h.detector.MarkDisconnected(node)
 	}
 }
@@ -99,7 +99,7 @@ func (h *Host) handleMessage(request transport.Request) {
 		group.enqueueMessage(&m)
 	} else if reply, isExpected := m.NewAbsentReply(); isExpected {
 		reply.SetFlag(core.FlagReplaced, group != nil && group.replicaID > wire.ReplicaID(m.To))
-		h.sendMessage(&reply)
+		h.sendMessage(nil, &reply)
 	}
 }
 

@@ -18,7 +18,10 @@ type ParallelRead interface {
 // pendingRead is a ParallelRead with the leader's term and commit index at its beginning.
 type pendingRead struct {
 	ParallelRead
+	group             *Group
 	term, commitIndex uint64
+	// startsWithRound means that the round calls ObserveApplied.
+	startsWithRound bool
 }
 
 // StartParallelRead begins a read that involves no worker, and shares its confirmation
@@ -27,7 +30,7 @@ type pendingRead struct {
 func (g *Group) StartParallelRead(read ParallelRead) (isStarted bool) {
 	g.statusMutex.Lock()
 	state := g.termState
-	pending := pendingRead{read, state.Term, state.CommitIndex}
+	pending := pendingRead{ParallelRead: read, group: g, term: state.Term, commitIndex: state.CommitIndex}
 	// An entry that is committed but not applied here has been acknowledged to no client.
 	// It may be a split, though, whose child already takes writes on the other nodes.
 	isApplied := g.status.AppliedIndex >= state.CommitIndex
@@ -38,10 +41,7 @@ func (g *Group) StartParallelRead(read ParallelRead) (isStarted bool) {
 	if !state.IsServing() {
 		return false
 	}
-	g.host.rounds.addRead(g, pending)
-	if isApplied {
-		read.ObserveApplied(true)
-	}
+	g.host.rounds.addRead(pending, isApplied)
 	return true
 }
 

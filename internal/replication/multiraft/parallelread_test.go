@@ -48,7 +48,7 @@ func TestGroupsShareOneConfirmationForEachPeer(t *testing.T) {
 		cluster := newTestCluster(t, 3, Config{})
 		leader, follower := cluster.nodes[0], cluster.nodes[1]
 		cluster.network.Isolate(cluster.nodes[2].replica.Node())
-		outcomes, reads := make(recordedRead, groupCount), map[*Group][]pendingRead{}
+		outcomes, reads := make(recordedRead, groupCount), []pendingRead{}
 		for id := testGroup + 1; id <= testGroup+groupCount; id++ {
 			cluster.createGroup(id)
 		}
@@ -58,14 +58,14 @@ func TestGroupsShareOneConfirmationForEachPeer(t *testing.T) {
 				follower.host.GetGroup(id).TransferLeadership(leader.replica.Node())
 				return startRead(group)()
 			})
-			reads[group] = []pendingRead{{ParallelRead: outcomes, term: group.getTermState().Term}}
+			reads = append(reads, pendingRead{ParallelRead: outcomes, group: group, term: group.getTermState().Term})
 		}
 		var messageCount atomic.Int32
 		follower.config.Endpoint.HandleInline(methodConfirmationQuery, wire.RoleStorage, func(request transport.Request) {
 			messageCount.Add(1)
 			follower.host.confirmer.handleQueries(request)
 		})
-		leader.host.confirmer.startRound(reads)
+		leader.host.confirmer.startRound(nil, reads)
 		for range groupCount {
 			if !<-outcomes {
 				t.Fatal("a read was not confirmed")

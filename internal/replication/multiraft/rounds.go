@@ -1,15 +1,17 @@
 package multiraft
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 const (
-	// The interval between rounds is the host's rate of reads and of entries or KiB, times
+	// The interval between short rounds is the host's rate of reads and of entries or KiB, times
 	// intervalPerRate, times the square of the number of gateways up to maxGatewayCount.
 	// A few gateways batch well by themselves, and may serve a few clients that each
 	// wait for a reply. Many gateways send one request at a time.
@@ -19,6 +21,13 @@ const (
 	minRoundInterval      = 500 * time.Microsecond
 	maxIntervalPerGateway = time.Millisecond
 	maxRoundInterval      = 4 * time.Millisecond
+
+	// Long rounds need minLongRoundRate requests per second for each core, divided by the number of gateways.
+	minLongRoundRate = 10_000
+	maxCoreCount     = 8
+	// Each gateway costs a round two packets, so it adds longIntervalPerGateway to baseLongInterval.
+	baseLongInterval       = 3 * time.Millisecond
+	longIntervalPerGateway = 375 * time.Microsecond
 )
 
 // chooseRoundInterval returns zero if requests should not wait.
@@ -34,33 +43,78 @@ func chooseRoundInterval(requestsPerSecond float64, gatewayCount int) time.Durat
 
 // roundScheduler makes the partitions of a busy host act at the same moments. A round
 // appends all waiting proposals, starts one confirmation for all waiting reads, and ends
-// with one write to each peer's socket and one sync. See journal/many-nodes.md.
+// with one write to each peer's socket and one sync. See journal/rounds.md.
 type roundScheduler struct {
 	host *Host
 	// intervalNanos is the least time between rounds. While it is zero, nothing waits for one.
 	intervalNanos atomic.Int64
-	// readCount counts since the host's last tick.
-	readCount atomic.Uint64
+	// isLong means that replies wait for their round too, and that gateways send once in each interval.
+	isLong atomic.Bool
+	// readCount and requestCount count since the host's last tick.
+	readCount, requestCount atomic.Uint64
+	// tuner belongs to the clock's goroutine.
+	tuner roundTuner
+
+	// messages and replies are open while isRunning is set. Each round flushes
+	// them, which bounds the delay that a slow worker causes for other groups.
+	messages, replies transport.FlushGroup
+	// isStarting means that a round is still scheduling its groups.
+	isStarting atomic.Bool
 	// needsSync means that the log should be written once the workers have appended a round's proposals.
 	needsSync atomic.Bool
+	// hasWriteReply means that replies holds the outcome of a proposal, and hasReplied that it was flushed in this round.
+	hasWriteReply, hasReplied atomic.Bool
 
 	mutex           sync.Mutex
 	proposingGroups []*Group
-	reads           map[*Group][]pendingRead
+	reads           []pendingRead
 	// isRunning means that a goroutine will start another round.
 	isRunning bool
 }
 
-// updateInterval leaves key nodes without rounds, because their protocols commit several times in sequence.
-func (s *roundScheduler) updateInterval(requestsPerSecond float64) (interval time.Duration) {
-	if endpoint := s.host.config.Endpoint; endpoint.Role() == wire.RoleStorage && chooseRoundInterval(requestsPerSecond, maxGatewayCount) > 0 {
-		interval = chooseRoundInterval(requestsPerSecond, endpoint.CountCallers(wire.RoleGateway, maxGatewayCount))
+// updateInterval runs at each tick of the host's clock. workPerSecond counts reads, and entries or KiB. It leaves key nodes
+// without rounds, because their protocols commit several times in sequence.
+func (s *roundScheduler) updateInterval(workPerSecond float64) (interval time.Duration) {
+	endpoint, requestCount := s.host.config.Endpoint, s.requestCount.Swap(0)
+	if endpoint.Role() != wire.RoleStorage {
+		return 0
+	}
+	gatewayCount := 1
+	if requestCount > 0 || workPerSecond > 0 {
+		gatewayCount = max(endpoint.CountCallers(wire.RoleGateway, maxGatewayCount), 1)
+	}
+	minRate := float64(minLongRoundRate*min(runtime.GOMAXPROCS(0), maxCoreCount)) / float64(gatewayCount)
+	isLong := s.tuner.recordTick(time.Now(), requestCount, minRate)
+	interval = chooseRoundInterval(workPerSecond, gatewayCount)
+	if isLong {
+		interval = baseLongInterval + time.Duration(gatewayCount)*longIntervalPerGateway
+		s.replies.AnnounceInterval(interval)
 	}
 	s.intervalNanos.Store(int64(interval))
+	s.isLong.Store(isLong)
 	return interval
 }
 
+// CountRequests tells the host how many requests of clients a call holds.
+func (h *Host) CountRequests(count int) { h.rounds.requestCount.Add(uint64(count)) }
+
 func (s *roundScheduler) isBatching() bool { return s.intervalNanos.Load() > 0 }
+
+// DeferReply makes the reply to a gateway's small request share one packet with all others of its round, if
+// rounds are long. Those leave once the round's proposals are applied, or else when the next round starts.
+func (h *Host) DeferReply(request *transport.Request) {
+	if request.Peer.Role == wire.RoleGateway {
+		request.DeferReply(h.rounds.getReplyGroup())
+	}
+}
+
+// getReplyGroup returns nil unless replies wait for their round.
+func (s *roundScheduler) getReplyGroup() *transport.FlushGroup {
+	if !s.isLong.Load() {
+		return nil
+	}
+	return &s.replies
+}
 
 // addProposingGroup has the next round call group.releaseProposals.
 func (s *roundScheduler) addProposingGroup(group *Group) {
@@ -70,24 +124,30 @@ func (s *roundScheduler) addProposingGroup(group *Group) {
 	s.ensureRunningLocked()
 }
 
-func (s *roundScheduler) addRead(group *Group, read pendingRead) {
+// addRead has read confirmed. If isApplied, it also calls ObserveApplied: with the round if the reply would wait
+// anyway, so that a packet of requests wakes no further thread.
+func (s *roundScheduler) addRead(read pendingRead, isApplied bool) {
 	s.readCount.Add(1)
-	if !s.isBatching() {
-		s.host.confirmer.startRound(map[*Group][]pendingRead{group: {read}})
+	isBatching := s.isBatching()
+	read.startsWithRound = isApplied && isBatching && s.isLong.Load()
+	if isApplied && !read.startsWithRound {
+		defer read.ObserveApplied(true)
+	}
+	if !isBatching {
+		s.host.confirmer.startRound(nil, []pendingRead{read})
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.reads == nil {
-		s.reads = map[*Group][]pendingRead{}
-	}
-	s.reads[group] = append(s.reads[group], read)
+	s.reads = append(s.reads, read)
 	s.ensureRunningLocked()
 }
 
 func (s *roundScheduler) ensureRunningLocked() {
 	if !s.isRunning {
 		s.isRunning = true
+		s.messages.Open()
+		s.replies.Open()
 		go s.runRounds()
 	}
 }
@@ -95,78 +155,65 @@ func (s *roundScheduler) ensureRunningLocked() {
 // runRounds returns after an interval in which no request arrived.
 func (s *roundScheduler) runRounds() {
 	for {
-		s.mutex.Lock()
-		groups, reads := s.proposingGroups, s.reads
-		isRunning := len(groups)+len(reads) > 0
-		s.proposingGroups, s.reads, s.isRunning = nil, nil, isRunning
-		s.mutex.Unlock()
-		if !isRunning {
+		groups, reads := s.takeRequests()
+		if len(groups)+len(reads) == 0 {
 			return
 		}
 		startTime := time.Now()
-		s.host.burst.addTask()
-		for _, group := range groups {
-			group.releaseProposals()
-		}
-		if len(groups) > 0 {
-			s.needsSync.Store(true)
-		}
-		s.host.confirmer.startRound(reads)
-		s.host.burst.finishTask()
+		s.startRound(groups, reads)
 		time.Sleep(time.Duration(s.intervalNanos.Load()) - time.Since(startTime))
 	}
 }
 
-// maxBurstDuration bounds the delay that a slow task causes for the messages of others.
-const maxBurstDuration = time.Millisecond
-
-// burstTracker holds back a batching host's socket writes while it has scheduled groups,
-// so that the messages and replies of all those groups share one packet for each peer.
-type burstTracker struct {
-	host *Host
-
-	mutex     sync.Mutex
-	taskCount int
-	isHolding bool
-	timeout   *time.Timer
+func (s *roundScheduler) takeRequests() (groups []*Group, reads []pendingRead) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	groups, reads = s.proposingGroups, s.reads
+	if len(groups)+len(reads) == 0 {
+		s.isRunning = false
+		s.messages.Close()
+		s.replies.Close()
+		return nil, nil
+	}
+	s.proposingGroups, s.reads = make([]*Group, 0, len(groups)), make([]pendingRead, 0, len(reads)+len(reads)/4)
+	return groups, reads
 }
 
-func (b *burstTracker) addTask() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.taskCount++
-	if b.isHolding || !b.host.rounds.isBatching() {
-		return
+func (s *roundScheduler) startRound(groups []*Group, reads []pendingRead) {
+	s.messages.Flush()
+	s.isStarting.Store(true)
+	s.host.workers.startPass()
+	for _, read := range reads {
+		if read.startsWithRound {
+			read.ObserveApplied(true)
+		}
 	}
-	b.isHolding = true
-	b.host.config.Endpoint.HoldWrites()
-	if b.timeout != nil {
-		b.timeout.Reset(maxBurstDuration)
-		return
+	s.host.confirmer.startRound(&s.messages, reads)
+	for _, group := range groups {
+		group.releaseProposals()
 	}
-	b.timeout = time.AfterFunc(maxBurstDuration, func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.endBurstLocked()
-	})
-}
-
-func (b *burstTracker) finishTask() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.taskCount--; b.taskCount == 0 {
-		b.endBurstLocked()
+	s.needsSync.Store(len(groups) > 0)
+	s.isStarting.Store(false)
+	if s.host.workers.isIdle() {
+		s.finishPass()
+	}
+	if !s.hasReplied.Swap(false) {
+		s.hasWriteReply.Store(false)
+		s.replies.Flush()
 	}
 }
 
-func (b *burstTracker) endBurstLocked() {
-	if !b.isHolding {
+// finishPass writes what the workers have produced. It runs whenever they have no more groups to run.
+func (s *roundScheduler) finishPass() {
+	if s.isStarting.Load() {
 		return
 	}
-	b.isHolding = false
-	b.timeout.Stop()
-	if b.host.rounds.needsSync.Swap(false) {
-		b.host.log.EndBatchInterval()
+	if s.needsSync.Load() && s.needsSync.Swap(false) {
+		s.host.log.EndBatchInterval()
 	}
-	b.host.config.Endpoint.ReleaseWrites()
+	s.messages.Flush()
+	if s.hasWriteReply.Load() && !s.hasReplied.Swap(true) {
+		s.hasWriteReply.Store(false)
+		s.replies.Flush()
+	}
 }

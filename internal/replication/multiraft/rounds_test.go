@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
@@ -35,6 +38,7 @@ func TestBatchingHostAnswersEveryRequest(t *testing.T) {
 			clients.Go(func() {
 				for group := node.getGroup(); group.ctx.Err() == nil; {
 					node.host.rounds.intervalNanos.Store(int64(time.Millisecond))
+					node.host.rounds.isLong.Store(index%2 == 0)
 					_, err := group.ProposeAndWait(t.Context(), []byte("command"))
 					if startRead(group)() && err == nil {
 						confirmedCount.Add(1)
@@ -49,5 +53,74 @@ func TestBatchingHostAnswersEveryRequest(t *testing.T) {
 			testutil.RequireNoError(t, node.host.Close())
 		}
 		clients.Wait()
+	})
+}
+
+// keepBatching overrides the interval that the host's clock chooses, until the test ends.
+func keepBatching(t *testing.T, host *Host, interval time.Duration) {
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(interval / 10) {
+			host.rounds.intervalNanos.Store(int64(interval))
+			host.rounds.isLong.Store(true)
+		}
+	}()
+}
+
+func TestBlockedWorkerDelaysNoOtherGroup(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		const interval, proposalCount = 4 * time.Millisecond, 100
+		cluster := newTestCluster(t, 3, Config{})
+		cluster.createGroup(testGroup + 1)
+		cluster.commitCommands(1, cluster.nodes...)
+		leader, _ := cluster.waitForLeader(cluster.nodes...)
+		keepBatching(t, leader.host, interval)
+		leader.host.GetGroup(testGroup + 1).enqueueTask(func(*core.Replica) { <-t.Context().Done() })
+		start := time.Now()
+		for range proposalCount {
+			_, err := leader.getGroup().ProposeAndWait(t.Context(), []byte("command"))
+			testutil.RequireNoError(t, err)
+		}
+		if mean := time.Since(start) / proposalCount; mean > interval*5/4 {
+			t.Errorf("a proposal took %s, expected one round of %s", mean, interval)
+		}
+	})
+}
+
+// Requests arrive all the time, and half of them are answered at once.
+func TestGatewayGetsRepliesOncePerRound(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		const interval, roundCount, requestsPerRound, method = 4 * time.Millisecond, 100, 8, wire.Method(1)
+		cluster := newTestCluster(t, 3, Config{})
+		cluster.commitCommands(1, cluster.nodes...)
+		leader, _ := cluster.waitForLeader(cluster.nodes...)
+		keepBatching(t, leader.host, interval)
+		leader.config.Endpoint.HandleInline(method, wire.RoleGateway, func(request transport.Request) {
+			leader.host.DeferReply(&request)
+			if request.Payload[0]%2 == 0 {
+				request.Reply(nil, nil)
+				return
+			}
+			leader.getGroup().Propose(Proposal{Data: request.Payload, Done: func(_ any, err error) { request.Reply(nil, err) }})
+		})
+		gateway := cluster.network.AddEndpoint("gateway", wire.RoleGateway)
+		var calls sync.WaitGroup
+		var mutex sync.Mutex
+		replyTimes := map[time.Time]bool{}
+		for index := range roundCount * requestsPerRound {
+			calls.Go(func() {
+				start := time.Now()
+				_, err := gateway.Call(t.Context(), leader.replica.Node(), transport.LaneDefault, method, []byte{byte(index)})
+				if err != nil || time.Since(start) > 3*interval {
+					t.Errorf("call %d took %s, error = %v", index, time.Since(start), err)
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				replyTimes[time.Now()] = true
+			})
+			time.Sleep(interval / requestsPerRound)
+		}
+		if calls.Wait(); len(replyTimes) > roundCount*5/4 {
+			t.Errorf("replies arrived at %d moments in %d rounds", len(replyTimes), roundCount)
+		}
 	})
 }

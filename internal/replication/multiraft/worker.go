@@ -28,7 +28,10 @@ type workerPool struct {
 	queueStart  int
 	workerCount int
 	idleCount   int
-	isClosed    bool
+	// runningCount is the number of groups that workers have taken in the current pass, and not finished.
+	runningCount int
+	pass         uint64
+	isClosed     bool
 }
 
 func newWorkerPool() *workerPool {
@@ -38,7 +41,6 @@ func newWorkerPool() *workerPool {
 }
 
 func (p *workerPool) schedule(group *Group) {
-	group.host.burst.addTask()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.queueStart > len(p.queue)/2 {
@@ -54,28 +56,57 @@ func (p *workerPool) schedule(group *Group) {
 	case p.workerCount < p.maxWorkerCount:
 		p.workerCount++
 		p.workers.Go(func() {
-			for next := p.takeGroup(); next != nil; next = p.takeGroup() {
+			for next, pass := p.takeGroup(); next != nil; next, pass = p.takeGroup() {
 				next.run()
-				next.host.burst.finishTask()
+				if p.finishGroup(pass) {
+					next.host.rounds.finishPass()
+				}
 			}
 		})
 	}
 }
 
 // takeGroup waits for a scheduled group. It returns nil once the pool is closed.
-func (p *workerPool) takeGroup() *Group {
+func (p *workerPool) takeGroup() (group *Group, pass uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for p.queueStart == len(p.queue) {
 		if p.isClosed {
-			return nil
+			return nil, 0
 		}
 		p.idleCount++
 		p.nonEmpty.Wait()
 	}
 	p.queueStart++
-	return p.queue[p.queueStart-1]
+	p.runningCount++
+	return p.queue[p.queueStart-1], p.pass
 }
+
+// startPass makes isIdle ignore the groups that are running now, so a blocked one delays no later round.
+func (p *workerPool) startPass() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pass, p.runningCount = p.pass+1, 0
+}
+
+// finishGroup takes the pass that takeGroup returned.
+func (p *workerPool) finishGroup(pass uint64) (isIdle bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if pass == p.pass {
+		p.runningCount--
+	}
+	return p.isIdleLocked()
+}
+
+// isIdle reports whether no group is scheduled, and none of the current pass is running.
+func (p *workerPool) isIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isIdleLocked()
+}
+
+func (p *workerPool) isIdleLocked() bool { return p.runningCount == 0 && p.queueStart == len(p.queue) }
 
 // close requires that every group has stopped.
 func (p *workerPool) close() {
@@ -182,7 +213,9 @@ func (g *Group) shutDown() {
 // groupEnvironment implements core.Environment with the host's network and disk.
 type groupEnvironment struct{ *Group }
 
-func (e groupEnvironment) SendMessage(m *core.Message) { e.host.sendMessage(m) }
+func (e groupEnvironment) SendMessage(m *core.Message) {
+	e.host.sendMessage(&e.host.rounds.messages, m)
+}
 
 func (e groupEnvironment) IsReachable(node wire.NodeID) bool {
 	return e.host.detector.IsReachable(node)
@@ -221,7 +254,7 @@ func (e groupEnvironment) StartSnapshot(recipient wire.ReplicaID, term uint64) {
 
 func (e groupEnvironment) PublishStatus(status Status) {
 	e.statusMutex.Lock()
-	wasLeader, previousLastIndex := e.status.IsLeader, e.status.LastIndex
+	wasLeader, previousLastIndex, previousAppliedIndex := e.status.IsLeader, e.status.LastIndex, e.status.AppliedIndex
 	e.status = status
 	hasUnappliedReads := len(e.unappliedReads) > 0
 	e.statusMutex.Unlock()
@@ -232,6 +265,9 @@ func (e groupEnvironment) PublishStatus(status Status) {
 	if status.LastIndex > previousLastIndex && !status.IsRecovering {
 		e.host.appendedEntryCount.Add(status.LastIndex - previousLastIndex)
 		e.hasAppended.Store(true)
+	}
+	if status.IsLeader && status.AppliedIndex > previousAppliedIndex {
+		e.host.rounds.hasWriteReply.Store(true)
 	}
 	if status.IsLeader && !wasLeader {
 		e.host.metrics.electionsWon.Inc()

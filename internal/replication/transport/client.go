@@ -14,15 +14,40 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
-type callResult struct {
-	payload []byte
-	err     error
+// Reply is the outcome of a call.
+type Reply struct {
+	Payload []byte
+	Err     error
+	// FlushInterval, unless zero, is the time between the moments at which the peer writes such replies.
+	FlushInterval time.Duration
 }
 
-// pendingCall receives exactly one result, from whoever removes it from
+// ReplyHandler receives the outcome of Endpoint.StartCall.
+type ReplyHandler interface {
+	// HandleReply runs on any goroutine, usually the connection's reader. It must not block, but may start calls.
+	HandleReply(Reply)
+}
+
+// replyChannel passes the outcome of a call to the goroutine that waits for it.
+type replyChannel chan Reply
+
+func (c replyChannel) HandleReply(reply Reply) { c <- reply }
+
+// StartedCall identifies a call in flight.
+type StartedCall struct {
+	connection *clientConnection
+	callID     uint32
+}
+
+// Cancel fails the call with wire.ErrUnavailable and cause, unless it has completed.
+func (c StartedCall) Cancel(cause error) {
+	c.connection.completeCall(c.callID, Reply{Err: c.connection.newUnavailableError(cause)})
+}
+
+// pendingCall receives exactly one reply, from whoever removes it from
 // clientConnection.pending.
 type pendingCall struct {
-	result       chan callResult
+	handler      ReplyHandler
 	requestBytes int
 }
 
@@ -88,7 +113,7 @@ func (c *clientConnection) run() {
 	}
 	c.health.RecordPingAnswer(0, time.Now())
 	c.monitor.roundTripNanos.Store(int64(roundTripTime))
-	goroutines.Go(func() { c.fail(c.queue.drain(c.ctx, socket, c.reverse.endpoint)) })
+	goroutines.Go(func() { c.fail(c.queue.drain(c.ctx, socket)) })
 	c.fail(readFrames(socket, MaxPayloadBytes, c.handleFrame))
 }
 
@@ -98,9 +123,9 @@ func (c *clientConnection) handleFrame(header frameHeader, payload []byte) error
 	}
 	switch header.kind {
 	case frameReply:
-		c.completeCall(header.callID, callResult{payload: payload})
+		c.completeCall(header.callID, Reply{Payload: payload, FlushInterval: time.Duration(header.timeoutMillis) * time.Microsecond})
 	case frameError:
-		c.completeCall(header.callID, callResult{err: wire.NewDecoder(payload).RemoteError()})
+		c.completeCall(header.callID, Reply{Err: wire.NewDecoder(payload).RemoteError()})
 	case frameMessage:
 		c.reverse.endpoint.dispatchRequest(Request{Peer: c.reverse.peer, Payload: payload, inbound: c.reverse, header: header})
 	case framePong:
@@ -111,32 +136,39 @@ func (c *clientConnection) handleFrame(header frameHeader, payload []byte) error
 	return nil
 }
 
-func (c *clientConnection) call(ctx context.Context, method wire.Method, payload []byte) ([]byte, error) {
+func (c *clientConnection) call(ctx context.Context, group *FlushGroup, method wire.Method, payload []byte) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, c.newUnavailableError(err)
 	}
-	results := c.resultChannels.Get().(chan callResult)
-	defer c.resultChannels.Put(results)
-	callID, err := c.registerCall(pendingCall{result: results, requestBytes: len(payload)})
-	if err != nil {
-		return nil, err
-	}
-	header := frameHeader{kind: frameRequest, method: method, callID: callID}
+	replies := c.resultChannels.Get().(replyChannel)
+	defer c.resultChannels.Put(replies)
+	header := frameHeader{kind: frameRequest, method: method}
 	if deadline, exists := ctx.Deadline(); exists {
 		header.timeoutMillis = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
 	}
-	if err := c.queue.push(header, payload, maxRequestQueueBytes); err != nil {
-		c.completeCall(callID, callResult{err: err})
+	started, err := c.startCall(group, header, payload, replies)
+	if err != nil {
+		return nil, err
+	}
+	var reply Reply
+	select {
+	case reply = <-replies:
+	case <-ctx.Done():
+		started.Cancel(ctx.Err())
+		reply = <-replies
+	}
+	return reply.Payload, reply.Err
+}
+
+func (c *clientConnection) startCall(group *FlushGroup, header frameHeader, payload []byte, handler ReplyHandler) (_ StartedCall, err error) {
+	if header.callID, err = c.registerCall(pendingCall{handler: handler, requestBytes: len(payload)}); err != nil {
+		return StartedCall{}, err
+	}
+	if err := c.queue.push(group, header, payload, maxRequestQueueBytes); err != nil {
+		c.completeCall(header.callID, Reply{Err: err})
 	}
 	c.monitor.notifyCall()
-	var result callResult
-	select {
-	case result = <-results:
-	case <-ctx.Done():
-		c.completeCall(callID, callResult{err: c.newUnavailableError(ctx.Err())})
-		result = <-results
-	}
-	return result.payload, result.err
+	return StartedCall{connection: c, callID: header.callID}, nil
 }
 
 func (c *clientConnection) registerCall(call pendingCall) (callID uint32, err error) {
@@ -155,8 +187,8 @@ func (c *clientConnection) registerCall(call pendingCall) (callID uint32, err er
 	return c.lastCallID, nil
 }
 
-// completeCall delivers result unless the call has already completed.
-func (c *clientConnection) completeCall(callID uint32, result callResult) {
+// completeCall delivers reply unless the call has already completed.
+func (c *clientConnection) completeCall(callID uint32, reply Reply) {
 	c.mu.Lock()
 	call, exists := c.pending[callID]
 	if exists {
@@ -165,7 +197,7 @@ func (c *clientConnection) completeCall(callID uint32, result callResult) {
 	}
 	c.mu.Unlock()
 	if exists {
-		call.result <- result
+		call.handler.HandleReply(reply)
 	}
 }
 
@@ -185,14 +217,13 @@ func (c *clientConnection) countPendingCalls() int {
 // refuseCalls fails pending calls with err, and new ones until acceptCalls.
 func (c *clientConnection) refuseCalls(err error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.refusal = err
+	refused := c.pending
+	c.refusal, c.pending, c.pendingBytes = err, map[uint32]pendingCall{}, 0
 	c.health.RecordFailure(time.Now())
-	for _, call := range c.pending {
-		call.result <- callResult{err: err}
+	c.mu.Unlock()
+	for _, call := range refused {
+		call.handler.HandleReply(Reply{Err: err})
 	}
-	clear(c.pending)
-	c.pendingBytes = 0
 }
 
 func (c *clientConnection) acceptCalls() {

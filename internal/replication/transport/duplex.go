@@ -24,6 +24,11 @@ type duplexKey struct {
 // Send queues a one-way message without blocking. The message may be lost even
 // if Send returns nil.
 func (e *Endpoint) Send(node wire.NodeID, lane Lane, method wire.Method, payload []byte) error {
+	return e.SendInGroup(nil, node, lane, method, payload)
+}
+
+// SendInGroup is Send, but group defers the message.
+func (e *Endpoint) SendInGroup(group *FlushGroup, node wire.NodeID, lane Lane, method wire.Method, payload []byte) error {
 	peer, err := e.findPeer(node)
 	if err != nil {
 		return err
@@ -31,7 +36,7 @@ func (e *Endpoint) Send(node wire.NodeID, lane Lane, method wire.Method, payload
 	header := frameHeader{kind: frameMessage, method: method}
 	if peer.isDuplex() {
 		if offered := peer.findOfferedConnection(lane); offered != nil && (node < e.ID() || !peer.isConnected(lane)) {
-			return offered.queue.push(header, payload, maxRequestQueueBytes)
+			return offered.queue.push(group, header, payload, maxRequestQueueBytes)
 		}
 		header.callID = uint32(lane) + 1
 	}
@@ -39,7 +44,7 @@ func (e *Endpoint) Send(node wire.NodeID, lane Lane, method wire.Method, payload
 	if err != nil {
 		return err
 	}
-	return connection.queue.push(header, payload, maxRequestQueueBytes)
+	return connection.queue.push(group, header, payload, maxRequestQueueBytes)
 }
 
 // IsDisconnected reports whether the last connection of lane to node has failed

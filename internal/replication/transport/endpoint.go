@@ -84,13 +84,11 @@ type Endpoint struct {
 	seeds    sync.Map // wire.NodeID to the address passed to AddSeed
 	offers   sync.Map // duplexKey to *atomic.Pointer[serverConnection]
 
-	// resultChannels holds empty values for pendingCall.result.
+	// resultChannels holds empty values of type replyChannel.
 	resultChannels sync.Pool
 
 	clusterVersion atomic.Uint32
-	// writeHold is nil, or the channel that ReleaseWrites will close.
-	writeHold atomic.Pointer[chan struct{}]
-	monitor   *peerhealth.Monitor
+	monitor        *peerhealth.Monitor
 
 	mu                sync.Mutex // guards denied and serverConnections, and orders goroutine starts before Close
 	denied            map[wire.NodeID]bool
@@ -107,7 +105,7 @@ func NewEndpoint(config Config) *Endpoint {
 	e := &Endpoint{
 		unverifiedConnections: connlimit.Set{MaxCount: maxUnverifiedConnections},
 		config:                config, denied: map[wire.NodeID]bool{}, serverConnections: map[*serverConnection]struct{}{}}
-	e.resultChannels.New = func() any { return make(chan callResult, 1) }
+	e.resultChannels.New = func() any { return make(replyChannel, 1) }
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.startMonitor()
 	e.startGoroutine(e.denyRemovedNodes)
@@ -260,6 +258,29 @@ func (e *Endpoint) findPeer(id wire.NodeID) (*peerLanes, error) {
 // ends, the connection breaks or the peer stops answering pings, the error
 // matches wire.ErrUnavailable and the outcome is unknown.
 func (e *Endpoint) Call(ctx context.Context, node wire.NodeID, lane Lane, method wire.Method, payload []byte) ([]byte, error) {
+	return e.CallInGroup(ctx, nil, node, lane, method, payload)
+}
+
+// CallInGroup is Call, but group defers the request.
+func (e *Endpoint) CallInGroup(ctx context.Context, group *FlushGroup, node wire.NodeID, lane Lane, method wire.Method, payload []byte) ([]byte, error) {
+	connection, err := e.selectConnection(node, lane)
+	if err != nil {
+		return nil, err
+	}
+	return connection.call(ctx, group, method, payload)
+}
+
+// StartCall is CallInGroup without waiting. Unless it returns an error, handler gets the outcome exactly once,
+// possibly before StartCall has copied payload and returned. The call has no timeout of its own: the caller ends it with StartedCall.Cancel.
+func (e *Endpoint) StartCall(group *FlushGroup, node wire.NodeID, lane Lane, method wire.Method, payload []byte, handler ReplyHandler) (StartedCall, error) {
+	connection, err := e.selectConnection(node, lane)
+	if err != nil {
+		return StartedCall{}, err
+	}
+	return connection.startCall(group, frameHeader{kind: frameRequest, method: method}, payload, handler)
+}
+
+func (e *Endpoint) selectConnection(node wire.NodeID, lane Lane) (*clientConnection, error) {
 	peer, err := e.findPeer(node)
 	if err != nil {
 		return nil, err
@@ -267,9 +288,5 @@ func (e *Endpoint) Call(ctx context.Context, node wire.NodeID, lane Lane, method
 	if lane == LaneBulk {
 		lane = peer.selectBulkLane()
 	}
-	connection, err := peer.getConnection(lane)
-	if err != nil {
-		return nil, err
-	}
-	return connection.call(ctx, method, payload)
+	return peer.getConnection(lane)
 }

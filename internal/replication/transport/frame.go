@@ -33,6 +33,7 @@ type frameHeader struct {
 	method wire.Method
 	callID uint32
 	// timeoutMillis is the time left until the caller's deadline; 0 means none.
+	// In a reply the field holds Reply.FlushInterval in microseconds, which release 0.5.0 ignores.
 	timeoutMillis uint32
 }
 

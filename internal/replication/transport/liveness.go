@@ -109,7 +109,7 @@ func (m *livenessMonitor) watchPendingCalls() error {
 // pingPeer waits for any data from the peer, refusing calls while it is overdue.
 func (m *livenessMonitor) pingPeer(readCount uint64, pendingBytes int) error {
 	c := m.connection
-	if err := c.queue.push(frameHeader{kind: framePing}, nil, maxReplyQueueBytes); err != nil {
+	if err := c.queue.push(nil, frameHeader{kind: framePing}, nil, maxReplyQueueBytes); err != nil {
 		return err
 	}
 	sentAt := time.Now()

@@ -40,6 +40,8 @@ type borrowedPayload struct {
 	release func()
 }
 
+func (b *frameBatch) getSizeBytes() int { return len(b.encoded) + b.borrowedBytes }
+
 // addFrame copies payload if release is nil, and otherwise borrows it.
 func (b *frameBatch) addFrame(header frameHeader, payload []byte, release func()) {
 	if release == nil {
@@ -73,68 +75,126 @@ func (b *frameBatch) writeTo(writer io.Writer) error {
 // sendQueue collects frames while the previous batch is being written, so that
 // a busy connection sends many frames per system call.
 type sendQueue struct {
-	nonEmpty chan struct{}
+	// wakeWriter has one value for each time that isWriterDue is set.
+	wakeWriter chan struct{}
+
+	// writeMutex is held from taking a batch until it is written.
+	writeMutex sync.Mutex
+	// socket is nil unless drain runs.
+	socket *secureSocket
 
 	mu     sync.Mutex
 	frames *frameBatch // nil when empty
 	closed bool
+	// isWriterDue means that drain will take the frames.
+	isWriterDue bool
+	// deferringGroup, unless nil, will flush the frames.
+	deferringGroup *FlushGroup
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{nonEmpty: make(chan struct{}, 1)} }
+func newSendQueue() *sendQueue { return &sendQueue{wakeWriter: make(chan struct{}, 1)} }
 
-// push copies a frame into the queue unless limitBytes are already queued.
-func (q *sendQueue) push(header frameHeader, payload []byte, limitBytes int) error {
-	return q.pushBorrowed(header, payload, nil, limitBytes)
+// push copies a frame into the queue unless limitBytes are already queued. group may be nil.
+func (q *sendQueue) push(group *FlushGroup, header frameHeader, payload []byte, limitBytes int) error {
+	return q.pushBorrowed(group, header, payload, nil, limitBytes)
 }
 
 // pushBorrowed is push without the copy, unless release is nil. It calls release
 // if and when payload has been written.
-func (q *sendQueue) pushBorrowed(header frameHeader, payload []byte, release func(), limitBytes int) error {
+func (q *sendQueue) pushBorrowed(group *FlushGroup, header frameHeader, payload []byte, release func(), limitBytes int) error {
 	if len(payload) > MaxPayloadBytes {
 		return fmt.Errorf("payload of %d bytes exceeds limit %d: %w", len(payload), MaxPayloadBytes, wire.ErrInvalid)
 	}
 	q.mu.Lock()
-	wasEmpty := q.frames == nil
+	defer q.mu.Unlock()
 	switch {
 	case q.closed:
-		q.mu.Unlock()
 		return errConnectionClosed
-	case wasEmpty:
+	case q.frames == nil:
 		q.frames = batchPool.Get().(*frameBatch)
-	case len(q.frames.encoded)+q.frames.borrowedBytes >= limitBytes:
-		q.mu.Unlock()
+	case q.frames.getSizeBytes() >= limitBytes:
 		return fmt.Errorf("send queue at limit of %d bytes: %w", limitBytes, wire.ErrOverloaded)
 	}
 	q.frames.addFrame(header, payload, release)
-	q.mu.Unlock()
-	if wasEmpty {
-		q.nonEmpty <- struct{}{}
+	mayDefer := group != nil && !q.isWriterDue && q.frames.getSizeBytes() < maxDeferredBytes
+	if mayDefer && (q.deferringGroup == group || group.addQueue(q)) {
+		q.deferringGroup = group
+	} else {
+		q.wakeWriterLocked()
 	}
 	return nil
 }
 
+func (q *sendQueue) wakeWriterLocked() {
+	if !q.isWriterDue {
+		q.isWriterDue = true
+		q.wakeWriter <- struct{}{}
+	}
+}
+
+// takeFramesLocked also requires writeMutex.
+func (q *sendQueue) takeFramesLocked() *frameBatch {
+	batch := q.frames
+	q.frames, q.deferringGroup = nil, nil
+	return batch
+}
+
+// flush writes the deferred frames without blocking, or else wakes drain.
+func (q *sendQueue) flush() {
+	isIdle := q.writeMutex.TryLock()
+	if isIdle {
+		defer q.writeMutex.Unlock()
+	}
+	var batch *frameBatch
+	q.mu.Lock()
+	switch {
+	case q.frames == nil || q.isWriterDue:
+	case isIdle && q.socket != nil && q.socket.canTryWrite():
+		batch = q.takeFramesLocked()
+	default:
+		q.wakeWriterLocked()
+	}
+	q.mu.Unlock()
+	if batch != nil && !q.socket.tryWriteBatch(batch) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.wakeWriterLocked()
+	}
+}
+
 // drain writes batches to socket until ctx ends or a write fails.
-func (q *sendQueue) drain(ctx context.Context, socket *secureSocket, endpoint *Endpoint) error {
+func (q *sendQueue) drain(ctx context.Context, socket *secureSocket) error {
+	q.writeMutex.Lock()
+	q.socket = socket
+	q.writeMutex.Unlock()
 	for {
 		select {
 		case <-ctx.Done():
 			return errConnectionClosed
-		case <-q.nonEmpty:
+		case <-q.wakeWriter:
 		}
-		if hold := endpoint.writeHold.Load(); hold != nil {
-			<-*hold
-		} else {
-			runtime.Gosched() // Runnable senders add their frames to this batch first.
-		}
-		q.mu.Lock()
-		batch := q.frames
-		q.frames = nil
-		q.mu.Unlock()
-		if err := socket.writeBatch(batch); err != nil {
+		runtime.Gosched() // Runnable senders add their frames to this batch first.
+		if err := q.writeFrames(); err != nil {
 			return err
 		}
-		batchPool.Put(batch)
 	}
+}
+
+func (q *sendQueue) writeFrames() error {
+	q.writeMutex.Lock()
+	defer q.writeMutex.Unlock()
+	q.mu.Lock()
+	batch := q.takeFramesLocked()
+	q.isWriterDue = false
+	q.mu.Unlock()
+	if batch == nil { // Only the rest of a flush is left.
+		batch = batchPool.Get().(*frameBatch)
+	}
+	err := q.socket.writeBatch(batch)
+	if err != nil {
+		q.socket = nil
+	}
+	return err
 }
 
 func (q *sendQueue) close() {
@@ -142,10 +202,3 @@ func (q *sendQueue) close() {
 	defer q.mu.Unlock()
 	q.closed = true
 }
-
-// HoldWrites makes all connections collect their frames until ReleaseWrites, which must
-// follow within about a millisecond. The calls of the two must alternate.
-func (e *Endpoint) HoldWrites() { e.writeHold.Store(new(make(chan struct{}))) }
-
-// ReleaseWrites ends HoldWrites.
-func (e *Endpoint) ReleaseWrites() { close(*e.writeHold.Swap(nil)) }

@@ -34,7 +34,11 @@ type Request struct {
 
 	inbound *serverConnection
 	header  frameHeader
+	group   *FlushGroup
 }
+
+// DeferReply has group defer the reply.
+func (r *Request) DeferReply(group *FlushGroup) { r.group = group }
 
 // Reply answers the request with payload, or with err if it is not nil. It does
 // not block, and does nothing for a one-way message. Call it once.
@@ -61,7 +65,10 @@ func (r Request) ReplyWithoutCopy(payload []byte, release func()) {
 }
 
 func (r Request) queueReply(header frameHeader, payload []byte, release func()) {
-	err := r.inbound.queue.pushBorrowed(header, payload, release, maxReplyQueueBytes)
+	if r.group != nil {
+		header.timeoutMillis = r.group.intervalMicros.Load()
+	}
+	err := r.inbound.queue.pushBorrowed(r.group, header, payload, release, maxReplyQueueBytes)
 	if errors.Is(err, wire.ErrInvalid) {
 		r.Reply(nil, err)
 	} else if err != nil {
@@ -179,7 +186,7 @@ func (s *serverConnection) serve(raw net.Conn) error {
 	}
 	s.endpoint.startGoroutine(func() {
 		defer s.cancel()
-		_ = s.queue.drain(s.ctx, socket, s.endpoint) // the reading goroutine reports the failure
+		_ = s.queue.drain(s.ctx, socket) // the reading goroutine reports the failure
 	})
 	return readFrames(socket, maxPayloadBytes, s.handleFrame)
 }
@@ -219,7 +226,7 @@ func (s *serverConnection) handleFrame(header frameHeader, payload []byte) error
 	}
 	switch header.kind {
 	case framePing:
-		return s.queue.push(frameHeader{kind: framePong}, nil, maxReplyQueueBytes)
+		return s.queue.push(nil, frameHeader{kind: framePong}, nil, maxReplyQueueBytes)
 	case frameRequest, frameMessage:
 		s.acceptOffer(header)
 		s.endpoint.dispatchRequest(Request{Peer: s.peer, Payload: payload, inbound: s, header: header})

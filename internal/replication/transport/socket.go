@@ -61,7 +61,7 @@ func setSocketOptions(_, _ string, raw syscall.RawConn) error {
 // bufferedConn sits below TLS, which otherwise makes one system call for each
 // 16 KiB record.
 type bufferedConn struct {
-	net.Conn
+	*rawsocket.Socket
 	reader    *bufio.Reader
 	readCount *atomic.Uint64
 
@@ -81,7 +81,7 @@ func (c *bufferedConn) Write(record []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.records == nil {
-		return c.Conn.Write(record)
+		return c.Socket.Write(record)
 	}
 	if *c.records = append(*c.records, record...); len(*c.records) < maxWriteBytes {
 		return len(record), nil
@@ -91,7 +91,7 @@ func (c *bufferedConn) Write(record []byte) (int, error) {
 
 func (c *bufferedConn) writeRecordsLocked() (err error) {
 	if len(*c.records) > 0 {
-		_, err = c.Conn.Write(*c.records)
+		_, err = c.Socket.Write(*c.records)
 		*c.records = (*c.records)[:0]
 	}
 	return err
@@ -100,7 +100,23 @@ func (c *bufferedConn) writeRecordsLocked() (err error) {
 func (c *bufferedConn) startBuffering() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.records = recordBufferPool.Get().(*[]byte)
+	if c.records == nil {
+		c.records = recordBufferPool.Get().(*[]byte)
+	}
+}
+
+// tryFlush is flush without waiting. If it returns false, the connection keeps buffering until flush.
+func (c *bufferedConn) tryFlush() (isComplete bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	records := *c.records
+	*c.records = records[:copy(records, records[c.TryWrite(records):])]
+	if len(*c.records) > 0 {
+		return false
+	}
+	recordBufferPool.Put(c.records)
+	c.records = nil
+	return true
 }
 
 func (c *bufferedConn) flush() error {
@@ -158,7 +174,7 @@ func performHandshake(ctx context.Context, raw net.Conn, newConn func(net.Conn, 
 	config.DynamicRecordSizingDisabled = true
 	direct := new(rawsocket.Socket)
 	direct.Initialize(raw)
-	buffered := &bufferedConn{Conn: direct, reader: bufio.NewReaderSize(direct, readBufferBytes), readCount: readCount}
+	buffered := &bufferedConn{Socket: direct, reader: bufio.NewReaderSize(direct, readBufferBytes), readCount: readCount}
 	socket := &secureSocket{Conn: newConn(buffered, config), buffered: buffered}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -168,7 +184,25 @@ func performHandshake(ctx context.Context, raw net.Conn, newConn func(net.Conn, 
 	return socket, nil
 }
 
+// writeBatch writes what tryWriteBatch has left, and then batch, which it recycles.
 func (s *secureSocket) writeBatch(batch *frameBatch) error {
 	s.buffered.startBuffering()
-	return errors.Join(batch.writeTo(s.Conn), s.buffered.flush())
+	if err := errors.Join(batch.writeTo(s.Conn), s.buffered.flush()); err != nil {
+		return err
+	}
+	batchPool.Put(batch)
+	return nil
+}
+
+func (s *secureSocket) canTryWrite() bool { return s.buffered.CanTryWrite() }
+
+// tryWriteBatch does not block for a batch under maxDeferredBytes. If it returns false, the next call
+// must be writeBatch, which writes the rest or returns the error.
+func (s *secureSocket) tryWriteBatch(batch *frameBatch) (isComplete bool) {
+	s.buffered.startBuffering()
+	if batch.writeTo(s.Conn) != nil {
+		return false
+	}
+	batchPool.Put(batch)
+	return s.buffered.tryFlush()
 }

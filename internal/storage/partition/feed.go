@@ -14,7 +14,7 @@ func (r *replica) serveScanChanges(request *wire.Decoder, reply []byte) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	r.usage.recordBatch(&r.usage.readCount, 1, scan.User)
+	r.recordRequests(&r.usage.readCount, 1, scan.User)
 	if err := r.checkScanIsComplete(&storageapi.Scan{User: scan.User}); err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (r *replica) serveGet(requests *wire.Decoder, reply []byte) ([]byte, error)
 	defer getBatchPool.Put(batch)
 	batch.lookups = r.appendLookups(batch.lookups[:0], requests)
 	if count := len(batch.lookups); count > 0 {
-		r.usage.recordBatch(&r.usage.readCount, count, batch.lookups[0].User)
+		r.recordRequests(&r.usage.readCount, count, batch.lookups[0].User)
 	}
 	for index := range batch.lookups {
 		result := storageapi.GetReply{Status: storageapi.StatusDeferred}

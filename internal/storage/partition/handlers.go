@@ -117,6 +117,9 @@ func (s *Server) admitCall(handler *handler, method wire.Method, request transpo
 		request.Reply(nil, err)
 		return
 	}
+	if isPureRead(method) {
+		s.host.DeferReply(&c.request)
+	}
 	switch limit := handler.limit; {
 	case limit.admittedCount.Add(1) > limit.maxAdmitted:
 		s.metrics.refusedCalls.WithLabelValues(limit.name).Inc()

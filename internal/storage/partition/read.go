@@ -37,7 +37,7 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 	if err := request.Finish(); err != nil {
 		return nil, err
 	}
-	r.usage.recordBatch(&r.usage.readCount, 1, scan.User)
+	r.recordRequests(&r.usage.readCount, 1, scan.User)
 	if err := r.checkScanIsComplete(&scan); err != nil {
 		return nil, err
 	}

@@ -28,6 +28,12 @@ type usageMeter struct {
 	takenGeneration uint32
 }
 
+// recordRequests counts a call of a client in counter, which belongs to r.usage.
+func (r *replica) recordRequests(counter *atomic.Uint64, requestCount int, user wire.StorageID) {
+	r.usage.recordBatch(counter, requestCount, user)
+	r.server.host.CountRequests(requestCount)
+}
+
 func (m *usageMeter) recordBatch(counter *atomic.Uint64, requestCount int, user wire.StorageID) {
 	counter.Add(uint64(requestCount))
 	m.samples[(m.sampleCount.Add(1)-1)%loadSampleCount].Store(binary.BigEndian.Uint64(user[:]))

@@ -77,6 +77,7 @@ func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 }
 
 func (r *replica) proposeRequest(request transport.Request, payload []byte) {
+	r.server.host.DeferReply(&request)
 	timing := new(multiraft.ProposalTiming)
 	r.group.Propose(multiraft.Proposal{Data: payload, Timing: timing, Done: func(result any, err error) {
 		reply, _ := result.([]byte)
@@ -103,7 +104,7 @@ func (s *Server) admitWrite(request transport.Request, batch *batchSummary, rese
 		return r, nil
 	}
 	if !batch.hasOnlyPins {
-		r.usage.recordBatch(&r.usage.writeCount, batch.commandCount, batch.lastUser)
+		r.recordRequests(&r.usage.writeCount, batch.commandCount, batch.lastUser)
 	}
 	if appliedIndex := r.partition.GetAppliedIndex(); appliedIndex < batch.SeenIndex {
 		return nil, fmt.Errorf("partition %d is at index %d, behind index %d that the client has seen: %w",
