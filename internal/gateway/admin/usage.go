@@ -30,14 +30,17 @@ func (h *handlers) handleGetUsage(ctx context.Context, request *model.AdminReque
 	err := h.RunForUser(ctx, usage.User, func(r *userdata.Request) error {
 		query := listing.Query{MaxCount: usagePageEntryCount}
 		for {
-			page, err := objects.ListPage(r, listing.ViewVersions, query)
+			var page listing.Page
+			if err := objects.ListPage(r, listing.ViewVersions, &query, &page); err != nil {
+				return err
+			}
 			var entry listing.Entry
 			for index := range page.GetEntryCount() {
 				page.ReadEntry(index, &entry)
 				addToUsage(&usage, &entry)
 			}
-			if err != nil || !page.Truncated {
-				return err
+			if !page.Truncated {
+				return nil
 			}
 			query.AfterName, query.AfterOrder = entry.Name, new(entry.Order)
 		}

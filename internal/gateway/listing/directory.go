@@ -111,15 +111,17 @@ type selection struct {
 	startCursor Cursor
 	endCursor   *Cursor
 	keyPrefixes []storageapi.KeyPrefix
+	// position is a point up to which keyPrefixes hold every change.
+	position storageapi.PartitionPosition
 	// hasLargeSegment means that a segment exceeds maxSegmentPrefixCount.
 	hasLargeSegment bool
 }
 
 // selectSegments returns the segment in which query starts, and those after it until they have more than minPrefixCount
 // prefixes or pass the query's prefix.
-func (d *directory) selectSegments(query *Query, minPrefixCount int) selection {
+func (d *directory) selectSegments(query *Query, minPrefixCount int) *selection {
 	first, endName := d.findSegment(query.getStart().Name), getCursorAfterPrefix(query.Prefix).Name
-	selected := selection{directory: d, generation: d.generation, first: first, end: first, startCursor: Cursor{Name: d.segments[first].startName}}
+	selected := &selection{directory: d, generation: d.generation, first: first, end: first, startCursor: Cursor{Name: d.segments[first].startName}}
 	minPrefixCount += len(d.segments[first].keyPrefixes)
 	for index, next := range d.segments[first:] {
 		if index > 0 && (next.startName >= endName || len(selected.keyPrefixes) > minPrefixCount) {

@@ -98,12 +98,11 @@ func TestDirectoryDividesGrownSegment(t *testing.T) {
 func TestDirectoryKeepsRecordsWrittenDuringRebuild(t *testing.T) {
 	u := newLargeUser(t)
 	index, query := u.getIndex(), Query{Prefix: "07/", MaxCount: 1000}
-	_, selected, position, err := index.listOrSelect(t.Context(), u, &query, query.MaxCount)
-	testutil.RequireNoError(t, err)
-	loaded := testutil.RequireValue(index.loadSelection(t.Context(), u, &query, &selected, position))
+	selected := testutil.RequireValue(index.listOrSelect(t.Context(), u, &query, query.MaxCount, new(Page)))
+	loaded := testutil.RequireValue(index.loadSelection(t.Context(), u, &query, selected))
 	u.setNote("07/new", true)
 	u.listPage(Query{Prefix: "30/", MaxCount: 1})
-	index.rebuildSegments(t.Context(), &selected, &loaded)
+	index.rebuildSegments(t.Context(), selected, &loaded)
 	u.listPage(query)
 }
 

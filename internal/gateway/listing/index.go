@@ -73,36 +73,30 @@ type contents struct {
 func (c *contents) isEmpty() bool { return c.window == nil && c.directory == nil }
 
 // List returns one page as of a moment during the call. It reports progress on ctx for each page of a scan.
-func (x *Index) List(ctx context.Context, source Source, query Query) (Page, error) {
+func (x *Index) List(ctx context.Context, source Source, query Query) (page Page, _ error) {
 	for minPrefixCount := query.MaxCount; ; {
-		page, selected, position, err := x.listOrSelect(ctx, source, &query, minPrefixCount)
-		if err != nil || selected.directory == nil {
-			return page, err
+		selected, err := x.listOrSelect(ctx, source, &query, minPrefixCount, &page)
+		if err == nil && selected != nil {
+			err = x.listSelection(ctx, source, &query, selected, &page)
 		}
-		loaded, err := x.loadSelection(ctx, source, &query, &selected, position)
-		if errors.Is(err, wire.ErrStale) {
-			continue
-		} else if err != nil {
+		switch {
+		case selected != nil && errors.Is(err, wire.ErrStale):
+		case err != nil:
 			return Page{}, err
-		}
-		if selected.needsRebuild(loaded.window) {
-			x.rebuildSegments(ctx, &selected, &loaded)
-		}
-		if page = loaded.window.collectPage(query); page.isAnswer() {
+		case page.isAnswer():
 			return page, nil
+		default:
+			minPrefixCount = 2 * max(minPrefixCount, len(selected.keyPrefixes)) // The selected records have been deleted.
 		}
-		minPrefixCount = 2 * max(minPrefixCount, len(selected.keyPrefixes)) // The selected records have been deleted.
 	}
 }
 
-// listOrSelect brings the index up to date. If that has a window, it returns the page. Otherwise it returns the segments
-// that the page needs, and the position up to which they hold every change.
-func (x *Index) listOrSelect(
-	ctx context.Context, source Source, query *Query, minPrefixCount int,
-) (page Page, selected selection, position storageapi.PartitionPosition, err error) {
+// listOrSelect brings the index up to date. If that has a window, it sets page to an answer, and returns nil. Otherwise it
+// returns the segments that the page needs.
+func (x *Index) listOrSelect(ctx context.Context, source Source, query *Query, minPrefixCount int, page *Page) (*selection, error) {
 	earlierPassCount := x.startedPassCount.Load()
-	if err = x.lock.acquire(ctx); err != nil {
-		return page, selected, position, err
+	if err := x.lock.acquire(ctx); err != nil {
+		return nil, err
 	}
 	defer x.lock.release()
 
@@ -112,15 +106,17 @@ func (x *Index) listOrSelect(
 	for {
 		// Listings that waited for the same scan share it.
 		if x.isEmpty() || x.currentPass <= earlierPassCount {
-			if err = x.refresh(ctx, source, query); err != nil {
-				return Page{}, selected, position, err
+			if err := x.refresh(ctx, source, query); err != nil {
+				return nil, err
 			}
 		}
 		if x.directory != nil {
-			return Page{}, x.directory.selectSegments(query, minPrefixCount), x.position, nil
+			selected := x.directory.selectSegments(query, minPrefixCount)
+			selected.position = x.position
+			return selected, nil
 		}
-		if page = x.window.collectPage(*query); page.isAnswer() {
-			return page, selected, position, nil
+		if x.window.collectPage(query, page); page.isAnswer() {
+			return nil, nil
 		}
 		// The rest of the window has been deleted.
 		x.contents = contents{}
@@ -158,15 +154,17 @@ func (x *Index) scanOnce(ctx context.Context, source Source, query *Query) (isSi
 		maxDirectoryBytes -= maxDirectoryBytes / 8 // The rest is room for changes.
 	}
 	isSinglePage, err := x.applyScan(ctx, source, target, nil, func(batch *Batch) error {
-		if target.directory != nil {
+		if w := target.window; w != nil {
+			w.applyBatch(batch)
+			needsDirectory := w.isOverfull() && w.coversAllNames()
+			if !needsDirectory || x.exceedsDirectory || !source.SupportsKeyPrefixes() {
+				w.fitCapacity(query)
+				x.cache.chargeIndex(x, w.getUsedBytes())
+				return nil
+			}
+			target.window, target.directory = nil, newDirectory(w)
+		} else {
 			target.directory.addEntries(batch.Entries, !isFullScan)
-		} else if target.window.applyBatch(batch); target.window.isOverfull() && target.window.coversAllNames() && !x.exceedsDirectory && source.SupportsKeyPrefixes() {
-			target.window, target.directory = nil, newDirectory(target.window)
-		}
-		if target.directory == nil {
-			target.window.fitCapacity(query)
-			x.cache.chargeIndex(x, target.window.getUsedBytes())
-			return nil
 		}
 		if target.directory.usedBytes > maxDirectoryBytes {
 			return errDirectoryFull
@@ -230,11 +228,22 @@ func (x *Index) applyScan(
 	return !first.More, nil
 }
 
+// listSelection sets page from the selected records. It fails with wire.ErrStale if the rules or the partition have changed.
+func (x *Index) listSelection(ctx context.Context, source Source, query *Query, selected *selection, page *Page) error {
+	loaded, err := x.loadSelection(ctx, source, query, selected)
+	if err != nil {
+		return err
+	}
+	if selected.needsRebuild(loaded.window) {
+		x.rebuildSegments(ctx, selected, &loaded)
+	}
+	loaded.window.collectPage(query, page)
+	return nil
+}
+
 // loadSelection returns a window of the selected names that is an exact snapshot. It fetches the selected records, and then
-// applies the changes since position, which include every record that selected lacks. It needs no lock.
-func (x *Index) loadSelection(
-	ctx context.Context, source Source, query *Query, selected *selection, position storageapi.PartitionPosition,
-) (contents, error) {
+// applies the changes since their position, which include every record that selected lacks. It needs no lock.
+func (x *Index) loadSelection(ctx context.Context, source Source, query *Query, selected *selection) (contents, error) {
 	loaded := contents{window: newWindow(x.cache.getIndexCapacityBytes())}
 	loaded.window.start, loaded.window.end = selected.startCursor, selected.endCursor
 	apply := func(batch *Batch) error {
@@ -246,7 +255,7 @@ func (x *Index) loadSelection(
 	keyPrefixes := slices.Concat(selected.keyPrefixes, []storageapi.KeyPrefix{0})
 	slices.Sort(keyPrefixes)
 	_, err := x.applyScan(ctx, source, &loaded, slices.Compact(keyPrefixes), apply)
-	loaded.position = position
+	loaded.position = selected.position
 	for isSinglePage := false; err == nil && !isSinglePage; {
 		isSinglePage, err = x.applyScan(ctx, source, &loaded, nil, apply)
 	}

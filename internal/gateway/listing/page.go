@@ -102,22 +102,21 @@ func incrementBytes(number []byte) []byte {
 	return nil
 }
 
-// collectPage answers query. If the window ends before the query's prefix
+// collectPage overwrites page with the answer to query. If the window ends before the query's prefix
 // does, the page is truncated there, and may be empty.
-func (w *window) collectPage(query Query) Page {
-	page := Page{arena: w.arena, addresses: make([]address, 0, min(query.MaxCount, len(w.byName)))}
+func (w *window) collectPage(query *Query, page *Page) {
+	*page = Page{arena: w.arena, addresses: make([]address, 0, min(query.MaxCount, len(w.byName)))}
 	for next := new(query.getStart()); next != nil; {
-		next = w.collectRun(query, *next, &page)
+		next = w.collectRun(query, *next, page)
 	}
 	if w.end != nil && w.end.compare(getCursorAfterPrefix(query.Prefix)) < 0 {
 		page.Truncated = true
 	}
-	return page
 }
 
 // collectRun adds entries to page up to the first common prefix, and returns the
 // cursor after that prefix, or nil if the page is complete.
-func (w *window) collectRun(query Query, start Cursor, page *Page) *Cursor {
+func (w *window) collectRun(query *Query, start Cursor, page *Page) *Cursor {
 	for index := w.findCursor(start); index < len(w.byName); index++ {
 		at := w.byName[index]
 		name := w.arena.getName(at)

@@ -35,19 +35,19 @@ var (
 
 // ListObjects implements model.ObjectBackend.
 func (s *Service) ListObjects(ctx context.Context, query model.ListQuery) (model.Listing[model.ObjectInfo], error) {
-	return listView(ctx, s, listing.ViewObjects, query, func(_ userdata.CachedBucketFlags, entry *listing.Entry, info *model.ObjectInfo) {
+	return listView(ctx, s, listing.ViewObjects, &query, func(_ userdata.CachedBucketFlags, entry *listing.Entry, info *model.ObjectInfo) {
 		describeSummary(&entry.Summary, info)
 	})
 }
 
 // ListVersions implements model.ObjectBackend.
 func (s *Service) ListVersions(ctx context.Context, query model.ListQuery) (model.Listing[model.ObjectInfo], error) {
-	return listView(ctx, s, listing.ViewVersions, query, describeVersionEntry)
+	return listView(ctx, s, listing.ViewVersions, &query, describeVersionEntry)
 }
 
 // ListUploads implements model.UploadBackend.
 func (s *Service) ListUploads(ctx context.Context, query model.ListQuery) (model.Listing[model.UploadInfo], error) {
-	return listView(ctx, s, listing.ViewUploads, query, func(_ userdata.CachedBucketFlags, entry *listing.Entry, info *model.UploadInfo) {
+	return listView(ctx, s, listing.ViewUploads, &query, func(_ userdata.CachedBucketFlags, entry *listing.Entry, info *model.UploadInfo) {
 		*info = describeUploadSummary(entry.Order, &entry.Summary)
 	})
 }
@@ -61,58 +61,73 @@ func describeVersionEntry(bucketFlags userdata.CachedBucketFlags, entry *listing
 }
 
 func listView[Entry any](
-	ctx context.Context, s *Service, view listing.View, query model.ListQuery, describe func(userdata.CachedBucketFlags, *listing.Entry, *Entry),
+	ctx context.Context, s *Service, view listing.View, query *model.ListQuery, describe func(userdata.CachedBucketFlags, *listing.Entry, *Entry),
 ) (model.Listing[Entry], error) {
+	listed := new(listedPage)
+	if err := s.listPage(ctx, view, query, listed); err != nil {
+		return model.Listing[Entry]{}, err
+	}
+	return model.Listing[Entry]{
+		EntryCount: listed.GetEntryCount(), GetKey: listed.GetName, CommonPrefixes: listed.CommonPrefixes, Truncated: listed.Truncated,
+		ReadEntry: func(index int, entry *Entry) {
+			listed.ReadEntry(index, &listed.entry)
+			describe(listed.bucketFlags, &listed.entry, entry)
+		},
+	}, nil
+}
+
+// listedPage is what the encoding of a response needs after the user's request has been closed.
+type listedPage struct {
+	listing.Page
+	bucketFlags userdata.CachedBucketFlags
+	// entry is the one that was decoded last.
+	entry listing.Entry
+}
+
+func (s *Service) listPage(ctx context.Context, view listing.View, query *model.ListQuery, listed *listedPage) error {
 	ctx, cancel := context.WithTimeout(ctx, userdata.FullScanTimeout)
 	defer cancel()
-	return userdata.ServeWithStages(ctx, &s.Store, query.Bucket, query.Stages, func(r *userdata.Request) (model.Listing[Entry], error) {
+	return s.RunWithStages(ctx, query.Bucket, query.Stages, func(r *userdata.Request) error {
 		afterOrder, err := resolveMarker(r, view, query)
 		if err != nil {
-			return model.Listing[Entry]{}, err
+			return err
 		}
-		page, err := ListPage(r, view, listing.Query{
+		err = ListPage(r, view, &listing.Query{
 			Prefix: query.Prefix, Delimiter: query.Delimiter, AfterName: query.AfterKey, AfterOrder: afterOrder, MaxCount: query.MaxCount,
-		})
-		bucketFlags, decoded := r.GetBucketFlags(), new(listing.Entry)
-		return model.Listing[Entry]{
-			EntryCount: page.GetEntryCount(), GetKey: page.GetName, CommonPrefixes: page.CommonPrefixes, Truncated: page.Truncated,
-			ReadEntry: func(index int, entry *Entry) {
-				page.ReadEntry(index, decoded)
-				describe(bucketFlags, decoded, entry)
-			},
-		}, err
+		}, &listed.Page)
+		listed.bucketFlags = r.GetBucketFlags()
+		return err
 	})
 }
 
-// ListPage returns one page of view, and sets query.Now itself. If the page would hold due entries, it expires them
+// ListPage overwrites page with one page of view, and sets query.Now itself. If the page would hold due entries, it expires them
 // and lists again.
-func ListPage(r *userdata.Request, view listing.View, query listing.Query) (listing.Page, error) {
+func ListPage(r *userdata.Request, view listing.View, query *listing.Query, page *listing.Page) error {
 	var index *listing.Index
 	err := r.KeyHandle.UseKey(func(keymem.UserKey) error {
 		index = r.ListingCache.GetIndex(r.KeyHandle.StorageID(), view)
 		return nil
 	})
 	if err != nil {
-		return listing.Page{}, err
+		return err
 	}
 	defer index.Release()
 	source := &listingSource{request: r, view: view}
 	query.Now = r.GetWriteTime().Unix()
 	for smallRoundCount := 0; ; {
-		page, err := index.List(r.Context, source, query)
-		if err != nil || len(page.DueKeys) == 0 {
-			return page, err
+		if *page, err = index.List(r.Context, source, *query); err != nil || len(page.DueKeys) == 0 {
+			return err
 		}
 		now, err := r.GetExpiryTime(query.Now)
 		if err != nil {
-			return listing.Page{}, err
+			return err
 		} else if now < query.Now {
 			query.Now = now
 			continue
 		}
 		expiredCount, err := expireListedRecords(r, page.DueKeys)
 		if err != nil {
-			return listing.Page{}, err
+			return err
 		}
 		if expiredCount < minLargeRoundCount {
 			smallRoundCount++
@@ -164,7 +179,7 @@ func expireListedRecord(r *userdata.Request, key envelope.RecordKey) (isExpired 
 }
 
 // resolveMarker returns the order of the entry that query.AfterID names.
-func resolveMarker(r *userdata.Request, view listing.View, query model.ListQuery) (*envelope.ID, error) {
+func resolveMarker(r *userdata.Request, view listing.View, query *model.ListQuery) (*envelope.ID, error) {
 	if query.AfterID == "" {
 		return nil, nil
 	}

@@ -27,8 +27,9 @@ const (
 type listingSource struct {
 	request *userdata.Request
 	view    listing.View
-	// ctx and rules are those of the scan in progress.
+	// ctx, scan and rules are those of the scan in progress.
 	ctx   context.Context
+	scan  storageapi.Scan
 	rules userdata.ExpiryRules
 }
 
@@ -42,51 +43,57 @@ func (s *listingSource) ScanBatches(
 	ctx context.Context, since storageapi.PartitionPosition, keyPrefixes []storageapi.KeyPrefix,
 ) iter.Seq2[listing.Batch, error] {
 	return func(yield func(listing.Batch, error) bool) {
-		s.ctx = ctx
-		scan := storageapi.Scan{User: s.request.KeyHandle.StorageID(), Since: since}
+		s.ctx, s.scan = ctx, storageapi.Scan{User: s.request.KeyHandle.StorageID(), Since: since}
 		if len(keyPrefixes) > 0 {
-			s.scanKeyPrefixes(scan, keyPrefixes, yield)
+			s.scanKeyPrefixes(keyPrefixes, yield)
 			return
 		}
-		first, err := s.scanFirstBatch(&scan)
-		if !first.yieldAndWipe(yield, err) || err != nil || !first.More {
-			return
-		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		batches := make(chan decryptedBatch)
-		go func() {
-			err = scanKeyRanges(ctx, s.request.Storage, scan, func(records []storageapi.Record) error {
-				batch, err := s.decryptBatch(records)
-				if err == nil {
-					batches <- batch
-				} else {
-					batch.yieldAndWipe(nil, err)
-				}
-				return err
-			})
-			close(batches)
-		}()
-		// The loop outlives the scanners, which use the request.
-		for batch := range batches {
-			if !batch.yieldAndWipe(yield, nil) {
-				yield = nil
-				cancel()
-			}
-		}
-		if yield != nil && err != nil {
-			yield(listing.Batch{}, err)
+		var first decryptedBatch
+		if err := s.scanBatch(true, &first); first.yieldAndWipe(yield, err) && err == nil && first.More {
+			s.scanRemainingRanges(yield)
 		}
 	}
 }
 
+// scanRemainingRanges yields the pages after the first, from concurrent scans.
+func (s *listingSource) scanRemainingRanges(yield func(listing.Batch, error) bool) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	var scanErr error
+	batches := make(chan *decryptedBatch)
+	go func() {
+		scanErr = scanKeyRanges(ctx, s.request.Storage, s.scan, func(records []storageapi.Record) error {
+			batch := &decryptedBatch{records: records}
+			err := s.decryptBatch(batch)
+			if err == nil {
+				batches <- batch
+			} else {
+				batch.yieldAndWipe(nil, err)
+			}
+			return err
+		})
+		close(batches)
+	}()
+	// The loop outlives the scanners, which use the request.
+	for batch := range batches {
+		if !batch.yieldAndWipe(yield, nil) {
+			yield = nil
+			cancel()
+		}
+	}
+	if yield != nil && scanErr != nil {
+		yield(listing.Batch{}, scanErr)
+	}
+}
+
 // scanKeyPrefixes yields the records that have one of keyPrefixes, one page after another.
-func (s *listingSource) scanKeyPrefixes(scan storageapi.Scan, keyPrefixes []storageapi.KeyPrefix, yield func(listing.Batch, error) bool) {
-	for readBatch := s.scanFirstBatch; len(keyPrefixes) > 0; readBatch = s.scanNextBatch {
-		scan.KeyPrefixes = keyPrefixes[:min(len(keyPrefixes), storageapi.MaxScanKeyPrefixes)]
-		batch, err := readBatch(&scan)
+func (s *listingSource) scanKeyPrefixes(keyPrefixes []storageapi.KeyPrefix, yield func(listing.Batch, error) bool) {
+	for isFirst := true; len(keyPrefixes) > 0; isFirst = false {
+		s.scan.KeyPrefixes = keyPrefixes[:min(len(keyPrefixes), storageapi.MaxScanKeyPrefixes)]
+		var batch decryptedBatch
+		err := s.scanBatch(isFirst, &batch)
 		if !batch.More {
-			keyPrefixes = keyPrefixes[len(scan.KeyPrefixes):]
+			keyPrefixes = keyPrefixes[len(s.scan.KeyPrefixes):]
 		}
 		if batch.More = len(keyPrefixes) > 0; !batch.yieldAndWipe(yield, err) || err != nil {
 			return
@@ -94,11 +101,29 @@ func (s *listingSource) scanKeyPrefixes(scan storageapi.Scan, keyPrefixes []stor
 	}
 }
 
-// scanFirstBatch returns the first page of scan, and advances scan.After.
-func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, error) {
+// scanBatch sets batch to the next page of s.scan, and advances s.scan.After.
+func (s *listingSource) scanBatch(isFirst bool, batch *decryptedBatch) (err error) {
 	var page storageapi.ScanResult
+	if isFirst {
+		err = s.scanFirstPage(&page)
+	} else {
+		page, err = s.request.Storage.ScanWithStages(s.ctx, s.scan, s.request.Stages)
+	}
+	if err != nil {
+		return err
+	}
+	if page.More {
+		s.scan.After = page.Records[len(page.Records)-1].Key
+	}
+	batch.records, batch.More, batch.Position = page.Records, page.More, page.Position
+	batch.RuleGenerations = [2]int64{s.rules.BucketGeneration, s.rules.DefaultsGeneration}
+	return s.decryptBatch(batch)
+}
+
+// scanFirstPage also loads the rules for the whole scan.
+func (s *listingSource) scanFirstPage(page *storageapi.ScanResult) error {
 	err := s.request.RepeatForNewerRules(func() (_ storageapi.Revision, err error) {
-		if page, err = s.request.Storage.ScanWithStages(s.ctx, *scan, s.request.Stages); err == nil {
+		if *page, err = s.request.Storage.ScanWithStages(s.ctx, s.scan, s.request.Stages); err == nil {
 			err = s.request.CheckExists(page.ConfigRevision)
 		}
 		return page.ConfigRevision, err
@@ -106,29 +131,7 @@ func (s *listingSource) scanFirstBatch(scan *storageapi.Scan) (decryptedBatch, e
 	if err == nil {
 		s.rules, err = s.request.LoadExpiryRules()
 	}
-	if err != nil {
-		return decryptedBatch{}, err
-	}
-	return s.decryptPage(scan, &page)
-}
-
-// scanNextBatch returns a later page of scan, and advances scan.After.
-func (s *listingSource) scanNextBatch(scan *storageapi.Scan) (decryptedBatch, error) {
-	page, err := s.request.Storage.ScanWithStages(s.ctx, *scan, s.request.Stages)
-	if err != nil {
-		return decryptedBatch{}, err
-	}
-	return s.decryptPage(scan, &page)
-}
-
-func (s *listingSource) decryptPage(scan *storageapi.Scan, page *storageapi.ScanResult) (decryptedBatch, error) {
-	if page.More {
-		scan.After = page.Records[len(page.Records)-1].Key
-	}
-	batch, err := s.decryptBatch(page.Records)
-	batch.More, batch.Position = page.More, page.Position
-	batch.RuleGenerations = [2]int64{s.rules.BucketGeneration, s.rules.DefaultsGeneration}
-	return batch, err
+	return err
 }
 
 // decryptedBatch is a batch whose entries alias the decrypted records.
@@ -138,7 +141,7 @@ type decryptedBatch struct {
 }
 
 // yieldAndWipe passes the batch to yield unless that is nil.
-func (b decryptedBatch) yieldAndWipe(yield func(listing.Batch, error) bool, err error) bool {
+func (b *decryptedBatch) yieldAndWipe(yield func(listing.Batch, error) bool, err error) bool {
 	defer func() {
 		for index := range b.records {
 			clear(b.records[index].Meta)
@@ -147,18 +150,18 @@ func (b decryptedBatch) yieldAndWipe(yield func(listing.Batch, error) bool, err 
 	return yield != nil && yield(b.Batch, err)
 }
 
-func (s *listingSource) decryptBatch(records []storageapi.Record) (decryptedBatch, error) {
-	batch := decryptedBatch{records: records}
-	entries, err := s.decryptEntries(records)
+// decryptBatch sets the entries and the removed keys of batch from its records.
+func (s *listingSource) decryptBatch(batch *decryptedBatch) error {
+	entries, err := s.decryptEntries(batch.records)
 	batch.Entries = make([]*listing.Entry, 0, len(entries))
 	for index := range entries {
 		if entry := &entries[index]; entry.RecordKey != "" {
 			batch.Entries = append(batch.Entries, entry)
 		} else {
-			batch.RemovedKeys = append(batch.RemovedKeys, wipe.AliasString(records[index].Key))
+			batch.RemovedKeys = append(batch.RemovedKeys, wipe.AliasString(batch.records[index].Key))
 		}
 	}
-	return batch, err
+	return err
 }
 
 // decryptEntries returns the result of decryptEntry for each of records.

@@ -100,7 +100,7 @@ func delayCancellation(parent context.Context, delay time.Duration) context.Cont
 func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request, response *httpserver.Response) {
 	x, _ := h.exchanges.Get().(*exchange)
 	now := time.Now()
-	x.requestState = requestState{handler: h, backend: h.config.Backend, response: response, operationName: "Unknown"}
+	x.handler, x.backend, x.response, x.operationName = h, h.config.Backend, response, "Unknown" // releaseResources has zeroed the rest.
 	x.Context, x.HTTP, x.Authenticator = ctx, request, &h.authenticator
 	x.StartedAt, x.ReceivedAt = now, h.config.Clock.ToWallTime(now)
 	x.Stages.Start(now)

@@ -63,6 +63,10 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query m
 	if err != nil {
 		return nil, err
 	}
+	return p, p.startDocument(x, root, encoding)
+}
+
+func (p *page[Entry]) startDocument(x *exchange, root, encoding string) error {
 	if p.Truncated && p.EntryCount > 0 {
 		p.nextKey, p.nextID = (*p.readEntry(p.EntryCount - 1)).GetMarkers()
 	}
@@ -71,15 +75,15 @@ func startPage[Entry listEntry](x *exchange, root, sizeParameter string, query m
 	}
 	sizeBytes := p.estimateBytes()
 	if err := x.reserveResponse(sizeBytes); err != nil {
-		return nil, err
+		return err
 	}
 	p.Writer = x.startXML(root)
 	p.ReserveBytes(sizeBytes)
-	p.addKey("Prefix", query.Prefix)
-	p.addOptionalKey("Delimiter", query.Delimiter)
+	p.addKey("Prefix", p.query.Prefix)
+	p.addOptionalKey("Delimiter", p.query.Delimiter)
 	p.AddOptionalText("EncodingType", encoding)
 	p.AddBoolean("IsTruncated", p.Truncated)
-	return p, nil
+	return nil
 }
 
 // readEntry returns an entry that is valid until the next call.
