@@ -29,3 +29,16 @@ func TestInsertionsAndDeletionsKeepTheOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestParallelSortMatchesSequentialSort(t *testing.T) {
+	for workerCount := 1; workerCount <= maxScanWorkers; workerCount++ {
+		addresses := make([]address, 5*minDividedCount)
+		for index := range addresses {
+			addresses[index] = rand.Uint32()
+		}
+		expected := slices.Sorted(slices.Values(addresses))
+		if sortInParallel(addresses, cmp.Compare[address], workerCount); !slices.Equal(addresses, expected) {
+			t.Errorf("workerCount=%d: the addresses are not sorted", workerCount)
+		}
+	}
+}

@@ -9,11 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 )
 
-const (
-	// maxKeyRanges bounds the pages that one scan fetches or decrypts at once.
-	maxKeyRanges   = 4
-	byteValueCount = 256
-)
+const byteValueCount = 256
 
 // pageScanner is the part of storageclient.Client that scanKeyRanges uses.
 type pageScanner interface {
@@ -22,8 +18,8 @@ type pageScanner interface {
 
 // scanKeyRanges passes visit, concurrently, the records after scan.After, which is the
 // last key of the scan's first page. Record keys start with a hash, so that key shows
-// how many pages remain, and the first byte divides them into ranges of similar size.
-func scanKeyRanges(ctx context.Context, storage pageScanner, scan storageapi.Scan, visit func([]storageapi.Record) error) error {
+// how many pages remain, and the first byte divides them into up to maxKeyRanges of similar size.
+func scanKeyRanges(ctx context.Context, storage pageScanner, scan storageapi.Scan, maxKeyRanges int, visit func([]storageapi.Record) error) error {
 	startByte := int(scan.After[0])
 	remainingWidth := byteValueCount - startByte
 	rangeCount := min(max(remainingWidth/(startByte+1), 1), maxKeyRanges)

@@ -28,6 +28,7 @@ func (s *memoryScanner) Scan(_ context.Context, scan storageapi.Scan) (storageap
 }
 
 func TestKeyRangesVisitEachRecordOnceInFewCalls(t *testing.T) {
+	const maxKeyRanges = 4
 	compareKeys := func(left, right storageapi.Record) int { return bytes.Compare(left.Key, right.Key) }
 	for _, recordCount := range []int{recordsPerPage + 1, 250, 450, 2000, 50_000} {
 		storage, random := &memoryScanner{records: make([]storageapi.Record, recordCount)}, rand.NewChaCha8([32]byte{})
@@ -38,7 +39,7 @@ func TestKeyRangesVisitEachRecordOnceInFewCalls(t *testing.T) {
 		slices.SortFunc(storage.records, compareKeys)
 		var mutex sync.Mutex
 		visited := slices.Clone(storage.records[:recordsPerPage])
-		err := scanKeyRanges(t.Context(), storage, storageapi.Scan{After: visited[recordsPerPage-1].Key}, func(records []storageapi.Record) error {
+		err := scanKeyRanges(t.Context(), storage, storageapi.Scan{After: visited[recordsPerPage-1].Key}, maxKeyRanges, func(records []storageapi.Record) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			visited = append(visited, records...)

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"iter"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/expiry"
 	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
@@ -18,9 +20,12 @@ import (
 )
 
 const (
-	// decryptionTaskRecords is how many records of a page one goroutine decrypts.
-	decryptionTaskRecords = 1000
-	maxDecryptionWorkers  = 4
+	// fullScanPageRecords keeps each reply of a storage node to a few milliseconds of its time.
+	fullScanPageRecords = 2500
+	// decryptionTaskRecords is how many records a goroutine decrypts, in under a millisecond, before others may run.
+	decryptionTaskRecords = 200
+	// maxTagReaders bounds the goroutines for one page whose records may each need a read of their tags.
+	maxTagReaders = 16
 )
 
 // listingSource scans and decrypts one view of a user for the listing cache.
@@ -48,6 +53,9 @@ func (s *listingSource) ScanBatches(
 			s.scanKeyPrefixes(keyPrefixes, yield)
 			return
 		}
+		if since.Index == 0 {
+			s.scan.Limit = fullScanPageRecords
+		}
 		var first decryptedBatch
 		if err := s.scanBatch(true, &first); first.yieldAndWipe(yield, err) && err == nil && first.More {
 			s.scanRemainingRanges(yield)
@@ -62,7 +70,7 @@ func (s *listingSource) scanRemainingRanges(yield func(listing.Batch, error) boo
 	var scanErr error
 	batches := make(chan *decryptedBatch)
 	go func() {
-		scanErr = scanKeyRanges(ctx, s.request.Storage, s.scan, func(records []storageapi.Record) error {
+		scanErr = scanKeyRanges(ctx, s.request.Storage, s.scan, listing.GetWorkerCount(), func(records []storageapi.Record) error {
 			batch := &decryptedBatch{records: records}
 			err := s.decryptBatch(batch)
 			if err == nil {
@@ -177,9 +185,15 @@ func (s *listingSource) decryptEntries(records []storageapi.Record) ([]listing.E
 		return entries, decryptShare(0)
 	}
 	var workers errgroup.Group
-	workers.SetLimit(min(maxDecryptionWorkers, (runtime.GOMAXPROCS(0)+1)/2))
+	workers.SetLimit(1)
+	if slices.ContainsFunc(s.rules.Lifecycle, func(rule expiry.Rule) bool { return len(rule.Tags) > 0 }) {
+		workers.SetLimit(maxTagReaders)
+	}
 	for start := 0; start < len(records); start += decryptionTaskRecords {
-		workers.Go(func() error { return decryptShare(start) })
+		workers.Go(func() error {
+			runtime.Gosched()
+			return decryptShare(start)
+		})
 	}
 	return entries, workers.Wait()
 }
