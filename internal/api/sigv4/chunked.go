@@ -10,6 +10,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -19,13 +20,17 @@ const (
 	trailerLabel         = algorithm + "-TRAILER"
 	trailerSignatureName = "x-amz-trailer-signature"
 	maxChunkHeaderBytes  = 4096
-	maxTrailerBytes      = 4096
+	// The trailers must leave room in the reader's buffer, so that it sees their end.
+	maxTrailerBytes = maxChunkHeaderBytes - 1
 )
 
 // ErrMalformedChunk means that a payload is not valid aws-chunked encoding.
 var ErrMalformedChunk = errors.New("the aws-chunked encoding is malformed")
 
 var emptyDigest = sha256.Sum256(nil)
+
+// bufferedReaders holds zeroed readers. Most SDKs send even the smallest body in chunks.
+var bufferedReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxChunkHeaderBytes) }}
 
 // IsChunked reports whether payloadHash selects an aws-chunked mode.
 func IsChunked(payloadHash string) bool {
@@ -55,7 +60,8 @@ type ChunkReader struct {
 // NewChunkReader decodes source, the body of a request with the given verified
 // authorization. mode is a payload hash for which IsChunked is true.
 func NewChunkReader(source io.Reader, mode string, authorization *Authorization) *ChunkReader {
-	reader := &ChunkReader{source: bufio.NewReaderSize(source, maxChunkHeaderBytes), mode: mode, chain: *authorization}
+	reader := &ChunkReader{source: bufferedReaders.Get().(*bufio.Reader), mode: mode, chain: *authorization}
+	reader.source.Reset(source)
 	if mode != StreamingUnsignedTrailer {
 		reader.chunkHash = sha256.New()
 	}
@@ -67,6 +73,8 @@ func (r *ChunkReader) Wipe() {
 	r.source.Reset(nil)
 	empty, _ := r.source.Peek(0) // Peeking at no bytes cannot fail.
 	clear(empty[:cap(empty)])
+	bufferedReaders.Put(r.source)
+	r.source = nil
 	if r.chunkHash != nil {
 		wipe.Hash(r.chunkHash)
 	}
@@ -131,6 +139,7 @@ func (r *ChunkReader) readChunkHeader() error {
 	return nil
 }
 
+// readLine returns a line that is valid until the next read.
 func (r *ChunkReader) readLine() (string, error) {
 	line, err := r.source.ReadSlice('\n')
 	if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
@@ -140,7 +149,7 @@ func (r *ChunkReader) readLine() (string, error) {
 	if !isTerminated {
 		return "", fmt.Errorf("%w: a line of chunk %d does not end with CRLF", ErrMalformedChunk, r.chunkIndex)
 	}
-	return string(line), nil
+	return wipe.AliasString(line), nil
 }
 
 func (r *ChunkReader) verifyChunk() error {
@@ -159,16 +168,15 @@ func (r *ChunkReader) verifyChunk() error {
 // readTrailers consumes all that follows the header of the final chunk. Clients
 // differ in the line ends and empty lines that they put between trailers.
 func (r *ChunkReader) readTrailers() error {
-	section, err := io.ReadAll(io.LimitReader(r.source, maxTrailerBytes+1))
+	section, err := r.source.Peek(maxTrailerBytes + 1)
 	switch {
-	case err != nil:
+	case err != nil && !errors.Is(err, io.EOF):
 		return err
 	case len(section) > maxTrailerBytes:
 		return fmt.Errorf("%w: the trailers exceed %d bytes", ErrMalformedChunk, maxTrailerBytes)
 	case !bytes.HasSuffix(section, []byte("\r\n")):
 		return io.ErrUnexpectedEOF
 	}
-	var canonical []byte
 	var trailerSignature signature
 	for line := range strings.Lines(string(section)) {
 		name, value, isField := strings.Cut(strings.TrimSpace(line), ":")
@@ -181,11 +189,14 @@ func (r *ChunkReader) readTrailers() error {
 			trailerSignature = parseSignature(value)
 		default:
 			r.trailers = append(r.trailers, Field{name, value})
-			canonical = appendAll(canonical, name, ":", value, "\n")
 		}
 	}
 	if r.mode != StreamingSignedTrailer {
 		return nil
+	}
+	var canonical []byte
+	for _, trailer := range r.trailers {
+		canonical = appendAll(canonical, trailer.Name, ":", trailer.Value, "\n")
 	}
 	if !r.chain.key.signDigests(trailerLabel, r.chain.timestamp, r.chain.signature, sha256.Sum256(canonical)).equals(trailerSignature) {
 		return fmt.Errorf("trailers: %w", ErrSignatureMismatch)

@@ -31,7 +31,7 @@ func ParseFormAuthorization(fields []Field) (parsed Authorization, _ error) {
 
 // VerifyPolicy returns nil if a is the signature of a form's base64 policy under secret.
 func (a *Authorization) VerifyPolicy(secret, policy string) error {
-	if a.Service != ServiceS3 || !signature(computeHMAC(deriveKeyMaterial(secret, a.scope), policy)).equals(a.signature) {
+	if a.Service != ServiceS3 || !signature(ComputeHMAC(newSigningKey(secret, a.scope).material[:], policy)).equals(a.signature) {
 		return ErrSignatureMismatch
 	}
 	return nil

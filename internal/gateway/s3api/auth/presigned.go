@@ -70,12 +70,18 @@ func IsHeaderParameter(name string) bool {
 
 // IsSignatureField reports whether the lower-case name is that of a parameter or form field that carries the
 // signature.
-func IsSignatureField(name string) bool {
-	switch name {
-	case "x-amz-algorithm", "x-amz-content-sha256", "x-amz-credential", "x-amz-date", "x-amz-expires", "x-amz-signature", "x-amz-signedheaders", model.SessionTokenHeader:
-		return true
-	}
-	return false
+func IsSignatureField(name string) bool { return slices.Contains(signatureFields, name) }
+
+var signatureFields = []string{
+	"x-amz-algorithm", "x-amz-content-sha256", "x-amz-credential", "x-amz-date", "x-amz-expires", "x-amz-signature", "x-amz-signedheaders", model.SessionTokenHeader,
+}
+
+// mayStandForHeader is false for the parameters of most URLs, and allocates nothing for them.
+func mayStandForHeader(parameter model.Field) bool {
+	isSignature := slices.ContainsFunc(signatureFields, func(name string) bool {
+		return len(name) == len(parameter.Name) && strings.EqualFold(name, parameter.Name)
+	})
+	return !isSignature && IsHeaderParameter(parameter.Name)
 }
 
 // isChecksumPlaceholder reports whether parameter is the checksum of an empty body, with
@@ -88,7 +94,7 @@ func isChecksumPlaceholder(parameter model.Field) bool {
 // addQueryHeaders turns parameters into the headers that they stand for. They
 // replace a standard header, which the signature need not cover.
 func (r *SignedRequest) addQueryHeaders() error {
-	if len(r.Query) == 0 {
+	if !slices.ContainsFunc(r.Query, mayStandForHeader) {
 		return nil
 	}
 	sentIndexes := map[string]int{}

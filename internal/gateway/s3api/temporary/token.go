@@ -1,9 +1,7 @@
 package temporary
 
 import (
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/base32"
 	"encoding/base64"
 	"encoding/json"
@@ -11,6 +9,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 )
 
 const (
@@ -55,7 +55,6 @@ func ParseToken(token string) (*Claims, error) {
 
 // DeriveSecret returns the secret access key that belongs to token.
 func DeriveSecret(parentSecret, token string) string {
-	mac := hmac.New(sha256.New, []byte(parentSecret))
-	mac.Write([]byte("shredstore session secret\x00" + token))
-	return base32.StdEncoding.EncodeToString(mac.Sum(nil))[:secretLength]
+	sum := sigv4.ComputeHMAC([]byte(parentSecret), "shredstore session secret\x00", token)
+	return base32.StdEncoding.EncodeToString(sum[:])[:secretLength]
 }
