@@ -35,6 +35,8 @@ type Source interface {
 	ScanBatches(ctx context.Context, since storageapi.PartitionPosition, keyPrefixes []storageapi.KeyPrefix) iter.Seq2[Batch, error]
 	// SupportsKeyPrefixes reports whether ScanBatches may be given keyPrefixes.
 	SupportsKeyPrefixes() bool
+	// GetWorkerCount returns the number of goroutines that a scan of several pages may keep busy.
+	GetWorkerCount() int
 }
 
 // errDirectoryFull ends a scan whose directory has outgrown the cache.
@@ -222,6 +224,9 @@ func (x *Index) applyScan(
 				return false, err
 			}
 			hasBuildSlot.Store(true)
+			if target.window != nil {
+				target.window.workerCount = source.GetWorkerCount()
+			}
 		}
 	}
 	target.position, target.ruleGenerations = first.Position, first.RuleGenerations

@@ -59,6 +59,8 @@ func (s *modelStore) addName(name string) {
 
 func (s *modelStore) SupportsKeyPrefixes() bool { return s.supportsKeyPrefixes }
 
+func (s *modelStore) GetWorkerCount() int { return 1 }
+
 func (s *modelStore) ScanBatches(_ context.Context, since storageapi.PartitionPosition, keyPrefixes []storageapi.KeyPrefix) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		s.mutex.Lock()

@@ -1,36 +1,22 @@
 package listing
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 )
 
 const (
-	maxScanWorkers = 4
 	// minDividedCount is the address count below which one goroutine is fast enough.
 	minDividedCount = 16 << 10
 	pivotSampleSize = 255
 )
 
-// GetWorkerCount returns the number of goroutines that the scan of a large user may keep busy. That is about a quarter of
-// the processors, so that the gateway's other requests do not wait for one.
-func GetWorkerCount() int { return min(max((runtime.GOMAXPROCS(0)+2)/4, 1), maxScanWorkers) }
-
 // ordering compares two entries. Only an entry and its replacement are equal.
 type ordering func(left, right address) int
 
-func sortAddresses(addresses []address, compare ordering) {
-	workerCount := 1
-	if len(addresses) >= minDividedCount {
-		workerCount = GetWorkerCount() // This takes a lock of the scheduler.
-	}
-	sortInParallel(addresses, compare, workerCount)
-}
-
-// sortInParallel sorts on up to workerCount goroutines.
-func sortInParallel(addresses []address, compare ordering, workerCount int) {
-	if workerCount == 1 || len(addresses) < minDividedCount {
+// sortAddresses sorts on up to workerCount goroutines.
+func sortAddresses(addresses []address, compare ordering, workerCount int) {
+	if workerCount <= 1 || len(addresses) < minDividedCount {
 		slices.SortFunc(addresses, compare)
 		return
 	}
@@ -48,15 +34,15 @@ func sortInParallel(addresses []address, compare ordering, workerCount int) {
 		}
 	}
 	var lesser sync.WaitGroup
-	lesser.Go(func() { sortInParallel(addresses[:lesserCount], compare, lesserWorkerCount) })
-	sortInParallel(addresses[lesserCount:], compare, workerCount-lesserWorkerCount)
+	lesser.Go(func() { sortAddresses(addresses[:lesserCount], compare, lesserWorkerCount) })
+	sortAddresses(addresses[lesserCount:], compare, workerCount-lesserWorkerCount)
 	lesser.Wait()
 }
 
 // deleteAddresses removes members of sorted, which it finds by binary search so that
 // it reads few entries. It sorts removed.
-func deleteAddresses(sorted, removed []address, compare ordering) []address {
-	sortAddresses(removed, compare)
+func deleteAddresses(sorted, removed []address, compare ordering, workerCount int) []address {
+	sortAddresses(removed, compare, workerCount)
 	kept, rest := sorted[:0], sorted
 	for _, at := range removed {
 		index, _ := slices.BinarySearchFunc(rest, at, compare)
@@ -74,8 +60,8 @@ func keepPrefix(kept, rest []address, count int) []address {
 }
 
 // insertAddresses merges added into sorted, from the end. It sorts added.
-func insertAddresses(sorted, added []address, compare ordering) []address {
-	sortAddresses(added, compare)
+func insertAddresses(sorted, added []address, compare ordering, workerCount int) []address {
+	sortAddresses(added, compare, workerCount)
 	unmovedCount := len(sorted)
 	sorted = append(sorted, added...)
 	for addedIndex, at := range slices.Backward(added) {

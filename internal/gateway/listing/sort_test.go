@@ -21,23 +21,23 @@ func TestInsertionsAndDeletionsKeepTheOrder(t *testing.T) {
 			}
 		}
 		for _, added := range batches {
-			sorted = insertAddresses(sorted, added, cmp.Compare)
+			sorted = insertAddresses(sorted, added, cmp.Compare, 4)
 		}
 		slices.Sort(expected)
-		if sorted = deleteAddresses(sorted, removed, cmp.Compare); !slices.Equal(sorted, expected) {
+		if sorted = deleteAddresses(sorted, removed, cmp.Compare, 4); !slices.Equal(sorted, expected) {
 			t.Errorf("count %d: the %d remaining addresses differ from the %d expected", count, len(sorted), len(expected))
 		}
 	}
 }
 
 func TestParallelSortMatchesSequentialSort(t *testing.T) {
-	for workerCount := 1; workerCount <= maxScanWorkers; workerCount++ {
+	for workerCount := 1; workerCount <= 8; workerCount++ {
 		addresses := make([]address, 5*minDividedCount)
 		for index := range addresses {
 			addresses[index] = rand.Uint32()
 		}
 		expected := slices.Sorted(slices.Values(addresses))
-		if sortInParallel(addresses, cmp.Compare[address], workerCount); !slices.Equal(addresses, expected) {
+		if sortAddresses(addresses, cmp.Compare[address], workerCount); !slices.Equal(addresses, expected) {
 			t.Errorf("workerCount=%d: the addresses are not sorted", workerCount)
 		}
 	}

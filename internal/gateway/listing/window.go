@@ -57,6 +57,8 @@ type window struct {
 	// liveBytes is the part of arena that is neither removed nor replaced.
 	liveBytes     int
 	capacityBytes int
+	// workerCount bounds the goroutines of a sort. Zero means one.
+	workerCount int
 }
 
 func newWindow(capacityBytes int) *window {
@@ -122,16 +124,16 @@ func (w *window) removeRecord(recordKey string) {
 }
 
 func (w *window) deleteRemoved() {
-	w.byName = deleteAddresses(w.byName, w.removed, w.arena.compareByName)
-	w.byRecordKey = deleteAddresses(w.byRecordKey, w.removed, w.arena.compareByRecordKey)
+	w.byName = deleteAddresses(w.byName, w.removed, w.arena.compareByName, w.workerCount)
+	w.byRecordKey = deleteAddresses(w.byRecordKey, w.removed, w.arena.compareByRecordKey, w.workerCount)
 	w.removed = nil
 }
 
 // sortEntries applies the changes of a scan to byName and byRecordKey.
 func (w *window) sortEntries() {
 	w.deleteRemoved()
-	w.byRecordKey = insertAddresses(w.byRecordKey, w.added, w.arena.compareByRecordKey)
-	w.byName = insertAddresses(w.byName, w.added, w.arena.compareByName)
+	w.byRecordKey = insertAddresses(w.byRecordKey, w.added, w.arena.compareByRecordKey, w.workerCount)
+	w.byName = insertAddresses(w.byName, w.added, w.arena.compareByName, w.workerCount)
 	w.added = nil
 }
 

@@ -18,11 +18,11 @@ type pageScanner interface {
 
 // scanKeyRanges passes visit, concurrently, the records after scan.After, which is the
 // last key of the scan's first page. Record keys start with a hash, so that key shows
-// how many pages remain, and the first byte divides them into up to maxKeyRanges of similar size.
-func scanKeyRanges(ctx context.Context, storage pageScanner, scan storageapi.Scan, maxKeyRanges int, visit func([]storageapi.Record) error) error {
+// how many pages remain, and the first byte divides them into up to maxRangeCount of similar size.
+func scanKeyRanges(ctx context.Context, storage pageScanner, scan storageapi.Scan, maxRangeCount int, visit func([]storageapi.Record) error) error {
 	startByte := int(scan.After[0])
 	remainingWidth := byteValueCount - startByte
-	rangeCount := min(max(remainingWidth/(startByte+1), 1), maxKeyRanges)
+	rangeCount := min(max(remainingWidth/(startByte+1), 1), maxRangeCount)
 	scanners, ctx := errgroup.WithContext(ctx)
 	for index := range rangeCount {
 		rangeScan, endByte := scan, startByte+remainingWidth*(index+1)/rangeCount

@@ -28,7 +28,6 @@ func (s *memoryScanner) Scan(_ context.Context, scan storageapi.Scan) (storageap
 }
 
 func TestKeyRangesVisitEachRecordOnceInFewCalls(t *testing.T) {
-	const maxKeyRanges = 4
 	compareKeys := func(left, right storageapi.Record) int { return bytes.Compare(left.Key, right.Key) }
 	for _, recordCount := range []int{recordsPerPage + 1, 250, 450, 2000, 50_000} {
 		storage, random := &memoryScanner{records: make([]storageapi.Record, recordCount)}, rand.NewChaCha8([32]byte{})

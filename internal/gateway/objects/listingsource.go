@@ -26,6 +26,8 @@ const (
 	decryptionTaskRecords = 200
 	// maxTagReaders bounds the goroutines for one page whose records may each need a read of their tags.
 	maxTagReaders = 16
+	// maxKeyRanges bounds the pages that one scan fetches or decrypts at once.
+	maxKeyRanges = 4
 )
 
 // listingSource scans and decrypts one view of a user for the listing cache.
@@ -41,6 +43,17 @@ type listingSource struct {
 // SupportsKeyPrefixes implements listing.Source.
 func (s *listingSource) SupportsKeyPrefixes() bool {
 	return s.request.GetClusterVersion() >= wire.ClusterVersion5
+}
+
+// GetWorkerCount implements listing.Source. A busy gateway spares a quarter of its processors, so that its other
+// requests do not wait for one.
+func (s *listingSource) GetWorkerCount() int {
+	const minBusyRequestCount, maxWorkerCount = 16, 16
+	processorCount := runtime.GOMAXPROCS(0)
+	if s.request.Storage.GetPendingCount() >= minBusyRequestCount {
+		return min(max((processorCount+2)/4, 1), maxKeyRanges)
+	}
+	return min(processorCount, maxWorkerCount)
 }
 
 // ScanBatches implements listing.Source.
@@ -70,7 +83,7 @@ func (s *listingSource) scanRemainingRanges(yield func(listing.Batch, error) boo
 	var scanErr error
 	batches := make(chan *decryptedBatch)
 	go func() {
-		scanErr = scanKeyRanges(ctx, s.request.Storage, s.scan, listing.GetWorkerCount(), func(records []storageapi.Record) error {
+		scanErr = scanKeyRanges(ctx, s.request.Storage, s.scan, min(s.GetWorkerCount(), maxKeyRanges), func(records []storageapi.Record) error {
 			batch := &decryptedBatch{records: records}
 			err := s.decryptBatch(batch)
 			if err == nil {
@@ -185,7 +198,7 @@ func (s *listingSource) decryptEntries(records []storageapi.Record) ([]listing.E
 		return entries, decryptShare(0)
 	}
 	var workers errgroup.Group
-	workers.SetLimit(1)
+	workers.SetLimit((s.GetWorkerCount() + maxKeyRanges - 1) / maxKeyRanges)
 	if slices.ContainsFunc(s.rules.Lifecycle, func(rule expiry.Rule) bool { return len(rule.Tags) > 0 }) {
 		workers.SetLimit(maxTagReaders)
 	}
