@@ -25,7 +25,8 @@ func (p *partitionMarking) purgeOldTombstones(ctx context.Context) error {
 		return nil
 	}
 	var tombstoneCount, indexSum float64
-	// The tombstone of a dead upload's owner is the evidence that the upload is dead.
+	// The tombstone of an upload's owner is the evidence that the upload is dead. After a rename an older version may
+	// still refer to the upload, and the evidence is needed once that has gone.
 	uploads, isEvidence := newUploadClassifier(p.view), make(map[uint64]bool)
 	err := p.visitUnfencedEntries(ctx, func(item *Item, isFenced bool) error {
 		switch {
@@ -33,11 +34,10 @@ func (p *partitionMarking) purgeOldTombstones(ctx context.Context) error {
 		case item.Deleted:
 			tombstoneCount, indexSum = tombstoneCount+1, indexSum+float64(storageapi.GetEntryIndex(item.Revision))
 		case item.Kind == KindUpload:
+			// The classifier has seen no references, so it finds the owner of every upload.
 			found, err := uploads.classifyUpload(item, isFenced)
 			isEvidence[found.ownerRevision] = true
 			return err
-		default:
-			uploads.addReferences(item)
 		}
 		return nil
 	})

@@ -50,6 +50,13 @@ func TestUploadIsDeadOnlyWithEvidence(t *testing.T) {
 	f.update(func(transaction Transaction, revision uint64) { transaction.Fence(fenced, revision) })
 	f.expectDeadUploads(overwritten, deleted, erased)
 
+	// After a rename, an older version refers to an upload whose owner has been deleted.
+	shared := f.putBlobRecord(user, newKey(5))
+	f.update(func(transaction Transaction, revision uint64) {
+		transaction.Put(user, newKey(6), &Entry{Revision: revision, Blobs: []storageapi.BlobRef{{Upload: shared}}})
+	})
+	f.put(user, newKey(5), nil)
+
 	// The deletions outlive the purging of old tombstones and of the fenced user's records.
 	for number := range minRetainedTombstones + 2 {
 		f.put(user, newKey(10+number), nil)
@@ -57,4 +64,6 @@ func TestUploadIsDeadOnlyWithEvidence(t *testing.T) {
 	f.reclaim()
 	f.reopenEngine()
 	f.expectDeadUploads(overwritten, deleted, erased)
+	f.put(user, newKey(6), nil)
+	f.expectDeadUploads(overwritten, deleted, erased, shared)
 }

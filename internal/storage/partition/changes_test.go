@@ -122,6 +122,9 @@ func TestSurvivorKeepsTheChunksThatMissingReplicasMayNeed(t *testing.T) {
 			commit.Mutations[0].Expiry.At = time.Now().Add(partLifetime).Unix() + int64(number)
 			c.commit(commit)
 		}
+		// A missing replica may have renamed this object, which a client deletes after the recovery.
+		photo := c.uploadChunks(user, []byte("photo"))
+		c.commit(newBlobPut(user, newKey(2), photo))
 		c.stopNode(followers[1])
 		c.stopNode(survivor)
 		survivor.config.UploadTimeout = time.Second
@@ -136,9 +139,10 @@ func TestSurvivorKeepsTheChunksThatMissingReplicasMayNeed(t *testing.T) {
 		}
 		commitRecoveryStep(storageapi.CommandFinishRecovery)
 
+		c.commit(storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: newKey(2)}}})
 		c.waitUntilAbsent(user, newKey(1))
 		c.waitUntilDeleted(c.uploadChunks(user, []byte("abandoned after the recovery")).Finish())
-		for _, upload := range []testUpload{open, part} {
+		for _, upload := range []testUpload{open, part, photo} {
 			chunk, err := c.client.ReadChunkRange(t.Context(), user, upload.Finish(), 0, 0, 1)
 			testutil.RequireNoError(t, err)
 			chunk.Release()

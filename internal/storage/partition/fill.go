@@ -36,10 +36,10 @@ func (r *replica) isSharedWithEarlierReplicas(revision storageapi.Revision) bool
 	return r.hasEarlierReplicas() && revision < r.partition.GetFill().EndRevision
 }
 
-// isPartOfEarlierReplicas reports whether upload has the chunks of a deleted part that the incarnation began
-// with. An earlier replica may have completed its multipart upload, which an abort here does not undo.
+// isPartOfEarlierReplicas reports whether upload has the chunks of a deleted record that the incarnation began with. An earlier
+// replica may have completed the multipart upload of a part, or have renamed an object. A deletion here undoes neither.
 func (r *replica) isPartOfEarlierReplicas(upload engine.UserUpload) bool {
-	return storageapi.IsUploadKey(upload.Owner) && !r.partition.GetUser(upload.User).IsFenced() &&
+	return len(upload.Owner) > 0 && !r.partition.GetUser(upload.User).IsFenced() &&
 		(r.isSharedWithEarlierReplicas(upload.Revision) || r.partition.GetFill().IsActive)
 }
 
