@@ -118,6 +118,10 @@ func (r routeTester) sendRequest(credential httpCredential, selected route) (sta
 	case "CopyObject", "UploadPartCopy":
 		target = strings.Replace(target, "unknown", url.QueryEscape(r.uploadID), 1)
 		header.Set("x-amz-copy-source", objectPath+"-source")
+	case "RenameObject":
+		header.Set("x-amz-rename-source", objectKey+"-absent")
+	case "Batch":
+		content = []byte(`{"operations": [{"type": "delete", "key": "` + objectKey + `"}]}`)
 	case "DeleteObjects":
 		content = []byte("<Delete><Object><Key>" + objectKey + "</Key></Object></Delete>")
 		digest := md5.Sum(content)

@@ -21,6 +21,7 @@ const MaxNameBytes = 1024
 // The labels that separate the uses of a user key.
 const (
 	objectIDLabel = "shredstore object v1"
+	tokenIDLabel  = "shredstore idempotency token v1"
 	recordLabel   = "shredstore record v1"
 	blobLabel     = "shredstore blob v1"
 )
@@ -31,6 +32,12 @@ type ObjectID [16]byte
 // DeriveObjectID returns the ID of the object called name.
 func DeriveObjectID(userKey keymem.UserKey, name string) ObjectID {
 	sum := userKey.Sum(objectIDLabel, wipe.AliasBytes(name))
+	return ObjectID(sum[:])
+}
+
+// DeriveTokenID returns the ID under which storage keeps the record of an idempotency token.
+func DeriveTokenID(userKey keymem.UserKey, token string) ObjectID {
+	sum := userKey.Sum(tokenIDLabel, wipe.AliasBytes(token))
 	return ObjectID(sum[:])
 }
 

@@ -84,9 +84,14 @@ func planNewVersion(r *userdata.Request, version *userdata.Record, condition *mo
 	if err := checkCurrentVersion(r, version.Key.Object, condition, &previous); err != nil {
 		return err
 	}
+	return planSuccessor(r, version, &previous)
+}
+
+// planSuccessor is planNewVersion for a caller that has read previous, and requires its revision. It modifies previous.
+func planSuccessor(r *userdata.Request, version, previous *userdata.Record) error {
 	now, bucketFlags := r.GetWriteTime(), r.Transaction.BucketFlags
 	version.ModifiedMillis, version.VersionID = now.UnixMilli(), envelope.ID{}
-	version.Attributes = storageapi.WriteAttributes{ModifiedMillis: chooseModifiedMillis(&previous, now, r.GetClusterVersion())}
+	version.Attributes = storageapi.WriteAttributes{ModifiedMillis: chooseModifiedMillis(previous, now, r.GetClusterVersion())}
 	if !bucketFlags.IsVersioned() {
 		return lifecycle.PutScheduledRecord(r, version)
 	}
@@ -100,7 +105,7 @@ func planNewVersion(r *userdata.Request, version *userdata.Record, condition *mo
 		return lifecycle.PutScheduledRecord(r, version)
 	}
 	previous.Key, previous.SupersededAt = userdata.GetNoncurrentKey(previous.Key.Object, previous.VersionID), now.Unix()
-	if err := lifecycle.PutScheduledRecord(r, &previous); err != nil {
+	if err := lifecycle.PutScheduledRecord(r, previous); err != nil {
 		return err
 	}
 	return lifecycle.PutScheduledRecord(r, version)

@@ -89,6 +89,7 @@ var (
 		{"UploadPartCopy", http.MethodPut, "uploadId", (*exchange).copyPart, canWrite, temporary.PutObject, validation.CopiesPart, partParameters},
 		{"UploadPart", http.MethodPut, "uploadId", (*exchange).uploadPart, canWrite, temporary.PutObject, 0, partParameters},
 		{"PutObjectTagging", http.MethodPut, "tagging", (*exchange).putObjectTags, canWrite, temporary.PutObjectTagging, 0, versionParameters},
+		{"RenameObject", http.MethodPut, "renameObject", (*exchange).renameObject, canWrite, temporary.PutObject, validation.RenamesObject, nil},
 		{"CopyObject", http.MethodPut, "", (*exchange).copyObject, canWrite, temporary.PutObject, validation.CopiesObject | validation.CreatesObject | validation.ChecksConditions, nil},
 		{"PutObject", http.MethodPut, "", (*exchange).putObject, canWrite, temporary.PutObject, validation.CreatesObject | validation.ChecksConditions, nil},
 		{"ListParts", http.MethodGet, "uploadId", (*exchange).listParts, canReadOrWrite, temporary.ListMultipartUploadParts, 0, []string{"max-parts", "part-number-marker"}},

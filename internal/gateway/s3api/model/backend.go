@@ -33,6 +33,7 @@ type Backend interface {
 	BucketBackend
 	ObjectBackend
 	UploadBackend
+	BatchBackend
 	FeedBackend
 	MessageBackend
 }

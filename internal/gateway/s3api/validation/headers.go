@@ -12,7 +12,7 @@ import (
 )
 
 // Trait is a mask of the properties of an operation that decide what a header means to it.
-type Trait uint8
+type Trait uint16
 
 // The traits of operations.
 const (
@@ -24,6 +24,7 @@ const (
 	// ChecksConditions is a write that evaluates conditions on the current object.
 	ChecksConditions
 	AbortsUpload
+	RenamesObject
 	// isWrite and anyOperation are derived from the method.
 	isWrite
 	anyOperation
@@ -71,9 +72,9 @@ var headerRules = map[string]headerRule{
 	"x-amz-transition-default-minimum-object-size":    {},
 	"x-amz-user-agent":                                {},
 
-	"if-match":                              {evaluatedBy: ChecksConditions},
-	"if-none-match":                         {evaluatedBy: ChecksConditions},
-	"if-unmodified-since":                   {evaluatedBy: ChecksConditions},
+	"if-match":                              {evaluatedBy: ChecksConditions | RenamesObject},
+	"if-none-match":                         {evaluatedBy: ChecksConditions | RenamesObject},
+	"if-unmodified-since":                   {evaluatedBy: ChecksConditions | RenamesObject},
 	"x-amz-copy-source-if-match":            {evaluatedBy: Copies},
 	"x-amz-copy-source-if-modified-since":   {evaluatedBy: Copies},
 	"x-amz-copy-source-if-none-match":       {evaluatedBy: Copies},
@@ -82,7 +83,14 @@ var headerRules = map[string]headerRule{
 	"x-amz-if-match-last-modified-time":     {evaluatedBy: ChecksConditions},
 	"x-amz-if-match-size":                   {evaluatedBy: ChecksConditions},
 
-	"if-modified-since":                  {refusedBy: isWrite},
+	"if-modified-since":                       {evaluatedBy: RenamesObject},
+	"x-amz-client-token":                      {evaluatedBy: RenamesObject},
+	"x-amz-rename-source":                     {evaluatedBy: RenamesObject},
+	"x-amz-rename-source-if-match":            {evaluatedBy: RenamesObject},
+	"x-amz-rename-source-if-modified-since":   {evaluatedBy: RenamesObject},
+	"x-amz-rename-source-if-none-match":       {evaluatedBy: RenamesObject},
+	"x-amz-rename-source-if-unmodified-since": {evaluatedBy: RenamesObject},
+
 	"if-range":                           {refusedBy: isWrite},
 	"content-range":                      {refusedBy: isWrite},
 	"x-amz-acl":                          {refusedBy: CreatesObject | CreatesBucket, allowedValues: []string{"private", "bucket-owner-full-control", "bucket-owner-read"}},

@@ -1,0 +1,30 @@
+package userdata
+
+import (
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+)
+
+// TokenLifetime is how long storage keeps the record of an idempotency token.
+const TokenLifetime = 24 * time.Hour
+
+// DeriveTokenKey returns the key of the record that an idempotency token leaves. It has the form of part 0 of an upload
+// that does not exist, because such a record is no version: no listing, change feed or test for an empty bucket sees it.
+func (r *Request) DeriveTokenKey(token string) (key envelope.RecordKey, err error) {
+	err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
+		key = envelope.RecordKey{Object: envelope.DeriveTokenID(userKey, token), Kind: envelope.KindPart}
+		return nil
+	})
+	return key, err
+}
+
+// PutTokenRecord adds the record of a token to the transaction. Its ETag is fingerprint, and its body is response.
+func (r *Request) PutTokenRecord(key envelope.RecordKey, fingerprint string, response []byte) error {
+	now := r.GetWriteTime()
+	record := Record{Key: key, Expiry: storageapi.Expiry{At: now.Add(TokenLifetime).Unix(), Source: storageapi.SourceFixed}}
+	record.ETag, record.Inline, record.ModifiedMillis = fingerprint, response, now.UnixMilli()
+	return r.PutRecord(&record)
+}
