@@ -34,6 +34,7 @@ var (
 // errorClassByCode has priority over errorClassByStatus. KMS gives the status 400 to all of its codes.
 var errorClassByCode = map[string]error{
 	"QuotaExceeded":               ErrQuota, // Any other 429 is a proxy's rate limit, which a retry can pass.
+	"PreconditionFailed":          ErrPreconditionFailed,
 	"CursorExpired":               ErrCursorExpired,
 	"InvalidCiphertextException":  ErrInvalidCiphertext,
 	"NotFoundException":           ErrNotFound,

@@ -15,6 +15,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -87,6 +88,29 @@ func (u *plaintextUser) followChanges(t *testing.T, cluster *harness.Cluster) {
 	synchronize(1)
 }
 
+// runBatches puts, renames and gets an object, and repeats each batch so that its response comes from the record of its token.
+func (u *plaintextUser) runBatches(t *testing.T, cluster *harness.Cluster) {
+	key, body := "batch/"+u.decodedName, bytes.Repeat([]byte(u.body), 100)
+	for index, operations := range [][]client.BatchOperation{
+		{{Type: client.BatchPut, Key: key, Body: body}},
+		{{Type: client.BatchGet, Key: key}, {Type: client.BatchRename, Source: key, Key: key + "/moved"}},
+		{{Type: client.BatchGet, Key: key}, {Type: client.BatchGet, Key: key + "/moved"}},
+	} {
+		for range 2 {
+			_, err := cluster.Client.RunBatch(t.Context(), u.id, client.BatchRequest{Operations: operations, IdempotencyToken: fmt.Sprint(index)})
+			harness.RequireNoError(t, err)
+		}
+	}
+}
+
+// renameObject moves an object between two names that have the marker.
+func (u *plaintextUser) renameObject(t *testing.T, gateway harness.S3Client) {
+	source, key := "renamed/"+u.name, "trash/"+u.name
+	harness.RequireNoError(t, gateway.Put(t.Context(), u.id, source, []byte(u.body)))
+	_, err := gateway.RenameObject(t.Context(), &s3.RenameObjectInput{Bucket: &u.id, Key: &key, RenameSource: new(url.QueryEscape(source))})
+	harness.RequireNoError(t, err)
+}
+
 // exchangeMessages makes each KMS call, with the body as the message, and returns the data key.
 func (u *plaintextUser) exchangeMessages(t *testing.T, cluster *harness.Cluster) (dataKey []byte) {
 	dataKey, encryptedKey, keyErr := cluster.Client.GenerateDataKey(t.Context(), u.id, 32, nil)
@@ -144,6 +168,7 @@ func TestGatewayKeepsNoPlaintext(t *testing.T) {
 			if !isHTTPS { // The feed sends names, which may stay in a send buffer of crypto/tls too.
 				user.followChanges(t, cluster)
 			}
+			user.renameObject(t, cluster.NewS3Client(0))
 			// The refused writes are traced, so the scan covers the traces too.
 			dataKey := user.exchangeMessages(t, cluster)
 			cluster.EraseUsers(user.id)
@@ -162,7 +187,9 @@ func TestGatewayKeepsNoPlaintext(t *testing.T) {
 func TestCollectionZeroesListedNames(t *testing.T) {
 	cluster, gateway, user := startGateway(t, false)
 	user.decodeNames(t, cluster.NewS3Client(0))
+	user.runBatches(t, cluster)
 	markers := secrets{"listed name": {[]byte(user.decodedName)}}
+	markers["body of a batch"] = [][]byte{[]byte(user.body), base64.StdEncoding.AppendEncode(nil, []byte(user.body[:24]))}
 	if markers.checkAbsent(t, gateway) == nil {
 		t.Fatal("the scan does not find the names in the listing cache")
 	}

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -28,8 +29,9 @@ type version struct {
 	key, id, etag string
 	// content is the argument of generateBody, and is empty for a delete marker.
 	content string
-	// writeNumber identifies the request that wrote the version, and so its blob.
-	writeNumber              int
+	// writeNumber identifies the request that wrote the version.
+	// blobNumber, unless zero, is the writeNumber of the version from which a rename has taken the blob.
+	writeNumber, blobNumber  int
 	isTagged, isExpiryMarker bool
 	// hasChangedTags means that a request has replaced the tags since the write.
 	hasChangedTags bool
@@ -39,6 +41,8 @@ type version struct {
 	// lastModified is the time that the cluster gave to the write, or zero if no listing has shown it.
 	lastModified time.Time
 }
+
+func (v version) getBlobNumber() int { return cmp.Or(v.blobNumber, v.writeNumber) }
 
 func (v version) isMarker() bool { return v.content == "" }
 func (v version) hasBlob() bool  { return !v.isMarker() && !strings.HasPrefix(v.content, "note") }

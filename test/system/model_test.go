@@ -162,6 +162,10 @@ func (m *model) advanceTime(now time.Time) {
 			if !u.hasSameObject(unexpired, key) {
 				u.rewrittenKeys[key] = true
 			}
+			// After a loss, an expiry retains the record with chunks that it replaces, even if the version stays as a noncurrent one.
+			if expired := unexpired.getCurrentVersion(key); expired != nil && expired.hasBlob() && u.getCurrentVersion(key) == nil {
+				u.unreclaimed = append(u.unreclaimed, *expired)
+			}
 		}
 		if !u.isHeld {
 			u.unreclaimed, u.heldVersions = append(u.unreclaimed, u.heldVersions...), nil
@@ -200,7 +204,7 @@ func (m *model) changeBlobStates(from, to blobState) {
 	for _, v := range m.listAllBlobs() {
 		if v.blob == from {
 			v.blob = to
-			delete(m.unlocatedBlobs, v.writeNumber)
+			delete(m.unlocatedBlobs, v.getBlobNumber())
 		}
 	}
 }
@@ -209,13 +213,13 @@ func (m *model) rebuildController() {
 	m.unlocatedBlobs = map[int]bool{}
 	for _, v := range m.listAllBlobs() {
 		if isUnreadable(*v) {
-			m.unlocatedBlobs[v.writeNumber] = true
+			m.unlocatedBlobs[v.getBlobNumber()] = true
 		}
 	}
 }
 
 func (m *model) isBlobUnlocated(v version) bool {
-	return isUnreadable(v) && m.unlocatedBlobs[v.writeNumber]
+	return isUnreadable(v) && m.unlocatedBlobs[v.getBlobNumber()]
 }
 
 // listAllBlobs includes the unreclaimed versions and those on unmounted data directories.
@@ -245,7 +249,9 @@ func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expecte
 		previous = m.backups[len(m.backups)-1]
 	}
 	created := backup{incarnationNumber: m.incarnation.number, buckets: map[string]*bucket{}, blobs: map[int]bool{}, omissions: map[string]outcome{}}
-	isOmitted := func(v version) bool { return (isUnreadable(v) || isUnavailable(v)) && !previous.blobs[v.writeNumber] }
+	isOmitted := func(v version) bool {
+		return (isUnreadable(v) || isUnavailable(v)) && !previous.blobs[v.getBlobNumber()]
+	}
 	isDeferred := func(v version) bool { return isOmitted(v) && isUnavailable(v) }
 	for _, u := range m.listUsers((*user).isLive) {
 		saved := u.clone()
@@ -259,13 +265,13 @@ func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expecte
 		}
 		saved.heldVersions = slices.DeleteFunc(saved.heldVersions, isOmitted)
 		for _, v := range saved.listBlobs() {
-			v.blob, created.blobs[v.writeNumber] = blobIntact, true
+			v.blob, created.blobs[v.getBlobNumber()] = blobIntact, true
 		}
 		for _, v := range u.listBlobs() {
-			created.blobs[v.writeNumber] = created.blobs[v.writeNumber] || !isOmitted(*v)
+			created.blobs[v.getBlobNumber()] = created.blobs[v.getBlobNumber()] || !isOmitted(*v)
 		}
 		for _, v := range u.unreclaimed {
-			created.unreclaimedBlobs = append(created.unreclaimedBlobs, v.writeNumber)
+			created.unreclaimedBlobs = append(created.unreclaimedBlobs, v.getBlobNumber())
 		}
 		created.buckets[u.id] = saved
 		// A restore only warns of the objects that were unavailable.
@@ -332,7 +338,7 @@ func (m *model) restoreBucket(u *user, source backup, options restoreOptions) {
 		b.heldVersions = append(b.heldVersions, restored.heldVersions...)
 	}
 	for _, v := range b.listUnreadableBlobs() {
-		if source.blobs[v.writeNumber] {
+		if source.blobs[v.getBlobNumber()] {
 			v.blob = blobIntact
 		}
 	}

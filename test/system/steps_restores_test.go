@@ -128,7 +128,7 @@ func (r *run) compareRestore(b backup, users []*user, options restoreOptions, re
 		r.restoreBucket(u, b, options)
 		var unreadable []version
 		for _, v := range u.listUnreadableBlobs() {
-			if slices.Contains(b.unreclaimedBlobs, v.writeNumber) {
+			if slices.Contains(b.unreclaimedBlobs, v.getBlobNumber()) {
 				expected = max(expected, mayFail)
 				defer r.observeRepair(u, v)
 			} else {

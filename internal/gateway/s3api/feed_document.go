@@ -16,8 +16,8 @@ const (
 	changeTimeLayout       = "2006-01-02T15:04:05.000Z"
 )
 
-// changeDocument writes the JSON of a page of changes. Package encoding/json would leave
-// copies of the names in buffers that nobody zeroes.
+// changeDocument writes the JSON of a page of changes, or of the results of a batch. Package encoding/json
+// would leave copies of the names in buffers that nobody zeroes.
 type changeDocument struct {
 	response        *httpserver.Response
 	includesHeaders bool
@@ -26,9 +26,13 @@ type changeDocument struct {
 
 // start discards what has been written.
 func (d *changeDocument) start() {
+	d.discardBody()
+	d.addSyntax(`{"changes":[`)
+}
+
+func (d *changeDocument) discardBody() {
 	clear(d.response.Body)
 	d.response.Body, d.changeCount = d.response.Body[:0], 0
-	d.addSyntax(`{"changes":[`)
 }
 
 // addChange is a model.ChangeQuery.AddChange.

@@ -78,6 +78,7 @@ var (
 		{"PutBucketEncryption", http.MethodPut, "encryption", (*exchange).putBucketEncryption, canWrite, 0, 0, nil},
 		{"CreateBucket", http.MethodPut, "", (*exchange).createBucket, canWrite, 0, validation.CreatesBucket, nil},
 		{"DeleteObjects", http.MethodPost, "delete", (*exchange).deleteObjects, canWrite, temporary.LocateBucket, 0, nil},
+		{"Batch", http.MethodPost, "batch", (*exchange).runBatch, canReadOrWrite, temporary.LocateBucket, 0, nil},
 		{postObjectOperationName, http.MethodPost, "", (*exchange).postObject, canWrite, temporary.PutObject, validation.CreatesObject | validation.ChecksConditions, nil},
 		{"DeleteBucketEncryption", http.MethodDelete, "encryption", (*exchange).deleteBucketEncryption, canWrite, 0, 0, nil},
 		{"DeleteBucketLifecycle", http.MethodDelete, "lifecycle", (*exchange).deleteBucketLifecycle, canWrite, 0, 0, nil},

@@ -23,6 +23,9 @@ const (
 	GetTag       Kind = "get-tag"
 	List         Kind = "list"
 	ListVersions Kind = "list-versions"
+	// Batch applies its Steps atomically. Rename occurs only as a step.
+	Batch  Kind = "batch"
+	Rename Kind = "rename"
 	// Prepare is a request that changes no object and has no reason to fail, such
 	// as the upload of a part.
 	Prepare         Kind = "prepare"
@@ -70,12 +73,17 @@ type Request struct {
 	Tag      string `json:"tag,omitempty"`
 	IfMatch  string `json:"if_match,omitempty"`
 	IfAbsent bool   `json:"if_absent,omitempty"`
+	// Steps are the writes of a Batch, all under the prefix of Name. Source is the object that a Rename moves to Name.
+	Steps  []Request `json:"steps,omitempty"`
+	Source string    `json:"source,omitempty"`
 	// NotBefore is when a ScheduleErasure is due, on the scale of Operation.Start.
 	NotBefore time.Duration `json:"not_before,omitempty"`
 }
 
 // IsWrite reports whether the request changes an object.
-func (r *Request) IsWrite() bool { return r.Kind == Put || r.Kind == Delete || r.Kind == SetTag }
+func (r *Request) IsWrite() bool {
+	return r.Kind == Put || r.Kind == Delete || r.Kind == SetTag || r.Kind == Batch
+}
 
 func (r *Request) isRead() bool {
 	return r.Kind == Get || r.Kind == GetTag || r.Kind == List || r.Kind == ListVersions

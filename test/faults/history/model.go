@@ -23,6 +23,9 @@ func (s objects) applyOperation(operation *Operation) (bool, objects) {
 	if !operation.IsWrite() {
 		return s.allowsRead(operation), s
 	}
+	if operation.Kind == Batch {
+		return s.applyBatch(operation)
+	}
 	status := s.decideWrite(&operation.Request)
 	isPossible := status == operation.Reply.Status || operation.Reply.IsIndeterminate()
 	if status != OK || !isPossible {

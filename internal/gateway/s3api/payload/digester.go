@@ -132,3 +132,10 @@ func (d Digester) matchesSHA256(expected string) bool {
 	hex.Encode(digits[:], d.sha256.Sum(d.sum[:0]))
 	return string(digits[:]) == expected || string(digits[:]) == strings.ToLower(expected)
 }
+
+// ComputeBodyDigest returns the ETag of a body that is in memory.
+func (c *HashCache) ComputeBodyDigest(body []byte) model.Digest {
+	digester := c.NewDigester(false, nil)
+	digester.hashBytes(body)
+	return digester.ComputeDigest()
+}

@@ -1,0 +1,50 @@
+# Atomic batches and RenameObject
+
+## Problem
+
+A note and its index could not be saved together, and moving a photo to the trash copied every chunk. A commit could already change
+several records of one user under conditions, so the open questions were snapshots, tokens and shared chunks. The options below were compared
+by reasoning and by tests; only the chosen design was measured.
+
+## Snapshots for batches that only read
+
+| Option | Result |
+|---|---|
+| Read twice and compare revisions | Wrong. An absent record has no revision, so an object that is renamed back and forth can be absent under both names in both passes. |
+| A commit with only conditions | Right, but each screen of thumbnails costs a log sync, and a busy writer can starve it. |
+| A new storage method for several keys | One round trip, but 100 values can exceed one reply, and it would need its own handling of damage and lost spans. |
+| Position, reads, then a scan of the changes (chosen) | Three round trips and no write. The scan returns the newer records, so a busy writer causes no retry unless its changes exceed a page. |
+
+A batch that writes needs none of this, because its commit checks the revisions. Its refusals do: two attempts with one token can
+interleave so that the second reads the token before the first commits, and the renamed source after it.
+
+## Tokens
+
+| Option | Result |
+|---|---|
+| The sessions of the storage client | They end with the gateway, and a retry usually goes to another. |
+| The token inside the written versions | A later overwrite or a batch of deletions leaves nothing to find. |
+| A new kind of record | Listings, restores, merges, the feed and the test for an empty bucket would each have to learn to skip it. |
+| A record in the form of a part without an upload (chosen) | All of those already skip parts, and a part already expires at a fixed time. |
+
+The record holds the encoded response, because a retry must see the gets of the first attempt.
+
+## Shared chunks
+
+With versioning, the source could have lost its version, which would have kept one record for each upload. Versioning promises that no request without a
+version ID removes a version, so the source keeps it, and two records refer to one upload. The search for dead uploads already skipped any that a record refers to. Two other places assumed one owner:
+
+- The purge of tombstones kept only those of the owners of dead uploads. If the owner was deleted while an older version still referred to the upload,
+  its tombstone could go, and the chunks would have stayed for good. It now keeps the tombstone of every owner.
+- A re-created partition freed the chunks of a deleted object at once, although a missing replica may have renamed that object. It now keeps them as it keeps those of parts.
+
+## Measurements
+
+`BenchmarkBatches` in `test/gateway`, three runs on a machine that other work overloaded. The CPU time is that of the gateways and storage nodes, idle work included.
+
+| Request | CPU time | Duration |
+|---|---|---|
+| 100 objects of 8 KiB in one batch | 18 to 19 ms | 34 to 39 ms |
+| The same in sequential GETs | 59 to 68 ms | 121 to 130 ms |
+| RenameObject of 40 MiB | 2.3 to 2.7 ms | 3.2 to 4.1 ms |
+| CopyObject of 40 MiB | 571 to 602 ms | 242 to 286 ms |

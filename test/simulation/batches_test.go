@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+// chunkDeletionDelay is how long a leader may take to find a dead upload, and to delete its chunks.
+const chunkDeletionDelay = 45 * time.Second
+
+var renamedPhoto = bytes.Repeat([]byte("photo"), 50_000)
+
+func (c *cluster) renameObject(userID, source, key string) {
+	testutil.RequireValue(c.newS3Client(0).RenameObject(c.t.Context(), &s3.RenameObjectInput{Bucket: &userID, Key: &key, RenameSource: &source}))
+}
+
+// requirePhoto reads through gateways without cached chunks.
+func (c *cluster) requirePhoto(input s3.GetObjectInput) {
+	c.t.Helper()
+	c.restartGateways()
+	output := testutil.RequireValue(c.newS3Client(0).GetObject(c.t.Context(), &input))
+	defer output.Body.Close()
+	if body, err := io.ReadAll(output.Body); err != nil || !bytes.Equal(body, renamedPhoto) {
+		c.t.Fatalf("%s: read %d bytes with error %v, expected the photo", *input.Key, len(body), err)
+	}
+}
+
+func TestBatchesUnderFaults(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		c.load.StartBatches()
+		c.injectFaults(slices.Concat(crashFaults, networkFaults))
+	})
+}
+
+// Each batch is repeated through both gateways until one attempt is answered. A second effect would leave a version.
+func TestRetriedBatchesApplyOnce(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		ctx, userID, roundCount := c.t.Context(), "halina", 6
+		c.createVersionedUser(userID)
+		for round := range roundCount {
+			finished := make(chan error)
+			go func() {
+				_, err := c.admin.RunBatch(ctx, userID, client.BatchRequest{Operations: []client.BatchOperation{
+					{Type: client.BatchPut, Key: "index"}, {Type: client.BatchPut, Key: fmt.Sprint("note-", round), IfNoneMatch: "*"},
+				}})
+				finished <- err
+			}()
+			c.sleepUpTo(5 * time.Millisecond)
+			gateway := c.listMachines(wire.RoleGateway)[round%2]
+			gateway.kill()
+			gateway.start()
+			testutil.RequireNoError(c.t, <-finished)
+			c.waitUntil("the gateway is ready", func() error { return c.checkReady([]*machine{gateway}) })
+		}
+		if listing := testutil.RequireValue(c.newS3Client(0).ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: &userID})); len(listing.Versions) != 2*roundCount {
+			c.t.Errorf("the bucket has %d versions, expected %d", len(listing.Versions), 2*roundCount)
+		}
+	})
+}
+
+func (c *cluster) createVersionedUser(userID string) {
+	testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), userID))
+	testutil.RequireValue(c.newS3Client(0).PutBucketVersioning(c.t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: &userID, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	}))
+}
+
+func TestRenamedChunksLiveAsLongAsAnyVersion(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		ctx, gateway, userID := c.t.Context(), c.newS3Client(0), "halina"
+		c.load.StopLoad()
+		c.createVersionedUser(userID)
+		var remaining []s3.GetObjectInput
+		for deletedIndex := range 2 {
+			keys := []string{fmt.Sprint("album/", deletedIndex), fmt.Sprint("trash/", deletedIndex)}
+			testutil.RequireNoError(c.t, gateway.Put(ctx, userID, keys[0], renamedPhoto))
+			c.renameObject(userID, keys[0], keys[1])
+			for index, key := range keys {
+				versionID := testutil.RequireValue(gateway.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: &userID, Prefix: &key})).Versions[0].VersionId
+				if index == deletedIndex {
+					testutil.RequireValue(gateway.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &userID, Key: &key, VersionId: versionID}))
+				} else {
+					remaining = append(remaining, s3.GetObjectInput{Bucket: &userID, Key: &key, VersionId: versionID})
+				}
+			}
+		}
+		time.Sleep(chunkDeletionDelay)
+		for _, input := range remaining {
+			c.requirePhoto(input)
+		}
+	})
+}
+
+// The restored partition knows the photo only under its old name, and a client deletes that before the lost replica returns.
+func TestRenameOfAReturnedReplicaKeepsItsChunks(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		ctx, userID := c.t.Context(), "halina"
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		testutil.RequireNoError(c.t, c.newS3Client(0).Put(ctx, userID, "staged", renamedPhoto))
+		backupID := c.createQuietBackup()
+		c.renameObject(userID, "staged", "photo")
+		time.Sleep(time.Second) // The followers sync their logs meanwhile.
+		c.loseAndRestorePartitions(backupID)
+		c.deleteNote(userID, "staged")
+		time.Sleep(chunkDeletionDelay)
+		c.remountDataDirectory(c.listMachines(wire.RoleStorage)[0])
+		c.runJob(mergeRequest)
+		c.requirePhoto(s3.GetObjectInput{Bucket: &userID, Key: new("photo")})
+	})
+}
