@@ -57,4 +57,4 @@ An entry took about 300 bytes in a B-tree, so 2 million objects exceeded half of
 Entries now lie encoded in one byte slice, with two sorted slices of offsets, [mainly for the garbage collector](app-workload.md), and such a user fits.
 
 One run on a busy machine, with 2 million objects and 16 concurrent listings of 10 keys: 5.8 s on a gateway without the index (9.3 s for the very first scan), and 1 to 7 ms afterwards.
-A user who still does not fit has the old problem.
+A user who still does not fit gets a [directory](LOAD-15-listing-directory.md).
