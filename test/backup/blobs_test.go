@@ -188,8 +188,10 @@ func TestRestoreOfLostRecordsAdoptsSurvivingChunks(t *testing.T) {
 		d.checkObjects()
 	}
 
-	// The adopting incarnation can delete an upload, and must then copy it.
+	// The adopting incarnation can delete an upload, and must then copy it. Until the missing replicas are given up
+	// it keeps the chunks, because one of those may have renamed the object.
 	d.deleteObject(objectPath{d.userIDs[0], "video"})
+	d.RunCLI("partition", "returned", "discard", "--missing", "--yes")
 	harness.WaitUntil(t, "the chunks of the video are freed", func() error {
 		if freedBytes := d.sumMetric("shredstore_blob_reclaimed_bytes_total"); freedBytes < 3*20*photoBytes {
 			return fmt.Errorf("%.0f bytes were freed", freedBytes)
