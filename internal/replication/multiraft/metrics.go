@@ -33,6 +33,12 @@ func newHostMetrics(host *Host) *hostMetrics {
 		first, active := host.log.GetReplayRange()
 		return int(active-first) + 1
 	})
+	metrics.addGauge("shredstore_raft_long_rounds", "1 while the node batches in long rounds, and otherwise 0.", func() int {
+		if host.HasLongRounds() {
+			return 1
+		}
+		return 0
+	})
 	addGroupGauge := func(name, help string, isCounted func(Status) bool) {
 		metrics.addGauge(name, help, func() (count int) {
 			host.visitGroups(func(group *Group) {

@@ -95,6 +95,9 @@ func (s *roundScheduler) updateInterval(workPerSecond float64) (interval time.Du
 	return interval
 }
 
+// HasLongRounds reports whether replies currently wait for their round.
+func (h *Host) HasLongRounds() bool { return h.rounds.isLong.Load() }
+
 // CountRequests tells the host how many requests of clients a call holds.
 func (h *Host) CountRequests(count int) { h.rounds.requestCount.Add(uint64(count)) }
 
