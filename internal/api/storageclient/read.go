@@ -11,8 +11,9 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// One goroutine of the leader serves a batch, so read batches are small and many.
-var readLimits = pipelineLimits{headerBytes: 4, maxBatchRequests: 32, maxBatchesInFlight: 8}
+// One goroutine of the leader serves a batch, so read batches are small and many. Together they cover 50 ms
+// of 15,000 reads per second, which is what one gateway sends to one partition of a busy cluster.
+var readLimits = pipelineLimits{headerBytes: 4, maxBatchRequests: 64, maxBatchesInFlight: 12}
 
 // readReply is the outcome of a batch of reads.
 type readReply struct {
