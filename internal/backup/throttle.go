@@ -73,6 +73,8 @@ func (r *taskRepository) waitForBytes(ctx context.Context, length int) error {
 		}
 		if r.hasPriority {
 			r.node.limiter.ReserveN(time.Now(), min(length, limiterBurstBytes))
+		} else if err := r.node.endpoint.GetMonitor().WaitForBandwidth(ctx, 0, min(length, limiterBurstBytes)); err != nil {
+			return err
 		}
 		r.transferredBytes.Add(int64(min(length, limiterBurstBytes)))
 	}

@@ -132,6 +132,7 @@ func (t *heartbeatTable) assessHealth(nodes []wire.NodeID, repairDelay time.Dura
 		health[node] = topology.Health{
 			IsUp:            latest.isUp(now),
 			IsDead:          min(silence, now.Sub(t.listeningSince)) > max(repairDelay, downTimeout),
+			IsSlow:          latest.Slowness != "",
 			IsDiskFull:      latest.DiskBytes > 0 && latest.FreeBytes < max(latest.DiskBytes/fullDiskDivisor, minFreeBytes)+latest.ReplicaBytes,
 			IsDiskExhausted: latest.DiskBytes > 0 && latest.FreeBytes < max(latest.DiskBytes/exhaustedDiskDivisor, minFreeBytes),
 		}

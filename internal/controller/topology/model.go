@@ -26,6 +26,8 @@ type Health struct {
 	// IsUnreachable means that the node is up, but accepts no connection from other storage nodes.
 	// It keeps its voters, and gets no new replica.
 	IsUnreachable bool
+	// IsSlow is the verdict of the node's peerhealth.Monitor. It causes no move, but a replacement prefers another node.
+	IsSlow bool
 }
 
 // candidate is a node in the planner's model of the cluster.
@@ -248,7 +250,7 @@ func (c *candidate) countNewPeers(members []*candidate, excluded *candidate) int
 }
 
 // rank orders choices lexicographically; the lowest wins.
-type rank [4]int
+type rank [5]int
 
 func (r rank) isBetter(other rank) bool { return slices.Compare(r[:], other[:]) < 0 }
 

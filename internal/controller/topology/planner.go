@@ -156,7 +156,11 @@ func (p *planner) chooseReplacement(g *group, source *candidate) *candidate {
 		if g.copyset != nil && node.copyset == g.copyset {
 			load = -1
 		}
-		return rank{fullness, node.computeConflictCost(g.members, source), load, len(node.peers)}
+		slowness := 0
+		if node.IsSlow {
+			slowness = 1
+		}
+		return rank{fullness, node.computeConflictCost(g.members, source), slowness, load, len(node.peers)}
 	}
 	best := chooseCandidate(p.usable, g.members, computeRank)
 	if best == nil || best.IsDiskFull {

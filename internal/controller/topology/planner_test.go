@@ -3,6 +3,7 @@ package topology
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -156,6 +157,27 @@ func TestRepairAvoidsUnreachableNode(t *testing.T) {
 		c.mustApply(Command{Moves: c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)})
 		c.runPlanner()
 		c.checkPlacement(1, nodeCount)
+	}
+}
+
+func TestRepairUsesASlowNodeOnlyIfNoOtherFits(t *testing.T) {
+	for nodeCount, expectsSlowNode := range map[int]bool{3: true, 6: false} {
+		c := newPlacedCluster(t, nodeCount, 1, 16)
+		c.addNodes(1, 1)
+		slow := getNodeID(nodeCount)
+		c.health[getNodeID(0)], c.health[slow] = Health{IsDead: true}, Health{IsUp: true, IsSlow: true}
+		repairCount := 0
+		for _, move := range c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode) {
+			if c.Partitions[move.Partition].FindReplica(getNodeID(0)) == 0 {
+				continue
+			}
+			if repairCount++; slices.Contains(move.Nodes, slow) != expectsSlowNode {
+				t.Errorf("%d nodes: move = %+v, expected the slow node in it: %t", nodeCount, move, expectsSlowNode)
+			}
+		}
+		if repairCount == 0 {
+			t.Errorf("%d nodes: no repair was planned", nodeCount)
+		}
 	}
 }
 

@@ -43,6 +43,7 @@ type Monitor struct {
 
 	config     MonitorConfig
 	syncs      syncMeter
+	background backgroundPacer
 	slowness   atomic.Uint32
 	impairment atomic.Pointer[string]
 	// isActive is set by NoteActivity, and cleared by each round of the peers.

@@ -241,6 +241,11 @@ func (e *repairEnvironment) copyChunk(chunk protocol.MissingChunk, firstSource i
 			defer bufferpool.Put(reply)
 			heldBytes = min(max(int64(cap(reply)), minCopyBytes), blobapi.MaxChunkBytes)
 			memory.Release(blobapi.MaxChunkBytes - heldBytes)
+			if class == iosched.Repair {
+				// The size is known only now. The memory that this copy holds delays the next ones.
+				config := &e.disk.store.config
+				_ = config.Endpoint.GetMonitor().WaitForBandwidth(e.ctx, config.Volumes.GetMap().GetDisk(source.Disk).Node, len(reply))
+			}
 			e.disk.metrics.copiedBytes.Add(float64(decoder.Remaining()))
 			return e.storeChunk(header, reply[decoder.Offset():], class)
 		}
