@@ -63,9 +63,61 @@ An idle gateway went from 0.5% of a core to 1.4%, a storage node from 0.4% to 0.
 - **A failed read counted as the answer to a ping.** That was harmless until timeouts followed round trips: then it added 4 s to them.
 - **Among 600 nodes, a delayed gateway never noticed.** Its answers arrived after their round, when it was already probing other nodes.
 - **Overloaded gateways removed each other in a cycle.** At a load average of 350, a gateway that returned was idle, so the busy one seemed impaired against it, and two of three were out for minutes.
-  A returning gateway is now no reference for 15 s, and delays remove at most half of the gateways. In the same 4 minutes the key leadership moved four times, because each new leader was starved in turn. That remains.
+  A returning gateway is now no reference for 15 s, and delays remove at most half of the gateways. In the same 4 minutes the key leadership moved four times, because each new leader was starved in turn. [Saturation](#saturation) has the fix.
   A repetition of 4 minutes, with the storage tier overloaded and a load average of 130 to 420, moved no leadership and removed one gateway twice.
-- **Packet loss is slow to show.** TCP repairs most losses within a round trip, so with 5% dropped the handover takes 3 to 4 s.
+- **Packet loss is slow to show.** TCP repairs most losses within a round trip, so with 5% dropped the handover took 3 to 4 s before there were bursts.
+
+## Packet loss within 2 s
+
+The two scenarios with 5% of loss failed at the target of 2 s, and were first given 10 s. That hid a miss, so they have 2 s again. The probes of an idle link simply carry too few packets:
+at ten a second, one in ten is late. A node in doubt now gets five copies of each probe. Only the first is measured, but it waits behind any copy that was lost.
+
+| Probes | Failed runs | Runs of the lossy gateway with a p99 over 100 ms |
+|---|---|---|
+| One in each round | 3 of 32 | 11 of 16 |
+| Bursts; in two thirds of the runs also a check by HAProxy every 500 ms | 0 of 48 | 2 of 23 |
+
+These samples are small, and detection remains random. On real processes at 2,000 requests/s, a lossy storage node was found after 0.8 s. A lossy gateway took 11 s,
+in a run whose p99 was 499 ms before the fault: the cluster counted as saturated. The 3 to 4 s with real dropped packets were not measured again.
+
+## Saturation
+
+| Cause | Before | Change | After |
+|---|---|---|---|
+| Every node pauses for 30 ms of about 70 | 4 wrong verdicts a minute | Jitter on all links demands lasting evidence | None in 6 runs |
+| Whichever node leads answers 80 ms late | 18 moves a minute | A leader that inherits its slowness keeps the group | At most 2 |
+| All disks stall together | A wrong verdict in 1 run of 8; three nodes at once on real processes | Stalls are compared only with figures of the peers that can contain them | None in 48 runs |
+| A leader of 0.5.0 returns a partition to its slow preferred leader, whose latency it reads as unknown | Found by reading its code | A slow node reports 10 s in the old field | Only the encoding is tested |
+
+The first three rows are from the simulation. A margin that grows with the jitter was rejected, because it would hide a real delay for as long as the load lasts. The kernel's pressure
+figures were rejected, because the simulation has none. The first fix for shared disks only required a recent figure of the peers, and still failed 4 of 68 runs: that figure lacked the latest stall.
+The cost is a reaction of up to 10 s while the cluster is saturated.
+
+## Lost partitions and paused gateways
+
+A gateway now counts the partitions of which no replica answers. The first version compared that with the last summary from a *storage* node, which never changes once all of those
+are down, so all gateways left together. It now uses only the summaries of the last round.
+
+With checks every 500 ms and three failures, the last request to a paused gateway was sent 1.5 to 1.9 s after the pause, in 8 trials with TLS. The cost is less tolerance for overload:
+three handshakes of 0.5 s instead of four of 0.7 s. No healthy gateway was removed in seven benchmark runs at a load average of about 150, but twice the peak was not measured.
+
+## Repair and backup on the network
+
+The pacer of catch-up follows commit times, which a node without partitions lacks. The other transfers therefore follow the round trips of probes. `BenchmarkUploadsDuringRepair`, three runs each:
+
+| Link | Pacer | Median upload, ms | p90, ms | Repair, MB/s |
+|---|---|---|---|---|
+| 100 MB/s | No | 84, 83, 87 | 123, 105, 116 | 92, 90, 95 |
+| 100 MB/s | Yes | 5, 8, 5 | 27, 27, 30 | 62, 57, 61 |
+| Unlimited, one run | No | 9 | 15 | 181 |
+| Unlimited, one run | Yes | 5 | 15 | 112 |
+
+Repair loses a third of its speed on a full link, even if no user needs that link. On the unlimited one, the 500 MB last little longer than the start from 32 MiB/s. Backups were not measured.
+
+## Trackers that stay
+
+The controller's heartbeats carry sessions and watermarks, on which safety depends. Its dials test new connections to nodes that no peer probes, and its probes give `safe-to-stop` evidence that
+is newer than the request. `blobclient`'s cooldown describes disks, not nodes. The monitor could replace none of them without taking over the same code.
 
 ## Cost
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/simdisk"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -42,6 +44,32 @@ func TestSaturatedHostsBlameNoNodeButADelayedOne(t *testing.T) {
 		if c.findKeyLeader() == leader {
 			c.t.Errorf("%s leads the key service after a delay of %s, expected another node", leader, meteredDuration)
 		}
+	})
+}
+
+// The syncs of all nodes wait during the same periods, and resume in no particular order.
+func TestStallsOfASharedDiskBlameNoNode(t *testing.T) {
+	const stallCount, maxStallDuration, maxResumptionSkew = 12, 4 * time.Second, 100 * time.Millisecond
+	simulate(t, layout{storageNodeCount: 6, gatewayCount: 3, partitionCount: 6}, func(c *cluster) {
+		var resumesAt atomic.Pointer[time.Time]
+		resumesAt.Store(new(time.Now()))
+		for _, m := range c.machines {
+			m.disk.UpdateCondition(func(condition *simdisk.Condition) {
+				condition.ObserveSync = func(string) {
+					if remaining := time.Until(*resumesAt.Load()); remaining > 0 {
+						time.Sleep(remaining + rand.N(maxResumptionSkew))
+					}
+				}
+			})
+		}
+		time.Sleep(calmDuration)
+		logOffset := c.getLogOffset()
+		for range stallCount {
+			duration := c.drawDuration(maxStallDuration >> c.random.IntN(4))
+			resumesAt.Store(new(time.Now().Add(duration)))
+			time.Sleep(duration + c.drawDuration(time.Second>>c.random.IntN(4)))
+		}
+		c.requireNoBlame(logOffset)
 	})
 }
 

@@ -47,7 +47,7 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 	g.roundTripTime, g.isDelayed = findLowerMedian(roundTripTimes), findLowerMedian(delays) >= verySlowExcess
 	g.jitter.recordRound(max(findLowerMedian(changes), timerLateness))
 	if g == g.monitor.getPeerGroupLocked() {
-		g.monitor.syncs.setPeers(peerSyncs)
+		g.monitor.syncs.setPeers(peerSyncs, current.sentAt)
 	}
 	lostCount, silentCount := 0, 0
 	for _, t := range g.targets {

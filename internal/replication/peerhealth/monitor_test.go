@@ -326,10 +326,28 @@ func TestOnlyLastingSlowSyncsCount(t *testing.T) {
 		for range step.count {
 			now = now.Add(step.duration)
 			meter.recordSync(step.duration, now)
+			meter.typicalAt = now
 		}
 		if _, isSlow := meter.assessSyncs(now); isSlow != step.expected {
 			t.Errorf("step %d: isSlow = %t, expected %t", index, isSlow, step.expected)
 		}
+	}
+}
+
+func TestSyncStallsAreNotComparedWithOlderFiguresOfPeers(t *testing.T) {
+	var meter syncMeter
+	now, peers := time.Now(), []syncSummary{{mean: 2 * time.Millisecond}}
+	meter.setPeers(peers, now)
+	for range 3 {
+		now = now.Add(maxCountedSyncStall)
+		meter.recordSync(maxCountedSyncStall, now)
+	}
+	if _, isSlow := meter.assessSyncs(now); isSlow {
+		t.Error("the disk is slow before the peers have been probed again")
+	}
+	meter.setPeers(peers, now)
+	if _, isSlow := meter.assessSyncs(now); !isSlow {
+		t.Error("the disk is not slow, although the peers have had no stall")
 	}
 }
 

@@ -34,8 +34,11 @@ type syncMeter struct {
 	// own is the summary as of syncedAt.
 	own      syncSummary
 	syncedAt time.Time
-	// typical holds the medians among the peers.
-	typical syncSummary
+	// typical holds the medians among the peers, which were probed at typicalAt.
+	typical   syncSummary
+	typicalAt time.Time
+	// stalledAt and previouslyStalledAt are the ends of the last two syncs that added to stallSum.
+	stalledAt, previouslyStalledAt time.Time
 	// slowCount syncs in a row have been slow. The first ended at slowSince.
 	slowCount int
 	slowSince time.Time
@@ -50,6 +53,7 @@ func (m *syncMeter) recordSync(duration time.Duration, now time.Time) {
 	m.own.mean, m.own.stallSum = max(m.own.mean+(duration-m.own.mean)/averagedSyncCount, 1), m.getStallSumLocked(now)
 	if m.syncedAt = now; duration >= minSyncStall {
 		m.own.stallSum += min(duration, maxCountedSyncStall)
+		m.stalledAt, m.previouslyStalledAt = now, m.stalledAt
 	}
 	if m.typical.mean == 0 || duration < slowSyncRatio*m.typical.mean+slowSyncMargin {
 		m.slowCount = 0
@@ -62,8 +66,8 @@ func (m *syncMeter) getStallSumLocked(now time.Time) time.Duration {
 	return time.Duration(float64(m.own.stallSum) * math.Exp2(-float64(now.Sub(m.syncedAt))/float64(syncStallHalfLife)))
 }
 
-// setPeers takes the summaries of the peers that have recent syncs.
-func (m *syncMeter) setPeers(summaries []syncSummary) {
+// setPeers takes the summaries of the peers that have recent syncs, and were probed at probedAt.
+func (m *syncMeter) setPeers(summaries []syncSummary, probedAt time.Time) {
 	var means, stallSums []time.Duration
 	for _, summary := range summaries {
 		means, stallSums = append(means, summary.mean), append(stallSums, summary.stallSum)
@@ -71,6 +75,7 @@ func (m *syncMeter) setPeers(summaries []syncSummary) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.typical = syncSummary{mean: findUpperMedian(means), stallSum: findUpperMedian(stallSums)}
+	m.typicalAt = probedAt
 }
 
 func (m *syncMeter) assessSyncs(now time.Time) (own syncSummary, isSlow bool) {
@@ -81,6 +86,12 @@ func (m *syncMeter) assessSyncs(now time.Time) (own syncSummary, isSlow bool) {
 	}
 	own = syncSummary{mean: m.own.mean, stallSum: m.getStallSumLocked(now)}
 	hasSlowRun := m.slowCount >= minSlowSyncCount && m.syncedAt.Sub(m.slowSince) >= minSlowSyncSpan
-	hasStalls := m.typical.mean > 0 && own.stallSum >= max(maxSyncStallSum, stallRatio*m.typical.stallSum)
+	// If the peers share the stalls, their figure may still lack the latest one.
+	comparableSum := own.stallSum
+	if m.typicalAt.Sub(m.stalledAt) < minSyncStall {
+		comparableSum -= maxCountedSyncStall
+	}
+	isComparable := m.typical.mean > 0 && m.typicalAt.Sub(m.previouslyStalledAt) >= minSyncStall
+	hasStalls := isComparable && own.stallSum >= maxSyncStallSum && comparableSum >= stallRatio*m.typical.stallSum
 	return own, hasSlowRun || hasStalls
 }
