@@ -9,7 +9,7 @@ about 10. A gateway's garbage collection marked for 50 to 100 ms.
 
 The machine is a shared 32-core Xeon, on which a load that misses the caches takes 135 to 245 ns. Its speed drifts by a fifth within a minute, so
 alternating runs could not resolve a gain of 5%. The figures come from **one cluster whose two gateways run different builds**, under the same
-load at the same moment, on 16 cores. The new build was always the first gateway. Shares are from `perf`, in µs per request, averaged over all requests.
+load at the same moment, on 16 cores. Shares are from `perf`, in µs per request, averaged over all requests.
 Both builds had a goroutine for each connection.
 
 | Run | Old gateway | New gateway |
@@ -17,9 +17,11 @@ Both builds had a goroutine for each connection.
 | 7 s at 60,000 requests/s, with `perf`: CPU; below `ServeRequest` | 94.6; 42.5 | 90.6; 38.3 |
 | 33 s at 65,000 requests/s with 100,000 users: CPU | 85.5 | 76.7 |
 | The same: marking of each of the last five collections, ms | 102, 81, 49, 76, 71 | 39, 51, 41, 46, 34 |
-| The same: stack per goroutine, KiB; live heap at the end, MB | 26; 408 | 16; 252 |
+| The same: stack per goroutine, KiB | 26 | 16 |
+| 23 s of the same load, with the two builds exchanged: CPU | 98.1 | 89.8 |
+| The same: marking of each of the last four collections under load, ms | 100, 87, 95, 60 | 80, 46, 49, 64 |
 
-Each is a single run. The layers are still more than three times as expensive as the prototype's. Their profile is flat: apart from hashes, ciphers,
+Each is a single run, and the last two missed the limit of 50 ms. Of what a collection still marks, 35 MB are stacks. The layers are still more than three times as expensive as the prototype's. Their profile is flat: apart from hashes, ciphers,
 copies and clock readings, no function takes more than 0.4 µs.
 
 ## What gained
