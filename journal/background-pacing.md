@@ -77,7 +77,7 @@ Two remedies were built and **not kept**. Their patches are in `experiments/segm
 | Remedy | Result for one node |
 |---|---|
 | Read each new segment in the background | The kernel accounted 35 GB of writes to the process, against 4 GB without it. The likely cause is that readahead uses folios of 2 MiB, and each of 19,000 syncs dirties a whole one. Whether the device wrote more was not checked. |
-| Let the allowance of 30 s of garbage build up gradually, so that segments are recycled sooner | Its log, packs and index took 1.3 GiB, against about 1.7 in 6c43e0d2, but it copied 491 MB against 83, beside 3,050 MB of log. No gain in latency could be shown. |
+| Let the allowance of 30 s of garbage build up gradually, so that segments are recycled sooner | Its log, packs and index took 1.3 GiB, against 2.1 in 6c43e0d2, but it copied 491 MB against 83, beside 3,050 MB of log. No gain in latency could be shown. |
 
 So the first use of memory still slows the log of a machine that has just started.
 
