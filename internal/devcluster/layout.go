@@ -244,7 +244,7 @@ func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
 	spec.Command = []string{
 		l.Executable, "serve", "--role", spec.Role, "--name", name, "--zone", fmt.Sprintf("zone-%d", index%zoneCount+1),
 		"--token-file", node.GetTokenPath(l.getTokenDirectory(), role),
-		"--listen", addresses.Listen, "--metrics-listen", addresses.Metrics, "--cpus", strconv.Itoa(l.getCPUShare(role)),
+		"--listen", addresses.Listen, "--metrics-listen", addresses.Metrics, "--cpus", strconv.Itoa(l.getCPUShare(role, runtime.GOMAXPROCS(0))),
 	}
 	if addresses.Advertise != "" {
 		spec.Command = append(spec.Command, "--advertise", addresses.Advertise)
@@ -278,15 +278,14 @@ func (l *Layout) DescribeNode(role wire.Role, index int) NodeSpec {
 	return spec
 }
 
-// getCPUShare returns the cores that one node of role may use. A process that
+// getCPUShare returns how many of coreCount cores one node of role may use. A process that
 // assumes the whole machine wakes idle threads that take CPU from the others
 // (journal/write-path.md). The shares overlap, since roles peak at different times.
-func (l *Layout) getCPUShare(role wire.Role) int {
+func (l *Layout) getCPUShare(role wire.Role, coreCount int) int {
 	const minShare = 2
-	coreCount := runtime.GOMAXPROCS(0)
 	switch role {
-	case wire.RoleGateway:
-		return max(coreCount*5/8/l.GatewayCount, minShare)
+	case wire.RoleGateway: // Gateways limit the rate, so their share is rounded up (journal/rounds.md).
+		return max((coreCount*5/8+l.GatewayCount-1)/l.GatewayCount, minShare)
 	case wire.RoleStorage:
 		return max(coreCount*3/8/l.StorageNodeCount, minShare)
 	default: // only the leader is busy
