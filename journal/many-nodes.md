@@ -41,10 +41,24 @@ which is the likely reason that the third row has more segments. The last row ra
 | The same with it | 116,000 | 0.70 | 172 |
 | The same with limits of 8 ms | 111,000 | 0.63 | 175 |
 
-[Three alternating runs](../docs/replication.md#cost-with-many-nodes) of the result reached 52 to 72% of the default shape's rate, so the target of 75% is missed.
+[Three alternating runs](#result) of the result reached 52 to 72% of the default shape's rate, so the target of 75% is missed.
 One run with 60 partitions gave 110,000 requests/s, inside the range of the runs with 9: with rounds, the partition count matters little.
 
 The variants that lost are changes of constants: `maxRoundInterval`, `maxPacingDelay`, `cpuTimePerRequest`, and the early end of `chooseCopysets`.
+
+## Result
+
+The app workload on 32 EPYC cores, with 8 gateways and 9 storage nodes (60 partitions in 0.3.0, which splits 9 into 51, and 9 now), and with the default 2 and 3.
+Each cell lists three alternating runs of 10 s. Other guests slowed the host in the first two, by different amounts.
+
+| Measure | 0.3.0 | After these changes |
+|---|---|---|
+| Many nodes, 2,048 requests in flight: requests/s | 40,000; 80,000; 85,000 | 93,000; 79,000; 124,000 |
+| Default shape, the same | 100,000; 144,000; 164,000 | 140,000; 151,000; 172,000 |
+| Many nodes at 50,000 requests/s: cluster CPU per request, µs | 412; 393; 417 | 327; 367; 362 |
+| TCP segments per request, beyond the two of HTTP | 4.2; 3.9; 4.4 | 1.7; 2.0; 2.1 |
+| Log syncs per request | 0.12; 0.11; 0.14 | 0.04; 0.04; 0.04 |
+| Write p99, ms | 68; 50; 26 | 192; 21; 17 |
 
 ## Decisions
 

@@ -13,3 +13,58 @@ each batch in a gateway had a goroutine, a context and two timers.
 - `transport.FlushGroup` replaces the endpoint-wide hold and its timer. It serves the gateway's requests, Raft's messages and the replies.
 - In long rounds, a storage node answers each gateway once, and announces its interval in a header field that 0.5.0 ignores. No format changed.
 - A node chooses long rounds by trial, because no rate tells independent clients from clients that wait for each reply.
+
+## Method
+
+The app workload with 20,000 users and the half-scale wave, on 16 EPYC cores, in a network namespace of its own. Runs lasted 3 s after 2 s of warm-up, and so include one or two trials.
+CPU time is from `schedstat`, and segments between nodes are from `ss`. **The clusters were on tmpfs**, because other work stalled the disk for seconds; only the last table was on the disk.
+Nothing ran on 32 cores or on several machines.
+
+## Results
+
+Three alternating runs of c7fb58f9 and a0e200b8. Values are for one request.
+
+| Gateways, storage nodes, requests/s | Build | Gateway, µs | Storage, µs | Segments | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|---|---|
+| 2, 3, 50,000 | Before | 106, 108, 110 | 67, 69, 70 | 1.30, 1.46, 1.53 | 3.0–3.4 | 8–9 |
+| | After | 94, 92, 92 | 39, 39, 35 | 0.34, 0.34, 0.20 | 9.7–10.0 | 16–17 |
+| 8, 9, 30,000 | Before | 171, 164, 167 | 127, 120, 123 | 2.75, 2.84, 2.77 | 5.2–5.3 | 11–12 |
+| | After | 151, 148, 150 | 85, 91, 84 | 1.48, 1.71, 1.49 | 10.6–13.2 | 20–21 |
+
+One run of the last row that lasted 8 s after 8 s of warm-up had fewer trials, and 1.38 segments. So the packets of many nodes only just halve.
+
+| Closed loop, 2,048 in flight | Thousands of requests/s |
+|---|---|
+| 2 gateways, 3 storage nodes | 109, 113, 112 |
+| 4 and 6, before | 96, 102, 102 |
+| 4 and 6, after | 96, 105, 107 |
+| 4 and 6, after, with 3 cores for each gateway instead of 2 | 101, 110, 115 |
+
+`dev` now rounds a gateway's share up. 4 and 6 on 16 cores stand for 8 and 9 on 32, and are 8% behind to 3% ahead of the default shape. **8 and 9 on 16 cores stay 22% behind**
+(one run each, on the disk: 80,000 and 103,000). The profiles of those runs put 15 µs of the difference in gateways and 12 in storage: in part smaller packets, and in part listings, for which every gateway fills its own cache.
+Other shares of the default shape, one run each: 4, 2 and 2 cores for each gateway, storage node and key node gave 114,000; the present 5, 2 and 4 gave 114,000; and 6, 3 and 4 gave 108,000.
+
+A saturated cluster gains little, because it batches by itself.
+
+## What each part gives
+
+Single runs on the disk, with the length of rounds forced.
+
+| Load | Variant | Requests/s | Gateway, µs | Storage, µs |
+|---|---|---|---|---|
+| Open loop | Before | 50,000 | 100 | 68 |
+| | The new sender and flush groups, with short rounds | 50,000 | 93 | 66 |
+| | The same with rounds of 4 ms and deferred replies | 50,000 | 88 | 36 |
+| 256 in flight | Before | 62,000 | 82 | 51 |
+| | Rounds of 4 ms and deferred replies | **26,000** | 97 | 55 |
+
+The last row is why a threshold on the rate or on the pending requests was rejected: both loads have about the same rate and count. With trials, 256 in flight gave 64,000 requests/s against 65,000 before
+in one run of 10 s on tmpfs. In two runs of 3 s on the disk, while trials were still frequent, they gave 54,000 and 49,000 against 61,000 and 60,000.
+
+## Wrong guesses, and what was not built
+
+- The first plan expected most from removing goroutines, timers and hand-offs. They were worth about 7 µs in gateways and 2 in storage. The number of rounds, packets and syncs was worth 35.
+- Limiting a round to one worker was not built: at the target rate one partition's batch takes longer to apply than a thread takes to wake.
+- Received frames are not pooled. Their entries stay referenced by Raft's log cache and by pending messages, and allocating them was 2.4% of a storage node's profile.
+- Aligning the ticks of gateways and rounds by the clock would save about half an interval, but a late timer would then cost a whole one. It was not built.
+- A trial cannot see a slowdown of under 8%, so a few waiting clients among many independent ones get long rounds.
