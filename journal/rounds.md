@@ -44,7 +44,7 @@ One run of the last row that lasted 8 s after 8 s of warm-up had fewer trials, a
 (one run each, on the disk: 80,000 and 103,000). The profiles of those runs put 15 µs of the difference in gateways and 12 in storage: in part smaller packets, and in part listings, for which every gateway fills its own cache.
 Other shares of the default shape, one run each: 4, 2 and 2 cores for each gateway, storage node and key node gave 114,000; the present 5, 2 and 4 gave 114,000; and 6, 3 and 4 gave 108,000.
 
-A saturated cluster gains little, because it batches by itself.
+A saturated cluster gains little, because it batches by itself. A single client's median write was 0.66 and 0.81 ms before, and 0.73 and 0.79 ms after.
 
 ## What each part gives
 
