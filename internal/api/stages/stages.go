@@ -13,7 +13,8 @@ type Stage uint8
 
 // The stages, in the order in which a write passes them.
 const (
-	Queue Stage = iota
+	Socket Stage = iota
+	Queue
 	Gateway
 	Key
 	Chunks
@@ -28,7 +29,7 @@ const (
 	Count
 )
 
-var names = [Count]string{"queue", "gateway", "key", "chunks", "batch", "retry", "network", "raft", "sync", "apply", "read", "reply"}
+var names = [Count]string{"socket", "queue", "gateway", "key", "chunks", "batch", "retry", "network", "raft", "sync", "apply", "read", "reply"}
 
 func (s Stage) String() string { return names[s] }
 
@@ -73,6 +74,19 @@ type Record struct {
 
 // Start empties the record. startedAt must be a result of time.Now.
 func (r *Record) Start(startedAt time.Time) { *r = Record{startedAt: startedAt} }
+
+// AddSocketWait moves the start of a new record back to arrivedAt, which is zero or a time of the operating system's
+// wall clock. A wait that is negative or above maxSocketWait is taken for a step of that clock, and is ignored.
+func (r *Record) AddSocketWait(arrivedAt time.Time) {
+	const maxSocketWait = time.Minute
+	if arrivedAt.IsZero() {
+		return
+	}
+	if wait := r.startedAt.Sub(arrivedAt); wait > 0 && wait <= maxSocketWait {
+		r.startedAt = r.startedAt.Add(-wait)
+		r.endStageAt(Socket, wait)
+	}
+}
 
 // GetElapsed returns the time from the start to the end of the last stage.
 func (r *Record) GetElapsed() time.Duration { return r.elapsed }

@@ -35,3 +35,17 @@ func TestCallIsDividedAmongItsStages(t *testing.T) {
 		})
 	}
 }
+
+func TestSocketWaitPrecedesTheStartUnlessTheClockHasStepped(t *testing.T) {
+	now := time.Now()
+	for arrivedAt, expected := range map[time.Time]time.Duration{
+		now.Add(-time.Second): time.Second, now.Add(time.Second): 0, now.Add(-time.Hour): 0, {}: 0,
+	} {
+		var record Record
+		record.Start(now)
+		record.AddSocketWait(arrivedAt)
+		if record.Durations[Socket] != expected || record.GetElapsed() != expected || !record.GetEndTime().Equal(now) {
+			t.Errorf("arrivedAt %s: record = %+v, expected a socket wait of %s that ends at %s", arrivedAt, record, expected, now)
+		}
+	}
+}

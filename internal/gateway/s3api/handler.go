@@ -104,6 +104,7 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	x.Context, x.HTTP, x.Authenticator = ctx, request, &h.authenticator
 	x.StartedAt, x.ReceivedAt = now, h.config.Clock.ToWallTime(now)
 	x.Stages.Start(now)
+	x.Stages.AddSocketWait(request.ArrivedAt)
 	x.markMigration()
 	err := x.serveWithRecovery()
 	if err == nil && request.Method == http.MethodGet {

@@ -26,7 +26,7 @@ type requestMetrics struct {
 func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
 	metrics := &requestMetrics{durations: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
 		Name:    metricPrefix + "request_duration_seconds",
-		Help:    "Time from the end of a request's headers to the start of its response.",
+		Help:    "Time from a request's arrival to the start of its response.",
 		Buckets: []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 2.5, 10},
 	}, []string{"operation", "status"})}
 	metrics.series.Store(&map[seriesKey]prometheus.Observer{})

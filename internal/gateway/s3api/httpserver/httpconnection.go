@@ -17,7 +17,8 @@ const (
 	// stackPaddingBytes keeps a quarter of a 16 KiB stack in use between requests.
 	// Otherwise each garbage collection shrinks the stacks of idle connections,
 	// which triples its duration (journal/heap-headroom.md).
-	stackPaddingBytes = 4 << 10
+	// The frames of a read and the runtime's guard make up the rest of that quarter.
+	stackPaddingBytes = 3 << 10
 )
 
 // httpConnection is the HTTP state of a connection. Its memory has left the CPU's caches
@@ -45,6 +46,7 @@ type httpConnection struct {
 func (s *Server) newHTTPConnection(socket net.Conn) *httpConnection {
 	created := &httpConnection{server: s}
 	created.socket.Initialize(socket)
+	created.socket.EnableArrivalTimes()
 	created.socket.startPhase(false)
 	created.stream = &created.socket
 	if s.config.TLS != nil {
@@ -70,6 +72,7 @@ func (s *httpConnection) serveRequests() {
 		if _, err := s.reader.Peek(1); err != nil {
 			return
 		}
+		s.request.ArrivedAt = s.socket.GetArrivalTime()
 		s.socket.startPhase(true)
 		if !s.serveRequest() || s.socket.isInterrupted.Load() {
 			break
