@@ -52,7 +52,7 @@ That difference is within the noise.
 ## Why they lost
 
 `abusive-user` must keep the others' p99 under 50 ms. In the median second it was 16, 18, 18 and 25 ms with goroutines on 1b8fb238. With loops it was 113, 131, 34 and 32 ms
-there, and 109 and 91 ms on e72989ac, for which goroutines were not measured. The cause was not found. A likely one is that a request waits in the loops' queue twice, and
+there, and 109 and 91 ms on e72989ac, where goroutines gave 16 and 14 ms. The cause was not found. A likely one is that a request waits in the loops' queue twice, and
 admission sees only the second wait. A second attempt should give admission the socket wait, and bind connections to loops.
 
 ## What gained nothing
