@@ -163,7 +163,8 @@ func (m *model) advanceTime(now time.Time) {
 				u.rewrittenKeys[key] = true
 			}
 			// After a loss, an expiry retains the record with chunks that it replaces, even if the version stays as a noncurrent one.
-			if expired := unexpired.getCurrentVersion(key); expired != nil && expired.hasBlob() && u.getCurrentVersion(key) == nil {
+			expired := unexpired.getCurrentVersion(key)
+			if m.incarnation.number > 0 && expired != nil && expired.hasBlob() && u.getCurrentVersion(key) == nil {
 				u.unreclaimed = append(u.unreclaimed, *expired)
 			}
 		}
