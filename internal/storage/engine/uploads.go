@@ -37,14 +37,23 @@ type Upload struct {
 	IsOrphan bool
 	// IsAdopted means that a restore took the upload over with its chunks.
 	IsAdopted bool
-	Owner     []byte
-	Volumes   []blobapi.VolumeID
+	// IsInherited keeps a true result of WasInherited when Revision or Owner changes. It needs wire.ClusterVersion5.
+	IsInherited bool
+	Owner       []byte
+	Volumes     []blobapi.VolumeID
 }
 
 const (
 	uploadFlagOrphan = 1 << iota
 	uploadFlagAdopted
+	uploadFlagInherited
 )
+
+// WasInherited reports whether a record referred to the upload when the incarnation with fill began, or a restore has
+// adopted it for one. Replicas of an earlier incarnation may then refer to it under any key.
+func (u *Upload) WasInherited(fill *storageapi.RecoveryState) bool {
+	return u.IsInherited || len(u.Owner) > 0 && (u.IsAdopted || fill.IsActive || u.Revision < fill.EndRevision)
+}
 
 // AddVolumes adds those of volumes that are not listed yet.
 func (u *Upload) AddVolumes(volumes ...blobapi.VolumeID) {
@@ -61,7 +70,7 @@ func decodeUpload(entry *Entry) (Upload, error) {
 	phase, flags := UploadPhase(decoder.Byte()), decoder.Byte()
 	upload := Upload{
 		Revision: entry.Revision, Phase: phase, IsOrphan: flags&uploadFlagOrphan != 0, IsAdopted: flags&uploadFlagAdopted != 0,
-		Owner: bytes.Clone(decoder.Bytes()), Volumes: storageapi.DecodeVolumes(decoder),
+		IsInherited: flags&uploadFlagInherited != 0, Owner: bytes.Clone(decoder.Bytes()), Volumes: storageapi.DecodeVolumes(decoder),
 	}
 	return upload, finishDecoding(decoder, "upload")
 }
@@ -83,6 +92,9 @@ func (t Transaction) PutUpload(user wire.StorageID, id blobapi.UploadID, revisio
 	}
 	if upload.IsAdopted {
 		flags |= uploadFlagAdopted
+	}
+	if upload.IsInherited {
+		flags |= uploadFlagInherited
 	}
 	inline := wire.AppendBytes([]byte{byte(upload.Phase), flags}, upload.Owner)
 	t.PutEntry(KindUpload, user, id[:], &Entry{

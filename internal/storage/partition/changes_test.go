@@ -125,6 +125,11 @@ func TestSurvivorKeepsTheChunksThatMissingReplicasMayNeed(t *testing.T) {
 		// A missing replica may have renamed this object, which a client deletes after the recovery.
 		photo := c.uploadChunks(user, []byte("photo"))
 		c.commit(newBlobPut(user, newKey(2), photo))
+		// A client rewrites this one first, which raises the revision of its upload.
+		tagged := c.uploadChunks(user, []byte("tagged"))
+		rewrite := newBlobPut(user, newKey(3), tagged)
+		c.commit(rewrite)
+		rewrite.Uploads = nil
 		c.stopNode(followers[1])
 		c.stopNode(survivor)
 		survivor.config.UploadTimeout = time.Second
@@ -140,9 +145,11 @@ func TestSurvivorKeepsTheChunksThatMissingReplicasMayNeed(t *testing.T) {
 		commitRecoveryStep(storageapi.CommandFinishRecovery)
 
 		c.commit(storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Operation: storageapi.OperationDelete, Key: newKey(2)}}})
+		c.commit(rewrite)
+		c.commit(newPut(user, newKey(3), []byte("overwritten")))
 		c.waitUntilAbsent(user, newKey(1))
 		c.waitUntilDeleted(c.uploadChunks(user, []byte("abandoned after the recovery")).Finish())
-		for _, upload := range []testUpload{open, part, photo} {
+		for _, upload := range []testUpload{open, part, photo, tagged} {
 			chunk, err := c.client.ReadChunkRange(t.Context(), user, upload.Finish(), 0, 0, 1)
 			testutil.RequireNoError(t, err)
 			chunk.Release()

@@ -39,8 +39,8 @@ func (r *replica) isSharedWithEarlierReplicas(revision storageapi.Revision) bool
 // isPartOfEarlierReplicas reports whether upload has the chunks of a deleted record that the incarnation began with. An earlier
 // replica may have completed the multipart upload of a part, or have renamed an object. A deletion here undoes neither.
 func (r *replica) isPartOfEarlierReplicas(upload engine.UserUpload) bool {
-	return len(upload.Owner) > 0 && !r.partition.GetUser(upload.User).IsFenced() &&
-		(r.isSharedWithEarlierReplicas(upload.Revision) || r.partition.GetFill().IsActive)
+	fill := r.partition.GetFill()
+	return upload.WasInherited(&fill) && (fill.IsActive || r.hasEarlierReplicas()) && !r.partition.GetUser(upload.User).IsFenced()
 }
 
 // isNeededByRestore reports whether an expired or retained record must not be freed yet. An earlier

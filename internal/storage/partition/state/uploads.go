@@ -12,7 +12,7 @@ import (
 // for a fenced user, because the chunks there would otherwise never be deleted.
 func (a *Applier) applyUploadCommand(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	a.closeChunkFiles()
-	upload, err := a.transaction.GetUpload(command.User, command.Upload.ID)
+	upload, err := a.getUploadForUpdate(command.User, command.Upload.ID)
 	if err != nil || (command.Argument != 0 && command.Argument != upload.Revision) {
 		return storageapi.StatusConditionFailed, err
 	}
@@ -63,8 +63,17 @@ func (a *Applier) checkUploads(command *storageapi.Command) (storageapi.Status, 
 	return storageapi.StatusOK, nil
 }
 
-func (a *Applier) updateUpload(user wire.StorageID, id blobapi.UploadID, revision uint64, change func(*engine.Upload)) error {
+// getUploadForUpdate returns an upload with IsInherited set from its Revision and Owner, which the caller may replace.
+func (a *Applier) getUploadForUpdate(user wire.StorageID, id blobapi.UploadID) (engine.Upload, error) {
 	upload, err := a.transaction.GetUpload(user, id)
+	if state := a.transaction.GetState(); state.Incarnation != 0 && state.HasStamps() {
+		upload.IsInherited = upload.WasInherited(&state.Fill)
+	}
+	return upload, err
+}
+
+func (a *Applier) updateUpload(user wire.StorageID, id blobapi.UploadID, revision uint64, change func(*engine.Upload)) error {
+	upload, err := a.getUploadForUpdate(user, id)
 	if err == nil {
 		change(&upload)
 		a.transaction.PutUpload(user, id, revision, &upload)
