@@ -37,6 +37,15 @@ version ID removes a version, so the source keeps it, and two records refer to o
 - The purge of tombstones kept only those of the owners of dead uploads. If the owner was deleted while an older version still referred to the upload,
   its tombstone could go, and the chunks would have stayed for good. It now keeps the tombstone of every owner.
 - A re-created partition freed the chunks of a deleted object at once, although a missing replica may have renamed that object. It now keeps them as it keeps those of parts.
+  The first fix compared the revision of the upload's entry with the end of the restore. A rename, a change of tags or a new version raises that revision, and a hold or an
+  expiry clears the owner, so the chunks were still freed. Keeping the old revision was no option, because incremental snapshots and deletion stamps depend on it. The entry
+  now gets a permanent flag at its first change. The first simulation test had lost the blob directories with the records, so the restore had copied the chunks, and the test could not fail.
+
+## Renames in a returned replica
+
+The merge of a returned replica treats each object alone. With the original chunks lost, it deleted the source of a rename, which had the only copy, and left the destination as unreadable.
+The first fix remembered the blobs of the replaced records and retried the unreadable objects with them. The simulation refuted it: the leader changed between the two steps, and the next
+attempt no longer found the source. The merge now defers each object that loses a blob until the possible destinations are stored.
 
 ## Measurements
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/node"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -105,16 +108,92 @@ func TestRenamedChunksLiveAsLongAsAnyVersion(t *testing.T) {
 // The restored partition knows the photo only under its old name, and a client deletes that before the lost replica returns.
 func TestRenameOfAReturnedReplicaKeepsItsChunks(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
-		ctx, userID := c.t.Context(), "halina"
-		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
-		testutil.RequireNoError(c.t, c.newS3Client(0).Put(ctx, userID, "staged", renamedPhoto))
-		backupID := c.createQuietBackup()
-		c.renameObject(userID, "staged", "photo")
-		time.Sleep(time.Second) // The followers sync their logs meanwhile.
-		c.loseAndRestorePartitions(backupID)
+		userID := "halina"
+		c.loseAndRestoreRecords(c.renameAfterBackup(userID, "staged", "photo"))
 		c.deleteNote(userID, "staged")
 		time.Sleep(chunkDeletionDelay)
 		c.remountDataDirectory(c.listMachines(wire.RoleStorage)[0])
+		c.runJob(mergeRequest)
+		c.requirePhoto(s3.GetObjectInput{Bucket: &userID, Key: new("photo")})
+	})
+}
+
+// Each subtest changes the owner or the revision of the photo's upload in the restored partition before the photo is removed.
+func TestRenameOfAReturnedReplicaSurvivesARewrittenSource(t *testing.T) {
+	const userID, source = "halina", "staged"
+	for name, removeSource := range map[string]func(*cluster){
+		"rename and delete": func(c *cluster) {
+			c.renameObject(userID, source, "trash")
+			c.deleteNote(userID, "trash")
+		},
+		"tag, split and overwrite": func(c *cluster) {
+			testutil.RequireValue(c.newS3Client(0).PutObjectTagging(c.t.Context(), &s3.PutObjectTaggingInput{
+				Bucket: new(userID), Key: new(source), Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("album"), Value: new("sea")}}},
+			}))
+			c.waitUntil("the partition is split", func() error {
+				parent := testutil.RequireValue(c.admin.ListPartitions(c.t.Context())).Partitions[0]
+				_, err := c.admin.SplitPartition(c.t.Context(), client.SplitRequest{ID: parent.ID, Generation: parent.Generation})
+				return err
+			})
+			testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), userID, source, []byte("note")))
+		},
+		"rename and expire": func(c *cluster) {
+			c.renameObject(userID, source, "trash")
+			c.setExpirationYear(userID, pastYear)
+			time.Sleep(chunkDeletionDelay / 2)
+			c.setExpirationYear(userID, futureYear)
+		},
+		"delete under a hold": func(c *cluster) {
+			hold := client.HoldsRequest{Users: []string{userID}, Reference: "case-A"}
+			testutil.RequireValue(c.admin.SetHolds(c.t.Context(), hold))
+			c.deleteNote(userID, source)
+			testutil.RequireValue(c.admin.ReleaseHolds(c.t.Context(), hold))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+				c.loseAndRestoreRecords(c.renameAfterBackup(userID, source, "photo"))
+				removeSource(c)
+				time.Sleep(chunkDeletionDelay)
+				c.remountDataDirectory(c.listMachines(wire.RoleStorage)[0])
+				c.runJob(mergeRequest)
+				c.requirePhoto(s3.GetObjectInput{Bucket: new(userID), Key: new("photo")})
+			})
+		})
+	}
+}
+
+// renameAfterBackup creates userID with the photo at source, and renames it to key after a backup.
+func (c *cluster) renameAfterBackup(userID, source, key string) (backupID string) {
+	testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), userID))
+	testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), userID, source, renamedPhoto))
+	backupID = c.createQuietBackup()
+	c.renameObject(userID, source, key)
+	time.Sleep(time.Second) // The followers sync their logs meanwhile.
+	return backupID
+}
+
+// loseAndRestoreRecords is loseAndRestorePartitions with surviving blob directories, so the restore adopts the chunks.
+func (c *cluster) loseAndRestoreRecords(backupID string) {
+	c.waitForRepair()
+	nodes := c.listMachines(wire.RoleStorage)
+	forEach(nodes, (*machine).losePower)
+	time.Sleep(time.Millisecond)
+	for _, m := range nodes {
+		blobDirectory := m.config.DataDirectory + ".blobs"
+		testutil.RequireNoError(c.t, os.Rename(filepath.Join(m.config.DataDirectory, node.DefaultBlobDirectory), blobDirectory))
+		m.config.Storage.BlobDirectories = []string{blobDirectory}
+	}
+	c.restoreOnEmptyDirectories(backupID)
+}
+
+// Only the records return, so the only chunks of the photo are those that the restore has copied for its old name.
+func TestRenameOfAReturnedReplicaUsesTheRestoredChunks(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		userID, returning := "halina", c.listMachines(wire.RoleStorage)[0]
+		c.loseAndRestorePartitions(c.renameAfterBackup(userID, "staged", "photo"))
+		testutil.RequireNoError(c.t, os.RemoveAll(filepath.Join(returning.config.DataDirectory+".unmounted", node.DefaultBlobDirectory)))
+		c.remountDataDirectory(returning)
 		c.runJob(mergeRequest)
 		c.requirePhoto(s3.GetObjectInput{Bucket: &userID, Key: new("photo")})
 	})

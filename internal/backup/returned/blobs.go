@@ -50,7 +50,11 @@ func (m *Merge) adoptBlobs(ctx context.Context, commit *storageapi.Commit, reusa
 // copyBlob copies a blob that another record owns, or of which only a minority has the chunks.
 func (m *Merge) copyBlob(ctx context.Context, commit *storageapi.Commit, blob *storageapi.BlobRef) error {
 	upload, err := m.Storage.CopyBlob(ctx, commit.User, *blob, func(index uint32) ([]byte, error) {
-		return m.readChunk(ctx, commit.User, *blob, index)
+		chunk, err := m.readChunk(ctx, commit.User, *blob, index)
+		if replaced, exists := m.renames.findReplacedBlob(commit.User, *blob); exists && errors.Is(err, errUnreadable) {
+			return m.readChunk(ctx, commit.User, replaced, index)
+		}
+		return chunk, err
 	})
 	if err == nil {
 		commit.Uploads = append(commit.Uploads, upload)

@@ -81,6 +81,7 @@ type Merge struct {
 	unmergedSpans storageapi.SpanSet
 	// usersWithUnmergedRules has a key for each user whose returned expiry settings the partition may lack.
 	usersWithUnmergedRules sync.Map
+	renames                renameQueue
 }
 
 // object holds the records and tombstones of one object in one copy, or else a config or a retained record.
@@ -104,6 +105,9 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	m.storedCoverage, m.returnedCoverage = m.Target.GetCoverage().SelectUsers(m.Users), m.Replica.getCoverage().SelectUsers(m.Users)
 	m.startTime, m.chunkDeadline, m.orders = now.Earliest, time.Now().Add(chunkReturnTimeout), m.findOrders()
 	if err := m.mergeObjects(ctx, items); err != nil {
+		return m.summary, err
+	}
+	if err := m.mergeDeferredObjects(ctx); err != nil {
 		return m.summary, err
 	}
 	if err := m.commitCoverage(ctx); err != nil {
@@ -141,7 +145,13 @@ func (m *Merge) mergeObjects(ctx context.Context, items export.Source) error {
 		// All configs precede the records. A version that was merged before its bucket's rules could expire by the replaced ones.
 		configMerges.Wait()
 		if returned.kind != export.KindRecord || m.mayDiffer(returned, storedEntries) {
-			merges.Go(func() error { return m.countOutcome(returned.address, m.mergeItems(ctx, returned)) })
+			merges.Go(func() error {
+				err := m.mergeItems(ctx, returned)
+				if errors.Is(err, errDeferred) || errors.Is(err, errUnreadable) && m.renames.addObject(deferredObject{object: returned, isUnreadable: true}) {
+					return nil
+				}
+				return m.countOutcome(returned.address, err)
+			})
 		}
 	}
 	nextStored, stop := iter.Pull2(m.listObjects(m.visitStoredEntries))

@@ -91,6 +91,9 @@ func (m *Merge) mergeObject(ctx context.Context, returned *object) error {
 	if err != nil {
 		return err
 	}
+	if !m.IsDryRun && m.renames.deferReplacement(returned, state.Records, result.Changes) {
+		return errDeferred
+	}
 	outcome := m.getOutcome(returned, &state, &result)
 	if len(result.Superseded) > 0 && m.Target.IsHeld(returned.address.User) {
 		// The later change would have retained these versions.
