@@ -13,7 +13,7 @@ by reasoning and by tests; only the chosen design was measured.
 | Read twice and compare revisions | Wrong. An absent record has no revision, so an object that is renamed back and forth can be absent under both names in both passes. |
 | A commit with only conditions | Right, but each screen of thumbnails costs a log sync, and a busy writer can starve it. |
 | A new storage method for several keys | One round trip, but 100 values can exceed one reply, and it would need its own handling of damage and lost spans. |
-| Position, reads, then a scan of the changes (chosen) | Three round trips and no write. The scan returns the newer records, so a busy writer causes no retry unless its changes exceed a page. |
+| Position, reads, then a scan of the changes (chosen) | Three round trips and no write. The scan returns the newer records, so a busy writer causes no retry unless its changes of the batch's own objects exceed a page. At first the scan covered the whole user, and 4 MiB of other writes per attempt starved the batch. |
 
 A batch that writes needs none of this, because its commit checks the revisions. Its refusals do: two attempts with one token can
 interleave so that the second reads the token before the first commits, and the renamed source after it.

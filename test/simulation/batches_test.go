@@ -198,3 +198,37 @@ func TestRenameOfAReturnedReplicaUsesTheRestoredChunks(t *testing.T) {
 		c.requirePhoto(s3.GetObjectInput{Bucket: &userID, Key: new("photo")})
 	})
 }
+
+// During each round trip of the reading gateway, the other one changes the index and writes more than a page of other objects.
+func TestReadingBatchIgnoresWritesOfOtherObjects(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		const userID, roundTripTime, maxRoundCount = "halina", 400 * time.Millisecond, 12
+		c.load.StopLoad()
+		ctx, reader, writer := c.t.Context(), c.newAdminClient(c.target.Gateways[0].URL), c.newAdminClient(c.target.Gateways[1].URL)
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		reads := client.BatchRequest{Operations: []client.BatchOperation{{Type: client.BatchGet, Key: "index"}, {Type: client.BatchGet, Key: "note"}}}
+		testutil.RequireValue(reader.RunBatch(ctx, userID, reads))
+		c.degradeLinks(c.listMachines(wire.RoleGateway)[:1], c.listMachines(wire.RoleStorage), newDelayedLink(roundTripTime))
+		finished := make(chan error, 1)
+		go func() {
+			_, err := reader.RunBatch(ctx, userID, reads)
+			finished <- err
+		}()
+		for round := 0; len(finished) == 0; round++ {
+			if round == maxRoundCount {
+				c.t.Errorf("the reading batch is unanswered after %d round trips, expected 3", round)
+				break
+			}
+			for half := range 2 {
+				writes := []client.BatchOperation{{Type: client.BatchPut, Key: "index"}}
+				for index := range 45 {
+					writes = append(writes, client.BatchOperation{Type: client.BatchPut, Key: fmt.Sprint(half, "/", index), Body: make([]byte, 60_000)})
+				}
+				testutil.RequireValue(writer.RunBatch(ctx, userID, client.BatchRequest{Operations: writes}))
+			}
+			time.Sleep(roundTripTime)
+		}
+		testutil.RequireNoError(c.t, <-finished)
+		c.endFaults()
+	})
+}

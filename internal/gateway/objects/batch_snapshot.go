@@ -3,6 +3,7 @@ package objects
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -89,7 +90,7 @@ func decryptAndExpire(r *userdata.Request, stored *storageapi.Record, record *us
 // readSnapshot returns the records at keys as of one instant, and writes nothing to the log:
 //  1. A scan of one record gives the partition's position.
 //  2. The records are read, each at its own instant.
-//  3. One scan, which is a consistent view, returns what has changed since the position. Those records replace the ones of step 2.
+//  3. One scan, which is a consistent view, returns those that have changed since the position. They replace the ones of step 2.
 //
 // Reading twice and comparing would not suffice, because an object that is renamed back and forth can be absent each time.
 func readSnapshot(r *userdata.Request, keys []envelope.RecordKey) (recordSet, error) {
@@ -114,15 +115,7 @@ func readSnapshot(r *userdata.Request, keys []envelope.RecordKey) (recordSet, er
 
 // applyChanges updates the records that have changed after since, and reports whether all are now those of one instant.
 func (s recordSet) applyChanges(r *userdata.Request, since storageapi.PartitionPosition) (isCurrent bool, _ error) {
-	// Most batches meet no change of their keys, so the first pass fetches no values of other objects.
-	scan := storageapi.Scan{User: r.KeyHandle.StorageID(), Since: since}
-	hasChanged, err := s.findChange(r, scan)
-	if errors.Is(err, wire.ErrStale) {
-		return false, nil
-	} else if err != nil || !hasChanged {
-		return err == nil, err
-	}
-	scan.IncludeValues = true
+	scan := storageapi.Scan{User: r.KeyHandle.StorageID(), Since: since, KeyPrefixes: s.listKeyPrefixes(), IncludeValues: true}
 	page, err := r.Storage.ScanWithStages(r.Context, scan, r.Stages)
 	if errors.Is(err, wire.ErrStale) {
 		return false, nil
@@ -144,14 +137,14 @@ func (s recordSet) applyChanges(r *userdata.Request, since storageapi.PartitionP
 	return true, nil
 }
 
-// findChange reports whether scan returns one of the records. If it does not, all were current when it began.
-func (s recordSet) findChange(r *userdata.Request, scan storageapi.Scan) (bool, error) {
-	for stored, err := range r.ScanRecords(scan) {
-		if err != nil || s.findRecord(stored.Key) != nil {
-			return err == nil, err
-		}
+// listKeyPrefixes returns the Scan.KeyPrefixes of the records, so that changes of other objects cannot fill the page.
+func (s recordSet) listKeyPrefixes() []storageapi.KeyPrefix {
+	prefixes := make([]storageapi.KeyPrefix, 0, len(s))
+	for key := range s {
+		prefixes = append(prefixes, storageapi.GetKeyPrefix(key.Append(nil)))
 	}
-	return false, nil
+	slices.Sort(prefixes)
+	return slices.Compact(prefixes)
 }
 
 // findRecord returns nil unless the set has the record at encodedKey.
