@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -24,36 +25,72 @@ func (f baselessFilesystem) Rename(oldPath, newPath string) error {
 	return f.FS.Rename(oldPath, newPath)
 }
 
+// startWithHangableRepository starts three key nodes and three mirrors on filesystem.
+func startWithHangableRepository(t *testing.T, filesystem vfs.FS) (*mirroredCluster, *dependencyFaults) {
+	c, faults := &mirroredCluster{}, &dependencyFaults{}
+	startCluster(t, 3, func(started *testCluster) {
+		c.testCluster = started
+		c.instrumentNode = func(n *node) { n.archive.Repository = faultyRepository{n.archive.Repository, faults, n.Name} }
+		c.addMirrors(3)
+		c.restartMirrors(filesystem)
+	})
+	c.waitForPins(c.nodes...)
+	return c, faults
+}
+
+func (c *mirroredCluster) restartMirrors(filesystem vfs.FS) {
+	stopMirrors(c.mirrors...)
+	for _, mirror := range c.mirrors {
+		mirror.endpoint = c.network.AddEndpoint(mirror.name, wire.RoleStorage)
+		keymirror.Serve(mirror.endpoint, filesystem, mirror.dataDirectory)
+	}
+}
+
+// recoverAfterUnarchivedCommand loses the key nodes two seconds after a command that the repository does not get.
+func (c *mirroredCluster) recoverAfterUnarchivedCommand(faults *dependencyFaults) {
+	testutil.RequireNoError(c.t, c.client.CreateAccessKey(c.ctx, wire.GenerateAccessKey(wire.AllPermissions)))
+	time.Sleep(2 * time.Second)
+	stopMirrors(c.mirrors...)
+	c.injectFault(&faults.missingRepositories) // The blocked write is lost with the key nodes.
+	faults.hungRepositories.Clear()
+	c.loseKeyDirectories()
+	faults.missingRepositories.Clear()
+	testutil.RequireValue(c.recoverAll(RecoveryConfig{Mirrors: c.listMirrorPaths()}))
+	c.startMirrors(c.mirrors...)
+	c.startNodes(c.nodes...)
+}
+
 func TestMirrorsThatAwaitTheirBaseDoNotPreventARecovery(t *testing.T) {
-	virtualtime.Run(t, func(t *testing.T) {
-		c, faults := &mirroredCluster{}, &dependencyFaults{}
-		startCluster(t, 3, func(started *testCluster) {
-			c.testCluster = started
-			c.instrumentNode = func(n *node) { n.archive.Repository = faultyRepository{n.archive.Repository, faults, n.Name} }
-			c.addMirrors(3)
-			stopMirrors(c.mirrors...)
-			for _, mirror := range c.mirrors {
-				mirror.endpoint = c.network.AddEndpoint(mirror.name, wire.RoleStorage)
-				keymirror.Serve(mirror.endpoint, baselessFilesystem{vfs.Default}, mirror.dataDirectory)
-			}
+	for name, outageDuration := range map[string]time.Duration{"slow repository": 0, "failing repository": 2 * maxTailCheckAge} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
+				c, faults := startWithHangableRepository(t, baselessFilesystem{vfs.Default})
+				storageID := c.createUser("halina")
+				time.Sleep(2 * time.Second)
+				if len(listSegments(c.mirrors[0].getPath())) == 0 {
+					t.Fatal("the mirror has no segment, expected those that the repository has")
+				}
+				c.injectFault(&faults.hungRepositories)
+				time.Sleep(outageDuration)
+				c.recoverAfterUnarchivedCommand(faults)
+				c.requireLive("halina", storageID)
+			})
 		})
-		c.waitForPins(c.nodes...)
+	}
+}
+
+func TestMirrorsThatWereEmptiedBetweenTwoWritesDoNotPreventARecovery(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c, faults := startWithHangableRepository(t, vfs.Default)
+		c.waitForMirrors()
 		storageID := c.createUser("halina")
 		time.Sleep(2 * time.Second)
-		if len(listSegments(c.mirrors[0].getPath())) == 0 {
-			t.Fatal("the mirror has no segment, expected those that the repository has")
-		}
 		c.injectFault(&faults.hungRepositories)
-		testutil.RequireNoError(t, c.client.CreateAccessKey(c.ctx, wire.GenerateAccessKey(wire.AllPermissions)))
-		time.Sleep(2 * time.Second)
-		stopMirrors(c.mirrors...)
-		c.injectFault(&faults.missingRepositories) // The blocked write is lost with the key nodes.
-		faults.hungRepositories.Clear()
-		c.loseKeyDirectories()
-		faults.missingRepositories.Clear()
-		testutil.RequireValue(c.recoverAll(RecoveryConfig{Mirrors: c.listMirrorPaths()}))
-		c.startMirrors(c.mirrors...)
-		c.startNodes(c.nodes...)
+		c.restartMirrors(baselessFilesystem{vfs.Default})
+		for _, mirror := range c.mirrors {
+			testutil.RequireNoError(t, os.RemoveAll(mirror.getPath()))
+		}
+		c.recoverAfterUnarchivedCommand(faults)
 		c.requireLive("halina", storageID)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -145,15 +144,6 @@ func (s *mirrorSet) watchOrigins() {
 		maps.DeleteFunc(newer, func(node wire.NodeID, _ string) bool { return s.term.Endpoint.IsDenied(node) })
 		s.newerAddresses.Store(new(slices.Sorted(maps.Values(newer))))
 	}
-}
-
-// getBaselessLimit keeps a mirror that awaits its base from overtaking a working repository. A recovery could not
-// replay such segments, and would have to take them for changes that the repository has lost.
-func (s *mirrorSet) getBaselessLimit() uint64 {
-	if s.term.archiver.isFailing() {
-		return math.MaxUint64 // The buffer could otherwise overflow during each base.
-	}
-	return s.term.logic.GetArchivedSequence()
 }
 
 // emptyMirror deletes every file on node. If some are beyond the last recovery, it logs that and deletes none.

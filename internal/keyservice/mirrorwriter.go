@@ -98,7 +98,7 @@ func (w *mirrorWriter) openWriter(ctx context.Context) (*archive.Writer, error) 
 	}
 	source := t.newArchiveSource()
 	source.Buffer, source.IsMirror = t.machine.unmirrored, true
-	source.GetBaselessLimit = w.set.getBaselessLimit
+	source.GetRepositorySequence = t.logic.GetArchivedSequence
 	writer, err := w.archive.OpenWriter(ctx, source)
 	if errors.Is(err, archive.ErrDiverged) {
 		return nil, errors.Join(err, w.resolveDivergence(ctx))

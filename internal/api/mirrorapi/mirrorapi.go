@@ -40,21 +40,24 @@ type Request struct {
 	Name string
 	// Proof lets a recovery read the mirror while no key leader issues certificates. It is a
 	// reader's signing key and its signature of EncodeProofStatement.
-	Proof    []byte
-	MaxBytes uint64
-	Content  []byte
+	Proof []byte
+	// RequiredName, if set, makes MethodPut fail with wire.ErrNotFound unless that file exists.
+	RequiredName string
+	MaxBytes     uint64
+	Content      []byte
 }
 
 // Encode returns the payload of r.
 func (r Request) Encode() []byte {
 	header := wire.AppendBytes(wire.AppendBytes(nil, []byte(r.Name)), r.Proof)
+	header = wire.AppendBytes(header, []byte(r.RequiredName))
 	return append(wire.AppendUvarint(header, r.MaxBytes), r.Content...)
 }
 
 // DecodeRequest reads the result of Request.Encode. The request aliases payload.
 func DecodeRequest(payload []byte) (Request, error) {
 	decoder := wire.NewDecoder(payload)
-	request := Request{Name: decoder.Text(), Proof: decoder.Bytes(), MaxBytes: decoder.Uvarint()}
+	request := Request{Name: decoder.Text(), Proof: decoder.Bytes(), RequiredName: decoder.Text(), MaxBytes: decoder.Uvarint()}
 	request.Content = decoder.Next(decoder.Remaining())
 	return request, decoder.Finish()
 }

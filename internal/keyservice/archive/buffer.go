@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -136,6 +137,18 @@ func (b *Buffer) countBytesAfter(sequence uint64) int64 {
 		return b.endOffset - b.commands[index].offset
 	}
 	return 0
+}
+
+// findExpiringSequence returns the last sequence that is followed by at least half of the buffer's capacity, or zero.
+func (b *Buffer) findExpiringSequence() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	maxOffset := b.endOffset - int64(cmp.Or(b.limitBytes, maxBufferBytes)/2)
+	index := sort.Search(len(b.commands), func(index int) bool { return b.commands[index].offset > maxOffset })
+	if index < 2 {
+		return 0
+	}
+	return b.commands[index-2].end.Sequence
 }
 
 // getMark returns the buffered mark that is nearest to sequence.

@@ -58,8 +58,8 @@ type Source struct {
 	// IsMirror means that the archive is a mirror. One that lacks files simply gets a new base, since a
 	// recovery reads a majority of them. Buffer must then be one of NewMirrorBuffer.
 	IsMirror bool
-	// GetBaselessLimit, if set, returns the last sequence that segments may include until they continue a complete base.
-	GetBaselessLimit func() uint64
+	// GetRepositorySequence is set for a mirror. It returns the sequence that the repository is known to reach.
+	GetRepositorySequence func() uint64
 	// ReportUndeleted, if set, learns that a base could not delete the files that it replaces.
 	ReportUndeleted func(fileCount int, err error)
 }

@@ -136,8 +136,10 @@ func (w *Writer) WriteSegments(ctx context.Context) (sequence uint64, isFull boo
 // a recovery. Each but the last is read back by one of readers while the next is written.
 func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segments []sizedSegment, _ error) {
 	maxSequence := uint64(math.MaxUint64)
-	if w.source.GetBaselessLimit != nil && !w.IsContiguous() {
-		maxSequence = w.source.GetBaselessLimit()
+	if w.source.GetRepositorySequence != nil && !w.IsContiguous() {
+		// A recovery could not replay segments without a base, and would have to take those beyond the repository
+		// for changes that it has lost. So they are written only as far as the buffer could overflow during the base.
+		maxSequence = max(w.source.GetRepositorySequence(), w.source.Buffer.findExpiringSequence())
 	}
 	for sequence := w.runEnd; ; {
 		start, end, body := w.source.Buffer.readSegment(sequence, maxSequence, maxSegmentBytes)
@@ -220,5 +222,26 @@ func (w *Writer) putFile(ctx context.Context, described file, body []byte) (read
 		}
 		return err
 	}
+	if conditional, isConditional := w.archive.Repository.(ConditionalPutter); isConditional && described.kind != KindBasePart {
+		return readBack, w.putAfterTail(ctx, conditional, name, content)
+	}
 	return readBack, w.archive.Repository.Put(ctx, name, content)
+}
+
+// ConditionalPutter is a repository that can check for one file in the request that writes another.
+type ConditionalPutter interface {
+	// PutIfExists is Put, but fails with wire.ErrNotFound if requiredName is set and that file is missing.
+	PutIfExists(ctx context.Context, name string, content []byte, requiredName string) error
+}
+
+// putAfterTail writes nothing to an archive that was emptied or rolled back. The file would follow a gap,
+// and a recovery would have to take it for an acknowledged change that every other copy has lost.
+func (w *Writer) putAfterTail(ctx context.Context, files ConditionalPutter, name string, content []byte) error {
+	w.tailMutex.Lock() // A base could otherwise replace and delete the tail meanwhile.
+	defer w.tailMutex.Unlock()
+	var tailName string
+	if w.tail.kind != 0 && !w.isTailDamaged {
+		tailName = w.tail.getName(w.archive.Cluster)
+	}
+	return files.PutIfExists(ctx, name, content, tailName)
 }

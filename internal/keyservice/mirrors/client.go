@@ -67,7 +67,12 @@ func (c client) call(ctx context.Context, method wire.Method, request mirrorapi.
 }
 
 func (c client) Put(ctx context.Context, name string, content []byte) error {
-	_, err := c.call(ctx, mirrorapi.MethodPut, mirrorapi.Request{Name: name, Content: content})
+	return c.PutIfExists(ctx, name, content, "")
+}
+
+// PutIfExists implements archive.ConditionalPutter.
+func (c client) PutIfExists(ctx context.Context, name string, content []byte, requiredName string) error {
+	_, err := c.call(ctx, mirrorapi.MethodPut, mirrorapi.Request{Name: name, RequiredName: requiredName, Content: content})
 	return err
 }
 

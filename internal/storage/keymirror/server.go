@@ -35,13 +35,18 @@ func Serve(endpoint *transport.Endpoint, filesystem vfs.FS, dataDirectory string
 			if peer.Role != wire.RoleKey && !s.isReader(request.Proof) {
 				return nil, fmt.Errorf("the node has no mirror of the key archive that this seal store may read: %w", wire.ErrDenied)
 			}
-			if method != mirrorapi.MethodList && (!fs.ValidPath(request.Name) || request.Name == ".") {
-				return nil, fmt.Errorf("mirror file name %q is not a clean relative path: %w", request.Name, wire.ErrInvalid)
+			if method != mirrorapi.MethodList {
+				if err := checkFileName(request.Name); err != nil {
+					return nil, err
+				}
 			}
 			return handle(request)
 		})
 	}
 	register(mirrorapi.MethodPut, wire.RoleKey, func(request mirrorapi.Request) ([]byte, error) {
+		if err := s.checkRequiredFile(request.RequiredName); err != nil {
+			return nil, err
+		}
 		return nil, s.files.writeFile(request.Name, request.Content)
 	})
 	register(mirrorapi.MethodDelete, wire.RoleKey, func(request mirrorapi.Request) ([]byte, error) {
@@ -54,6 +59,25 @@ func Serve(endpoint *transport.Endpoint, filesystem vfs.FS, dataDirectory string
 		files, err := s.files.listFiles("", request.Name)
 		return mirrorapi.EncodeListing(files), err
 	})
+}
+
+func checkFileName(name string) error {
+	if !fs.ValidPath(name) || name == "." {
+		return fmt.Errorf("mirror file name %q is not a clean relative path: %w", name, wire.ErrInvalid)
+	}
+	return nil
+}
+
+// checkRequiredFile fails unless name is empty or that of an existing file.
+func (s server) checkRequiredFile(name string) error {
+	if name == "" {
+		return nil
+	}
+	if err := checkFileName(name); err != nil {
+		return err
+	}
+	_, err := s.files.readFile(name, 0)
+	return err
 }
 
 func (s server) isReader(proof []byte) bool {
