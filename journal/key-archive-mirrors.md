@@ -91,8 +91,12 @@ an operator who removes lost nodes after a recovery from a current repository. S
 On a busy machine, `recover` refused a cluster that was seconds old: each mirror had two commands beyond the repository, but no complete base. A mirror gets segments while its base is written, so that the buffer need not last that long.
 Nothing was at risk, because no acknowledgement counts such a mirror. But a listing cannot tell it from one that has lost its base beside an outdated repository, so the refusal is right.
 
-Until a mirror has its base, its segments now stop at the end of a working repository (`TestMirrorsThatAwaitTheirBaseDoNotPreventARecovery`). Ignoring mirrors without a base would have hidden an outdated repository.
-While the repository fails they may still overtake it, and a recovery at that moment needs another mirror or `--allow-gap`.
+Until a mirror has its base, its segments now stop at the end of the repository, or 16 MiB before the last command if that is later (`TestMirrorsThatAwaitTheirBaseDoNotPreventARecovery`). The second bound keeps the buffer from
+overflowing during a base. A first fix had no bound while the repository failed. Ignoring mirrors without a base would have hidden an outdated repository.
+A recovery still needs `--allow-gap` if no complete copy that it reads has the commands before those last 16 MiB.
+
+The refusal recurred, because the guess that only a new writer lacks a base was wrong. A storage node can restart with an empty disk between two writes. Its writer then stored the next segment, and only afterwards checked the
+previous file. Now the storage node checks that file first, in the same request, for each segment and manifest (`TestMirrorsThatWereEmptiedBetweenTwoWritesDoNotPreventARecovery`). A separate request would add a round trip to each sign-up.
 
 ## Cost
 

@@ -79,8 +79,12 @@ func (r *jobRun) getRepairError() error {
 func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, task Task) (TaskResult, error) {
 	reader := layers.NewReader(files)
 	result := TaskResult{Covered: &task.Range}
+	counter := newRepairCounter(task.RepairProgress)
+	if !task.DryRun { // Each attempt at a dry run finds every record again.
+		result.RepairProgress = &counter.progress
+	}
 	for range maxRepairPassCount {
-		pass := &repairPass{storage: w.config.Storage, task: &task}
+		pass := &repairPass{storage: w.config.Storage, task: &task, counter: counter}
 		err := w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) error {
 			if len(task.Entries) > 0 {
 				pass.finder = reader.NewBlobFinder(task.Entries[0])
@@ -92,10 +96,12 @@ func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, t
 			}
 			return err
 		})
-		result.RepairedVersions += pass.repairedCount.Load()
-		if err != nil || !pass.hasConflict.Load() {
-			result.UnrepairedVersions, result.Damage = pass.unrepairedCount.Load(), reader.ListDamage()
+		if err != nil {
 			return result, err
+		} else if !pass.hasConflict.Load() {
+			result.RepairedVersions, result.RepairProgress = counter.countRepaired(task.Range), nil
+			result.UnrepairedVersions, result.Damage = pass.unrepairedCount.Load(), reader.ListDamage()
+			return result, nil
 		}
 	}
 	return result, fmt.Errorf("records changed during each of %d attempts to repair their blobs: %w", maxRepairPassCount, wire.ErrUnavailable)
@@ -110,8 +116,9 @@ type repairPass struct {
 	// outageDeadline is set when a volume first fails to answer.
 	outageDeadline time.Time
 
-	repairedCount, unrepairedCount atomic.Uint64
-	hasConflict                    atomic.Bool
+	counter         *repairCounter
+	unrepairedCount atomic.Uint64
+	hasConflict     atomic.Bool
 }
 
 // blobRepair is a blob with an unreadable chunk, and its copy in the backup.
@@ -201,7 +208,7 @@ func (p *repairPass) repairBatch(ctx context.Context, items []*export.Item) erro
 		}
 		// The blobs that the backup has are repaired even if it lacks another of the record.
 		copies.Go(func() error {
-			return p.recordOutcome(cmp.Or(p.replaceBlobs(copyContext, item, repairs, unreadable), err))
+			return p.recordOutcome(RecordAddress{User: item.User, Key: item.Record.Key}, cmp.Or(p.replaceBlobs(copyContext, item, repairs, unreadable), err))
 		})
 	}
 	return cmp.Or(copies.Wait(), ctx.Err())
@@ -228,16 +235,17 @@ func (p *repairPass) findCopies(ctx context.Context, item *export.Item, isIncomp
 }
 
 // recordOutcome counts the repair of one record, and returns err if that must end the task.
-func (p *repairPass) recordOutcome(err error) error {
+func (p *repairPass) recordOutcome(record RecordAddress, err error) error {
 	switch {
-	case err == nil:
-		p.repairedCount.Add(1)
-	case errors.Is(err, wire.ErrErased):
+	case err == nil || errors.Is(err, wire.ErrErased):
+		p.counter.recordResult(record, err == nil)
 	case errors.Is(err, storageapi.ErrConditionFailed):
 		p.hasConflict.Store(true)
 	case layers.IsDamage(err):
+		p.counter.recordResult(record, false)
 		p.unrepairedCount.Add(1)
 	default:
+		p.counter.recordUnconfirmed(record)
 		return err
 	}
 	return nil
