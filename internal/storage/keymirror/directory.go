@@ -72,7 +72,7 @@ func (d *directory) writeFile(name string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	_, err = file.Write(bytes.Clone(content)) // A vfs.File may change its argument.
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = d.checkContent(temporaryName, content)
 	}
