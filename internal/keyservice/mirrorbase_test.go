@@ -3,6 +3,7 @@ package keyservice
 import (
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,11 +15,14 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
-// baselessFilesystem completes no base. It delays the failure, so that segments are written meanwhile.
-type baselessFilesystem struct{ vfs.FS }
+// baselessFilesystem completes no base unless allowsBase is set. It delays the failure, so that segments are written meanwhile.
+type baselessFilesystem struct {
+	vfs.FS
+	allowsBase atomic.Bool
+}
 
-func (f baselessFilesystem) Rename(oldPath, newPath string) error {
-	if strings.HasPrefix(f.PathBase(newPath), "manifest-") {
+func (f *baselessFilesystem) Rename(oldPath, newPath string) error {
+	if strings.HasPrefix(f.PathBase(newPath), "manifest-") && !f.allowsBase.Load() {
 		time.Sleep(time.Second)
 		return wire.ErrUnavailable
 	}
@@ -32,24 +36,21 @@ func startWithHangableRepository(t *testing.T, filesystem vfs.FS) (*mirroredClus
 		c.testCluster = started
 		c.instrumentNode = func(n *node) { n.archive.Repository = faultyRepository{n.archive.Repository, faults, n.Name} }
 		c.addMirrors(3)
-		c.restartMirrors(filesystem)
+		stopMirrors(c.mirrors...)
+		for _, mirror := range c.mirrors {
+			mirror.endpoint = c.network.AddEndpoint(mirror.name, wire.RoleStorage)
+			keymirror.Serve(mirror.endpoint, filesystem, mirror.dataDirectory)
+		}
 	})
 	c.waitForPins(c.nodes...)
 	return c, faults
 }
 
-func (c *mirroredCluster) restartMirrors(filesystem vfs.FS) {
-	stopMirrors(c.mirrors...)
-	for _, mirror := range c.mirrors {
-		mirror.endpoint = c.network.AddEndpoint(mirror.name, wire.RoleStorage)
-		keymirror.Serve(mirror.endpoint, filesystem, mirror.dataDirectory)
-	}
-}
-
-// recoverAfterUnarchivedCommand loses the key nodes two seconds after a command that the repository does not get.
-func (c *mirroredCluster) recoverAfterUnarchivedCommand(faults *dependencyFaults) {
+// recoverAfterUnarchivedCommand loses the key nodes at delay after a command that the repository does not get.
+func (c *mirroredCluster) recoverAfterUnarchivedCommand(faults *dependencyFaults, delay time.Duration) {
+	c.injectFault(&faults.hungRepositories)
 	testutil.RequireNoError(c.t, c.client.CreateAccessKey(c.ctx, wire.GenerateAccessKey(wire.AllPermissions)))
-	time.Sleep(2 * time.Second)
+	time.Sleep(delay)
 	stopMirrors(c.mirrors...)
 	c.injectFault(&faults.missingRepositories) // The blocked write is lost with the key nodes.
 	faults.hungRepositories.Clear()
@@ -61,18 +62,16 @@ func (c *mirroredCluster) recoverAfterUnarchivedCommand(faults *dependencyFaults
 }
 
 func TestMirrorsThatAwaitTheirBaseDoNotPreventARecovery(t *testing.T) {
-	for name, outageDuration := range map[string]time.Duration{"slow repository": 0, "failing repository": 2 * maxTailCheckAge} {
+	for name, delay := range map[string]time.Duration{"slow repository": 2 * time.Second, "failing repository": 2 * maxTailCheckAge} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.Run(t, func(t *testing.T) {
-				c, faults := startWithHangableRepository(t, baselessFilesystem{vfs.Default})
+				c, faults := startWithHangableRepository(t, &baselessFilesystem{FS: vfs.Default})
 				storageID := c.createUser("halina")
 				time.Sleep(2 * time.Second)
 				if len(listSegments(c.mirrors[0].getPath())) == 0 {
 					t.Fatal("the mirror has no segment, expected those that the repository has")
 				}
-				c.injectFault(&faults.hungRepositories)
-				time.Sleep(outageDuration)
-				c.recoverAfterUnarchivedCommand(faults)
+				c.recoverAfterUnarchivedCommand(faults, delay)
 				c.requireLive("halina", storageID)
 			})
 		})
@@ -81,16 +80,17 @@ func TestMirrorsThatAwaitTheirBaseDoNotPreventARecovery(t *testing.T) {
 
 func TestMirrorsThatWereEmptiedBetweenTwoWritesDoNotPreventARecovery(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		c, faults := startWithHangableRepository(t, vfs.Default)
+		filesystem := &baselessFilesystem{FS: vfs.Default}
+		filesystem.allowsBase.Store(true)
+		c, faults := startWithHangableRepository(t, filesystem)
 		c.waitForMirrors()
 		storageID := c.createUser("halina")
-		time.Sleep(2 * time.Second)
-		c.injectFault(&faults.hungRepositories)
-		c.restartMirrors(baselessFilesystem{vfs.Default})
+		time.Sleep(tailCheckInterval / 2) // The next segment then precedes the first check of the files.
+		filesystem.allowsBase.Store(false)
 		for _, mirror := range c.mirrors {
 			testutil.RequireNoError(t, os.RemoveAll(mirror.getPath()))
 		}
-		c.recoverAfterUnarchivedCommand(faults)
+		c.recoverAfterUnarchivedCommand(faults, 2*time.Second)
 		c.requireLive("halina", storageID)
 	})
 }
