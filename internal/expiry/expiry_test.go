@@ -39,7 +39,7 @@ func TestScheduleOfCurrentVersion(t *testing.T) {
 		{name: "trash/a", versioning: VersioningEnabled, expectedRuleID: "prefix", expected: [4]int64{131 * day, 131 * day}},
 		{name: "note", tag: trashTag, versioning: VersioningEnabled, expectedRuleID: "tag", expected: [4]int64{108 * day, 108 * day, 110 * day, 110 * day}},
 	} {
-		version := newVersion(test.name, envelope.Field(test.tag))
+		version := newVersion(test.name, test.tag)
 		version.Size, rules.Versioning = test.size, test.versioning
 		schedule := rules.Evaluate(version, envelope.KindCurrent, new(storageapi.Expiry))
 		actual := [4]int64{schedule.DueAt, schedule.MarkerAt, schedule.ValueAt, schedule.At}
@@ -124,7 +124,7 @@ func TestStoredScheduleIsThatOfAnEvaluation(t *testing.T) {
 	} {
 		test.rule.Enabled, test.rule.Tags = true, []Tag{trashTag}
 		rules := Rules{Lifecycle: []Rule{test.rule}, Versioning: VersioningEnabled, Source: storageapi.SourceBucketRules, BucketGeneration: 1}
-		version := newVersion("note", envelope.Field(trashTag))
+		version := newVersion("note", trashTag)
 		expected := rules.Evaluate(version, envelope.KindCurrent, new(storageapi.Expiry))
 		if actual, isKnown := rules.FindStoredSchedule(&version.Summary, &expected.Expiry); isKnown != test.expectedKnown || isKnown && actual != expected {
 			t.Errorf("%s: schedule = %+v, isKnown = %t, expected %+v and %t", name, actual, isKnown, expected, test.expectedKnown)

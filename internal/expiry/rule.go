@@ -62,7 +62,7 @@ func (r *Rule) matchesSummary(version *envelope.Summary) bool {
 }
 
 func (r *Rule) matchesRecord(version *envelope.Record) bool {
-	isMissing := func(tag Tag) bool { return !slices.Contains(version.Tags, envelope.Field(tag)) }
+	isMissing := func(tag Tag) bool { return !slices.Contains(version.Tags, tag) }
 	return r.matchesSummary(&version.Summary) && !slices.ContainsFunc(r.Tags, isMissing)
 }
 
