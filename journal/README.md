@@ -28,6 +28,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Mirrors of the key archive on storage nodes](key-archive-mirrors.md)
 - [Stopping a key node whose seal store is unreadable](seal-store-stop-guard.md)
 - [The NV indexes of a TPM store](tpm-nv-indexes.md)
+- [The gateway lease as a policy](gateway-lease.md)
 
 ## Evidence and credentials
 
@@ -62,6 +63,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The packages of storage and replication](storage-packages.md)
 - [Restores, forced discards and the order of versions in a merge](merge-order.md)
 - [Lifecycle rules and volumes in the merge of returned replicas](merged-expiry.md)
+- [The change index](change-index.md)
 
 ## Backups and restores
 
@@ -86,6 +88,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A move that never began, and leaders on full disks](stalled-moves.md)
 - [Slow machines](slow-nodes.md)
 - [Restarting 1,000 nodes at once](mass-restart.md)
+- [One monitor of peer health](peer-health.md)
 
 ## Gateway
 
@@ -104,6 +107,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Expiry is a committed deletion](committed-expiry.md)
 - [The packages of the gateway](gateway-packages.md)
 - [What a SigV2 URL leaves unsigned](sigv2-unsigned-fields.md)
+- [The change feed and KMS calls](change-feed.md)
+- [Atomic batches and RenameObject](batches.md)
+- [Request tracing](request-tracing.md)
 
 ## Speed
 
@@ -121,6 +127,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Many gateways and record nodes](many-nodes.md)
 - [An erasure wave at 40 million users](large-run.md)
 - [The app workload on 600 storage nodes](large-run-with-volumes.md)
+- [The cost of a gateway's layers](gateway-layers.md)
+- [Event loops with pooled coroutines](event-loops.md)
+- [Rounds that follow the load and the destination](rounds.md)
+- [Background work and stalls of the storage nodes](background-pacing.md)
+- [The key service at 14,000 erasures/s, and its cost at 556/s](key-service-speed.md)
+- [The first speed changes of 0.6.0, measured together](speed-changes-together.md)
 
 ## Checks and releases
 
@@ -259,6 +271,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [LOAD-11: A graceful shutdown failed receipt polls](LOAD-11-poll-during-shutdown.md)
 - [LOAD-12: a download got 503 when its replicas were silent for half a second](LOAD-12-first-chunk-ping-timeout.md)
 - [LOAD-13: a busy gateway closed a slow request without its 400](LOAD-13-lost-timeout-response.md)
+- [LOAD-15: listings of a user who exceeds the listing cache](LOAD-15-listing-directory.md)
 - [OBJECT-1: a gateway with outdated default rules destroyed data](OBJECT-1-outdated-defaults.md)
 - [OBJECT-2: an undeleted version lost its day](OBJECT-2-undeleted-version.md)
 - [OBJECT-3: one gateway's clock decided expiry](OBJECT-3-gateway-clock.md)

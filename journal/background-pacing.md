@@ -54,7 +54,16 @@ That is 49,000 writes/s. The first run of 6c43e0d2 was the first on that machine
 Between episodes its write p99 was mostly 12 to 20 ms, and 30 to 60 ms in a burst.
 
 The period suggests that the host writes back its own cache of the virtual disk: Linux does so for pages that are 30 s old, and checks every 5 s. **That is an inference.** The control,
-`go -C experiments run ./sustainedwrites` with and without `-ring`, has not run on that machine. On a Xeon it showed no episode at 450 MB/s in 45 s. There, new and recycled files
+`go -C experiments run ./sustainedwrites` with and without `-ring 4`, shows the episodes without the product, and only in new files. It offered 500 MB/s for 60 s, three times each, alternating:
+
+| Files | Slowest 3 s of each run, MB/s | Mean sync of 512 KiB, ms | Longest write or sync, ms | Seconds in episodes |
+|---|---|---|---|---|
+| New | 294; 266; 347 | 0.6 to 0.9, and 1.5 to 3.7 in an episode | 38; 50; 77 | 36; 30; 30 |
+| A ring of 4 recycled segments for each log | 500; 500; 500 | 0.5 to 0.8 | 3; 5; 4 | 0 |
+
+Each first episode began after 15 s. The ring has only 768 MiB, so this does not tell whether reuse or the small size helps; a ring of many gigabytes is the next experiment.
+
+On a Xeon the control showed no episode at 450 MB/s in 45 s. There, new and recycled files
 took 1.6 and 1.1 ms for a sync of 512 KiB. Photos and the key archive's mirrors were not varied. A mirror takes 2 to 3% of a storage node's CPU.
 
 ## New memory and new blocks

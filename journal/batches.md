@@ -57,3 +57,15 @@ attempt no longer found the source. The merge now defers each object that loses 
 | The same in sequential GETs | 59 to 68 ms | 121 to 130 ms |
 | RenameObject of 40 MiB | 2.3 to 2.7 ms | 3.2 to 4.1 ms |
 | CopyObject of 40 MiB | 571 to 602 ms | 242 to 286 ms |
+
+## What an independent tester found
+
+- A restored partition freed the chunks of a photo that a lost replica had renamed, once a client had tagged or renamed the old name and deleted it. An upload now keeps the flag `IsInherited`.
+- With the blob disks lost too, `partition returned recover` repeated the deletion of the old name and left out the new one. It now merges destinations first, with the restored chunks of their sources.
+- A reading batch starved behind writes to other keys. Its scan for changes now selects its own keys.
+
+These cases remain:
+
+- If the blob disks are lost and a client deletes or renames the old name after the restore, the merge reports the renamed object and leaves it, even where another key has the same blob.
+- The merge defers at most 256 MiB of records for each task. Beyond that, or if it is interrupted within a chain of renames, it can still apply half a rename whose original chunks are lost.
+- By reading, a batch can starve if over 4 MiB of its own keys change during each attempt.
