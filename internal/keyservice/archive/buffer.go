@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -139,27 +138,15 @@ func (b *Buffer) countBytesAfter(sequence uint64) int64 {
 	return 0
 }
 
-// findExpiringSequence returns the last sequence that is followed by at least half of the buffer's capacity, or zero.
-func (b *Buffer) findExpiringSequence() uint64 {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	maxOffset := b.endOffset - int64(cmp.Or(b.limitBytes, maxBufferBytes)/2)
-	index := sort.Search(len(b.commands), func(index int) bool { return b.commands[index].offset > maxOffset })
-	if index < 2 {
-		return 0
-	}
-	return b.commands[index-2].end.Sequence
-}
-
 // getMark returns the buffered mark that is nearest to sequence.
 func (b *Buffer) getMark(sequence uint64) state.HistoryPosition {
-	start, _, _ := b.readSegment(sequence, 0, 0)
+	start, _, _ := b.readSegment(sequence, 0)
 	return start
 }
 
 // readSegment encodes about limitBytes of the commands after the buffered mark
-// that is nearest to sequence, and none beyond maxSequence.
-func (b *Buffer) readSegment(sequence, maxSequence uint64, limitBytes int) (start, end state.HistoryPosition, body []byte) {
+// that is nearest to sequence.
+func (b *Buffer) readSegment(sequence uint64, limitBytes int) (start, end state.HistoryPosition, body []byte) {
 	b.mutex.Lock()
 	skippedCount := min(max(sequence, b.start.Sequence)-b.start.Sequence, uint64(len(b.commands)))
 	if start = b.start; skippedCount > 0 {
@@ -168,7 +155,7 @@ func (b *Buffer) readSegment(sequence, maxSequence uint64, limitBytes int) (star
 	var selected [][]byte
 	end, sizeBytes := start, 0
 	for _, command := range b.commands[skippedCount:] {
-		if sizeBytes >= limitBytes || command.end.Sequence > maxSequence {
+		if sizeBytes >= limitBytes {
 			break
 		}
 		selected, end, sizeBytes = append(selected, command.data), command.end, sizeBytes+len(command.data)

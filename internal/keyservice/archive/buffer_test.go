@@ -32,16 +32,3 @@ func TestOnlyUsersAfterTheKnownEndOfTheArchiveAreUnarchived(t *testing.T) {
 		t.Errorf("users = %+v after the archive has reached the last command, expected nil", users)
 	}
 }
-
-func TestOnlyCommandsInTheOlderHalfOfTheCapacityAreExpiring(t *testing.T) {
-	const capacityCount = 10
-	buffer, data := &Buffer{limitBytes: capacityCount}, []byte{0}
-	var mark state.HistoryPosition
-	for range 2 * capacityCount {
-		mark = mark.Advance(data)
-		buffer.Append(data, mark)
-		if actual, expected := buffer.findExpiringSequence(), max(mark.Sequence, capacityCount/2)-capacityCount/2; actual != expected {
-			t.Errorf("expiring sequence at %d = %d, expected %d", mark.Sequence, actual, expected)
-		}
-	}
-}

@@ -90,8 +90,8 @@ func (a Archive) listFiles(ctx context.Context) (found listing, err error) {
 // Base parts do not count, because a base in progress may be ahead of the segments.
 func (l *listing) findUnusedFile() (unused file, found bool) {
 	end := file{incarnation: l.manifest.incarnation, end: l.end}
-	for _, candidate := range l.files {
-		if candidate.kind != KindBasePart && compareEnds(candidate, end) > 0 && (!found || compareEnds(candidate, unused) < 0) {
+	for _, candidate := range selectAcknowledgeable(l.files) {
+		if compareEnds(candidate, end) > 0 && (!found || compareEnds(candidate, unused) < 0) {
 			unused, found = candidate, true
 		}
 	}

@@ -42,10 +42,12 @@ const (
 
 // File names sort by sequence. Each incarnation has its own directory.
 const (
-	markFormat     = "%020d-%08x"
-	segmentFormat  = "segment-" + markFormat + "-" + markFormat
-	basePartFormat = "base-" + markFormat + "-%06d"
-	manifestFormat = "manifest-" + markFormat + "-%06d"
+	markFormat    = "%020d-%08x"
+	segmentFormat = "segment-" + markFormat + "-" + markFormat
+	// provisionalFormat is that of a segment with a file.minBaseSequence.
+	provisionalFormat = segmentFormat + "-awaits-%d"
+	basePartFormat    = "base-" + markFormat + "-%06d"
+	manifestFormat    = "manifest-" + markFormat + "-%06d"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -63,14 +65,19 @@ type file struct {
 	end   state.HistoryPosition
 	// partIndex of a manifest follows that of its last part.
 	partIndex int
+	// minBaseSequence is zero except in a provisional segment, which a mirror got while it awaited a base
+	// of at least that sequence. Until it has one, no acknowledgement relies on the segment.
+	minBaseSequence uint64
 }
 
 func (f file) getName(cluster wire.ClusterID) string {
 	directory := fmt.Sprintf("%s%06d/", getClusterPrefix(cluster), f.incarnation)
-	switch f.kind {
-	case KindSegment:
+	switch {
+	case f.minBaseSequence != 0:
+		return directory + fmt.Sprintf(provisionalFormat, f.start.Sequence, f.start.Checksum, f.end.Sequence, f.end.Checksum, f.minBaseSequence)
+	case f.kind == KindSegment:
 		return directory + fmt.Sprintf(segmentFormat, f.start.Sequence, f.start.Checksum, f.end.Sequence, f.end.Checksum)
-	case KindBasePart:
+	case f.kind == KindBasePart:
 		return directory + fmt.Sprintf(basePartFormat, f.end.Sequence, f.end.Checksum, f.partIndex)
 	default:
 		return directory + fmt.Sprintf(manifestFormat, f.end.Sequence, f.end.Checksum, f.partIndex)
@@ -85,6 +92,9 @@ func parseName(cluster wire.ClusterID, name string) (parsed file, isValid bool) 
 	switch start, end := &parsed.start, &parsed.end; {
 	case scanName(segmentFormat, &start.Sequence, &start.Checksum, &end.Sequence, &end.Checksum):
 		parsed.kind = KindSegment
+		if len(name) > len(parsed.getName(cluster)) {
+			scanName(provisionalFormat, &start.Sequence, &start.Checksum, &end.Sequence, &end.Checksum, &parsed.minBaseSequence)
+		}
 	case scanName(basePartFormat, &end.Sequence, &end.Checksum, &parsed.partIndex):
 		parsed.kind = KindBasePart
 	case scanName(manifestFormat, &end.Sequence, &end.Checksum, &parsed.partIndex):

@@ -73,8 +73,8 @@ func (a Archive) FindExtent(ctx context.Context) (Extent, error) {
 		err = fmt.Errorf("it has no complete base: %w", wire.ErrNotFound)
 	}
 	extent := Extent{End: End{found.manifest.incarnation, found.end.Sequence}, IsUnconfirmed: found.isUnconfirmed}
-	for _, stored := range found.files {
-		if end := (End{stored.incarnation, stored.end.Sequence}); stored.kind != KindBasePart && end.Compare(extent.Latest) > 0 {
+	for _, stored := range selectAcknowledgeable(found.files) {
+		if end := (End{stored.incarnation, stored.end.Sequence}); end.Compare(extent.Latest) > 0 {
 			extent.Latest, extent.LatestFile = end, stored.getName(a.Cluster)
 		}
 	}

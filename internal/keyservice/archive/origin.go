@@ -27,9 +27,9 @@ func (a Archive) CheckOrigin(ctx context.Context, view *state.View) (hasBase boo
 // checkOrigin reads the files beyond the origin, because a mirror is often one segment ahead of a current repository.
 func (a Archive) checkOrigin(ctx context.Context, files []file, view *state.View) error {
 	checked := End{view.Archive.OriginIncarnation, view.Archive.OriginSequence}
-	for _, stored := range files {
+	for _, stored := range selectAcknowledgeable(files) {
 		end := End{stored.incarnation, stored.end.Sequence}
-		if stored.kind == KindBasePart || !end.IsBeyondOrigin(view) || end.Compare(checked) <= 0 {
+		if !end.IsBeyondOrigin(view) || end.Compare(checked) <= 0 {
 			continue
 		}
 		body, signer, err := a.readFile(ctx, stored)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -135,18 +134,14 @@ func (w *Writer) WriteSegments(ctx context.Context) (sequence uint64, isFull boo
 // putSegments writes segments in order, since a crash would otherwise leave a gap that stops
 // a recovery. Each but the last is read back by one of readers while the next is written.
 func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segments []sizedSegment, _ error) {
-	maxSequence := uint64(math.MaxUint64)
-	if w.source.GetRepositorySequence != nil && !w.IsContiguous() {
-		// A recovery could not replay segments without a base, and would have to take those beyond the repository
-		// for changes that it has lost. So they are written only as far as the buffer could overflow during the base.
-		maxSequence = max(w.source.GetRepositorySequence(), w.source.Buffer.findExpiringSequence())
-	}
-	for sequence := w.runEnd; ; {
-		start, end, body := w.source.Buffer.readSegment(sequence, maxSequence, maxSegmentBytes)
+	for runStart, sequence := w.runStart, w.runEnd; ; {
+		start, end, body := w.source.Buffer.readSegment(sequence, maxSegmentBytes)
 		if start.Sequence > sequence {
+			runStart = start.Sequence
 			w.recordGap(start.Sequence)
 		}
 		segment := file{kind: KindSegment, incarnation: w.incarnation, start: start, end: end}
+		segment.minBaseSequence = w.getMinBaseSequence(runStart, end)
 		segments, sequence = append(segments, sizedSegment{file: segment, bodyBytes: len(body)}), end.Sequence
 		if len(body) == 0 {
 			w.recordStored(sequence)
