@@ -64,8 +64,34 @@ Wrong guesses:
 - Known users can be served meanwhile, as after a cold start. One of them may have an erasure request that only a mirror has, so all keys are withheld.
 - The leader's peers include every storage node. A rebuilt controller names only those that have registered, so three emptied former mirrors would have passed. The leader reads the archived list of nodes.
 
-No receipt can be lost this way, because its seal round makes every earlier copy unopenable. The release of seal rounds after 20 hours is unchanged, so a pending erasure still outranks the mirror.
-The Spin model has no second incarnation, and does not cover this.
+No receipt can be lost this way, because its seal round makes every earlier copy unopenable.
+`TestOriginComparisonModel` covers the comparison (1,833 states, five planted bugs), without a change of the set of mirrors. Two steps of `test/system` run it on real processes.
+
+### A pending erasure made the newer mirror unopenable
+
+The release of seal rounds after 20 hours also applied during the comparison. The limit seemed to leave the operator 20 hours, but the age counts from the request: after a day without key nodes, the
+seal keys were gone within five minutes of the start (`TestOverdueErasureLeavesAnUncomparedMirrorOpenable`).
+
+| Option | Result |
+|---|---|
+| Keep the release, for the 24 hours | Rejected. It delivered no receipt, because no gateway is served before the comparison. |
+| Keep a seal key that opens the mirror, and issue the receipt | Impossible: that key opens the erased user ([KEY-18](KEY-18-long-archive-outage.md)). |
+| The leader starts its epochs, fences and rounds only after the comparison | Chosen. The recovery ends with the comparison or with `--storage-lost`, and an overdue erasure then needs only its round. |
+
+A guess that a scheduled erasure could start meanwhile, against a hold in the mirrors, was wrong: `Term.CheckHistory` already prevented that.
+
+### A revoked storage token enrolled during the comparison
+
+`TestRevokedStorageTokenEnrollsNoNodeBeforeTheMirrorsAreCompared` reproduces it. Nodes on empty disks under the mirrors' names could then also answer the comparison, which made the token valid for good.
+
+| Option | Result |
+|---|---|
+| Only recorded identity keys enroll | Not enough. The documented recovery after the loss of every disk would need `--storage-lost`. |
+| A refused request to enroll counts as an empty mirror | Not enough. The holder of the token can send one for each name, and a node that got a new disk after the copy may have a mirror. |
+| The request says whether the disk has a mirror, and the leader finds the sender's TLS key at the address that the cluster has for that name | Chosen. The node gets its certificate only after the comparison. |
+
+Whoever has the revoked token and the addresses of all storage nodes but one is indistinguishable from an operator who has replaced every disk. No copy that can be read has the revocation then.
+A removed node still renews its certificate with its identity key, as the leader cannot read its mirror otherwise; the second recovery locks it out again.
 
 ## A newer mirror that returns late
 
@@ -91,9 +117,12 @@ an operator who removes lost nodes after a recovery from a current repository. S
 On a busy machine, `recover` refused a cluster that was seconds old: each mirror had two commands beyond the repository, but no complete base. A mirror gets segments while its base is written, so that the buffer need not last that long.
 Nothing was at risk, because no acknowledgement counts such a mirror. But a listing cannot tell it from one that has lost its base beside an outdated repository, so the refusal is right.
 
-Until a mirror has its base, its segments now stop at the end of the repository, or 16 MiB before the last command if that is later (`TestMirrorsThatAwaitTheirBaseDoNotPreventARecovery`). The second bound keeps the buffer from
-overflowing during a base. A first fix had no bound while the repository failed. Ignoring mirrors without a base would have hidden an outdated repository.
-A recovery still needs `--allow-gap` if no complete copy that it reads has the commands before those last 16 MiB.
+Ignoring mirrors without a base would have hidden an outdated repository. The first fix stopped their segments at the end of the repository, or 16 MiB before the last command, so that the buffer could not
+overflow during a base. A recovery still needed `--allow-gap` after an outage of over 16 MiB, and after an overflow of the buffer behind a complete base.
+
+Now the name of a segment beyond the repository says which base it awaits (`…-awaits-SEQUENCE`). It counts as a possibly acknowledged change only if the mirror has a manifest of that sequence or later, or if it continues
+the chain (`TestSegmentsThatAwaitTheFirstBaseAreNoGap`, `TestProvisionalSegmentsCountOnceTheirBaseIsComplete`). That replaces both bounds. Rejected without a trial: holding the commands in memory until the base ends, which has no
+limit, and a marker file, whose deletion would have to precede each first acknowledgement.
 
 The refusal recurred, because the guess that only a new writer lacks a base was wrong. A storage node can restart with an empty disk between two writes. Its writer then stored the next segment, and only afterwards checked the
 previous file. Now the storage node checks that file first, in the same request, for each segment and manifest (`TestMirrorsThatWereEmptiedBetweenTwoWritesDoNotPreventARecovery`). A separate request would add a round trip to each sign-up.

@@ -97,7 +97,7 @@ func newClient(token pki.Token) (*keyclient.Client, error) {
 		endpoint.AddSeed(transport.PeerInfo{ID: keyNode.ID(), Role: wire.RoleKey, Address: keyNode.Address})
 	}
 	client := keyclient.New(endpoint)
-	if err := client.Enroll(context.Background(), token, self, nil); err != nil {
+	if err := client.Enroll(context.Background(), token, self, keyclient.StorageDisk{}); err != nil {
 		return nil, err
 	}
 	endpoint.Reconnect(wire.AllRoles)

@@ -33,6 +33,8 @@ type mirrorComparison struct {
 	changed signal
 	// result is that of the last attempt, or nil before the first has ended.
 	result atomic.Pointer[error]
+	// unenrolled are the storage nodes that wait for compareOrigin.
+	unenrolled unenrolledNodes
 
 	mutex sync.Mutex
 	// generations has the erasure.Report.MirrorGeneration of each seal store that has reported.

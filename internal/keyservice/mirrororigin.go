@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/mirrorapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/mirrors"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
@@ -39,12 +40,18 @@ func needsOriginComparison(view *state.View) bool {
 }
 
 // checkOriginVerified fails while a mirror may have an erasure request or a revocation that the state lacks. No gateway is
-// served or enrolled meanwhile, and no key node joins with a token. Only storage nodes enroll, because the comparison needs them.
+// served or enrolled meanwhile, and no token is accepted. Storage nodes enroll with their identity keys, because the comparison needs them.
 func (c *mirrorComparison) checkOriginVerified() error {
 	if !c.hasSucceeded() && needsOriginComparison(c.term.state.View()) {
 		return fmt.Errorf("the recovered key service has not read the key archive's mirrors; %s: %w", pendingOriginAdvice, wire.ErrUnavailable)
 	}
 	return nil
+}
+
+// waitUntilOriginVerified returns false if the term ends first. No erasure may advance before: an overdue one would destroy
+// the seal keys that open a newer mirror, for a receipt that no gateway could fetch.
+func (c *mirrorComparison) waitUntilOriginVerified() bool {
+	return c.changed.waitUntil(c.term.ctx, driver.NoTimeout, func() bool { return c.checkOriginVerified() == nil })
 }
 
 // compareOrigin does the part of a recovery that stopped storage nodes prevented: it checks that no mirror has
@@ -58,6 +65,7 @@ func (c *mirrorComparison) compareOrigin(ctx context.Context, view *state.View) 
 	var currentCount, failedCount int
 	var firstErr error
 	checks := c.term.mirrors.checkOrigins(ctx, view, func(wire.NodeID) bool { return true })
+	checks = c.unenrolled.completeChecks(checks)
 	for _, check := range checks {
 		switch {
 		case errors.Is(check.err, archive.ErrBeyondOrigin):

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
@@ -241,4 +242,42 @@ func TestSecondRecoveryGivesUpLostStorageNodes(t *testing.T) {
 		c.requireLive("halina", storageID)
 		c.createUser("marek")
 	})
+}
+
+func TestOverdueErasureLeavesAnUncomparedMirrorOpenable(t *testing.T) {
+	for name, areMirrorsStarted := range map[string]bool{"stopped mirrors": false, "reported conflict": true} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
+				c := startMirroredCluster(t, 3)
+				// Without a fence the erasure stays pending, and no seal round follows the copy.
+				c.storage.setUnavailable(c.createUser("zofia").Partition(testPartitionCount))
+				c.requestErasures("zofia")
+				time.Sleep(70 * time.Second) // The request gets a checkpoint of its own after a minute.
+				c.ctx = newTestContext(t)
+				var storageID wire.StorageID
+				c.recoverFromOutdatedCopy(RecoveryConfig{}, func() { storageID = c.createUser("halina") })
+				c.stopNodes(c.nodes...)
+				time.Sleep(erasure.MirrorTimeout)
+				c.storage.setUnavailable()
+				c.startNodes(c.nodes...)
+				if areMirrorsStarted {
+					time.Sleep(2 * comparisonTimeout)
+					c.startMirrors(c.mirrors...)
+				}
+				time.Sleep(5 * time.Minute)
+
+				c.ctx = newTestContext(t)
+				c.loseKeyDirectories()
+				testutil.RequireValue(c.recoverAll(RecoveryConfig{Mirrors: c.listMirrorPaths()}))
+				if !areMirrorsStarted {
+					c.startMirrors(c.mirrors...)
+				}
+				c.startNodes(c.nodes...)
+				testutil.RequireNoError(t, ConfirmArchive(c.ctx, c.settings))
+				c.requireLive("halina", storageID)
+				c.waitForReceipt("zofia")
+				c.requireErased("zofia")
+			})
+		})
+	}
 }

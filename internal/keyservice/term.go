@@ -63,7 +63,7 @@ func (t *term) Start() bool {
 	t.logic.Go(t.maintainAuthority)
 	go t.maintainAuthorityFile()
 	t.logic.Go(func() { t.retryUntilDone("scan fences", t.scanFences) })
-	return true
+	return t.mirrorComparison.waitUntilOriginVerified()
 }
 
 func (t *term) WaitForArchive(ctx context.Context, sequence uint64, timeout time.Duration) error {

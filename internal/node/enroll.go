@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/storage/keymirror"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -111,7 +112,9 @@ func (n *instance) obtainCertificate(ctx context.Context) (err error) {
 	case authorityErr == nil && n.credentials.GetTrust().GetGeneration() == 0:
 		err = rootAuthority.Certify(n.credentials)
 	default:
-		err = keyclient.New(n.endpoint).Enroll(ctx, n.Token, n.self, n.identityKey)
+		disk := keyclient.StorageDisk{IdentityKey: n.identityKey}
+		disk.HasMirror = n.self.Role == wire.RoleStorage && keymirror.MayExist(n.Environment.FS, n.pinnedDataDirectory)
+		err = keyclient.New(n.endpoint).Enroll(ctx, n.Token, n.self, disk)
 	}
 	if err == nil && n.credentials.GetCertificateStatus().Role != previousRole {
 		n.endpoint.Reconnect(wire.AllRoles)

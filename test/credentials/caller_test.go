@@ -62,7 +62,7 @@ func (c *caller) requestCertificate(t *testing.T) error {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	defer c.endpoint.Reconnect(wire.AllRoles)
-	return keyclient.New(c.endpoint).Enroll(ctx, c.token, c.self, c.identityKey)
+	return keyclient.New(c.endpoint).Enroll(ctx, c.token, c.self, keyclient.StorageDisk{IdentityKey: c.identityKey})
 }
 
 func enrollCaller(t *testing.T, cluster *harness.Cluster, token pki.Token, name string) *caller {

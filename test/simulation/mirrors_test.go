@@ -1,21 +1,14 @@
 package simulation
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/keyservice"
-	"github.com/harbornote/shredstore/internal/node"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
-	"github.com/harbornote/shredstore/test/harness"
 )
 
 // Users are created until all key nodes lose their disks, while the key leader and mirrors lose power in turn.
@@ -58,43 +51,14 @@ func TestUsersOfARepositoryOutageSurviveTheLossOfKeyDirectories(t *testing.T) {
 func TestRecoveryFromAnOutdatedRepositoryLosesNoUser(t *testing.T) {
 	simulate(t, layout{storageNodeCount: 5}, func(c *cluster) {
 		c.requireProgress()
-		c.load.StopLoad()
-		c.waitForRepair()
-		time.Sleep(30 * time.Second) // A seal round after the copy would make that unopenable.
-		repository := filepath.Join(c.directory, repositoryDirectory)
-		keyNodes, storageNodes := c.listMachines(wire.RoleKey), c.listMachines(wire.RoleStorage)
-		synctest.Wait()
-		harness.CopyDirectory(c.t, repository, repository+".old")
-		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "latest"))
-		testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), "latest", "note", []byte("note")))
-		forEach(keyNodes, (*machine).wipeDataDirectory)
-		forEach(storageNodes, (*machine).losePower)
-		testutil.RequireNoError(c.t, os.RemoveAll(repository))
-		testutil.RequireNoError(c.t, os.Rename(repository+".old", repository))
-		for _, m := range keyNodes {
-			c.recoverKeyNode(m)
-		}
-		forEach(keyNodes, (*machine).start)
-		c.sleepUpTo(time.Minute)
-		forEach(storageNodes, (*machine).start)
-		c.waitUntil("the key service reports the outdated recovery", func() error {
-			logged := testutil.RequireValue(os.ReadFile(filepath.Join(c.directory, "nodes.log")))
-			if !strings.Contains(string(logged), "the last recovery read an outdated archive") {
-				return errors.New("no node has logged it")
-			}
-			return nil
+		c.recoverFromOutdatedRepository(func() {
+			testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "latest"))
+			testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), "latest", "note", []byte("note")))
 		})
-
-		forEach(keyNodes, (*machine).wipeDataDirectory)
-		for _, m := range keyNodes {
-			c.recoverKeyNode(m)
-		}
-		forEach(keyNodes, (*machine).start)
-		token := testutil.RequireValue(node.ReadTokenFile(node.GetTokenPath(c.directory, wire.RoleKey)))
-		ctx, cancel := context.WithTimeout(c.t.Context(), harness.Timeout)
-		defer cancel()
-		testutil.RequireNoError(c.t, keyservice.ConfirmArchive(ctx, token.Settings))
-		c.waitForRepair()
+		c.sleepUpTo(time.Minute)
+		forEach(c.listMachines(wire.RoleStorage), (*machine).start)
+		c.waitForLogLine("the last recovery read an outdated archive")
+		c.recoverFromMirrors()
 		c.waitUntil("the latest user's object is readable", func() error {
 			_, err := c.newS3Client(0).Get(c.t.Context(), "latest", "note")
 			return err

@@ -39,6 +39,8 @@ type EnrollRequest struct {
 	Token     Signature         `json:"token"`
 	// Identity is made by the key on a storage node's disk.
 	Identity Signature `json:"identity"`
+	// HasMirror means that the storage node has files of the key archive. It is not signed.
+	HasMirror bool `json:"has_mirror,omitempty"`
 }
 
 // Signature is one key's signature of an EnrollRequest.

@@ -12,11 +12,18 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
+// StorageDisk describes the data directory of a storage node. It is zero for the other roles.
+type StorageDisk struct {
+	IdentityKey ed25519.PrivateKey
+	// HasMirror is as in keyapi.EnrollRequest.
+	HasMirror bool
+}
+
 // Enroll obtains and installs a certificate for the client's endpoint, which is the node
-// self. identityKey may be nil. Connections that are already open keep their identity.
-func (c *Client) Enroll(ctx context.Context, token pki.Token, self placement.Node, identityKey ed25519.PrivateKey) error {
-	request := keyapi.EnrollRequest{Cluster: token.Settings.ClusterID, Node: self, PublicKey: c.credentials.PublicKey()}
-	request.Sign(token.GetSigningKey(), identityKey)
+// self. Connections that are already open keep their identity.
+func (c *Client) Enroll(ctx context.Context, token pki.Token, self placement.Node, disk StorageDisk) error {
+	request := keyapi.EnrollRequest{Cluster: token.Settings.ClusterID, Node: self, PublicKey: c.credentials.PublicKey(), HasMirror: disk.HasMirror}
+	request.Sign(token.GetSigningKey(), disk.IdentityKey)
 	reply, err := transport.CallJSON[keyapi.EnrollReply](ctx, c.leader, transport.LaneControl, keyapi.MethodEnroll, request)
 	if err == nil {
 		err = c.credentials.ExtendAuthorities(reply.Authorities)

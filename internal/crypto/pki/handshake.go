@@ -21,6 +21,8 @@ const (
 	serverName         = "chain.shredstore.invalid"
 	// memberServerName is sent by key nodes, which ask for the proof of a signing key.
 	memberServerName = "member.shredstore.invalid"
+	// keyProofServerName asks for a self-signed certificate, which a node has before it enrolls.
+	keyProofServerName = "key.shredstore.invalid"
 )
 
 // Identity is what a handshake proved about a peer.
@@ -63,6 +65,9 @@ func (c *Credentials) NewServerConfig() *tls.Config {
 			// An old release must complete the handshake to be told why it is refused.
 			if leaf := c.bootstrapCertificate.Load(); leaf != nil && hello.ServerName == version1ServerName {
 				return &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: c.privateKey, Leaf: leaf}, nil
+			}
+			if hello.ServerName == keyProofServerName {
+				return c.createSelfSignedCertificate()
 			}
 			if c.certificate.Load() == nil {
 				return nil, fmt.Errorf("node %s has no certificate yet", c.name)

@@ -2,8 +2,11 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -14,6 +17,20 @@ var errIdentityChanged = errors.New("the peer's certificate is no longer accepte
 
 // GetCredentials returns what the endpoint presents and trusts.
 func (e *Endpoint) GetCredentials() *pki.Credentials { return e.config.Credentials }
+
+// VerifyListenerKey fails unless the process at the address of peer has publicKey as its TLS key. It need not have enrolled.
+func (e *Endpoint) VerifyListenerKey(ctx context.Context, peer PeerInfo, publicKey ed25519.PublicKey) error {
+	ctx, closeSocket := context.WithCancel(ctx)
+	defer closeSocket()
+	raw, err := e.config.Dial(ctx, peer)
+	if err != nil {
+		return err
+	}
+	config := pki.NewKeyProofConfig(publicKey)
+	config.NextProtos = e.config.listProtocolNames()
+	_, err = performHandshake(ctx, raw, tls.Client, config, new(atomic.Uint64))
+	return err
+}
 
 // identifyPeer returns the peer of socket, and calls disconnect if a later change
 // of trust, before ctx ends, gives it another identity.

@@ -25,7 +25,7 @@ type server struct {
 
 // Serve registers the methods of package mirrorapi. It changes nothing in dataDirectory until a key node writes.
 func Serve(endpoint *transport.Endpoint, filesystem vfs.FS, dataDirectory string) {
-	s := server{node: endpoint.ID(), files: &directory{filesystem: filesystem, root: filesystem.PathJoin(dataDirectory, mirrorapi.DirectoryName)}}
+	s := server{node: endpoint.ID(), files: newDirectory(filesystem, dataDirectory)}
 	register := func(method wire.Method, roles wire.Role, handle func(mirrorapi.Request) ([]byte, error)) {
 		endpoint.Handle(method, roles, func(_ context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
 			request, err := mirrorapi.DecodeRequest(payload)
@@ -59,6 +59,16 @@ func Serve(endpoint *transport.Endpoint, filesystem vfs.FS, dataDirectory string
 		files, err := s.files.listFiles("", request.Name)
 		return mirrorapi.EncodeListing(files), err
 	})
+}
+
+// MayExist is false only if dataDirectory is known to have no file of a mirror.
+func MayExist(filesystem vfs.FS, dataDirectory string) bool {
+	files, err := newDirectory(filesystem, dataDirectory).listFiles("", "")
+	return err != nil || len(files) > 0
+}
+
+func newDirectory(filesystem vfs.FS, dataDirectory string) *directory {
+	return &directory{filesystem: filesystem, root: filesystem.PathJoin(dataDirectory, mirrorapi.DirectoryName)}
 }
 
 func checkFileName(name string) error {
