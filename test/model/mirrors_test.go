@@ -20,6 +20,24 @@ var mirrorModel []byte
 //go:embed receipt_deadline.pml
 var deadlineModel []byte
 
+//go:embed origin_comparison.pml
+var originModel []byte
+
+func TestOriginComparisonModel(t *testing.T) {
+	const userLost, tokenAccepted = `assertion violated .*isSealKeyDestroyed`, `assertion violated .*isTokenAccepted`
+	const outdatedStateVerified = `assertion violated .*isOutdated`
+	for bug, expected := range map[string]string{
+		"":                         noViolation,
+		"ERASE_BEFORE_COMPARISON":  userLost,
+		"ENROLL_BEFORE_COMPARISON": tokenAccepted,
+		"AGREE_WITH_ONE_MIRROR":    outdatedStateVerified,
+		"IGNORE_UNENROLLED_MIRROR": outdatedStateVerified,
+		"SKIP_LISTENER_CHECK":      outdatedStateVerified,
+	} {
+		t.Run(cmp.Or(bug, "correct"), func(t *testing.T) { modelCase{bug: bug, expected: expected}.checkModel(t, originModel) })
+	}
+}
+
 func TestArchiveMirrorModel(t *testing.T) {
 	const userLost, rollbackMissed = `assertion violated .*newest>=acknowledged`, `assertion violated .*(marked<|restored>=acknowledged)`
 	model := mirrorModel
