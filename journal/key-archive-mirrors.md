@@ -91,6 +91,8 @@ A guess that a scheduled erasure could start meanwhile, against a hold in the mi
 | The request says whether the disk has a mirror, and the leader finds the sender's TLS key at the address that the cluster has for that name | Chosen. The node gets its certificate only after the comparison. |
 
 Whoever has the revoked token and the addresses of all storage nodes but one is indistinguishable from an operator who has replaced every disk. No copy that can be read has the revocation then.
+The check of the address first applied to every archive, and `TestReleasedRepositoriesRestore` then failed: the archives of earlier releases are restored at other addresses, without a flag. A copy that names no mirror is
+therefore exempt. A recovery cannot tell it from the current archive of a cluster that never had mirrors, because seal stores record a generation only during an outage.
 A removed node still renews its certificate with its identity key, as the leader cannot read its mirror otherwise; the second recovery locks it out again.
 
 ## A newer mirror that returns late

@@ -39,6 +39,7 @@ type unenrolledReport struct {
 
 // observeUnenrolledNode records whether the sender of request has a mirror. Anyone with the token can use the name of a
 // stopped mirror, so the absence of one counts only if the sender listens at the address that the cluster has for that name.
+// A state that names no mirror may be that of release 0.5.0, whose recovery needs no particular address.
 func (c *mirrorComparison) observeUnenrolledNode(ctx context.Context, request *keyapi.EnrollRequest) {
 	check := originCheck{Mirror: state.Mirror{Node: request.Node.ID(), Address: request.Node.Address}}
 	if request.HasMirror {
@@ -48,7 +49,9 @@ func (c *mirrorComparison) observeUnenrolledNode(ctx context.Context, request *k
 	}
 	ctx, cancel := context.WithTimeout(ctx, listenerCheckTimeout)
 	defer cancel()
-	if peer, isKnown := c.term.Endpoint.GetPeer(check.Node); isKnown && c.term.Endpoint.VerifyListenerKey(ctx, peer, request.PublicKey) == nil {
+	peer, isKnown := c.term.Endpoint.GetPeer(check.Node)
+	namesNoMirror := len(c.term.state.View().Archive.Mirrors.Nodes) == 0
+	if isKnown && (namesNoMirror || c.term.Endpoint.VerifyListenerKey(ctx, peer, request.PublicKey) == nil) {
 		c.unenrolled.recordCheck(check)
 	}
 }
