@@ -92,7 +92,7 @@ A guess that a scheduled erasure could start meanwhile, against a hold in the mi
 
 Whoever has the revoked token and the addresses of all storage nodes but one is indistinguishable from an operator who has replaced every disk. No copy that can be read has the revocation then.
 The check of the address first applied to every archive, and `TestReleasedRepositoriesRestore` then failed: the archives of earlier releases are restored at other addresses, without a flag. A copy that names no mirror is
-therefore exempt. A recovery cannot tell it from the current archive of a cluster that never had mirrors, because seal stores record a generation only during an outage.
+therefore exempt ([KEY-40](KEY-40-revoked-storage-token.md)).
 A removed node still renews its certificate with its identity key, as the leader cannot read its mirror otherwise; the second recovery locks it out again.
 
 ## A newer mirror that returns late

@@ -1,0 +1,12 @@
+# KEY-40: A revoked storage token passes the comparison with the mirrors (partly fixed)
+
+- **Cause:** a key service that was recovered from an outdated copy lacks the revocation, and only the stopped mirrors have it. Nodes on empty disks must be able to answer for lost ones.
+- **Fix:** no token is accepted before the comparison, and an empty disk counts only at the address that the cluster has for its name ([mirrors](key-archive-mirrors.md#a-revoked-storage-token-enrolled-during-the-comparison)).
+- **What remains:** a copy that names no mirror, as one from before the upgrade from 0.5.0, accepts any address. The copy opens only if no seal round has followed it.
+- **Test:** `revoked-storage-token-passes-mirror-comparison.sh`. With `CONTROL=1`, which copies the repository after the upgrade, the nodes do not enroll.
+
+| Attempt | Result |
+|---|---|
+| Check the address for every copy | `TestReleasedRepositoriesRestore/0.5.0` failed: the documented recovery of that release, at new addresses, would need `--storage-lost`. |
+| Tell the two cases apart | They have the same archive, and the same requests to enroll. Only the seal stores could differ, and they record a mirror generation only during an outage. |
+| Record the first generation in every seal store | Not tried. That mark makes `recover` require two mirrors until the repository has a later generation, so it needs a second generation and a TPM write in each upgrade. |
