@@ -88,7 +88,8 @@ func newKeyNodeFlags(options *node.KeyOptions) *pflag.FlagSet {
 	flags.StringVar(&options.Replaces, "replaces", "", "key: name of the member that this new node replaces")
 	flags.DurationVar(&options.RoundInterval, "round-interval", 0, "key: time between seal rounds (default: set by the seal stores' type)")
 	flags.IntVar(&options.CachedUserCount, "wrapped-key-cache-users", 0,
-		"key: most wrapped keys in memory, 96 bytes each (default: 45 million or half of the memory)")
+		"key: most wrapped keys in memory, 96 bytes each (default: half of the memory)")
+	flags.Uint64Var(&options.ExpectedUserCount, "expected-users", 0, "key: deepen the key tree ahead of a growth to this many users")
 	flags.Int64Var(&options.RetainedLogBytes, "retained-log-bytes", 0, "key: log kept so that a returning key node needs no snapshot (0 selects the default)")
 	return flags
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -88,6 +89,9 @@ func printKeyStatus(output io.Writer, status keyapi.Status) {
 		}
 	}
 	fmt.Fprintf(output, "Key service:\tleader %s, epoch %d, %d users\n", status.Leader, status.Epoch, status.UserCount)
+	if depth, progress := math.Modf(status.TreeDepth); progress > 0 {
+		fmt.Fprintf(output, "Key tree:\tdeepening to %d levels, %d%% done\n", int(depth)+1, int(100*progress))
+	}
 	fmt.Fprintf(output, "Root shares:\t%d of %d available, %d needed, root open: %s\n", shareCount, len(status.Members), status.ShareThreshold, formatYesNo(status.RootOpen))
 	for _, member := range status.Members {
 		printIfSet(output, "Problem of "+member.Name, member.Problem)

@@ -83,6 +83,8 @@ type Config struct {
 	// RetainedLogBytes bounds the log that is kept so that a returning member
 	// needs no snapshot: 512 MiB by default.
 	RetainedLogBytes int64
+	// ExpectedUserCount makes this node, while it leads, deepen the key tree as that many users would.
+	ExpectedUserCount uint64
 	// CachedUserCount, FS and Exit are as in database.Config. FS also holds the log.
 	CachedUserCount int
 	FS              vfs.FS

@@ -38,6 +38,8 @@ var leaderGauges = []metric[keyapi.Status]{
 		func(s keyapi.Status) float64 { return convertToNumber(s.RootOpen) }),
 	newMetric("key_epoch", "Number of the current epoch.",
 		func(s keyapi.Status) float64 { return float64(s.Epoch) }),
+	newMetric("key_tree_depth", "Levels of the key tree. The fraction is the progress of a deepening.",
+		func(s keyapi.Status) float64 { return s.TreeDepth }),
 	newMetric("key_users", "Users that have a key and no tombstone.",
 		func(s keyapi.Status) float64 { return float64(s.UserCount) }),
 	newMetric("key_receipts", "Receipts issued since the cluster was created.",

@@ -35,6 +35,7 @@ func (t *term) buildStatus() keyapi.Status {
 		Incarnation:           view.Incarnation,
 		HasLegacyTokens:       view.Credentials.HasLegacyTokens(),
 		Epoch:                 view.Epoch,
+		TreeDepth:             t.state.Tree().Shape().GetFractionalDepth(),
 		RootOpen:              group.IsRootOpen,
 		ShareThreshold:        view.Majority(),
 		UserCount:             view.UserCount,

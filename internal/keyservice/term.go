@@ -45,7 +45,9 @@ func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.Epoch
 	t := &term{replica: r, logic: logic, ctx: logic.Context, state: logic.State, receiptSlots: newReceiptSlots(), electedAt: time.Now()}
 	t.mirrors.term, t.mirrorComparison.term = t, t
 	t.archiver.initialize(t)
-	return t, pacing.NewEpochSchedule(r.scheduler, t.state.Tree().Shape())
+	schedule := pacing.NewEpochSchedule(r.scheduler, t.state.Tree().Shape)
+	schedule.ExpectedUserCount = r.ExpectedUserCount
+	return t, schedule
 }
 
 func (t *term) Start() bool {

@@ -31,10 +31,11 @@ type KeyOptions struct {
 	// DevAccessKeyFile, if set, holds the first access key of a local cluster.
 	DevAccessKeyFile string
 	// The remaining fields are as in keyservice.Config.
-	Replaces         string
-	RoundInterval    time.Duration
-	RetainedLogBytes int64
-	CachedUserCount  int
+	Replaces          string
+	RoundInterval     time.Duration
+	RetainedLogBytes  int64
+	CachedUserCount   int
+	ExpectedUserCount uint64
 
 	// stopGuard is set by RunProcess.
 	stopGuard *stopGuard
@@ -117,7 +118,8 @@ func (n *instance) runKeyNode(ctx context.Context, disk *diskprobe.Monitor) erro
 		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.pinnedDataDirectory, Disk: disk, Endpoint: n.endpoint,
 		Settings: n.Token.Settings, InitialAccessKey: initialAccessKey, Token: n.Token, AdmitNode: n.admitNode,
 		GetClusterVersion: n.watcher.GetClusterVersion, Replaces: n.Key.Replaces, RoundInterval: n.Key.RoundInterval,
-		RetainedLogBytes: n.Key.RetainedLogBytes, CachedUserCount: n.Key.CachedUserCount, Storage: storage,
+		RetainedLogBytes: n.Key.RetainedLogBytes, CachedUserCount: n.Key.CachedUserCount, ExpectedUserCount: n.Key.ExpectedUserCount,
+		Storage: storage,
 		StartController: func(shared keyservice.ControllerConfig) (func(), error) {
 			return n.startController(shared, storage)
 		},

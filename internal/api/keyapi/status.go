@@ -32,6 +32,9 @@ type Status struct {
 	// NonExpiringTokenCount counts the join tokens that last until they are revoked.
 	NonExpiringTokenCount int `json:"non_expiring_token_count,omitempty"`
 
+	// TreeDepth is the number of levels of the key tree. Its fraction is the progress of a deepening.
+	TreeDepth float64 `json:"tree_depth,omitempty"`
+
 	UserCount           uint64 `json:"user_count"`
 	ReceiptCount        uint64 `json:"receipt_count"`
 	PendingErasureCount uint64 `json:"pending_erasure_count"`

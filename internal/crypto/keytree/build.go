@@ -40,6 +40,10 @@ func newRootSubtree(subjects []wire.Subject) subtree {
 type buildInput struct {
 	// predecessors are as in BuildRemoval.
 	predecessors []*Update
+	// shape is that of the tree as of the last predecessor.
+	shape Shape
+	// isDeepening makes a rotation split the leaves of its subjects, and remove nobody.
+	isDeepening bool
 	// baseRoot, in an insertion, is the root as of the last predecessor.
 	baseRoot keymem.Key
 	// observeKey, if set, receives each generated user key.
@@ -62,7 +66,7 @@ type builder struct {
 func (k *Keyring) newBuilder(input buildInput) *builder {
 	return &builder{
 		Keyring: k, buildInput: input, bound: newBinding(k.tree.cluster), scratch: keymem.NewRewrapScratch(),
-		levels: make([][]NodeEntry, k.tree.shape.Depth),
+		levels: make([][]NodeEntry, input.shape.Depth+1),
 	}
 }
 
@@ -100,7 +104,7 @@ func (b *builder) buildChildren(parent subtree, childCount int, build func(b *bu
 }
 
 func (b *builder) finishUpdate(baseRoot Version) *Update {
-	return &Update{Shape: b.tree.shape, BaseRoot: baseRoot, Nodes: slices.Concat(b.levels...), Users: b.users}
+	return &Update{Shape: b.shape, BaseRoot: baseRoot, Nodes: slices.Concat(b.levels...), Users: b.users}
 }
 
 func compareNodeIndex(node NodeEntry, nodeIndex NodeIndex) int {

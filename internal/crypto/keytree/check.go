@@ -18,9 +18,9 @@ type Change struct {
 // Check decides, deterministically and without keys, whether update may be
 // committed. It rejects with wire.ErrStale an update built on a superseded
 // version, an insertion of something that exists, and a rotation that drops or
-// adds a node or user. It rejects with wire.ErrInvalid a malformed update and a
-// rotation that leaves a removed subject's path unrotated. Any other error is a
-// failure of the store.
+// adds a node or user. It rejects with wire.ErrInvalid a malformed update, a
+// rotation that leaves a removed subject's path unrotated, and a deepening whose new
+// leaves are not those of its users. Any other error is a failure of the store.
 func (t *Tree) Check(update *Update) (*Change, error) {
 	if err := update.validate(); err != nil {
 		return nil, err
@@ -86,22 +86,32 @@ func (c *Change) checkNewUser(subject wire.Subject) error {
 	return err
 }
 
-func (c *Change) checkRotation() error {
-	if err := c.listRotatedNodes(); err != nil {
+func (c *Change) checkRotation() (err error) {
+	subjects, rewrappedNodes := c.update.Removed, c.update.Nodes
+	if c.update.IsDeepening() {
+		if subjects, rewrappedNodes, err = c.checkSplit(); err != nil {
+			return err
+		}
+	}
+	if err := c.listRotatedNodes(subjects); err != nil {
 		return err
 	}
-	shape := c.tree.shape
-	interiorCount, _ := slices.BinarySearch(c.rotated, shape.firstNodeIndex(shape.Depth))
-	if err := c.checkRewrappedNodes(c.rotated[:interiorCount]); err != nil {
+	interiorCount, _ := slices.BinarySearch(c.rotated, c.tree.shape.getFirstLeaf())
+	if err := c.checkRewrappedNodes(rewrappedNodes, c.rotated[:interiorCount]); err != nil {
 		return err
 	}
 	return c.checkRewrappedUsers(c.rotated[interiorCount:])
 }
 
-func (c *Change) listRotatedNodes() error {
-	c.rotated = append(make([]NodeIndex, 0, 1+len(c.update.Removed)*int(c.tree.shape.Depth)), rootNodeIndex)
-	for level := range c.tree.shape.Depth {
-		for nodeIndex := range c.tree.shape.groupByAncestor(c.update.Removed, level+1) {
+// listRotatedNodes sets c.rotated to the existing nodes on the paths of the sorted subjects.
+func (c *Change) listRotatedNodes(subjects []wire.Subject) error {
+	depth := c.tree.shape.getMaxDepth()
+	c.rotated = append(make([]NodeIndex, 0, 1+len(subjects)*int(depth)), rootNodeIndex)
+	for level := range depth {
+		for nodeIndex := range c.tree.shape.groupByAncestor(subjects, level+1) {
+			if nodeIndex >= c.tree.shape.getNodeLimit() {
+				break // The remaining paths have ended above this level.
+			}
 			_, exists, err := c.tree.nodes.findNode(nodeIndex)
 			if err != nil {
 				return err
@@ -114,10 +124,10 @@ func (c *Change) listRotatedNodes() error {
 	return nil
 }
 
-// checkRewrappedNodes requires update.Nodes to be exactly the children of
+// checkRewrappedNodes requires entries to be exactly the children of
 // parents, with a new version for the rotated ones only.
-func (c *Change) checkRewrappedNodes(parents []NodeIndex) error {
-	remaining, rotated := c.update.Nodes, c.rotated[1:]
+func (c *Change) checkRewrappedNodes(entries []NodeEntry, parents []NodeIndex) error {
+	remaining, rotated := entries, c.rotated[1:]
 	var committed []NodeEntry
 	for _, parent := range parents {
 		var err error
@@ -149,8 +159,9 @@ func (c *Change) checkRewrappedNodes(parents []NodeIndex) error {
 func (c *Change) checkRewrappedUsers(leaves []NodeIndex) error {
 	remainingCounts := make([]int, len(leaves))
 	err := runTasks(len(leaves), len(leaves)/minCheckedSubjectsPerWorker, func(index int) error {
-		rewrapped, removed := c.update.listUsers(leaves[index]), c.update.listRemoved(leaves[index])
-		remainingUsers, err := c.tree.appendRemainingUsers(make([]UserEntry, 0, len(rewrapped)), leaves[index], removed)
+		leaf := c.tree.shape.getLeafRange(leaves[index])
+		rewrapped, removed := c.update.listUsers(leaf), c.update.listRemoved(leaf)
+		remainingUsers, err := c.tree.appendRemainingUsers(make([]UserEntry, 0, len(rewrapped)), leaf, removed)
 		if err == nil && !slices.EqualFunc(remainingUsers, rewrapped, hasSameVersion) {
 			return fmt.Errorf("the %d users that the rotation lists in leaf %d differ from its %d remaining users: %w",
 				len(rewrapped), leaves[index], len(remainingUsers), wire.ErrStale)

@@ -21,32 +21,32 @@ func (k *Keyring) BuildObservedInsert(subjects []wire.Subject, observe func(wire
 	root := newRootSubtree(subjects)
 	k.tree.storeMutex.RLock()
 	defer k.tree.storeMutex.RUnlock()
-	baseRoot, baseVersion, err := k.cloneBaseRoot(predecessors)
+	baseRoot, base, err := k.cloneBaseRoot(predecessors)
 	if err != nil {
 		return nil, err
 	}
 	defer baseRoot.Destroy()
-	b := k.newBuilder(buildInput{predecessors: predecessors, baseRoot: baseRoot, observeKey: observe})
+	b := k.newBuilder(buildInput{predecessors: predecessors, shape: base.shape, baseRoot: baseRoot, observeKey: observe})
 	defer b.scratch.Destroy()
 	if err := b.insertBelow(root, keymem.Key{}); err != nil {
 		return nil, err
 	}
-	return b.finishUpdate(baseVersion), nil
+	return b.finishUpdate(base.version), nil
 }
 
 // insertBelow adds the subjects of node. newKey is the key of a node that this
 // update adds, and zero for a committed one, whose key is rarely needed.
 func (b *builder) insertBelow(node subtree, newKey keymem.Key) error {
-	shape := b.tree.shape
+	shape := b.shape
 	if len(node.subjects) == 1 && newKey.IsZero() {
 		leaf := shape.locateLeaf(node.subjects[0])
 		if _, exists, err := b.tree.nodes.findNode(leaf); err != nil {
 			return err
 		} else if exists {
-			node.level, node.nodeIndex = shape.Depth, leaf
+			node.level, node.nodeIndex = shape.getLeafLevel(node.subjects[0]), leaf
 		}
 	}
-	if node.level == shape.Depth {
+	if shape.isLeaf(node.nodeIndex) {
 		return b.insertUsers(node, newKey)
 	}
 	parent, children := node.nodeIndex, node.split(shape)

@@ -15,7 +15,7 @@ var ErrLocked = fmt.Errorf("key tree is locked: %w", wire.ErrUnavailable)
 var errUnknownSubject = fmt.Errorf("subject has no key: %w", wire.ErrNotFound)
 
 // Keyring holds the root of a Tree and caches every node key that it unwraps
-// (270 MB for a full tree of DefaultShape). It follows the rotations that it
+// (48 bytes each, or 270 MB for a full tree of DefaultShape). It follows the rotations that it
 // built; the commit of any other rotation destroys it. It is safe for
 // concurrent use.
 type Keyring struct {
@@ -43,7 +43,7 @@ func (t *Tree) Unlock(root keymem.Key) (*Keyring, error) {
 	t.keyring = &Keyring{
 		tree:       t,
 		subjectKey: keymem.SubjectKey{Key: subjectKey},
-		nodeKeys:   keymem.NewTable(t.shape.nodeCount()),
+		nodeKeys:   keymem.NewTable(int(t.shape.firstNodeIndex(t.shape.getDepthLimit() + 1))),
 	}
 	t.keyring.nodeKeys.StoreIfAbsent(int(rootNodeIndex), root.Clone())
 	return t.keyring, nil

@@ -1,6 +1,8 @@
 package keytree
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"runtime"
@@ -29,46 +31,76 @@ type pageRange struct {
 // 336 MB for a full tree of DefaultShape. It is safe for concurrent use, except
 // that the caller must order setNode with every use of that node's page.
 type nodeTable struct {
-	shape  Shape
-	store  Store
+	// shape gives the fan-out only.
+	shape Shape
+	store Store
+	// The table has the pages of the nodes in [first, limit), which are whole levels.
+	first, limit NodeIndex
+	// deeper has those of the next level, once a deepening needs them.
+	deeper atomic.Pointer[nodeTable]
 	ranges []pageRange
-	// slotIndexes holds the slot of each interior node index. Slot 0 is an empty page.
+	// slotIndexes holds the slot of each page. Slot 0 is an empty page.
 	slotIndexes   []uint32
 	lastSlotIndex atomic.Uint32
 	// slots is outside the Go heap, and is released once the table is unreachable.
 	slots []keymem.WrappedKey
 }
 
-// newNodeTable reserves address space. A slot uses memory once it is assigned.
-func newNodeTable(shape Shape, store Store) (*nodeTable, error) {
-	slots, err := offheap.Allocate[keymem.WrappedKey]((1 + shape.interiorCount()) << shape.FanoutBits)
+// newNodeTable returns a table of the pages from first up to those of the parents of level
+// depth. It reserves address space; a slot uses memory once it is assigned.
+func newNodeTable(shape Shape, store Store, first NodeIndex, depth uint8) (*nodeTable, error) {
+	limit := shape.firstNodeIndex(depth)
+	pageCount := int(limit - first)
+	slots, err := offheap.Allocate[keymem.WrappedKey]((1 + pageCount) << shape.FanoutBits)
 	if err != nil {
 		return nil, fmt.Errorf("allocate the table of wrapped node keys: %w", err)
 	}
 	table := &nodeTable{
-		shape: shape, store: store,
-		ranges:      make([]pageRange, shape.interiorCount()/pagesPerRange+1),
-		slotIndexes: make([]uint32, shape.interiorCount()),
+		shape: shape, store: store, first: first, limit: limit,
+		ranges:      make([]pageRange, pageCount/pagesPerRange+1),
+		slotIndexes: make([]uint32, pageCount),
 		slots:       slots,
 	}
 	runtime.AddCleanup(table, func(slots []keymem.WrappedKey) { _ = offheap.Release(slots) }, slots)
 	return table, nil
 }
 
-func (t *nodeTable) getSlot(slotIndex uint32) page {
-	return t.slots[slotIndex<<t.shape.FanoutBits:][:1<<t.shape.FanoutBits]
+// reserveLevel makes room for the nodes of level, which is at most one below the deepest so far.
+// It is not safe concurrently with itself.
+func (t *nodeTable) reserveLevel(level uint8) error {
+	if deeper := t.deeper.Load(); deeper != nil {
+		return deeper.reserveLevel(level)
+	}
+	if t.limit >= t.shape.firstNodeIndex(level) {
+		return nil
+	}
+	deeper, err := newNodeTable(t.shape, t.store, t.limit, level)
+	t.deeper.Store(deeper)
+	return err
+}
+
+// findTable returns the table with the page of parent, or nil if its level has no pages.
+func (t *nodeTable) findTable(parent NodeIndex) *nodeTable {
+	for t != nil && parent >= t.limit {
+		t = t.deeper.Load()
+	}
+	return t
+}
+
+func (t *nodeTable) getPage(parent NodeIndex) page {
+	return t.slots[t.slotIndexes[parent-t.first]<<t.shape.FanoutBits:][:1<<t.shape.FanoutBits]
 }
 
 func (t *nodeTable) assignSlot(parent NodeIndex) page {
-	if t.slotIndexes[parent] == 0 {
-		t.slotIndexes[parent] = t.lastSlotIndex.Add(1)
+	if slotIndex := &t.slotIndexes[parent-t.first]; *slotIndex == 0 {
+		*slotIndex = t.lastSlotIndex.Add(1)
 	}
-	return t.getSlot(t.slotIndexes[parent])
+	return t.getPage(parent)
 }
 
 // loadRange loads the page of parent and its neighbors, unless they are loaded.
 func (t *nodeTable) loadRange(parent NodeIndex) error {
-	pages := &t.ranges[parent/pagesPerRange]
+	pages := &t.ranges[(parent-t.first)/pagesPerRange]
 	if pages.isLoaded.Load() {
 		return nil
 	}
@@ -77,8 +109,8 @@ func (t *nodeTable) loadRange(parent NodeIndex) error {
 	if pages.isLoaded.Load() {
 		return nil
 	}
-	first := parent - parent%pagesPerRange
-	end := min(first+pagesPerRange, NodeIndex(len(t.slotIndexes)))
+	first := parent - (parent-t.first)%pagesPerRange
+	end := min(first+pagesPerRange, t.limit)
 	err := t.store.Scan(appendPageKey(nil, first), appendPageKey(nil, end), func(key, value []byte) error {
 		return t.assignSlot(NodeIndex(binary.BigEndian.Uint32(key[1:]))).decodeFrom(value)
 	})
@@ -86,34 +118,55 @@ func (t *nodeTable) loadRange(parent NodeIndex) error {
 	return err
 }
 
+// loadAllRanges stops when ctx ends.
+func (t *nodeTable) loadAllRanges(ctx context.Context) (err error) {
+	for table := t; table != nil; table = table.deeper.Load() {
+		for parent := table.first; parent < table.limit && err == nil; parent += pagesPerRange {
+			err = cmp.Or(table.loadRange(parent), ctx.Err())
+		}
+	}
+	return err
+}
+
+// readPage returns the page of parent, which is valid while t is reachable. It is nil if
+// the level of parent has no pages.
+func (t *nodeTable) readPage(parent NodeIndex) (page, error) {
+	table := t.findTable(parent)
+	if table == nil {
+		return nil, nil
+	}
+	if err := table.loadRange(parent); err != nil {
+		return nil, err
+	}
+	return table.getPage(parent), nil
+}
+
 // findNode returns the wrapped key of a non-root node.
 func (t *nodeTable) findNode(nodeIndex NodeIndex) (wrapped keymem.WrappedKey, found bool, err error) {
 	parent, childIndex := t.shape.locateInParent(nodeIndex)
-	if err = t.loadRange(parent); err == nil {
-		wrapped = t.getSlot(t.slotIndexes[parent])[childIndex]
+	committed, err := t.readPage(parent)
+	if committed != nil {
+		wrapped = committed[childIndex]
 	}
 	runtime.KeepAlive(t)
 	return wrapped, isPresent(&wrapped), err
 }
 
-// appendChildren appends the children of an interior node index, in ascending order.
+// appendChildren appends the children of a node, in ascending order.
 func (t *nodeTable) appendChildren(children []NodeEntry, parent NodeIndex) ([]NodeEntry, error) {
-	if err := t.loadRange(parent); err != nil {
-		return nil, err
-	}
-	committed := t.getSlot(t.slotIndexes[parent])
+	committed, err := t.readPage(parent)
 	for childIndex := range committed {
 		if wrapped := &committed[childIndex]; isPresent(wrapped) {
 			children = append(children, NodeEntry{NodeIndex: t.shape.locateChild(parent, byte(childIndex)), Wrapped: *wrapped})
 		}
 	}
 	runtime.KeepAlive(t)
-	return children, nil
+	return children, err
 }
 
 // setNode adds or replaces a node whose parent's page is loaded.
 func (t *nodeTable) setNode(node *NodeEntry) {
 	parent, childIndex := t.shape.locateInParent(node.NodeIndex)
-	t.assignSlot(parent)[childIndex] = node.Wrapped
+	t.findTable(parent).assignSlot(parent)[childIndex] = node.Wrapped
 	runtime.KeepAlive(t)
 }

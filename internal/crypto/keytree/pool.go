@@ -20,8 +20,10 @@ func addWrapped[K comparable](sets map[K]wrappedSet, name K, wrapped keymem.Wrap
 // Pool is the adversary's view of a tree: wrapped keys of any age, committed or
 // not. It is held in memory and is not safe for concurrent use.
 type Pool struct {
-	// subjectKeys holds the wrappings of the subject key, by the shape of their tree.
-	subjectKeys map[Shape]wrappedSet
+	// subjectKeys holds the wrappings of the subject key, and minDepths the smallest depth
+	// that their trees can have had. Both are indexed by Shape.FanoutBits.
+	subjectKeys map[uint8]wrappedSet
+	minDepths   map[uint8]uint8
 	nodes       map[childLocation]wrappedSet
 	users       map[wire.Subject]wrappedSet
 }
@@ -38,13 +40,28 @@ func newChildLocation(parent NodeIndex, childIndex byte) childLocation {
 
 // NewPool returns an empty pool.
 func NewPool() *Pool {
-	return &Pool{subjectKeys: map[Shape]wrappedSet{}, nodes: map[childLocation]wrappedSet{}, users: map[wire.Subject]wrappedSet{}}
+	pool := &Pool{
+		subjectKeys: map[uint8]wrappedSet{}, minDepths: map[uint8]uint8{},
+		nodes: map[childLocation]wrappedSet{}, users: map[wire.Subject]wrappedSet{},
+	}
+	// A user's record may have outlived every record of the shape in which it was written.
+	for _, shape := range genesisShapes {
+		pool.minDepths[shape.FanoutBits] = shape.Depth
+	}
+	return pool
+}
+
+func (p *Pool) addRoot(shape Shape, root keymem.WrappedKey) {
+	addWrapped(p.subjectKeys, shape.FanoutBits, root)
+	if depth, exists := p.minDepths[shape.FanoutBits]; !exists || shape.Depth < depth {
+		p.minDepths[shape.FanoutBits] = shape.Depth
+	}
 }
 
 // AddUpdate adds the wrapped keys of update and ignores its removals.
 func (p *Pool) AddUpdate(update *Update) {
 	if update.IsRotation() && update.Shape.validate() == nil {
-		addWrapped(p.subjectKeys, update.Shape, update.Root)
+		p.addRoot(update.Shape, update.Root)
 	}
 	for _, node := range update.Nodes {
 		addWrapped(p.nodes, newChildLocation(update.Shape.locateInParent(node.NodeIndex)), node.Wrapped)
@@ -59,7 +76,7 @@ func (p *Pool) AddRecord(key, value []byte) {
 	switch {
 	case len(key) == 1 && key[0] == rootPrefix:
 		if shape, root, err := decodeRootRecord(value); err == nil {
-			addWrapped(p.subjectKeys, shape, root)
+			p.addRoot(shape, root)
 		}
 	case len(key) == pageKeyBytes && key[0] == pagePrefix && len(value)%pageEntryBytes == 0:
 		for entry := range slices.Chunk(value, pageEntryBytes) {
@@ -92,11 +109,12 @@ func (r Recovered) Destroy() {
 
 // Recover unwraps to a fixed point from roots. It tries every key known at a
 // node on every wrapping of that node's children, whatever their versions, so it
-// also finds a key that was kept under a new version.
+// also finds a key that was kept under a new version. It tries a user's wrappings under
+// every node of her path that can have been her leaf, whatever the shape is now.
 func (p *Pool) Recover(cluster wire.ClusterID, roots []keymem.Key) Recovered {
 	recovered := Recovered{UserKeys: map[wire.Subject][]keymem.Key{}}
-	for shape := range p.subjectKeys {
-		p.recoverTree(&recovered, shape, newBinding(cluster), roots)
+	for fanoutBits := range p.subjectKeys {
+		p.recoverTree(&recovered, Shape{FanoutBits: fanoutBits, Depth: p.minDepths[fanoutBits]}, newBinding(cluster), roots)
 	}
 	return recovered
 }
@@ -111,14 +129,20 @@ func (p *Pool) recoverTree(recovered *Recovered, shape Shape, bound binding, roo
 		keys, exists := nodeKeys[nodeIndex]
 		if !exists {
 			location := newChildLocation(shape.locateInParent(nodeIndex))
+			if len(p.nodes[location]) == 0 {
+				return nil
+			}
 			keys = unwrapAll(recoverNode(location.parent), p.nodes[location], bound.bindNode(nodeIndex))
 			nodeKeys[nodeIndex] = keys
 		}
 		return keys
 	}
-	recovered.SubjectKeys = append(recovered.SubjectKeys, unwrapAll(roots, p.subjectKeys[shape], bound.bindSubjectKey())...)
+	recovered.SubjectKeys = append(recovered.SubjectKeys, unwrapAll(roots, p.subjectKeys[shape.FanoutBits], bound.bindSubjectKey())...)
 	for subject, candidates := range p.users {
-		leafKeys := recoverNode(shape.locateLeaf(subject))
+		var leafKeys []keymem.Key
+		for level := shape.Depth; level <= shape.getDepthLimit(); level++ {
+			leafKeys = append(leafKeys, recoverNode(shape.locateAncestor(subject, level))...)
+		}
 		if keys := unwrapAll(leafKeys, candidates, bound.bindUser(subject)); len(keys) > 0 {
 			recovered.UserKeys[subject] = append(recovered.UserKeys[subject], keys...)
 		}

@@ -8,28 +8,34 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 )
 
-// AddsPathOf reports whether u is an insertion of subject or of a node on its path.
+// AddsPathOf reports whether u inserts subject or a node on its path, or lengthens that path.
 // Another insertion of subject must then wait for the outcome of u, because Check could
 // not tell which of two keys for that node it was built on.
 func (u *Update) AddsPathOf(subject wire.Subject) bool {
 	if u.IsRotation() {
-		return false
+		return u.getSplitRange().containsPrefix(getPrefix(&subject))
 	}
 	_, isAdded := slices.BinarySearchFunc(u.Users, UserEntry{Subject: subject}, compareUsers)
-	for level := u.Shape.Depth; level > 0 && !isAdded; level-- {
+	for level := u.Shape.getLeafLevel(subject); level > 0 && !isAdded; level-- {
 		_, isAdded = slices.BinarySearchFunc(u.Nodes, u.Shape.locateAncestor(subject, level), compareNodeIndex)
 	}
 	return isAdded
 }
 
-// getBaseVersion returns the version of the root after predecessors. The caller holds a read lock.
-func (t *Tree) getBaseVersion(predecessors []*Update) Version {
+// updateBase is the version of a root and the shape of its tree.
+type updateBase struct {
+	version Version
+	shape   Shape
+}
+
+// getBase describes the tree after predecessors. The caller holds a read lock.
+func (t *Tree) getBase(predecessors []*Update) updateBase {
 	for _, predecessor := range slices.Backward(predecessors) {
 		if predecessor.IsRotation() {
-			return predecessor.Root.Nonce()
+			return updateBase{version: predecessor.Root.Nonce(), shape: predecessor.getResultShape()}
 		}
 	}
-	return t.root.Nonce()
+	return updateBase{version: t.root.Nonce(), shape: t.shape}
 }
 
 // mergeEntries inserts into the sorted entries[start:] those of added that it lacks.
@@ -64,17 +70,18 @@ func (b *builder) appendChildren(children []NodeEntry, parent NodeIndex) (_ []No
 // appendRemainingUsers appends the users that leaf has as of the last predecessor,
 // except leaf.subjects.
 func (b *builder) appendRemainingUsers(users []UserEntry, leaf subtree) (_ []UserEntry, err error) {
-	start, isRotated := len(users), false
+	start, isRotated, prefixes := len(users), false, b.shape.getLeafRange(leaf.nodeIndex)
 	var listed []UserEntry
 	for index := len(b.predecessors) - 1; index >= 0 && !isRotated; index-- {
 		predecessor := b.predecessors[index]
-		isRotated = len(predecessor.listRemoved(leaf.nodeIndex)) > 0
+		// A removal from a larger leaf precedes the deepening that split it, which ends the loop first.
+		isRotated = len(predecessor.listRemoved(prefixes)) > 0 || predecessor.getSplitRange().containsPrefix(prefixes.first)
 		if isRotated || !predecessor.IsRotation() {
-			listed = append(listed, predecessor.listUsers(leaf.nodeIndex)...)
+			listed = append(listed, predecessor.listUsers(prefixes)...)
 		}
 	}
 	if !isRotated {
-		if users, err = b.tree.appendRemainingUsers(users, leaf.nodeIndex, leaf.subjects); err != nil {
+		if users, err = b.tree.appendRemainingUsers(users, prefixes, leaf.subjects); err != nil {
 			return nil, err
 		}
 	}
@@ -112,7 +119,7 @@ func (b *builder) newBaseCipher(nodeIndex NodeIndex) (*keymem.Cipher, error) {
 		return key.NewCipher(), nil
 	}
 	// A rotation of the parent lists every child, so wrapped is under the parent's last key.
-	parent, _ := b.tree.shape.locateInParent(nodeIndex)
+	parent, _ := b.shape.locateInParent(nodeIndex)
 	parentCipher, err := b.newBaseCipher(parent)
 	if err != nil {
 		return nil, err

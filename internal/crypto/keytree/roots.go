@@ -43,14 +43,14 @@ func (k *Keyring) lockRoots() (unlock func()) {
 }
 
 // cloneBaseRoot returns a copy of the root as of the last of predecessors.
-func (k *Keyring) cloneBaseRoot(predecessors []*Update) (keymem.Key, Version, error) {
+func (k *Keyring) cloneBaseRoot(predecessors []*Update) (keymem.Key, updateBase, error) {
 	defer k.lockRoots()()
-	version := k.tree.getBaseVersion(predecessors)
-	key, err := k.getRootKey(version)
+	base := k.tree.getBase(predecessors)
+	key, err := k.getRootKey(base.version)
 	if err != nil {
-		return keymem.Key{}, version, err
+		return keymem.Key{}, base, err
 	}
-	return key.Clone(), version, nil
+	return key.Clone(), base, nil
 }
 
 // addPendingRoot sets update.Root, and keeps a copy of root for the commit.

@@ -19,23 +19,36 @@ import (
 // children that the predecessors gave them, and after another rotation.
 // Shape.EstimateRemovalBytes gives its size.
 func (k *Keyring) BuildRemoval(subjects []wire.Subject, newRoot keymem.Key, predecessors ...*Update) (*Update, error) {
-	retiredRoot, baseVersion, err := k.cloneBaseRoot(predecessors)
+	return k.buildRotation(newRoot, buildInput{predecessors: predecessors}, func(*builder) ([]wire.Subject, error) { return subjects, nil })
+}
+
+// buildRotation rotates the paths of the subjects that listSubjects returns.
+func (k *Keyring) buildRotation(newRoot keymem.Key, input buildInput, listSubjects func(*builder) ([]wire.Subject, error)) (*Update, error) {
+	retiredRoot, base, err := k.cloneBaseRoot(input.predecessors)
 	if err != nil {
 		return nil, err
 	}
 	defer retiredRoot.Destroy()
 	// No lock is held across the build, so predecessors commit meanwhile: they change
 	// only what the builder reads from them. Any other commit makes the result stale.
-	b, root := k.newBuilder(buildInput{predecessors: predecessors}), newRootSubtree(subjects)
+	input.shape = base.shape
+	b := k.newBuilder(input)
 	defer b.scratch.Destroy()
+	subjects, err := listSubjects(b)
+	if err != nil {
+		return nil, err
+	}
+	root := newRootSubtree(subjects)
 	if err := b.rotateNode(root, keyRotation{retired: retiredRoot, fresh: newRoot}); err != nil {
 		if k.IsLocked() {
 			return nil, ErrLocked
 		}
 		return nil, fmt.Errorf("build rotation: %w", err)
 	}
-	update := b.finishUpdate(baseVersion)
-	update.Removed = root.subjects
+	update := b.finishUpdate(base.version)
+	if !input.isDeepening {
+		update.Removed = root.subjects
+	}
 	return update, k.addPendingRoot(update, newRoot)
 }
 
@@ -62,13 +75,16 @@ func runProtected(count int, run func(index int) error) (err error) {
 
 // rotateNode wraps the surviving children of an existing node under keys.fresh.
 func (b *builder) rotateNode(node subtree, keys keyRotation) error {
-	if node.level == b.tree.shape.Depth {
+	switch isLeaf := b.shape.isLeaf(node.nodeIndex); {
+	case isLeaf && b.isDeepening:
+		return b.splitLeaf(node, keys)
+	case isLeaf:
 		return b.rotateLeaf(node, keys)
 	}
 	if node.level == 1 {
 		b.reserveEntries(node)
 	}
-	children := node.split(b.tree.shape)
+	children := node.split(b.shape)
 	childKeys := make([]keyRotation, len(children))
 	defer destroyRotations(childKeys)
 	if err := b.rewrapChildren(node, keys, children, childKeys); err != nil {
@@ -84,8 +100,8 @@ func (b *builder) rotateNode(node subtree, keys keyRotation) error {
 
 // reserveEntries preallocates the node entries of a rotation below node.
 func (b *builder) reserveEntries(node subtree) {
-	for level, parentCount := node.level, 1; level < b.tree.shape.Depth; level++ {
-		childCount := parentCount << b.tree.shape.FanoutBits
+	for level, parentCount := node.level, 1; level < b.shape.Depth; level++ {
+		childCount := parentCount << b.shape.FanoutBits
 		b.levels[level], parentCount = slices.Grow(b.levels[level], childCount), min(childCount, len(node.subjects))
 	}
 }
@@ -95,7 +111,11 @@ func (b *builder) rotateLeaf(leaf subtree, keys keyRotation) (err error) {
 	if b.users, err = b.appendRemainingUsers(b.users, leaf); err != nil || len(b.users) == start {
 		return err
 	}
-	users, retired, fresh := b.users[start:], keys.retired.NewCipher(), keys.fresh.NewCipher()
+	return b.rewrapUsers(b.users[start:], keys)
+}
+
+func (b *builder) rewrapUsers(users []UserEntry, keys keyRotation) error {
+	retired, fresh := keys.retired.NewCipher(), keys.fresh.NewCipher()
 	defer retired.Destroy()
 	defer fresh.Destroy()
 	return runProtected(len(users), func(index int) error {

@@ -25,7 +25,7 @@ type Write struct{ Key, Value []byte }
 
 // The first byte of a record's key. A new format takes a new prefix.
 const (
-	rootPrefix = 1 // Value: the shape and the wrapped subject key.
+	rootPrefix = 1 // Value: the shape, the wrapped subject key and, unless zero, the boundary.
 	pagePrefix = 2 // Key: an interior node index. Value: a page.
 	userPrefix = 3 // Key: a subject. Value: the wrapped user key.
 )
@@ -41,19 +41,27 @@ const PageRecordPrefix = pagePrefix
 const (
 	subjectBytes    = len(wire.Subject{})
 	rootRecordBytes = 2 + keymem.WrappedKeySize
+	boundaryBytes   = 4
 	pageKeyBytes    = 1 + 4
 	pageEntryBytes  = 1 + keymem.WrappedKeySize
 )
 
 func encodeRootRecord(shape Shape, root keymem.WrappedKey) Write {
-	return Write{Key: []byte{rootPrefix}, Value: append([]byte{shape.FanoutBits, shape.Depth}, root[:]...)}
+	value := append([]byte{shape.FanoutBits, shape.Depth}, root[:]...)
+	if shape.Boundary != 0 {
+		value = wire.AppendUint32(value, shape.Boundary)
+	}
+	return Write{Key: []byte{rootPrefix}, Value: value}
 }
 
 func decodeRootRecord(value []byte) (Shape, keymem.WrappedKey, error) {
-	if len(value) != rootRecordBytes {
+	if len(value) != rootRecordBytes && len(value) != rootRecordBytes+boundaryBytes {
 		return Shape{}, keymem.WrappedKey{}, newLengthError("root record", value)
 	}
 	shape := Shape{FanoutBits: value[0], Depth: value[1]}
+	if len(value) > rootRecordBytes {
+		shape.Boundary = binary.BigEndian.Uint32(value[rootRecordBytes:])
+	}
 	return shape, keymem.WrappedKey(value[2:]), shape.validate()
 }
 
@@ -87,13 +95,12 @@ func (t *Tree) readUser(subject wire.Subject) (entry UserEntry, found bool, err 
 }
 
 // appendRemainingUsers appends the users of leaf that are not in removed, which is sorted.
-func (t *Tree) appendRemainingUsers(users []UserEntry, leaf NodeIndex, removed []wire.Subject) ([]UserEntry, error) {
-	encodeBound := func(leaf NodeIndex) []byte {
+func (t *Tree) appendRemainingUsers(users []UserEntry, leaf prefixRange, removed []wire.Subject) ([]UserEntry, error) {
+	encodeBound := func(prefix uint64) []byte {
 		// The bound after the last leaf carries into the prefix.
-		offset := uint64(leaf-t.shape.firstNodeIndex(t.shape.Depth)) << (56 - t.shape.pathBits())
-		return bytes.TrimRight(binary.BigEndian.AppendUint64(nil, userPrefix<<56+offset), "\x00")
+		return bytes.TrimRight(binary.BigEndian.AppendUint64(nil, userPrefix<<56+prefix<<24), "\x00")
 	}
-	err := t.store.Scan(encodeBound(leaf), encodeBound(leaf+1), func(key, value []byte) error {
+	err := t.store.Scan(encodeBound(leaf.first), encodeBound(leaf.limit), func(key, value []byte) error {
 		entry, err := decodeUserRecord(key, value)
 		if !containsSubject(removed, entry.Subject) {
 			users = append(users, entry)
@@ -127,7 +134,7 @@ func (t *Tree) encodeWrites(update *Update) ([]Write, error) {
 	userCount := len(update.Users) + len(update.Removed)
 	writes := make([]Write, 0, 1+len(update.Nodes)+userCount)
 	if update.IsRotation() {
-		writes = append(writes, encodeRootRecord(update.Shape, update.Root))
+		writes = append(writes, encodeRootRecord(update.getResultShape(), update.Root))
 	}
 	writes, err := t.appendPageWrites(writes, update)
 	keys := make([]byte, 0, userCount*(1+subjectBytes))

@@ -1,7 +1,8 @@
 // Package keytree implements the tree of wrapped keys that makes one user's key
-// erasable: a fixed-depth trie over the bits of a subject, in which each node's
+// erasable: a trie over the bits of a subject, in which each node's
 // key wraps its children. Removing a user gives every node on its path a fresh
-// random key, so the user is reachable only from earlier roots.
+// random key, so the user is reachable only from earlier roots. A deepening adds a
+// level, a few leaves at a time; a user's path only ever grows.
 //
 // Every replica has a Tree, which checks and commits updates without any key.
 // The leader unlocks it with the root to get a Keyring, which looks up user keys
@@ -9,7 +10,6 @@
 package keytree
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -45,8 +45,8 @@ type Tree struct {
 	// wait for store writes. Either read lock keeps the fields below stable.
 	stateMutex sync.RWMutex
 	root       keymem.WrappedKey
-	// shape and nodes do not change after genesis.
-	shape   Shape
+	shape      Shape
+	// nodes does not change after genesis.
 	nodes   *nodeTable
 	keyring *Keyring
 }
@@ -79,13 +79,13 @@ func (t *Tree) loadRoot(shape Shape) error {
 	if err != nil {
 		return err
 	}
-	return t.setShape(shape)
+	return t.setInitialShape(shape)
 }
 
-func (t *Tree) setShape(shape Shape) (err error) {
+func (t *Tree) setInitialShape(shape Shape) (err error) {
 	if shape != t.shape {
 		t.shape = shape
-		t.nodes, err = newNodeTable(shape, t.store)
+		t.nodes, err = newNodeTable(shape, t.store, rootNodeIndex, shape.getMaxDepth())
 	}
 	return err
 }
@@ -110,11 +110,10 @@ func (t *Tree) LoadNodes(ctx context.Context) error {
 	t.stateMutex.RLock()
 	nodes, isEmpty := t.nodes, !isPresent(&t.root)
 	t.stateMutex.RUnlock()
-	var err error
-	for parent := 0; parent < len(nodes.slotIndexes) && !isEmpty && err == nil; parent += pagesPerRange {
-		err = cmp.Or(nodes.loadRange(NodeIndex(parent)), ctx.Err())
+	if isEmpty {
+		return nil
 	}
-	return err
+	return nodes.loadAllRanges(ctx)
 }
 
 // Contains reports whether the tree holds a key for subject.
@@ -146,7 +145,7 @@ func (t *Tree) Commit(change *Change, write func([]Write) error) error {
 	}
 	t.stateMutex.Lock()
 	defer t.stateMutex.Unlock()
-	if err := t.setShape(change.update.Shape); err != nil {
+	if err := t.setInitialShape(change.update.Shape); err != nil { // Only genesis can differ.
 		return err
 	}
 	// Check loaded these pages, so no reader has loaded them since the write.
@@ -154,7 +153,7 @@ func (t *Tree) Commit(change *Change, write func([]Write) error) error {
 		t.nodes.setNode(&change.update.Nodes[index])
 	}
 	if change.update.IsRotation() {
-		t.root = change.update.Root
+		t.root, t.shape = change.update.Root, change.update.getResultShape()
 		if t.keyring != nil {
 			t.keyring.retireKeys(change.rotated)
 		}

@@ -339,6 +339,7 @@ func FuzzCheckUpdate(f *testing.F) {
 	fixture.insertUsers(subjects[:6])
 	f.Add(testutil.RequireValue(fixture.keyring.BuildInsert(subjects)).AppendTo(nil))
 	f.Add(testutil.RequireValue(fixture.keyring.BuildRemoval(subjects[:2], fixture.root)).AppendTo(nil))
+	f.Add(testutil.RequireValue(fixture.keyring.BuildDeepening(2, fixture.root)).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		update, err := keytree.DecodeUpdate(wire.NewDecoder(data))
 		if err == nil {

@@ -12,8 +12,10 @@ import (
 
 const (
 	updateFormatVersion = 1
-	nodeEntryBytes      = 4 + keymem.WrappedKeySize
-	userEntryBytes      = subjectBytes + keymem.WrappedKeySize
+	// deepeningFormatVersion adds Shape.Boundary and SplitCount, and is used only if one is set.
+	deepeningFormatVersion = 2
+	nodeEntryBytes         = 4 + keymem.WrappedKeySize
+	userEntryBytes         = subjectBytes + keymem.WrappedKeySize
 )
 
 // Version is the random identifier that a key receives when it is generated.
@@ -35,9 +37,13 @@ type UserEntry struct {
 
 // Update is a replicated change to a tree. It contains no secret. An insertion
 // holds only new keys. A rotation replaces the root and every node on the paths
-// of Removed, and holds all children of those nodes.
+// of Removed, and holds all children of those nodes. A deepening is a rotation
+// of the paths of the leaves that it splits, and also holds their new children.
 type Update struct {
+	// Shape is that of the tree on which the update was built.
 	Shape Shape
+	// SplitCount is by how much a deepening advances Shape.Boundary. It is zero in other updates.
+	SplitCount uint32 `json:",omitempty"`
 	// BaseRoot is the version of the root that the update was built on, or
 	// zero for genesis. Every rotation replaces the root, so it also
 	// determines the version of every other node.
@@ -59,7 +65,12 @@ func (u *Update) AppendTo(buffer []byte) []byte {
 	const maxHeaderBytes = 128
 	buffer = slices.Grow(buffer,
 		maxHeaderBytes+len(u.Nodes)*nodeEntryBytes+len(u.Users)*userEntryBytes+len(u.Removed)*subjectBytes)
-	buffer = append(buffer, updateFormatVersion, u.Shape.FanoutBits, u.Shape.Depth)
+	if u.Shape.Boundary == 0 && u.SplitCount == 0 {
+		buffer = append(buffer, updateFormatVersion, u.Shape.FanoutBits, u.Shape.Depth)
+	} else {
+		buffer = append(buffer, deepeningFormatVersion, u.Shape.FanoutBits, u.Shape.Depth)
+		buffer = wire.AppendUint32(wire.AppendUint32(buffer, u.Shape.Boundary), u.SplitCount)
+	}
 	buffer = append(append(buffer, u.BaseRoot[:]...), u.Root[:]...)
 	buffer = wire.AppendUvarint(buffer, uint64(len(u.Nodes)))
 	for _, node := range u.Nodes {
@@ -78,11 +89,15 @@ func (u *Update) AppendTo(buffer []byte) []byte {
 
 // DecodeUpdate reads the output of AppendTo. The result does not alias the input.
 func DecodeUpdate(decoder *wire.Decoder) (*Update, error) {
-	if version := decoder.Byte(); version != updateFormatVersion {
-		return nil, fmt.Errorf("key tree update has format version %d, expected %d: %w",
-			version, updateFormatVersion, wire.ErrInvalid)
+	version := decoder.Byte()
+	if version != updateFormatVersion && version != deepeningFormatVersion {
+		return nil, fmt.Errorf("key tree update has format version %d, expected %d or %d: %w",
+			version, updateFormatVersion, deepeningFormatVersion, wire.ErrInvalid)
 	}
 	update := &Update{Shape: Shape{FanoutBits: decoder.Byte(), Depth: decoder.Byte()}}
+	if version == deepeningFormatVersion {
+		update.Shape.Boundary, update.SplitCount = decoder.Uint32(), decoder.Uint32()
+	}
 	decoder.Fill(update.BaseRoot[:])
 	decoder.Fill(update.Root[:])
 	update.Nodes = make([]NodeEntry, decoder.Count(nodeEntryBytes))
@@ -110,9 +125,12 @@ func (u *Update) validate() error {
 	if err := u.Shape.validate(); err != nil {
 		return err
 	}
-	previous := rootNodeIndex
+	if err := u.validateSplitCount(); err != nil {
+		return err
+	}
+	previous, limit := rootNodeIndex, u.getResultShape().getNodeLimit()
 	for _, node := range u.Nodes {
-		if node.NodeIndex <= previous || int(node.NodeIndex) >= u.Shape.nodeCount() {
+		if node.NodeIndex <= previous || node.NodeIndex >= limit {
 			return fmt.Errorf("node position %d is out of order or range: %w", node.NodeIndex, wire.ErrInvalid)
 		}
 		previous = node.NodeIndex
@@ -148,13 +166,13 @@ func isStrictlyAscending[T any](values []T, compare func(T, T) int) bool {
 }
 
 // listUsers returns the entries of u.Users that are in leaf.
-func (u *Update) listUsers(leaf NodeIndex) []UserEntry {
-	return selectByNodeIndex(u.Users, leaf, func(user *UserEntry) NodeIndex { return u.Shape.locateLeaf(user.Subject) })
+func (u *Update) listUsers(leaf prefixRange) []UserEntry {
+	return selectByPrefix(u.Users, leaf, func(user *UserEntry) uint64 { return getPrefix(&user.Subject) })
 }
 
 // listRemoved returns the subjects of u.Removed that are in leaf.
-func (u *Update) listRemoved(leaf NodeIndex) []wire.Subject {
-	return selectByNodeIndex(u.Removed, leaf, func(subject *wire.Subject) NodeIndex { return u.Shape.locateLeaf(*subject) })
+func (u *Update) listRemoved(leaf prefixRange) []wire.Subject {
+	return selectByPrefix(u.Removed, leaf, getPrefix)
 }
 
 // listChildren returns the entries of u.Nodes that are children of parent.
@@ -173,10 +191,10 @@ func (u *Update) locateParent(node *NodeEntry) NodeIndex {
 	return parent
 }
 
-func selectByNodeIndex[T any](sorted []T, nodeIndex NodeIndex, locate func(*T) NodeIndex) []T {
-	start := sort.Search(len(sorted), func(index int) bool { return locate(&sorted[index]) >= nodeIndex })
+func selectByPrefix[T any](sorted []T, selected prefixRange, locate func(*T) uint64) []T {
+	start := sort.Search(len(sorted), func(index int) bool { return locate(&sorted[index]) >= selected.first })
 	end := start
-	for end < len(sorted) && locate(&sorted[end]) == nodeIndex {
+	for end < len(sorted) && locate(&sorted[end]) < selected.limit {
 		end++
 	}
 	return sorted[start:end]

@@ -36,7 +36,7 @@ type Config struct {
 	// ParentDirectory receives the directory DirectoryName.
 	ParentDirectory string
 	// CachedUserCount bounds the wrapped user keys that are also kept in memory, at
-	// 96 bytes each. The default is 45 million or half of the machine's memory.
+	// 96 bytes each. The default is half of the machine's memory.
 	CachedUserCount int
 	Logger          *slog.Logger
 	// OnCorruption receives damage that is found after Open.

@@ -9,7 +9,8 @@ import (
 
 const (
 	pageKeyBytes = 1 + 4
-	// indexedPositionCount exceeds the interior positions of every valid tree shape.
+	// indexedPositionCount covers a tree of 2^24 leaves. Later positions go to the B-tree, because they are
+	// so sparse in one buffer that their blocks would be as large as its records.
 	indexedPositionCount = 1 << 24
 	positionsPerBlock    = 256
 )

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -13,12 +14,10 @@ import (
 )
 
 const (
-	// maxDefaultCachedUserCount keeps a key node below 8 GiB.
-	maxDefaultCachedUserCount = 45_000_000
 	// loadStepBucketCount bounds how long loading delays Clear and Close: some 10,000
 	// users of 40 million.
 	loadStepBucketCount = 2048
-	// maxScanBucketCount exceeds the 2 or 8 buckets of a leaf.
+	// maxScanBucketCount exceeds the at most 8 buckets of a leaf.
 	maxScanBucketCount = 64
 )
 
@@ -26,7 +25,7 @@ var errTableFull = errors.New("the table of wrapped keys is full")
 
 // getDefaultCachedUserCount uses at most half of the memory of the machine or control group.
 func getDefaultCachedUserCount() int {
-	return int(min(maxDefaultCachedUserCount, heap.ReadMemoryLimit()/2/int64(userEntryBytes)))
+	return int(min(math.MaxInt32, heap.ReadMemoryLimit()/2/int64(userEntryBytes)))
 }
 
 func isUserKey(key []byte) bool { return len(key) > 0 && key[0] == keytree.UserRecordPrefix }

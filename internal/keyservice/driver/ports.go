@@ -125,6 +125,8 @@ type Services interface {
 type EpochSchedule interface {
 	GetDelay(work erasure.EpochWork, userCount uint64) time.Duration
 	GetRemovalLimit(userCount uint64) uint64
+	// GetSplitLimit returns the most leaves that a deepening may split, or zero if none is needed.
+	GetSplitLimit(userCount uint64) int
 	RecordEpoch(removalCount int)
 	RecordCommit(latency time.Duration)
 	// RecordRoundTrip is called concurrently with the other methods.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
+	"github.com/harbornote/shredstore/internal/keyservice/pacing"
 )
 
 // sequencerLoop proposes every change to the key tree, each built on those in flight.
@@ -17,6 +18,7 @@ type sequencerLoop struct {
 	// inFlight is ordered oldest first.
 	inFlight       []treeProposal
 	nextCreationAt time.Duration
+	deepenings     pacing.DeepeningPacer
 }
 
 // treeProposal is an epoch, unless it has a batch.
@@ -42,7 +44,7 @@ func (l *sequencerLoop) runStep() {
 		l.finishOldest()
 	}
 	creationDelay := l.proposeDueCreations()
-	delay := min(creationDelay, l.proposeDueEpoch())
+	delay := min(creationDelay, l.proposeDueEpoch(), l.proposeDueDeepening())
 	if delay == 0 {
 		return
 	}

@@ -96,18 +96,38 @@ func (s *Sequencer) BuildEpoch(view *state.View, removalLimit uint64) (*state.Co
 	if err != nil {
 		return nil, err
 	}
+	return s.buildEpoch(view, func(root keymem.Key) (*keytree.Update, error) {
+		return s.keyring.BuildRemoval(subjects, root, s.updates...)
+	})
+}
+
+// BuildDeepening is BuildEpoch for an epoch that removes nobody, and splits at most leafLimit leaves.
+func (s *Sequencer) BuildDeepening(view *state.View, leafLimit int) (*state.CommitEpoch, error) {
+	return s.buildEpoch(view, func(root keymem.Key) (*keytree.Update, error) {
+		return s.keyring.BuildDeepening(leafLimit, root, s.updates...)
+	})
+}
+
+// CanDeepen reports whether BuildDeepening may be called, unless GetWork is blocked. Creations in the leaves
+// of a deepening wait for its outcome, so only one is in flight, and the tree's shape is current.
+func (s *Sequencer) CanDeepen() bool {
+	return !s.hasFailed && !slices.ContainsFunc(s.updates, (*keytree.Update).IsDeepening)
+}
+
+func (s *Sequencer) buildEpoch(view *state.View, buildRotation func(root keymem.Key) (*keytree.Update, error)) (*state.CommitEpoch, error) {
 	root, sealedRoot, err := GenerateRoot(s.state.Cluster(), view.Members)
 	if err != nil {
 		return nil, err
 	}
 	defer root.Destroy()
-	update, err := s.keyring.BuildRemoval(subjects, root, s.updates...)
+	update, err := buildRotation(root)
 	if err != nil {
 		return nil, err
 	}
+	base := s.getBase(view)
 	epoch := &state.CommitEpoch{ParentEpoch: base.epoch, Update: update, SealedRoot: sealedRoot}
 	s.updates = append(s.updates, update)
-	s.epochs = append(s.epochs, builtEpoch{CommitEpoch: epoch, removedCount: base.removedCount + uint64(len(subjects))})
+	s.epochs = append(s.epochs, builtEpoch{CommitEpoch: epoch, removedCount: base.removedCount + uint64(len(update.Removed))})
 	return epoch, nil
 }
 

@@ -25,21 +25,24 @@ const (
 type EpochSchedule struct {
 	*RemovalPacer
 	epochWindow
-	shape keytree.Shape
+	// ExpectedUserCount makes the tree at least as deep as that many users would.
+	ExpectedUserCount uint64
+
+	getShape func() keytree.Shape
 	// dueSince is when work for the next epoch was first seen, if hasWork.
 	dueSince time.Duration
 	hasWork  bool
 }
 
 // NewEpochSchedule returns the schedule of one leadership term.
-func NewEpochSchedule(clock timing.Clock, shape keytree.Shape) *EpochSchedule {
-	return &EpochSchedule{RemovalPacer: NewRemovalPacer(clock), epochWindow: epochWindow{limit: maxInFlightEpochCount}, shape: shape}
+func NewEpochSchedule(clock timing.Clock, getShape func() keytree.Shape) *EpochSchedule {
+	return &EpochSchedule{RemovalPacer: NewRemovalPacer(clock), epochWindow: epochWindow{limit: maxInFlightEpochCount}, getShape: getShape}
 }
 
 // GetRemovalLimit returns the most removals of an epoch in a tree of userCount users.
 func (s *EpochSchedule) GetRemovalLimit(userCount uint64) uint64 {
 	_, pacedLimit := s.getAllowance()
-	return min(pacedLimit, uint64(max(1, maxEpochBytes/s.shape.EstimateRemovalBytes(userCount))))
+	return min(pacedLimit, uint64(max(1, maxEpochBytes/s.getShape().EstimateRemovalBytes(userCount))))
 }
 
 // GetDelay returns the time until an epoch that does work is due.

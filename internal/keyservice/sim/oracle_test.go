@@ -34,6 +34,8 @@ type oracle struct {
 	verifier       *receipt.Verifier
 	committedRoots map[keytree.Version]bool
 	pipelineCounts pipelineCounts
+	// newestShape is the shape of the tree at newest.
+	newestShape keytree.Shape
 	// receipted holds every subject for which a receipt was ever issued.
 	receipted map[wire.Subject]bool
 	// allowsUnfenced is set once the wait for fences may have timed out.
@@ -55,7 +57,7 @@ func (o *oracle) observeApply(r *replica, data []byte, result state.Result) {
 		}
 		return
 	}
-	o.newest, o.newestVoters = view, r.listVoters()
+	o.newest, o.newestVoters, o.newestShape = view, r.listVoters(), r.state.Tree().Shape()
 	command := requireValue(state.Decode(data))
 	o.traceEvent("%d: %T %v", view.Mark.Sequence, command, result.Rejection)
 	if _, isEpoch := command.(*state.CommitEpoch); isEpoch || o.verifier == nil {

@@ -12,6 +12,8 @@ import (
 // pipelineCounts shows that a scenario has reached the cases of the sequencer's pipeline.
 type pipelineCounts struct {
 	creationOnEpochCount, epochOnCreationCount, rejectedCreationCount int
+	// updateOnDeepeningCount counts the creations and removals that are built on a deepening in flight.
+	updateOnDeepeningCount int
 }
 
 func (c *pipelineCounts) countProposal(applied *state.State, command state.Command) {
@@ -20,7 +22,13 @@ func (c *pipelineCounts) countProposal(applied *state.State, command state.Comma
 		if command.Update.BaseRoot != applied.Tree().RootVersion() {
 			c.creationOnEpochCount++
 		}
+		if command.Update.Shape != applied.Tree().Shape() {
+			c.updateOnDeepeningCount++
+		}
 	case *state.CommitEpoch:
+		if command.Update.Shape != applied.Tree().Shape() {
+			c.updateOnDeepeningCount++
+		}
 		isInFlight := func(user keytree.UserEntry) bool { return !requireValue(applied.Tree().Contains(user.Subject)) }
 		if slices.ContainsFunc(command.Update.Users, isInFlight) {
 			c.epochOnCreationCount++

@@ -180,6 +180,7 @@ func TestSimulationDetectsPlantedBugs(t *testing.T) {
 		expected error
 	}{
 		{"skipped parent rotation", plantSkippedParentRotation, faultMix{}.runScenario, errKeyRecovered},
+		{"skipped rotation of the former leaves' level", plantSkippedFormerLeafRotation, eraseAfterDeepening, errKeyRecovered},
 		{"whole root on every member", plantWholeRootOnEveryMember, faultMix{transientFault: time.Second}.runScenario, errKeyRecovered},
 		{"shares for reachable members only", plantSharesForReachableMembersOnly,
 			faultMix{transientFault: time.Second, permanentFault: time.Second}.runScenario, errDataLost},

@@ -77,6 +77,8 @@ type simulator struct {
 	users          []*user
 	oracle         *oracle
 	clusterVersion wire.ClusterVersion
+	// targetDepth makes leaders deepen the tree until it has that depth.
+	targetDepth uint8
 	// omitsGrants clears state.ReplaceMember.NeedsGrant.
 	omitsGrants bool
 	// deadProcesses still have suspended tasks.

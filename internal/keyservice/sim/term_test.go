@@ -29,7 +29,10 @@ type term struct {
 }
 
 // eagerSchedule makes the few erasures of a run fill the pipeline of epochs.
-type eagerSchedule struct{ *pacing.EpochSchedule }
+type eagerSchedule struct {
+	*pacing.EpochSchedule
+	term *term
+}
 
 func (s eagerSchedule) GetDelay(work erasure.EpochWork, userCount uint64) time.Duration {
 	if work.InFlightCount > 0 {
@@ -40,7 +43,8 @@ func (s eagerSchedule) GetDelay(work erasure.EpochWork, userCount uint64) time.D
 
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {
 	r.traceEvent("%s leads term %d", r.name, logic.Number)
-	return &term{replica: r, logic: logic}, eagerSchedule{pacing.NewEpochSchedule(r.host, treeShape)}
+	t := &term{replica: r, logic: logic}
+	return t, eagerSchedule{pacing.NewEpochSchedule(r.host, logic.State.Tree().Shape), t}
 }
 
 func (t *term) Start() bool {

@@ -12,7 +12,7 @@ import (
 )
 
 // CommitEpoch replaces the root, and removes the users of the oldest erasure
-// requests that are still in the tree.
+// requests that are still in the tree, or splits some of its leaves.
 type CommitEpoch struct {
 	ParentEpoch uint64           `json:"parent_epoch"`
 	Update      *keytree.Update  `json:"update"`
@@ -37,6 +37,9 @@ func (c *CommitEpoch) apply(tx *transaction) (_ any, err error) {
 	}
 	if c.Update == nil || c.SealedRoot == nil || !c.Update.IsRotation() {
 		return nil, fmt.Errorf("epoch %d has no new root: %w", c.ParentEpoch+1, wire.ErrInvalid)
+	}
+	if c.Update.IsDeepening() && tx.next.Version < wire.ClusterVersion5 {
+		return nil, fmt.Errorf("a deepening needs cluster version %d, not %d: %w", wire.ClusterVersion5, tx.next.Version, wire.ErrInvalid)
 	}
 	control := tx.editControl()
 	control.Epoch++
