@@ -36,7 +36,6 @@ type testCluster struct {
 	item        atomic.Pointer[export.Item]
 	t           *testing.T
 	coordinator *Coordinator
-	worker      *Worker
 	node        wire.NodeID
 	now         time.Time
 	version     atomic.Uint32
@@ -54,8 +53,7 @@ func startTestCluster(t *testing.T, version wire.ClusterVersion) *testCluster {
 	c := &testCluster{t: t, node: storageEndpoint.ID(), now: time.Now().UTC(), partitions: []Partition{{}}}
 	c.duringExport.Store(new(func() {}))
 	c.version.Store(uint32(version))
-	c.worker = StartWorker(WorkerConfig{Endpoint: storageEndpoint, Repositories: ServeRepositories(storageEndpoint, settings, nil), Exporter: c, Logger: slog.New(slog.DiscardHandler)})
-	t.Cleanup(c.worker.Stop)
+	t.Cleanup(StartWorker(WorkerConfig{Endpoint: storageEndpoint, Repositories: ServeRepositories(storageEndpoint, settings, nil), Exporter: c, Logger: slog.New(slog.DiscardHandler)}).Stop)
 	c.coordinator = &Coordinator{Store: c.createStore(settings), Endpoint: network.AddEndpoint("key", wire.RoleKey), Cluster: c, Keys: c}
 	return c
 }

@@ -126,7 +126,6 @@ func (r *jobRun) pollTask(ctx context.Context, node wire.NodeID, task *Task) (Ta
 			activeAt = time.Now()
 		}
 		if err == nil {
-			task.RepairProgress = cmp.Or(result.RepairProgress, task.RepairProgress)
 			r.updateState(func() {
 				r.progress.TransferredBytes += max(0, result.TransferredBytes-previous.TransferredBytes)
 				if result.DoneFraction != nil {

@@ -10,10 +10,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/returned"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -198,6 +200,9 @@ func (w *Worker) recoverReplica(ctx context.Context, files *taskRepository, task
 			Replica: description, IsNewestOfMajority: task.Returned.IsNewestOfMajority, IsOnlyUnorderedRestore: task.Returned.IsOnlyUnorderedRestore,
 			Fill: fill, Users: task.Range, Target: target, Storage: w.config.Storage, StartIndex: task.StartIndex, IsDryRun: task.DryRun,
 			IsDiscarded: task.Returned.IsDiscarded, PrecedesLostIncarnation: task.Returned.PrecedesLostIncarnation,
+			LocateBlobs: sync.OnceValue(func() storageclient.BlobLocations {
+				return w.config.Storage.LocateBlobs(ctx, task.Range, func() { files.requestCount.Add(1) })
+			}),
 		}
 		summary, err := merge.Run(ctx, items)
 		result.RestoredObjects, result.ExistingObjects = summary.RecoveredObjects, summary.ChangedObjects

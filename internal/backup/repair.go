@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,12 +80,8 @@ func (r *jobRun) getRepairError() error {
 func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, task Task) (TaskResult, error) {
 	reader := layers.NewReader(files)
 	result := TaskResult{Covered: &task.Range}
-	counter := newRepairCounter(task.RepairProgress)
-	if !task.DryRun { // Each attempt at a dry run finds every record again.
-		result.RepairProgress = &counter.progress
-	}
 	for range maxRepairPassCount {
-		pass := &repairPass{storage: w.config.Storage, task: &task, counter: counter}
+		pass := &repairPass{storage: w.config.Storage, task: &task}
 		err := w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) error {
 			if len(task.Entries) > 0 {
 				pass.finder = reader.NewBlobFinder(task.Entries[0])
@@ -99,7 +96,7 @@ func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, t
 		if err != nil {
 			return result, err
 		} else if !pass.hasConflict.Load() {
-			result.RepairedVersions, result.RepairProgress = counter.countRepaired(task.Range), nil
+			result.RepairedVersions = pass.repairedCount.Load()
 			result.UnrepairedVersions, result.Damage = pass.unrepairedCount.Load(), reader.ListDamage()
 			return result, nil
 		}
@@ -116,7 +113,8 @@ type repairPass struct {
 	// outageDeadline is set when a volume first fails to answer.
 	outageDeadline time.Time
 
-	counter         *repairCounter
+	// repairedCount includes the records that earlier passes and attempts of the job have repaired.
+	repairedCount   atomic.Uint64
 	unrepairedCount atomic.Uint64
 	hasConflict     atomic.Bool
 }
@@ -191,7 +189,7 @@ func (p *repairPass) findUnreadable(ctx context.Context, items []*export.Item) (
 
 func (p *repairPass) repairBatch(ctx context.Context, items []*export.Item) error {
 	unreadable, err := p.findUnreadable(ctx, items)
-	if err != nil || len(unreadable) == 0 {
+	if err != nil {
 		return err
 	}
 	isIncomplete := map[blobapi.UploadID]bool{}
@@ -204,11 +202,14 @@ func (p *repairPass) repairBatch(ctx context.Context, items []*export.Item) erro
 		item := items[index]
 		repairs, err := p.findCopies(ctx, item, isIncomplete)
 		if len(repairs) == 0 && err == nil {
+			if slices.ContainsFunc(item.Record.Blobs, p.isRepairedByJob) {
+				p.repairedCount.Add(1)
+			}
 			continue
 		}
 		// The blobs that the backup has are repaired even if it lacks another of the record.
 		copies.Go(func() error {
-			return p.recordOutcome(RecordAddress{User: item.User, Key: item.Record.Key}, cmp.Or(p.replaceBlobs(copyContext, item, repairs, unreadable), err))
+			return p.recordOutcome(cmp.Or(p.replaceBlobs(copyContext, item, repairs, unreadable), err))
 		})
 	}
 	return cmp.Or(copies.Wait(), ctx.Err())
@@ -234,18 +235,28 @@ func (p *repairPass) findCopies(ctx context.Context, item *export.Item, isIncomp
 	return repairs, damage
 }
 
+// getUploadPrefix returns how the ID begins of an upload with which the job replaces blob. The record thereby
+// shows its repair to every later attempt, whichever node has failed meanwhile.
+func (p *repairPass) getUploadPrefix(blob storageapi.BlobRef) blobapi.UploadPrefix {
+	digest := sha256.Sum256(append(blob.ID[:], p.task.JobID...))
+	return blobapi.UploadPrefix(digest[:])
+}
+
+func (p *repairPass) isRepairedByJob(blob storageapi.BlobRef) bool {
+	return blobapi.UploadPrefix(blob.Upload[:]) == p.getUploadPrefix(blob)
+}
+
 // recordOutcome counts the repair of one record, and returns err if that must end the task.
-func (p *repairPass) recordOutcome(record RecordAddress, err error) error {
+func (p *repairPass) recordOutcome(err error) error {
 	switch {
-	case err == nil || errors.Is(err, wire.ErrErased):
-		p.counter.recordResult(record, err == nil)
+	case err == nil:
+		p.repairedCount.Add(1)
+	case errors.Is(err, wire.ErrErased):
 	case errors.Is(err, storageapi.ErrConditionFailed):
 		p.hasConflict.Store(true)
 	case layers.IsDamage(err):
-		p.counter.recordResult(record, false)
 		p.unrepairedCount.Add(1)
 	default:
-		p.counter.recordUnconfirmed(record)
 		return err
 	}
 	return nil
@@ -256,7 +267,7 @@ func (p *repairPass) replaceBlobs(ctx context.Context, item *export.Item, repair
 		return nil
 	}
 	for _, repair := range repairs {
-		err := p.storage.ReplaceBlob(ctx, item.User, &item.Record, repair.BlobRef, func(index uint32) ([]byte, error) {
+		err := p.storage.ReplaceBlob(ctx, item.User, &item.Record, repair.BlobRef, p.getUploadPrefix(repair.BlobRef), func(index uint32) ([]byte, error) {
 			// A large blob spans volumes, and its other chunks cost no read of the repository.
 			if unreadable[blobapi.ChunkID{Upload: repair.Upload, Index: index}] == nil {
 				if chunk, err := p.storage.ReadChunkRange(ctx, item.User, repair.BlobRef, index, 0, blobapi.MaxChunkBytes); err == nil {

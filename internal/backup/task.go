@@ -85,8 +85,6 @@ type Task struct {
 	ObjectIDs []byte `json:"object_ids,omitempty"`
 	// RepairedUsers, unless nil, limits a repair to those users. They are sorted.
 	RepairedUsers []wire.StorageID `json:"repaired_users,omitzero"`
-	// RepairProgress is that of the earlier attempts at a TaskRepair.
-	RepairProgress *RepairProgress `json:"repair_progress,omitempty"`
 	// IsLost makes a dry run assume an empty partition.
 	IsLost bool `json:"lost,omitempty"`
 	// BackupID is the backup of a fill, a restore or a prune's check.
@@ -155,8 +153,6 @@ type TaskResult struct {
 	// FillBackupID and HasLostSpans are the result of a TaskReadFill.
 	FillBackupID string `json:"fill_backup_id,omitempty"`
 	HasLostSpans bool   `json:"has_lost_spans,omitempty"`
-	// RepairProgress is set in the last poll before a TaskRepair reports its error.
-	RepairProgress *RepairProgress `json:"repair_progress,omitempty"`
 	// These are as in client.BackupResult.
 	RepairedVersions   uint64   `json:"repaired_versions,omitempty"`
 	UnrepairedVersions uint64   `json:"unrepaired_versions,omitempty"`

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -89,8 +88,6 @@ type taskRun struct {
 	files  *taskRepository
 	result TaskResult
 	err    error
-	// hasReportedProgress means that a poll has returned result.RepairProgress.
-	hasReportedProgress atomic.Bool
 }
 
 // StartWorker serves tasks from key nodes until Stop.
@@ -140,10 +137,6 @@ func (w *Worker) handleTask(_ context.Context, _ transport.Peer, task Task) (Tas
 	result := TaskResult{IsRunning: true}
 	select {
 	case <-run.done:
-		if run.err != nil && run.result.RepairProgress != nil && !run.hasReportedProgress.Swap(true) {
-			result.RepairProgress = run.result.RepairProgress // A reply with an error has no result, so the next poll returns the error.
-			break
-		}
 		result, err = run.result, run.err
 		w.discardTask(key, run) // A later step of the job may have the same key.
 	case <-time.After(taskPollTimeout):

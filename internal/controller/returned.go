@@ -46,7 +46,7 @@ func (l *leader) ListReturned() (replicas []backup.ReturnedReplica) {
 			return !partition.IsOnlyUnorderedRestore()
 		})
 		replica.PrecedesLostIncarnation = slices.ContainsFunc(partitions, func(partition *topology.Partition) bool {
-			return partition.ReplacedOrder > replica.IncarnationOrder
+			return partition.MayFollowLaterIncarnation(replica.IncarnationOrder)
 		})
 	}
 	slices.SortFunc(replicas, func(a, b backup.ReturnedReplica) int {

@@ -192,21 +192,100 @@ func TestRenameOfAReturnedReplicaUsesTheRestoredChunks(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
 		userID, returning := "halina", c.listMachines(wire.RoleStorage)[0]
 		c.loseAndRestorePartitions(c.renameAfterBackup(userID, "staged", "photo"))
-		testutil.RequireNoError(c.t, os.RemoveAll(filepath.Join(returning.config.DataDirectory+".unmounted", node.DefaultBlobDirectory)))
-		c.remountDataDirectory(returning)
+		c.remountWithoutChunks(returning)
 		c.runJob(mergeRequest)
 		c.requirePhoto(s3.GetObjectInput{Bucket: &userID, Key: new("photo")})
 	})
 }
 
+// remountWithoutChunks is remountDataDirectory for a machine whose blob disk stays lost.
+func (c *cluster) remountWithoutChunks(m *machine) {
+	testutil.RequireNoError(c.t, os.RemoveAll(filepath.Join(m.config.DataDirectory+".unmounted", node.DefaultBlobDirectory)))
+	c.remountDataDirectory(m)
+}
+
+// No record that the merge replaces refers to the restored chunks.
+func TestRenameOfAReturnedReplicaUsesTheRestoredChunksOfARemovedSource(t *testing.T) {
+	const userID, source = "halina", "staged"
+	for name, removeSource := range map[string]func(*cluster){
+		"delete": func(c *cluster) { c.deleteNote(userID, source) },
+		"rename": func(c *cluster) { c.renameObject(userID, source, "trash") },
+		"repair and delete": func(c *cluster) {
+			c.loseBlobDisks()
+			backups := testutil.RequireValue(c.admin.ListBackups(c.t.Context()))
+			c.runJob(client.BackupRequest{Operation: client.BackupRestore, BackupID: backups[0].ID, All: true, LostOnly: true})
+			c.deleteNote(userID, source)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+				c.loseAndRestorePartitions(c.renameAfterBackup(userID, source, "photo"))
+				removeSource(c)
+				time.Sleep(chunkDeletionDelay)
+				c.remountWithoutChunks(c.listMachines(wire.RoleStorage)[0])
+				c.runJob(mergeRequest)
+				c.requirePhoto(s3.GetObjectInput{Bucket: new(userID), Key: new("photo")})
+			})
+		})
+	}
+}
+
+// Each name takes the photo of the next one, so each merged object replaces the only record of another's chunks.
+func TestInterruptedMergeCompletesACycleOfRenames(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		const userID, photoCount = "halina", 300
+		ctx, nodes := c.t.Context(), c.listMachines(wire.RoleStorage)
+		c.putNumberedPhotos(userID, photoCount)
+		backupID := c.createQuietBackup()
+		c.renameObject(userID, "0", fmt.Sprint(photoCount))
+		for index := range photoCount {
+			c.renameObject(userID, fmt.Sprint(index+1), fmt.Sprint(index))
+		}
+		time.Sleep(time.Second) // The followers sync their logs meanwhile.
+		c.loseAndRestorePartitions(backupID)
+		c.remountWithoutChunks(nodes[0])
+		c.waitForRepair()
+		c.runJobWithPowerLoss(mergeRequest, nodes)
+		c.restartGateways()
+		for index := range photoCount {
+			expected := newNumberedPhoto((index + 1) % photoCount)
+			if body, err := c.newS3Client(0).Get(ctx, userID, fmt.Sprint(index)); err != nil || !bytes.Equal(body, expected) {
+				c.t.Errorf("GET of %d = %d bytes, %v, expected %d bytes", index, len(body), err, len(expected))
+			}
+		}
+	})
+}
+
 // During each round trip of the reading gateway, the other one changes the index and writes more than a page of other objects.
 func TestReadingBatchIgnoresWritesOfOtherObjects(t *testing.T) {
+	checkReadingBatchUnderWrites(t, false, []client.BatchOperation{{Type: client.BatchGet, Key: "index"}, {Type: client.BatchGet, Key: "note"}})
+}
+
+func TestReadingBatchEndsWhileAllOfItsObjectsChange(t *testing.T) {
+	reads := []client.BatchOperation{{Type: client.BatchGet, Key: "index"}}
+	for index := range 2 * writesPerBatch {
+		key := fmt.Sprint(index/writesPerBatch, "/", index%writesPerBatch)
+		reads = append(reads, client.BatchOperation{Type: client.BatchCheck, Key: key, IfNoneMatch: `"0"`})
+	}
+	for _, isVersioned := range []bool{false, true} {
+		t.Run(fmt.Sprint("versioned=", isVersioned), func(t *testing.T) { checkReadingBatchUnderWrites(t, isVersioned, reads) })
+	}
+}
+
+const writesPerBatch = 45
+
+// checkReadingBatchUnderWrites rewrites "index" and 5 MB of keys such as "1/44" in each round trip of a batch with operations.
+func checkReadingBatchUnderWrites(t *testing.T, isVersioned bool, operations []client.BatchOperation) {
 	simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
 		const userID, roundTripTime, maxRoundCount = "halina", 400 * time.Millisecond, 12
 		c.load.StopLoad()
 		ctx, reader, writer := c.t.Context(), c.newAdminClient(c.target.Gateways[0].URL), c.newAdminClient(c.target.Gateways[1].URL)
-		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
-		reads := client.BatchRequest{Operations: []client.BatchOperation{{Type: client.BatchGet, Key: "index"}, {Type: client.BatchGet, Key: "note"}}}
+		if isVersioned {
+			c.createVersionedUser(userID)
+		} else {
+			testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		}
+		reads := client.BatchRequest{Operations: operations}
 		testutil.RequireValue(reader.RunBatch(ctx, userID, reads))
 		c.degradeLinks(c.listMachines(wire.RoleGateway)[:1], c.listMachines(wire.RoleStorage), newDelayedLink(roundTripTime))
 		finished := make(chan error, 1)
@@ -221,7 +300,7 @@ func TestReadingBatchIgnoresWritesOfOtherObjects(t *testing.T) {
 			}
 			for half := range 2 {
 				writes := []client.BatchOperation{{Type: client.BatchPut, Key: "index"}}
-				for index := range 45 {
+				for index := range writesPerBatch {
 					writes = append(writes, client.BatchOperation{Type: client.BatchPut, Key: fmt.Sprint(half, "/", index), Body: make([]byte, 60_000)})
 				}
 				testutil.RequireValue(writer.RunBatch(ctx, userID, client.BatchRequest{Operations: writes}))

@@ -41,6 +41,17 @@ func NewUploadID() (id UploadID) {
 	return id
 }
 
+// UploadPrefix is a first half of an UploadID that the writer chooses. It must be a hash of the blob's ID, so
+// that IDs stay evenly distributed, and the random half need only distinguish the uploads of one blob.
+type UploadPrefix [8]byte
+
+// NewUploadID returns an ID that begins with p, and is otherwise random.
+func (p UploadPrefix) NewUploadID() UploadID {
+	id := NewUploadID()
+	copy(id[:], p[:])
+	return id
+}
+
 func (id UploadID) String() string { return hex.EncodeToString(id[:]) }
 
 // ChunkID names a chunk. Every write under one ID must carry the same data.

@@ -153,6 +153,9 @@ func (s *Scan) Append(buffer []byte) []byte {
 	if s.IsForRestore || hasKeyPrefixes {
 		buffer = wire.AppendBool(buffer, s.IsForRestore)
 	}
+	if hasKeyPrefixes {
+		buffer = wire.AppendBool(buffer, s.IsForBatch)
+	}
 	for _, prefix := range s.KeyPrefixes {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(prefix))
 	}
@@ -171,6 +174,7 @@ func DecodeScan(decoder *wire.Decoder) (scan Scan) {
 		scan.IsRetained, scan.ToleratesDamage = decoder.Bool(), decoder.Bool()
 	}
 	scan.IsForRestore = decoder.Remaining() > 0 && decoder.Bool()
+	scan.IsForBatch = decoder.Remaining() > 0 && decoder.Bool()
 	for range min(decoder.Remaining()/8, MaxScanKeyPrefixes) {
 		scan.KeyPrefixes = append(scan.KeyPrefixes, GetKeyPrefix(decoder.Next(8)))
 	}

@@ -235,6 +235,8 @@ type Scan struct {
 	// KeyPrefixes, unless empty, selects only the keys that have one of them. They ascend, and there are at most
 	// MaxScanKeyPrefixes. The scan's cost follows their number. It needs wire.ClusterVersion5.
 	KeyPrefixes []KeyPrefix
+	// IsForBatch omits noncurrent versions, and allows a page that holds all records which a batch can read. It needs KeyPrefixes.
+	IsForBatch bool
 }
 
 // MaxScanKeyPrefixes bounds Scan.KeyPrefixes.

@@ -49,13 +49,25 @@ func (c *Client) LocateBlobs(ctx context.Context, users wire.Range, reportProgre
 
 // CompleteReference returns blob with the location of an upload that has all of its chunks, or else unchanged.
 func (l BlobLocations) CompleteReference(user wire.StorageID, blob storageapi.BlobRef) storageapi.BlobRef {
-	candidates := l[userBlobID{user, blob.ID}]
-	for _, candidate := range candidates {
-		if extents := joinExtents(candidates, candidate.First.Upload, blob.ChunkCount); extents != nil {
-			return storageapi.BlobRef{ID: blob.ID, ChunkCount: blob.ChunkCount, Upload: candidate.First.Upload, Extents: extents}
-		}
+	if references := l.ListReferences(user, blob); len(references) > 0 {
+		return references[0]
 	}
 	return blob
+}
+
+// ListReferences returns blob with the location of each upload that has all of its chunks.
+func (l BlobLocations) ListReferences(user wire.StorageID, blob storageapi.BlobRef) (references []storageapi.BlobRef) {
+	candidates := l[userBlobID{user, blob.ID}]
+	for _, candidate := range candidates {
+		upload := candidate.First.Upload
+		if slices.ContainsFunc(references, func(listed storageapi.BlobRef) bool { return listed.Upload == upload }) {
+			continue
+		}
+		if extents := joinExtents(candidates, upload, blob.ChunkCount); extents != nil {
+			references = append(references, storageapi.BlobRef{ID: blob.ID, ChunkCount: blob.ChunkCount, Upload: upload, Extents: extents})
+		}
+	}
+	return references
 }
 
 // joinExtents returns nil unless candidates have chunkCount chunks of upload. A failed write can leave a chunk

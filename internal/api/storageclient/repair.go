@@ -67,7 +67,13 @@ func (c *Client) FindUnreadableChunks(ctx context.Context, blobs []storageapi.Bl
 // CopyBlob writes the chunks that readChunk returns for blob, in order, as a new upload. It
 // yields to clients. The caller must commit or abort the upload.
 func (c *Client) CopyBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, readChunk func(index uint32) ([]byte, error)) (*Upload, error) {
-	return c.WriteBlob(ctx, user, blob, func(upload *Upload, index uint32) (uint32, error) { return 1, upload.CopyChunk(ctx, index, readChunk) })
+	return c.copyBlobWithID(ctx, user, blob, blobapi.NewUploadID(), readChunk)
+}
+
+func (c *Client) copyBlobWithID(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, id blobapi.UploadID,
+	readChunk func(index uint32) ([]byte, error),
+) (*Upload, error) {
+	return c.writeBlobWithID(ctx, user, blob, id, func(upload *Upload, index uint32) (uint32, error) { return 1, upload.CopyChunk(ctx, index, readChunk) })
 }
 
 // CopyChunk is PutChunk of the result of readChunk, for work that yields to clients.
@@ -82,9 +88,15 @@ func (u *Upload) CopyChunk(ctx context.Context, index uint32, readChunk func(ind
 // WriteBlob is CopyBlob with a function that writes at least one chunk from index on.
 func (c *Client) WriteBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef,
 	writeChunks func(upload *Upload, index uint32) (chunkCount uint32, _ error),
+) (*Upload, error) {
+	return c.writeBlobWithID(ctx, user, blob, blobapi.NewUploadID(), writeChunks)
+}
+
+func (c *Client) writeBlobWithID(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, id blobapi.UploadID,
+	writeChunks func(upload *Upload, index uint32) (chunkCount uint32, _ error),
 ) (upload *Upload, _ error) {
 	err := retryBlobWrite(ctx, func() (err error) {
-		upload, err = c.BeginUpload(ctx, user, blob.ID)
+		upload, err = c.beginUploadWithID(ctx, user, blob.ID, id)
 		return err
 	})
 	if err != nil {
@@ -101,12 +113,12 @@ func (c *Client) WriteBlob(ctx context.Context, user wire.StorageID, blob storag
 	return upload, nil
 }
 
-// ReplaceBlob makes record refer to a copy of one of its blobs, and updates record.Revision. It fails
+// ReplaceBlob makes record refer to a copy of one of its blobs, whose upload ID begins with prefix, and updates record.Revision. It fails
 // with storageapi.ErrConditionFailed if the record has changed. It needs wire.ClusterVersion3.
 func (c *Client) ReplaceBlob(ctx context.Context, user wire.StorageID, record *storageapi.Record, blob storageapi.BlobRef,
-	readChunk func(index uint32) ([]byte, error),
+	prefix blobapi.UploadPrefix, readChunk func(index uint32) ([]byte, error),
 ) error {
-	upload, err := c.CopyBlob(ctx, user, blob, readChunk)
+	upload, err := c.copyBlobWithID(ctx, user, blob, prefix.NewUploadID(), readChunk)
 	if err != nil {
 		return err
 	}

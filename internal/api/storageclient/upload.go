@@ -20,7 +20,11 @@ type Upload struct {
 // BeginUpload starts a blob of user. It does not wait for the user's partition,
 // which learns of the upload while the first chunk is being written.
 func (c *Client) BeginUpload(ctx context.Context, user wire.StorageID, id storageapi.BlobID) (*Upload, error) {
-	writer, err := c.beginVolumeUpload(ctx, user, id)
+	return c.beginUploadWithID(ctx, user, id, blobapi.NewUploadID())
+}
+
+func (c *Client) beginUploadWithID(ctx context.Context, user wire.StorageID, id storageapi.BlobID, upload blobapi.UploadID) (*Upload, error) {
+	writer, err := c.beginVolumeUpload(ctx, user, id, upload)
 	if err != nil {
 		return nil, err
 	}

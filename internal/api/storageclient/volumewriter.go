@@ -44,13 +44,13 @@ type volumeWriter struct {
 	renewedAt    time.Time
 }
 
-func (c *Client) beginVolumeUpload(ctx context.Context, user wire.StorageID, id storageapi.BlobID) (*volumeWriter, error) {
+func (c *Client) beginVolumeUpload(ctx context.Context, user wire.StorageID, id storageapi.BlobID, upload blobapi.UploadID) (*volumeWriter, error) {
 	volume, err := c.volumes.ChooseVolume(ctx)
 	if err != nil {
 		return nil, err
 	}
 	w := &volumeWriter{
-		client: c, header: blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: blobapi.NewUploadID()}, User: user, Blob: id},
+		client: c, header: blobapi.ChunkHeader{ChunkID: blobapi.ChunkID{Upload: upload}, User: user, Blob: id},
 		opened: make(chan struct{}), current: volume, tried: []blobapi.VolumeID{volume}, renewedAt: time.Now(),
 	}
 	go func() {

@@ -47,12 +47,12 @@ func (m *Merge) adoptBlobs(ctx context.Context, commit *storageapi.Commit, reusa
 	return nil
 }
 
-// copyBlob copies a blob that another record owns, or of which only a minority has the chunks.
+// copyBlob copies a blob that another record owns, of which only a minority has the chunks, or whose chunks are lost.
 func (m *Merge) copyBlob(ctx context.Context, commit *storageapi.Commit, blob *storageapi.BlobRef) error {
 	upload, err := m.Storage.CopyBlob(ctx, commit.User, *blob, func(index uint32) ([]byte, error) {
 		chunk, err := m.readChunk(ctx, commit.User, *blob, index)
-		if replaced, exists := m.renames.findReplacedBlob(commit.User, *blob); exists && errors.Is(err, errUnreadable) {
-			return m.readChunk(ctx, commit.User, replaced, index)
+		if errors.Is(err, errUnreadable) {
+			return m.readOtherUploads(ctx, commit.User, *blob, index)
 		}
 		return chunk, err
 	})
@@ -61,6 +61,21 @@ func (m *Merge) copyBlob(ctx context.Context, commit *storageapi.Commit, blob *s
 		*blob = upload.Finish()
 	}
 	return err
+}
+
+// readOtherUploads reads a chunk from the copies of blob that a restore, a repair or a merge has written, such as the one
+// for the old name of a renamed object. The partition keeps them after the deletion of their records, so the order
+// in which the objects are merged does not matter.
+func (m *Merge) readOtherUploads(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error) {
+	for _, other := range m.LocateBlobs().ListReferences(user, blob) {
+		if other.Upload == blob.Upload {
+			continue
+		}
+		if chunk, err := m.readChunk(ctx, user, other, index); !errors.Is(err, errUnreadable) {
+			return chunk, err
+		}
+	}
+	return nil, errUnreadable
 }
 
 // readChunk fails with errUnreadable if the chunk is damaged, or is still missing or unavailable at m.chunkDeadline.

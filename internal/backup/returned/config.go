@@ -28,6 +28,9 @@ func (m *Merge) mergeConfig(ctx context.Context, item *object) error {
 	if hasOtherRules && (outcome == nil || errors.Is(outcome, export.ErrUnordered)) {
 		m.usersWithUnmergedRules.Store(user, nil)
 	}
+	if err := m.detectNewerRules(item, stored); err != nil {
+		return err
+	}
 	replacesSettings := outcome == nil
 	switch {
 	case replacesSettings:

@@ -54,7 +54,7 @@ type Merge struct {
 	Replica Description
 	// IsNewestOfMajority means that a majority of the group has returned, so Replica has every committed entry.
 	IsNewestOfMajority bool
-	// PrecedesLostIncarnation means that another incarnation came between that of Replica and the partition's.
+	// PrecedesLostIncarnation means that another incarnation may have come between that of Replica and the partition's.
 	PrecedesLostIncarnation bool
 	// IsOnlyUnorderedRestore means that the partition was restored once, and below wire.ClusterVersion3.
 	IsOnlyUnorderedRestore bool
@@ -69,6 +69,8 @@ type Merge struct {
 	IsDryRun bool
 	// IsDiscarded means that the changes which the dry run finds in the replica are given up.
 	IsDiscarded bool
+	// LocateBlobs returns the chunks that the volumes have of Users. It must cache its result.
+	LocateBlobs func() storageclient.BlobLocations
 
 	// Run sets these at its start.
 	startTime, chunkDeadline         time.Time
@@ -81,7 +83,8 @@ type Merge struct {
 	unmergedSpans storageapi.SpanSet
 	// usersWithUnmergedRules has a key for each user whose returned expiry settings the partition may lack.
 	usersWithUnmergedRules sync.Map
-	renames                renameQueue
+	// usersWithNewerRules has a key for each user whose rules the replica had replaced, unknown to the partition.
+	usersWithNewerRules sync.Map
 }
 
 // object holds the records and tombstones of one object in one copy, or else a config or a retained record.
@@ -105,9 +108,6 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	m.storedCoverage, m.returnedCoverage = m.Target.GetCoverage().SelectUsers(m.Users), m.Replica.getCoverage().SelectUsers(m.Users)
 	m.startTime, m.chunkDeadline, m.orders = now.Earliest, time.Now().Add(chunkReturnTimeout), m.findOrders()
 	if err := m.mergeObjects(ctx, items); err != nil {
-		return m.summary, err
-	}
-	if err := m.mergeDeferredObjects(ctx); err != nil {
 		return m.summary, err
 	}
 	if err := m.commitCoverage(ctx); err != nil {
@@ -145,13 +145,7 @@ func (m *Merge) mergeObjects(ctx context.Context, items export.Source) error {
 		// All configs precede the records. A version that was merged before its bucket's rules could expire by the replaced ones.
 		configMerges.Wait()
 		if returned.kind != export.KindRecord || m.mayDiffer(returned, storedEntries) {
-			merges.Go(func() error {
-				err := m.mergeItems(ctx, returned)
-				if errors.Is(err, errDeferred) || errors.Is(err, errUnreadable) && m.renames.addObject(deferredObject{object: returned, isUnreadable: true}) {
-					return nil
-				}
-				return m.countOutcome(returned.address, err)
-			})
+			merges.Go(func() error { return m.countOutcome(returned.address, m.mergeItems(ctx, returned)) })
 		}
 	}
 	nextStored, stop := iter.Pull2(m.listObjects(m.visitStoredEntries))
@@ -268,6 +262,11 @@ func (m *Merge) countOutcome(address storageapi.ObjectAddress, err error) error 
 	}
 	if isLeft || err == nil && m.IsDryRun {
 		m.unmergedSpans = m.unmergedSpans.JoinBounded(span, maxLeftSpanCount)
+		if m.hasNewerRules(address.User) {
+			// Only while the config is not covered does the next merge undo the object's expiry.
+			config := storageapi.ObjectAddress{User: address.User}
+			m.unmergedSpans = m.unmergedSpans.JoinBounded(storageapi.SpanSet{{First: config, Last: config}}, maxLeftSpanCount)
+		}
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ func (m *Merge) mayDiffer(returned *object, storedEntries []storageapi.Record) b
 	user := returned.address.User
 	if len(returned.records) == 0 && !m.Replica.hasStamps() && !m.Replica.mayLackTombstones(&m.Fill, user) {
 		return false
-	} else if m.getOrder(user) != orderByStamps {
+	} else if m.getOrder(user) != orderByStamps || m.hasNewerRules(user) && slices.ContainsFunc(storedEntries, isExpired) {
 		return true
 	}
 	storedCoverage, returnedCoverage := m.storedCoverage.SelectAddress(returned.address), m.returnedCoverage.SelectAddress(returned.address)
@@ -91,9 +91,6 @@ func (m *Merge) mergeObject(ctx context.Context, returned *object) error {
 	if err != nil {
 		return err
 	}
-	if !m.IsDryRun && m.renames.deferReplacement(returned, state.Records, result.Changes) {
-		return errDeferred
-	}
 	outcome := m.getOutcome(returned, &state, &result)
 	if len(result.Superseded) > 0 && m.Target.IsHeld(returned.address.User) {
 		// The later change would have retained these versions.
@@ -131,6 +128,7 @@ func (m *Merge) planObject(ctx context.Context, returned *object) (state export.
 		Stored:           stampmerge.Copy{Records: state.Records, Coverage: m.storedCoverage.SelectAddress(address)},
 		Returned:         stampmerge.Copy{Records: returned.records, Coverage: m.returnedCoverage.SelectAddress(address)},
 		MayLackDeletions: !m.Replica.hasStamps() && m.Replica.mayLackTombstones(&m.Fill, address.User), Now: m.startTime,
+		HasNewerRules: m.hasNewerRules(address.User),
 	}
 	if m.IsNewestOfMajority {
 		input.CommittedTerm = storageapi.Stamp{Incarnation: m.Replica.IncarnationOrder, Term: m.Replica.LastTerm}

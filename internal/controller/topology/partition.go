@@ -18,9 +18,9 @@ type Partition struct {
 	Voters []wire.ReplicaID `json:"voters,omitempty"`
 	// Lost lists possible members whose store is gone.
 	Lost []wire.ReplicaID `json:"lost,omitempty"`
-	// ReplacedOrder is the order of the incarnation that the current one has replaced. It is zero if a
-	// command below wire.ClusterVersion5 replaced it, or if the records have been rebuilt since.
-	ReplacedOrder uint64 `json:"replaced_order,omitempty"`
+	// ReplacedOrder is the order of the incarnation that the current one has replaced. It is nil if a
+	// command below wire.ClusterVersion5 replaced it, or if rebuilt records have forgotten it.
+	ReplacedOrder *uint64 `json:"replaced_order,omitempty"`
 	// CreatedIndex and ModifiedIndex are log indexes of the controller.
 	CreatedIndex  uint64 `json:"created,omitempty"`
 	ModifiedIndex uint64 `json:"modified"`
@@ -94,12 +94,18 @@ func (p *Partition) create(move Move, creation *Creation, logIndex uint64) {
 	*p = Partition{Assignment: assignment, Voters: assignment.Target, CreatedIndex: logIndex, ReplacedOrder: p.getNextReplacedOrder(creation.RecordsReplacedOrder)}
 }
 
-// getNextReplacedOrder returns the ReplacedOrder of a new incarnation, or zero unless isRecorded.
-func (p *Partition) getNextReplacedOrder(isRecorded bool) uint64 {
-	if !isRecorded {
-		return 0
+// getNextReplacedOrder returns the ReplacedOrder of a new incarnation. It is nil unless isRecorded, and
+// for a rebuilt record of which no replica has reported the incarnation.
+func (p *Partition) getNextReplacedOrder(isRecorded bool) *uint64 {
+	if !isRecorded || !p.IsPlaced() {
+		return nil
 	}
-	return p.GetIncarnationOrder()
+	return new(p.GetIncarnationOrder())
+}
+
+// MayFollowLaterIncarnation reports whether another incarnation may have come between the one of order and the current one.
+func (p *Partition) MayFollowLaterIncarnation(order uint64) bool {
+	return p.ReplacedOrder == nil || *p.ReplacedOrder > order
 }
 
 func (p *Partition) applyMove(move Move) {

@@ -115,7 +115,7 @@ func readSnapshot(r *userdata.Request, keys []envelope.RecordKey) (recordSet, er
 
 // applyChanges updates the records that have changed after since, and reports whether all are now those of one instant.
 func (s recordSet) applyChanges(r *userdata.Request, since storageapi.PartitionPosition) (isCurrent bool, _ error) {
-	scan := storageapi.Scan{User: r.KeyHandle.StorageID(), Since: since, KeyPrefixes: s.listKeyPrefixes(), IncludeValues: true}
+	scan := storageapi.Scan{User: r.KeyHandle.StorageID(), Since: since, KeyPrefixes: s.listKeyPrefixes(), IncludeValues: true, IsForBatch: true}
 	page, err := r.Storage.ScanWithStages(r.Context, scan, r.Stages)
 	if errors.Is(err, wire.ErrStale) {
 		return false, nil

@@ -59,18 +59,18 @@ func (t Transaction) AddDeletedName(user wire.StorageID, key []byte, tombstone *
 	if err := replaced.decode(value); err != nil {
 		return err
 	}
-	meta, deletedSeconds := replaced.Meta, state.TimeMillis/secondMillis
 	if replaced.Deleted {
-		meta = replaced.GetDeletedMeta()
-	} else if len(meta) == 0 {
+		tombstone.Inline = bytes.Clone(replaced.Inline) // A repeated deletion keeps the time of the first.
+		return nil
+	}
+	meta, deletedSeconds := replaced.Meta, state.TimeMillis/secondMillis
+	if len(meta) == 0 {
 		return t.raiseNameHorizon(user, tombstone.Revision) // The record is damaged, or has not been migrated.
 	}
 	if !isDated {
 		deletedSeconds = max(deletedSeconds, replaced.Expiry.At)
 	}
-	if len(meta) > 0 {
-		tombstone.Inline = append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64+len(meta)), uint64(deletedSeconds)), meta...)
-	}
+	tombstone.Inline = append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64+len(meta)), uint64(deletedSeconds)), meta...)
 	return nil
 }
 

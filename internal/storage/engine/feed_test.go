@@ -74,6 +74,22 @@ func TestDeletedNamesLastThirtyDays(t *testing.T) {
 	}
 }
 
+func TestRepeatedDeletionDoesNotProlongAName(t *testing.T) {
+	const day = 24 * time.Hour
+	f, now := newFixture(t), time.Now()
+	start := f.writeAndDelete(now, upperUser, 0, 0)
+	f.writeAndDelete(now, upperUser, 0, 1)
+	afterRepetition := f.updateAt(now.Add(20*day), func(transaction Transaction, revision uint64) {
+		tombstone := Entry{Revision: revision, Deleted: true}
+		testutil.RequireNoError(t, transaction.AddDeletedName(upperUser, newHashedKey(0), &tombstone, true))
+		transaction.Put(upperUser, newHashedKey(0), &tombstone)
+	})
+	f.expectDeletions(upperUser, start, 1)
+	testutil.RequireValue(f.engine.Reclaim(t.Context(), now.Add(DeletedNameLifetime+day+time.Second), math.MaxInt64))
+	f.expectDeletions(upperUser, start, -1)
+	f.expectDeletions(upperUser, afterRepetition, 0)
+}
+
 func TestOneUsersDeletionsExpireOnlyHerOwnCursors(t *testing.T) {
 	f, now := newFixture(t), time.Now()
 	start := f.writeAndDelete(now, upperUser, 0, 0)

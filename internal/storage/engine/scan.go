@@ -42,6 +42,11 @@ func (p *Partition) Scan(scan *storageapi.Scan, maxBytes int) (Page, error) {
 		if item.Expiry.IsStaged() || omitsExpired && item.Expiry.IsRetainedByExpiry {
 			return true
 		}
+		if scan.IsForBatch {
+			if _, isNoncurrent := storageapi.ParseNoncurrentKey(item.Key); isNoncurrent {
+				return true
+			}
+		}
 		if page.More = len(page.Items) == scan.Limit || pageBytes >= maxBytes; page.More {
 			return false
 		}

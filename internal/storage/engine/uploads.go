@@ -49,8 +49,8 @@ const (
 	uploadFlagInherited
 )
 
-// WasInherited reports whether a record referred to the upload when the incarnation with fill began, or a restore has
-// adopted it for one. Replicas of an earlier incarnation may then refer to it under any key.
+// WasInherited reports whether a record referred to the upload when the incarnation with fill began, or a restore,
+// a repair or a merge has adopted or copied it for one. Replicas of an earlier incarnation may then refer to it under any key.
 func (u *Upload) WasInherited(fill *storageapi.RecoveryState) bool {
 	return u.IsInherited || len(u.Owner) > 0 && (u.IsAdopted || fill.IsActive || u.Revision < fill.EndRevision)
 }

@@ -37,7 +37,7 @@ func TestRepairAndExpiryNeitherAreNorHideChanges(t *testing.T) {
 		testutil.RequireNoError(t, f.changeFill(storageapi.CommandFinishFill, user, revision))
 		f.commit(newExpiredPut(2))
 		photo := testutil.RequireValue(f.client.Get(t.Context(), user, newKey(0))).Record
-		testutil.RequireNoError(t, f.keyClient.ReplaceBlob(t.Context(), user, &photo, photo.Blobs[0], func(uint32) ([]byte, error) { return []byte("photo"), nil }))
+		testutil.RequireNoError(t, f.keyClient.ReplaceBlob(t.Context(), user, &photo, photo.Blobs[0], [8]byte{}, func(uint32) ([]byte, error) { return []byte("photo"), nil }))
 		f.waitUntilAbsent(user, newKey(1))
 		f.waitUntilAbsent(user, newKey(2))
 

@@ -11,6 +11,8 @@ import (
 const (
 	// maxReplyBytes is the size at which a reply takes no further record.
 	maxReplyBytes = 4 << 20
+	// maxBatchReplyBytes replaces it for storageapi.Scan.IsForBatch. 100 renames read 200 records with bodies of up to 64 KiB.
+	maxBatchReplyBytes = 20 << 20
 	// A payload is reclaimed, or missing on peers, if its record changes after the
 	// lookup. maxReadAttempts bounds how often a read starts again for that reason.
 	maxReadAttempts = 3
@@ -41,9 +43,13 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 	if err := r.checkScanIsComplete(&scan); err != nil {
 		return nil, err
 	}
+	maxBytes := maxReplyBytes
+	if scan.IsForBatch {
+		maxBytes = maxBatchReplyBytes
+	}
 	var result storageapi.ScanResult
 	err := retryAfterCorruption(func() error {
-		page, err := r.partition.Scan(&scan, maxReplyBytes)
+		page, err := r.partition.Scan(&scan, maxBytes)
 		if err != nil {
 			return err
 		}

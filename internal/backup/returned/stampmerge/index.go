@@ -22,6 +22,9 @@ type version struct {
 
 func (v *version) isUpload() bool { return storageapi.IsUploadKey(v.Key) }
 
+// isExpired reports whether v is the delete marker of an expiry, or stands for one.
+func (v *version) isExpired() bool { return v.stamps.IsDerived || v.Expiry.HasNoValue }
+
 // getRank returns the stamp that a deletion must follow if the copy of v does not cover it. A restore undoes only the deletions that its copy covers.
 func (v *version) getRank() storageapi.Stamp {
 	if v.stamps.IsDerived {

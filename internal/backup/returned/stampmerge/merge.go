@@ -34,6 +34,8 @@ type Input struct {
 	CommittedTerm storageapi.Stamp
 	// MayLackDeletions means that Returned is from an earlier release, and may have purged tombstones that Stored does not cover.
 	MayLackDeletions bool
+	// HasNewerRules means that Returned had replaced the lifecycle rules of Stored, whose expiries are therefore undone.
+	HasNewerRules bool
 	// Now is the time at which a version becomes current or noncurrent.
 	Now time.Time
 }
@@ -132,6 +134,8 @@ func (m *objectMerge) selectSurvivor(slot string, stored, returned *version) (*v
 		return m.selectUnlessDeleted(slot, stored, m.returned)
 	case !isSameWrite(stored, returned):
 		return m.selectLaterWrite(stored, returned)
+	case m.HasNewerRules && stored.isExpired() && !returned.isExpired():
+		return returned, nil
 	}
 	lastChange := returned.stamps.GetLastChange()
 	if lastChange.IsAfter(stored.stamps.GetLastChange()) && !m.stored.covers(lastChange) {
@@ -195,8 +199,11 @@ func (m *objectMerge) isUncommitted(stamp storageapi.Stamp) bool {
 }
 
 // selectUnlessExpired returns only or nil, given that an expiry or `damage delete` has removed its slot from other. That
-// stands only if it knew the version's last change. It is repeated in the partition only together with a client's change.
+// stands only if it knew the version's last change and rules. It is repeated in the partition only together with a client's change.
 func (m *objectMerge) selectUnlessExpired(only *version, other *indexedCopy) *version {
+	if m.HasNewerRules && only.owner == m.returned && !only.isUpload() {
+		return only
+	}
 	isKnown := other.covers(only.stamps.GetLastChange()) && other.covers(only.stamps.Restore)
 	if isKnown && (only.owner == m.returned || m.result.HasNewChanges) {
 		return nil
@@ -219,14 +226,17 @@ func (m *objectMerge) dropOrphanedParts() {
 	}
 }
 
-// dropOutdatedMarker drops a delete marker with which the partition's rules have expired an object that the returned copy had changed.
+// dropOutdatedMarker drops a delete marker with which the partition's rules have expired an object that the returned copy had changed,
+// or whose rules it had replaced.
 func (m *objectMerge) dropOutdatedMarker() {
 	marker := m.stored.current
 	if marker == nil || !marker.stamps.IsDerived || m.returned.versions[marker.slot] != nil {
 		return
 	}
 	for _, survivor := range m.survivors {
-		if survivor.owner == m.returned && !survivor.isUpload() && survivor.stamps.GetLastChange().IsAfter(marker.stamps.Write) {
+		isChanged := survivor.owner == m.returned && survivor.stamps.GetLastChange().IsAfter(marker.stamps.Write)
+		isHiddenByOldRules := m.HasNewerRules && !survivor.isExpired() && survivor.stamps.Write == marker.stamps.Write
+		if !survivor.isUpload() && (isChanged || isHiddenByOldRules) {
 			delete(m.survivors, marker.slot)
 		}
 	}

@@ -124,7 +124,8 @@ func (m *objectMerge) placeVersion(survivor *version, isCurrent bool) (_ storage
 		stamps.Write, stamps.Restore = storageapi.GetLaterStamp(stamps.Write, twin.stamps.Write), storageapi.GetLaterStamp(stamps.Restore, twin.stamps.Restore)
 		// A record that a gateway has moved has the right lifecycle times.
 		hasSameTags := twin.stamps.GetLastChange() == survivor.stamps.GetLastChange() && len(twin.Meta) > 0
-		if hasSameTags && survivor.IsCurrent() != isCurrent && twin.IsCurrent() == isCurrent {
+		isExpiryUndone := m.HasNewerRules && twin.isExpired()
+		if hasSameTags && !isExpiryUndone && survivor.IsCurrent() != isCurrent && twin.IsCurrent() == isCurrent {
 			survivor = twin
 		}
 	}

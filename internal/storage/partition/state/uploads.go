@@ -84,6 +84,9 @@ func (a *Applier) updateUpload(user wire.StorageID, id blobapi.UploadID, revisio
 // closeUploads releases the uploads of a commit. Its mutations then take the ones
 // that they refer to.
 func (a *Applier) closeUploads(command *storageapi.Command, revision uint64) error {
+	// An internal commit stores copies of existing blobs. An earlier replica may refer to one, and its own chunks may be lost.
+	state := a.transaction.GetState()
+	isInheritedCopy := command.IsInternal && state.Incarnation != 0 && state.HasStamps()
 	for _, finished := range command.FinishedUploads {
 		if finished.Handle != 0 {
 			delete(a.transaction.GetState().Uploads, finished.Handle)
@@ -91,6 +94,7 @@ func (a *Applier) closeUploads(command *storageapi.Command, revision uint64) err
 		}
 		err := a.updateUpload(command.User, finished.ID, revision, func(upload *engine.Upload) {
 			upload.Phase = engine.UploadReleased
+			upload.IsInherited = upload.IsInherited || isInheritedCopy
 			upload.AddVolumes(finished.Volumes...)
 		})
 		if err != nil {
