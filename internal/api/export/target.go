@@ -24,6 +24,8 @@ type Target interface {
 	ReadObjectState(user wire.StorageID, objectID []byte) (ObjectState, error)
 	// VisitEntries passes visit the ObjectState.Records of all objects in order. It must not retain the record's key.
 	VisitEntries(visit func(wire.StorageID, storageapi.Record) error) error
+	// ListExpiredVersions returns the retained versions of user that have storageapi.Expiry.IsRetainedByExpiry, with their stamps and without contents.
+	ListExpiredVersions(user wire.StorageID) ([]storageapi.Record, error)
 	// RecordDeletions commits storageapi.CommandRecordDeletions, and returns an applied index from then on
 	// at which the partition held users. It fails with wire.ErrStale if some of them have moved.
 	RecordDeletions(ctx context.Context, users wire.Range) (uint64, error)

@@ -230,7 +230,8 @@ type Scan struct {
 	// ToleratesDamage returns a record of which no replica has an intact copy without
 	// Meta and Value, instead of failing. It needs wire.ClusterVersion2.
 	ToleratesDamage bool
-	// IsForRestore also reads a user whom the partition's RecoveryState awaits. It needs wire.ClusterVersion3.
+	// IsForRestore also reads a user whom the partition's RecoveryState awaits, and the records
+	// with Expiry.IsRetainedByExpiry. It needs wire.ClusterVersion3.
 	IsForRestore bool
 	// KeyPrefixes, unless empty, selects only the keys that have one of them. They ascend, and there are at most
 	// MaxScanKeyPrefixes. The scan's cost follows their number. It needs wire.ClusterVersion5.

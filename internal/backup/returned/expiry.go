@@ -37,33 +37,3 @@ func (m *Merge) getGraceEnd() int64 {
 	// The cluster time follows a step of all clocks only after seconds, so the local clock may be the later one.
 	return max(m.startTime.Unix(), m.Storage.GetClock().Now().Unix()) + int64(export.RestoreGracePeriod.Seconds())
 }
-
-// detectNewerRules adds the user of the returned config item to usersWithNewerRules if its rules follow those of
-// stored, or if an earlier attempt has stored it without adding its coverage.
-func (m *Merge) detectNewerRules(item *object, stored storageapi.UserConfig) error {
-	user, write := item.address.User, item.records[0].Attributes.Stamps.Write
-	storedGeneration := export.ParseConfigValue(stored.Value).GetGeneration()
-	returnedGeneration := export.ParseConfigValue(item.records[0].Value).GetGeneration()
-	isCovered := m.storedCoverage.SelectAddress(item.address).Covers(write)
-	if m.getOrder(user) != orderByStamps || isCovered || returnedGeneration == 0 || returnedGeneration < storedGeneration {
-		return nil
-	}
-	if returnedGeneration == storedGeneration {
-		stamps, err := m.Target.GetConfigStamps(user, stored.Revision)
-		if err != nil || stamps.Write != write {
-			return err
-		}
-	}
-	m.usersWithNewerRules.Store(user, nil)
-	return nil
-}
-
-func (m *Merge) hasNewerRules(user wire.StorageID) bool {
-	_, exists := m.usersWithNewerRules.Load(user)
-	return exists
-}
-
-// isExpired reports whether entry may be what an expiry has left of a version.
-func isExpired(entry storageapi.Record) bool {
-	return entry.Attributes.Stamps.IsDerived || entry.Expiry.HasNoValue
-}

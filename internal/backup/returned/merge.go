@@ -83,7 +83,8 @@ type Merge struct {
 	unmergedSpans storageapi.SpanSet
 	// usersWithUnmergedRules has a key for each user whose returned expiry settings the partition may lack.
 	usersWithUnmergedRules sync.Map
-	// usersWithNewerRules has a key for each user whose rules the replica had replaced, unknown to the partition.
+	// usersWithNewerRules maps each user whose rules the replica had replaced, unknown to the partition, to a
+	// function that returns the cached result of listExpiredVersions.
 	usersWithNewerRules sync.Map
 }
 

@@ -87,11 +87,18 @@ func (m *Merge) scanRecords(ctx context.Context, scan storageapi.Scan) (map[stri
 
 // mergeObject changes all versions and uploads in one commit, because the completion of an upload moves blobs between them.
 func (m *Merge) mergeObject(ctx context.Context, returned *object) error {
+	isExpiryUndone, err := m.undoExpiries(ctx, returned.address)
+	if err != nil {
+		return err
+	}
 	state, result, err := m.planObject(ctx, returned)
 	if err != nil {
 		return err
 	}
 	outcome := m.getOutcome(returned, &state, &result)
+	if isExpiryUndone {
+		outcome = nil
+	}
 	if len(result.Superseded) > 0 && m.Target.IsHeld(returned.address.User) {
 		// The later change would have retained these versions.
 		if err := m.retainVersions(ctx, returned.address, result.Superseded); err == nil || errors.Is(err, errRecovered) {

@@ -65,6 +65,24 @@ func (p *Partition) GetGroupState() placement.GroupState {
 
 func (s *State) hasMissingReplicas() bool { return s.Incarnation != 0 && !s.Fill.AreReplicasAbandoned }
 
+// ListExpiredVersions implements export.Target.
+func (p *Partition) ListExpiredVersions(user wire.StorageID) (records []storageapi.Record, _ error) {
+	_, entries, err := p.startScan(&storageapi.Scan{User: user, IsRetained: true, IsForRestore: true})
+	if err != nil {
+		return nil, err
+	}
+	err = entries.visitAndClose(func(item *Item) bool {
+		if item.Expiry.IsRetainedByExpiry && !storageapi.IsUploadKey(storageapi.GetOriginalKey(item.Key)) {
+			records = append(records, storageapi.Record{Key: bytes.Clone(item.Key), Revision: item.Revision, Expiry: item.Expiry, Attributes: item.Attributes})
+		}
+		return true
+	})
+	if err == nil {
+		err = p.resolveStamps(user, records)
+	}
+	return records, err
+}
+
 // ReadObjectState returns the entries and tombstones of an object. It fails with wire.ErrErased if the user is fenced.
 func (p *Partition) ReadObjectState(user wire.StorageID, objectID []byte) (export.ObjectState, error) {
 	var entries *cursor

@@ -32,7 +32,7 @@ type Page struct {
 // reach maxBytes. It fails with wire.ErrErased if the user is fenced, and with
 // wire.ErrStale if the changes after scan.Since are not known.
 func (p *Partition) Scan(scan *storageapi.Scan, maxBytes int) (Page, error) {
-	omitsExpired := scan.IsRetained && !p.isHeld(scan.User)
+	omitsExpired := scan.IsRetained && !scan.IsForRestore && !p.isHeld(scan.User)
 	page, cursor, err := p.startScan(scan)
 	if err != nil {
 		return Page{}, err

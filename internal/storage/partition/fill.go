@@ -52,6 +52,12 @@ func (r *replica) isNeededByRestore(item *engine.Item) bool {
 			return isStaging
 		}
 	}
+	if r.hasEarlierReplicas() {
+		// The merge of a replica that had replaced the rules undoes the expiry.
+		if config, _, err := r.partition.GetConfig(item.User); err == nil && state.HadGracePeriod(&item.Expiry, config) {
+			return true
+		}
+	}
 	record := storageapi.Record{Revision: item.Revision, Expiry: item.Expiry}
 	return len(item.Blobs) > 0 && r.isSharedWithEarlierReplicas(record.GetChangeRevision())
 }
@@ -168,6 +174,10 @@ func (t restoreTarget) GetFilledIndex(user wire.StorageID) (uint64, error) {
 
 func (t restoreTarget) ReadObjectState(user wire.StorageID, objectID []byte) (export.ObjectState, error) {
 	return t.partition.ReadObjectState(user, objectID)
+}
+
+func (t restoreTarget) ListExpiredVersions(user wire.StorageID) ([]storageapi.Record, error) {
+	return t.partition.ListExpiredVersions(user)
 }
 
 func (t restoreTarget) VisitEntries(visit func(wire.StorageID, storageapi.Record) error) error {

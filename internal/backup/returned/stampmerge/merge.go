@@ -235,7 +235,7 @@ func (m *objectMerge) dropOutdatedMarker() {
 	}
 	for _, survivor := range m.survivors {
 		isChanged := survivor.owner == m.returned && survivor.stamps.GetLastChange().IsAfter(marker.stamps.Write)
-		isHiddenByOldRules := m.HasNewerRules && !survivor.isExpired() && survivor.stamps.Write == marker.stamps.Write
+		isHiddenByOldRules := m.HasNewerRules && !survivor.isExpired() && survivor.stamps.GetLastChange() == marker.stamps.Write
 		if !survivor.isUpload() && (isChanged || isHiddenByOldRules) {
 			delete(m.survivors, marker.slot)
 		}

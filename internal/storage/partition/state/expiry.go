@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
@@ -27,6 +28,20 @@ func (a *Applier) isExpiryAfterLoss() bool {
 func (a *Applier) mayBeNeededByRestore(entry *engine.Entry) bool {
 	fill := &a.transaction.GetState().Fill
 	return fill.IsActive || fill.IsRecovering || len(entry.Blobs) > 0
+}
+
+// mayExpiryBeUndone reports whether the command expires entry by rules that a replica which returns later may have replaced.
+func (a *Applier) mayExpiryBeUndone(user wire.StorageID, entry *engine.Entry) (bool, error) {
+	if !a.isExpiryAfterLoss() {
+		return false, nil
+	}
+	config, _, err := a.transaction.GetConfigWithStamps(user)
+	return HadGracePeriod(&entry.Expiry, config), err
+}
+
+// HadGracePeriod reports whether a restore or a merge has postponed expiry, or all expiries of the bucket with config.
+func HadGracePeriod(expiry *storageapi.Expiry, config []byte) bool {
+	return expiry.NotBefore != 0 || export.ParseConfigValue(config).GraceEnd != 0
 }
 
 // applyExpiryChange applies storageapi.OperationSetExpiry and storageapi.OperationDropValue.

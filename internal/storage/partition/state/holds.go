@@ -26,10 +26,14 @@ func (a *Applier) retainRecord(user wire.StorageID, key []byte, revision uint64)
 		return nil
 	}
 	entry, err := a.transaction.Get(user, key)
-	if err != nil || entry.Revision == 0 || entry.Expiry.HasNoValue || !isHeld && !a.mayBeNeededByRestore(&entry) {
+	if err != nil || entry.Revision == 0 || entry.Expiry.HasNoValue {
 		return err
 	}
-	if !isHeld {
+	mayBeUndone, err := a.mayExpiryBeUndone(user, &entry)
+	if err != nil || !isHeld && !mayBeUndone && !a.mayBeNeededByRestore(&entry) {
+		return err
+	}
+	if !isHeld || mayBeUndone {
 		// isNeededByRestore compares the revision of the write.
 		entry.Expiry.PayloadRevision = cmp.Or(entry.Expiry.PayloadRevision, int64(entry.Revision))
 		entry.Expiry.IsRetainedByExpiry = true
