@@ -64,8 +64,20 @@ attempt no longer found the source. The merge now defers each object that loses 
 - With the blob disks lost too, `partition returned recover` repeated the deletion of the old name and left out the new one. It now merges destinations first, with the restored chunks of their sources.
 - A reading batch starved behind writes to other keys. Its scan for changes now selects its own keys.
 
-These cases remain:
+## Renames without an order
 
-- If the blob disks are lost and a client deletes or renames the old name after the restore, the merge reports the renamed object and leaves it, even where another key has the same blob.
-- The merge defers at most 256 MiB of records for each task. Beyond that, or if it is interrupted within a chain of renames, it can still apply half a rename whose original chunks are lost.
-- By reading, a batch can starve if over 4 MiB of its own keys change during each attempt.
+Three cases remained with lost blob disks: a client removed the old name after the restore, the deferred records exceeded 256 MiB, or the merge was interrupted in a chain of renames. All had one cause: the merge found the restored copy only through a record that it was about to replace.
+
+| Option | Result |
+|---|---|
+| Sort the deferred objects topologically | A cycle has no such order, and a deleted source has no record. |
+| Store the blob's ID in the entry of its upload | A change of format, and the extents would be needed too. |
+| Ask the volumes (chosen) | Chunk headers have the blob's ID, and restores of old backups already search by it. The partition keeps inherited chunks after their record is gone, so no order is needed, and the queue of 169 lines is deleted. |
+
+The search runs once for each task, and only after a chunk was unreadable. Copies by a repair or a merge are now inherited too. If every copy is unreadable, the old name is now deleted, where it used to stay unreadable; the new one is reported as left.
+That restores and merges decide for each object is [RESTORE-66](RESTORE-66-restore-splits-batch.md).
+
+## A reading batch whose own objects change
+
+The scan for changes now omits noncurrent versions, of which a writer can make any number, and its page may have 20 MiB. That holds 200 records with bodies of 64 KiB. Continuing on a second page would not give one snapshot.
+Before, the batch in `TestReadingBatchEndsWhileAllOfItsObjectsChange` had no answer after 12 round trips. Only the part lists of very large multipart objects could still fill the page, if all of them changed during every attempt.

@@ -25,6 +25,7 @@ None of the rejected ones was built.
 - When only an old version has changed, the scan looks up the current record afterwards. That could be newer than the rest of the page, so a page was no snapshot. Such a record is now left to the next pass.
 - An independent tester made the feed skip 1,000 deletions. The leader had removed their names, a client repeated the deletions, and an incremental snapshot carried the new tombstones to a follower
   without the leader's older horizon. Such a snapshot now has every horizon, and its receiver keeps the higher one. Raising the horizon at each deletion without a name would expire cursors at every DELETE of an absent key.
+- A repeated DELETE restarted the 30 days of a name, so a client could keep it for good. The tombstone now keeps the first time. Removing the name then also expires the cursors between the two deletions, although they miss nothing.
 - The first benchmark of 20,000 devices showed 930 ms of CPU a second. The machine allows 20,000 open files, so the gateway accepted 15,000 connections, and the other devices kept
   reconnecting. With 13,333 devices it is 57 ms, against 50 ms without any. What remains is the server's sampling of its connections' timeouts.
 

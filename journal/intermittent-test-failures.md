@@ -24,7 +24,7 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 - **`TestClientRefusesGroupBehindSeenPosition` got an answer** with 150 ms added to the mean sync. Its empty group repeated background proposals every 20 ms, which raises its index towards the one that the client had seen. The test now uses the default interval.
 - **`TestChangesOfDefaultsAreRefusedBeforeAnUnsweptGenerationIsDropped`** shared one timeout among over 60 changes. A second reader noticed that, and each change now has its own.
 - **`TestEmptyReplicasAreNoSurvivorsAfterKeyServiceRecovery` got "the key archive has a gap".** The product was at fault: the leader wrote a segment to a mirror that had just been emptied, and was killed before the repository had it ([mirrors](key-archive-mirrors.md#segments-without-a-base)). The cause is inferred from the test's steps and reproduced in virtual time.
-- **`TestRestoreOfAListRepairsOnlyItsUsers` counted 9 of 12 repaired versions.** A count was too low in 1 of 36 further runs, in which every object was then readable. Leadership had moved during repair tasks. Their commits returned errors, some took effect, and the next attempts found those versions intact. A failed attempt now passes its count and its unconfirmed records to the next, which counts those that it finds intact (`TestRepairCountsWhatAFailedAttemptHasRepaired`). The count can still be too low if the task's node or the controller's leader fails. Wrong guess: a cache had hidden the damage.
+- **`TestRestoreOfAListRepairsOnlyItsUsers` counted 9 of 12 repaired versions.** A count was too low in 1 of 36 further runs, in which every object was then readable. Leadership had moved during repair tasks. Their commits returned errors, some took effect, and the next attempts found those versions intact. The first fix passed a failed attempt's count to the next, and still counted 192 of 200 after a power loss. The ID of a repair's upload now begins with a hash of the job and the blob, so each attempt counts from the records (`TestRestoreCountsTheRepairsBeforeAFailure`). Wrong guess: a cache had hidden the damage.
 - **A node vanished without a log line, twice:** a gateway in `TestEachRowOfTheRecoveryTable`, and a key node in a test of test/blobs, which may also have hung. The cause is unknown. Many testers' scripts ran
   on that machine, which reuses its 32,768 process IDs quickly, so one may have signalled an old ID. The scripts of test/knownissues now signal only their own children.
 

@@ -58,12 +58,26 @@ A majority now gets the 7 days of a single replica if another incarnation came b
 | The difference of the replica generations | Rejected: a recovery of the key service skips generations too, so due objects would stay without any doubt about their rules. |
 | The controller records the order that each incarnation replaces | Chosen. |
 
+## The replica with the relaxed rule returned after the 7 days
+
+| Option | Outcome |
+|---|---|
+| No expiry until `discard --missing` | Rejected: if the disk never returns, clients would read objects that are rightly due for as long as the operator waits. |
+| The late replica's versions prevail over the expiries of older rules | Built first. It misses what that replica lacks: the writes since the restore, and the versions of an earlier incarnation. |
+| Also retain what expires after a grace period, and merge it back | Chosen. Gateways' expiries already retained records with blobs after a loss. The leader leaves such versions to the gateways while replicas are missing. |
+
+Rules count as newer if the partition does not cover their config and its own have a lower generation. If an object is left, the config stays uncovered, so that the next merge tries again.
+The rules are encrypted, so stricter ones undo the expiries too, and then repeat them. The price is disk space until `discard --missing`, and a feed that reports such an expiry only once a request has seen it.
+
+## A rebuilt controller
+
+It had forgotten the replaced order, and took that for zero, so a majority's version expired at once. An unknown order now gives the 7 days.
+
 ## Evidence
 
-Each of these cases has a test in test/simulation/merge_test.go that failed before its fix. The busy test then passed 48 of 48 runs, which alone would prove little.
+Each of these cases has a test in test/simulation/merge_test.go or merge_late_test.go that failed before its fix. The busy test then passed 48 of 48 runs, which alone would prove little.
 
 ## Limits
 
-- If the replica that has relaxed a rule returns more than 7 days after a lagging one was merged, the outdated rule has applied by then. No bound is right for a disk that may never return.
-- A rebuilt controller has forgotten the replaced orders, so a majority then gets no 7 days. One that has them gives the 7 days even if the later incarnation has been merged.
+- A majority gets the 7 days even if the later incarnation has been merged, or if a rebuilt controller only cannot exclude one.
 - Between the restore and the merge, new writes expire by the backup's rules, which clients can read and change.

@@ -23,7 +23,7 @@ func (c *cluster) passGracePeriod(userID string, names ...string) {
 	for _, name := range names {
 		c.waitUntil(name+" has expired", func() error {
 			if _, err := c.newS3Client(0).Get(c.t.Context(), userID, name); harness.GetErrorCode(err) != "NoSuchKey" {
-				return fmt.Errorf("GET = %v, expected NoSuchKey", err)
+				return fmt.Errorf("GET has the error code %q, expected NoSuchKey", harness.GetErrorCode(err))
 			}
 			return nil
 		})
@@ -36,72 +36,74 @@ func (c *cluster) passGracePeriod(userID string, names ...string) {
 // The backup has "old", a lagging replica adds "new", and one of them has the rule. A client writes "later" after the restore.
 // The replica that has relaxed the rule returns eight days after the first merge.
 func TestLateReplicaUndoesTheExpiriesOfARuleThatItHadReplaced(t *testing.T) {
-	const userID = "halina"
 	for variant := range 4 {
 		isVersioned, isRuleInBackup := variant%2 == 1, variant >= 2
 		t.Run(fmt.Sprint("versioned=", isVersioned, ",rule_in_backup=", isRuleInBackup), func(t *testing.T) {
-			simulate(t, layout{storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
-				ctx, s3Client, nodes := c.t.Context(), c.newS3Client(0), c.listMachines(wire.RoleStorage)
-				if isVersioned {
-					c.createVersionedUser(userID)
-				} else {
-					testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
-				}
-				putObjects := func(bodies map[string][]byte) {
-					for name, body := range bodies {
-						testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, body))
-					}
-				}
-				if isRuleInBackup {
-					c.setExpirationDate(userID, firstMidnight)
-				}
-				putObjects(map[string][]byte{"old": renamedPhoto, "deleted": nil, "overwritten": []byte("first")})
-				backupID := c.createQuietBackup()
-				if !isRuleInBackup {
-					c.setExpirationDate(userID, firstMidnight)
-				}
-				putObjects(map[string][]byte{"new": renamedPhoto, "note": []byte("text")})
-				c.waitForRepair()
-				if nodes[0].name == c.listPartitions()[0].PreferredLeader {
-					slices.Reverse(nodes)
-				}
-				time.Sleep(time.Second) // The follower syncs its log meanwhile.
-				nodes[0].kill()
-				c.setExpirationYear(userID, futureYear)
-				forEach(nodes[1:], (*machine).losePower)
-				c.restoreOnEmptyDirectories(backupID)
-				expectedBodies := map[string][]byte{"old": renamedPhoto, "new": renamedPhoto, "note": []byte("text")}
-				// Under the backup's rule these writes would expire as announced, without a grace period.
-				if writes := map[string][]byte{"later": renamedPhoto, "overwritten": []byte("second")}; !isRuleInBackup {
-					putObjects(writes)
-					putObjects(map[string][]byte{"later deleted": nil})
-					maps.Copy(expectedBodies, writes)
-				}
-				c.remountDataDirectory(nodes[0])
-				c.runJob(mergeRequest)
-				c.passGracePeriod(userID, "old", "new", "note", "deleted", "later", "later deleted", "overwritten")
-				c.deleteNote(userID, "deleted")
-				c.deleteNote(userID, "later deleted")
-
-				c.remountDataDirectory(nodes[1])
-				c.runJob(mergeRequest)
-				time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.
-				c.restartGateways()
-				for name, expected := range expectedBodies {
-					if body, err := c.newS3Client(0).Get(ctx, userID, name); err != nil || !bytes.Equal(body, expected) {
-						c.t.Errorf("GET of %s = %d bytes, %v, expected %d bytes", name, len(body), err, len(expected))
-					}
-				}
-				for _, name := range []string{"deleted", "later deleted"} {
-					if _, err := c.newS3Client(0).Get(ctx, userID, name); harness.GetErrorCode(err) != "NoSuchKey" {
-						c.t.Errorf("GET of %q = %v, expected NoSuchKey", name, err)
-					}
-				}
-				if result := c.runJob(mergeRequest).Result; result.RestoredObjects > 0 {
-					c.t.Errorf("repeated merge = %+v, expected nothing to recover", result)
-				}
-			})
+			simulate(t, layout{storageNodeCount: 3, partitionCount: 1}, func(c *cluster) { c.checkLateReturn(isVersioned, isRuleInBackup) })
 		})
+	}
+}
+
+func (c *cluster) checkLateReturn(isVersioned, isRuleInBackup bool) {
+	const userID = "halina"
+	ctx, s3Client, nodes := c.t.Context(), c.newS3Client(0), c.listMachines(wire.RoleStorage)
+	if isVersioned {
+		c.createVersionedUser(userID)
+	} else {
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+	}
+	putObjects := func(bodies map[string][]byte) {
+		for name, body := range bodies {
+			testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, body))
+		}
+	}
+	if isRuleInBackup {
+		c.setExpirationDate(userID, firstMidnight)
+	}
+	putObjects(map[string][]byte{"old": renamedPhoto, "deleted": nil, "overwritten": []byte("first")})
+	backupID := c.createQuietBackup()
+	if !isRuleInBackup {
+		c.setExpirationDate(userID, firstMidnight)
+	}
+	putObjects(map[string][]byte{"new": renamedPhoto, "note": []byte("text")})
+	c.waitForRepair()
+	if nodes[0].name == c.listPartitions()[0].PreferredLeader {
+		slices.Reverse(nodes)
+	}
+	time.Sleep(time.Second) // The follower syncs its log meanwhile.
+	nodes[0].kill()
+	c.setExpirationYear(userID, futureYear)
+	forEach(nodes[1:], (*machine).losePower)
+	c.restoreOnEmptyDirectories(backupID)
+	expectedBodies := map[string][]byte{"old": renamedPhoto, "new": renamedPhoto, "note": []byte("text")}
+	// Under the backup's rule these writes would expire as announced, without a grace period.
+	if writes := map[string][]byte{"later": renamedPhoto, "overwritten": []byte("second")}; !isRuleInBackup {
+		putObjects(writes)
+		putObjects(map[string][]byte{"later deleted": nil})
+		maps.Copy(expectedBodies, writes)
+	}
+	c.remountDataDirectory(nodes[0])
+	c.runJob(mergeRequest)
+	c.passGracePeriod(userID, "old", "new", "note", "deleted", "later", "later deleted", "overwritten")
+	c.deleteNote(userID, "deleted")
+	c.deleteNote(userID, "later deleted")
+
+	c.remountDataDirectory(nodes[1])
+	c.runJob(mergeRequest)
+	time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.
+	c.restartGateways()
+	for name, expected := range expectedBodies {
+		if body, err := c.newS3Client(0).Get(ctx, userID, name); err != nil || !bytes.Equal(body, expected) {
+			c.t.Errorf("GET of %s = %d bytes, %v, expected %d bytes", name, len(body), err, len(expected))
+		}
+	}
+	for _, name := range []string{"deleted", "later deleted"} {
+		if _, err := c.newS3Client(0).Get(ctx, userID, name); harness.GetErrorCode(err) != "NoSuchKey" {
+			c.t.Errorf("GET of %q = %v, expected NoSuchKey", name, err)
+		}
+	}
+	if result := c.runJob(mergeRequest).Result; result.RestoredObjects > 0 {
+		c.t.Errorf("repeated merge = %+v, expected nothing to recover", result)
 	}
 }
 

@@ -235,7 +235,8 @@ func (c *cluster) expectExpirationAfterMerge(suffix, userID, name, expected stri
 // The first incarnation has an object and a rule that becomes due. The second, whose disks return last, has relaxed that rule.
 func TestVersionOfAMajorityOutlivesARuleThatALaterLostIncarnationHadReplaced(t *testing.T) {
 	const userID, name = "halina", "thesis"
-	for caseName, isRuleInBackup := range map[string]bool{"rule of the backup": true, "rule of the majority": false} {
+	const lateCase = "rule of the backup, and a return after the grace period"
+	for caseName, isRuleInBackup := range map[string]bool{"rule of the backup": true, "rule of the majority": false, lateCase: true} {
 		t.Run(caseName, func(t *testing.T) {
 			simulate(t, laggingLayout, func(c *cluster) {
 				ctx, s3Client, nodes := c.t.Context(), c.newS3Client(0), c.listMachines(wire.RoleStorage)
@@ -265,6 +266,9 @@ func TestVersionOfAMajorityOutlivesARuleThatALaterLostIncarnationHadReplaced(t *
 				}
 				time.Sleep(time.Until(firstMidnight))
 				c.expectExpirationAfterMerge(".first", userID, name, "09 Jan 2000")
+				if caseName == lateCase {
+					c.passGracePeriod(userID, name)
+				}
 				if isRuleInBackup { // Otherwise both incarnations have changed the settings, which a merge leaves to the operator.
 					c.expectExpirationAfterMerge(".second", userID, name, fmt.Sprint(futureYear))
 				}

@@ -46,7 +46,10 @@ func (c *cluster) runJobWithPowerLoss(request client.BackupRequest, failing []*m
 		forEach(failing, (*machine).losePower)
 	})
 	finished := make(chan client.BackupJob, 1)
-	go func() { finished <- c.runJob(request) }()
+	go func() {
+		defer close(finished) // A failure of runJob ends only this goroutine.
+		finished <- c.runJob(request)
+	}()
 	select {
 	case <-injected:
 	case job := <-finished:
