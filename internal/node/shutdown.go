@@ -47,7 +47,7 @@ func configureProcess(config Config) error {
 	if config.CPUCount > 0 {
 		runtime.GOMAXPROCS(config.CPUCount)
 	}
-	heap.StartPacing()
+	heap.StartPacing(config.Token.Role == wire.RoleGateway)
 	return nil
 }
 

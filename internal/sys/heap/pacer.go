@@ -33,12 +33,14 @@ var startOnce sync.Once
 // allocates in the intended time between them. The headroom is never
 // below the runtime's default. Only the first call of a process has an effect,
 // and none has if the environment sets GOGC.
-func StartPacing() {
+//
+// With usesHugePages, a heap that has extra headroom is moved to huge pages (journal/request-cost.md).
+func StartPacing(usesHugePages bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	startOnce.Do(func() {
-		(&pacer{windowStart: readUsage()}).scheduleAdjustment()
+		(&pacer{windowStart: readUsage(), usesHugePages: usesHugePages && areHugePagesOnRequest()}).scheduleAdjustment()
 	})
 }
 
@@ -76,6 +78,10 @@ type pacer struct {
 	// bytesPerSecond is the allocation rate of the window that ended at windowStart.
 	bytesPerSecond float64
 	windowStart    usage
+
+	usesHugePages bool
+	// collapseMutex is held while collapseHeap runs.
+	collapseMutex sync.Mutex
 }
 
 // scheduleAdjustment calls adjustHeadroom after the next collection.
@@ -84,7 +90,14 @@ func (p *pacer) scheduleAdjustment() {
 }
 
 func (p *pacer) adjustHeadroom() {
-	debug.SetGCPercent(p.computeGCPercent(readUsage()))
+	percent := p.computeGCPercent(readUsage())
+	debug.SetGCPercent(percent)
+	if p.usesHugePages && percent > defaultGCPercent && p.collapseMutex.TryLock() {
+		go func() {
+			defer p.collapseMutex.Unlock()
+			collapseHeap()
+		}()
+	}
 	p.scheduleAdjustment()
 }
 
