@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"strconv"
 
 	"github.com/harbornote/shredstore/internal/bench/model"
 )
@@ -19,10 +18,10 @@ func (r *run) checkListing(op *operation, document []byte) error {
 	for key, rest := cutElement(document, "Key"); key != nil; key, rest = cutElement(rest, "Key") {
 		name, hasPrefix := bytes.CutPrefix(key, prefix)
 		digitCount := min(len(name), indexDigitCount)
-		number, err := strconv.ParseUint(string(name[:digitCount]), 10, 32)
+		number := parseDecimal(name[:digitCount])
 		listed.Index = uint32(number - indexBase)
 		suffix, expectedSuffix := name[digitCount:], r.names.getKeySuffix(listed)
-		isWellFormed := hasPrefix && err == nil && len(suffix) == len(expectedSuffix)
+		isWellFormed := hasPrefix && number >= indexBase && number <= math.MaxUint32 && len(suffix) == len(expectedSuffix)
 		if isWellFormed && string(suffix) != expectedSuffix {
 			continue // Another run on the data set created it.
 		}
@@ -33,8 +32,7 @@ func (r *run) checkListing(op *operation, document []byte) error {
 			return fmt.Errorf("listed key %q is out of order", key)
 		}
 		var size []byte
-		var expectedSize [20]byte
-		if size, rest = cutElement(rest, "Size"); !bytes.Equal(size, strconv.AppendInt(expectedSize[:0], int64(r.values.GetSize(listed)), 10)) {
+		if size, rest = cutElement(rest, "Size"); parseDecimal(size) != int64(r.values.GetSize(listed)) {
 			return fmt.Errorf("listed key %q has size %.20q, expected %d", key, size, r.values.GetSize(listed))
 		}
 		listedIndexes, op.nextIndex = append(listedIndexes, listed.Index), listed.Index+1
@@ -63,16 +61,35 @@ func (r *run) checkListing(op *operation, document []byte) error {
 // input after it, or nil twice. Generated keys need no unescaping.
 func cutElement(document []byte, name string) (content, rest []byte) {
 	// '<' is too frequent to search for.
-	for rest = document; rest != nil; {
-		index := bytes.Index(rest, []byte(name+">"))
-		if index < 0 {
-			break
+	for offset := 0; ; {
+		distance := bytes.IndexByte(document[offset:], name[0])
+		start := offset + distance
+		end := start + len(name)
+		if distance < 0 || end >= len(document) {
+			return nil, nil
 		}
-		isOpeningTag := index > 0 && rest[index-1] == '<'
-		if rest = rest[index+len(name)+1:]; isOpeningTag {
-			content, rest, _ = bytes.Cut(rest, []byte("<"))
-			return content, rest
+		if offset = start + 1; start == 0 || document[start-1] != '<' || document[end] != '>' || string(document[start:end]) != name {
+			continue
 		}
+		content = document[end+1:]
+		if length := bytes.IndexByte(content, '<'); length >= 0 {
+			return content[:length], content[length+1:]
+		}
+		return content, nil
 	}
-	return nil, nil
+}
+
+// parseDecimal returns the positive number that digits spell without a sign or a leading zero, or else -1.
+func parseDecimal(digits []byte) (number int64) {
+	const maxDigitCount = 18
+	if len(digits) == 0 || len(digits) > maxDigitCount || digits[0] == '0' {
+		return -1
+	}
+	for _, digit := range digits {
+		if digit -= '0'; digit > 9 {
+			return -1
+		}
+		number = 10*number + int64(digit)
+	}
+	return number
 }

@@ -75,7 +75,10 @@ func (n *names) appendKey(buffer []byte, object model.Object) []byte {
 	return append(buffer, n.getKeySuffix(object)...)
 }
 
+func (n *names) appendObjectPath(buffer []byte, object model.Object) []byte {
+	return n.appendKey(append(n.appendBucketPath(buffer, object.User), '/'), object)
+}
+
 func (n *names) formatObjectPath(object model.Object) string {
-	var buffer [128]byte
-	return string(n.appendKey(append(n.appendBucketPath(buffer[:0], object.User), '/'), object))
+	return string(n.appendObjectPath(nil, object))
 }

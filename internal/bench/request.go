@@ -2,6 +2,7 @@ package bench
 
 import (
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"net/http"
@@ -12,30 +13,35 @@ import (
 	"github.com/harbornote/shredstore/internal/bench/httpconn"
 	"github.com/harbornote/shredstore/internal/bench/model"
 	"github.com/harbornote/shredstore/internal/bench/report"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // requestBuffers is reusable memory for one request at a time.
-type requestBuffers struct{ body, message []byte }
+type requestBuffers struct {
+	body, path, message []byte
+	payloadHash         [2 * sha256.Size]byte
+}
 
 // encodeRequest returns op as a signed HTTP/1.1 request, valid until buffers is
 // used again. The signature covers the SHA-256 of the body.
 func (r *run) encodeRequest(buffers *requestBuffers, endpoint *httpconn.Endpoint, op *operation) []byte {
 	request := sigv4.Request{Method: http.MethodGet, Host: endpoint.URL.Host, PayloadHash: sigv4.EmptyPayloadHash}
 	buffers.body = buffers.body[:0]
+	buffers.path = r.names.appendObjectPath(buffers.path[:0], op.object)
+	request.Path = wipe.AliasString(buffers.path)
 	switch op.Kind {
 	case report.Write, report.Photo:
 		buffers.body = r.values.AppendValue(buffers.body, op.object, op.version)
 		digest := md5.Sum(buffers.body)
 		hex.Encode(op.expectedETag[:], digest[:])
-		request.Method, request.Path, request.PayloadHash = http.MethodPut, r.names.formatObjectPath(op.object), sigv4.HashPayload(buffers.body)
+		payloadHash := sha256.Sum256(buffers.body)
+		request.Method, request.PayloadHash = http.MethodPut, wipe.AliasString(hex.AppendEncode(buffers.payloadHash[:0], payloadHash[:]))
 	case report.Delete:
-		request.Method, request.Path = http.MethodDelete, r.names.formatObjectPath(op.object)
+		request.Method = http.MethodDelete
 	case report.Signup:
 		request.Method, request.Path = http.MethodPut, "/"+op.bucket
 	case report.List:
 		request.Path, request.Query = string(r.names.appendBucketPath(nil, op.object.User)), r.buildListingQuery(op.object)
-	default:
-		request.Path = r.names.formatObjectPath(op.object)
 	}
 	message := r.signer.AppendRequestHead(buffers.message[:0], request, time.Now())
 	if request.Method == http.MethodPut {

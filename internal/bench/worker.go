@@ -18,8 +18,10 @@ const (
 	sampleBatchSize       = 256
 	// A worker above minTickedRate wakes once per tick instead of once per event.
 	// That saves CPU and adds up to two ticks to the measured latency.
-	minTickedRate = 5000
-	tickInterval  = 500 * time.Microsecond
+	// So does a worker of a closed loop from minTickedConnections on.
+	minTickedRate        = 5000
+	minTickedConnections = 256
+	tickInterval         = 500 * time.Microsecond
 	// One operation in warmConnectionStride opens a spare connection, so that a
 	// later latency spike does not cause a burst of TCP handshakes.
 	warmConnectionStride = 12
@@ -165,6 +167,8 @@ func (w *worker) waitForWork(iterationStart time.Time, isScheduling bool) {
 			sleepOnProcessor(tickInterval - time.Since(iterationStart))
 			wait = 0
 		}
+	} else if w.stream.rate == 0 && len(w.connections) >= minTickedConnections {
+		sleepOnProcessor(tickInterval - time.Since(iterationStart))
 	}
 	w.driver.pollCompletions(wait)
 }

@@ -61,7 +61,7 @@ func parseResponse(data []byte, isEOF bool) (Response, error) {
 
 func (r *Response) parseHead(head []byte) error {
 	const codeStart, codeEnd = len("HTTP/1.1 "), len("HTTP/1.1 200")
-	line, head, _ := bytes.Cut(head, lineEnd)
+	line, head := cutLine(head)
 	if len(line) < codeEnd || !bytes.HasPrefix(line, []byte("HTTP/1.")) {
 		return fmt.Errorf("malformed status line %.40q", line)
 	}
@@ -69,18 +69,15 @@ func (r *Response) parseHead(head []byte) error {
 	var err error
 	r.StatusCode, err = strconv.Atoi(string(line[codeStart:codeEnd]))
 	for err == nil && len(head) > 0 {
-		line, head, _ = bytes.Cut(head, lineEnd)
-		name, value, _ := bytes.Cut(line, []byte(":"))
-		value = bytes.TrimSpace(value)
-		switch {
-		case equalsToken(name, "Content-Length"):
-			r.contentLength, err = strconv.Atoi(string(value))
-		case equalsToken(name, "Etag"):
-			r.ETag = bytes.Trim(value, `"`)
-		case equalsToken(name, "Transfer-Encoding"):
-			r.isChunked = equalsToken(value, "chunked")
-		case equalsToken(name, "Connection"):
-			r.closesConnection = equalsToken(value, "close")
+		switch line, head = cutLine(head); {
+		case isHeader(line, "Content-Length"):
+			r.contentLength, err = strconv.Atoi(string(getHeaderValue(line)))
+		case isHeader(line, "Etag"):
+			r.ETag = bytes.Trim(getHeaderValue(line), `"`)
+		case isHeader(line, "Transfer-Encoding"):
+			r.isChunked = bytes.EqualFold(getHeaderValue(line), []byte("chunked"))
+		case isHeader(line, "Connection"):
+			r.closesConnection = bytes.EqualFold(getHeaderValue(line), []byte("close"))
 		}
 	}
 	if r.StatusCode == http.StatusNoContent || r.StatusCode == http.StatusNotModified {
@@ -89,9 +86,19 @@ func (r *Response) parseHead(head []byte) error {
 	return err
 }
 
-func equalsToken(text []byte, token string) bool {
-	return len(text) == len(token) && bytes.EqualFold(text, []byte(token))
+// cutLine returns the first line of text without its LF, and the text after it.
+func cutLine(text []byte) (line, rest []byte) {
+	if length := bytes.IndexByte(text, '\n'); length >= 0 {
+		return text[:length], text[length+1:]
+	}
+	return text, nil
 }
+
+func isHeader(line []byte, name string) bool {
+	return len(line) > len(name) && line[len(name)] == ':' && bytes.EqualFold(line[:len(name)], []byte(name))
+}
+
+func getHeaderValue(line []byte) []byte { return bytes.TrimSpace(line[bytes.IndexByte(line, ':')+1:]) }
 
 func (r *Response) parseBody(data []byte, isEOF bool) error {
 	switch {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -14,6 +15,7 @@ const (
 	MinValueBytes = 16
 
 	poolOffsetCount = 16 << 20
+	cachedSizeCount = 1 << 20
 )
 
 // ValuesConfig holds the parameters of NewValues.
@@ -33,6 +35,9 @@ type Values struct {
 	// runNonce tells this run's versions from those of other runs on the data set.
 	runNonce uint32
 	pool     []byte
+	// noteSizes caches GetSize, which a listing needs for each of its keys. An element holds a user plus 1 in its upper
+	// half, and a size. A user's notes have consecutive elements, so the element and its user identify the note.
+	noteSizes [cachedSizeCount]atomic.Uint64
 }
 
 // NewValues returns the contents of one run.
@@ -50,7 +55,17 @@ func (v *Values) GetSize(object Object) int {
 	if object.Class == Photo {
 		return v.config.PhotoSizes.getSize(v.hashObject(object, 0))
 	}
-	return v.config.NoteSizes.getSize(v.hashObject(object, 0))
+	const goldenRatio = 0x9e3779b1
+	element, owner := &v.noteSizes[(object.User*goldenRatio+object.Index)%cachedSizeCount], uint64(object.User)+1
+	isCacheable := object.Index < cachedSizeCount
+	if cached := element.Load(); isCacheable && cached>>32 == owner {
+		return int(uint32(cached))
+	}
+	size := v.config.NoteSizes.getSize(v.hashObject(object, 0))
+	if isCacheable {
+		element.Store(owner<<32 | uint64(size))
+	}
+	return size
 }
 
 // hashObject does not depend on the shard count. A tag is zero, or a run's nonce and a version.
