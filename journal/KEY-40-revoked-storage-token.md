@@ -3,6 +3,7 @@
 - **Cause:** a key service that was recovered from an outdated copy lacks the revocation, and only the stopped mirrors have it. Nodes on empty disks must be able to answer for lost ones.
 - **Fix:** no token is accepted before the comparison, and an empty disk counts only at the address that the cluster has for its name ([mirrors](key-archive-mirrors.md#a-revoked-storage-token-enrolled-during-the-comparison)).
 - **What remains:** a copy that names no mirror, as one from before the upgrade from 0.5.0, accepts any address. The copy opens only if no seal round has followed it.
+  With any copy, a process at the address of a stopped node can claim to have a mirror, and enroll until the second recovery. The script does not cover that.
 - **Test:** `revoked-storage-token-passes-mirror-comparison.sh`. With `CONTROL=1`, which copies the repository after the upgrade, the nodes do not enroll.
 
 | Attempt | Result |
@@ -10,3 +11,5 @@
 | Check the address for every copy | `TestReleasedRepositoriesRestore/0.5.0` failed: the documented recovery of that release, at new addresses, would need `--storage-lost`. |
 | Tell the two cases apart | They have the same archive, and the same requests to enroll. Only the seal stores could differ, and they record a mirror generation only during an outage. |
 | Record the first generation in every seal store | Not tried. That mark makes `recover` require two mirrors until the repository has a later generation, so it needs a second generation and a TPM write in each upgrade. |
+| Refuse every token, also of a node with a mirror at its known address | `TestReplicasFromBeforeARestoreDoNotRunAfterKeyServiceRecovery` and `TestRecoveredPartitionServesOnlyOnceTheKeyArchiveHasIt` never finished the comparison: a node's earlier disk has a mirror, and an identity key that was replaced. |
+| Let the leader read the mirror of a node without a certificate | Not tried. It would close the case above, but the transport calls only enrolled nodes, and a node serves its mirror only once it has enrolled. |

@@ -40,7 +40,7 @@ func needsOriginComparison(view *state.View) bool {
 }
 
 // checkOriginVerified fails while a mirror may have an erasure request or a revocation that the state lacks. No gateway is
-// served or enrolled meanwhile, and no token is accepted. Storage nodes enroll with their identity keys, because the comparison needs them.
+// served or enrolled meanwhile, and no token is accepted. Only the storage nodes that the comparison needs enroll: see observeUnenrolledNode.
 func (c *mirrorComparison) checkOriginVerified() error {
 	if !c.hasSucceeded() && needsOriginComparison(c.term.state.View()) {
 		return fmt.Errorf("the recovered key service has not read the key archive's mirrors; %s: %w", pendingOriginAdvice, wire.ErrUnavailable)

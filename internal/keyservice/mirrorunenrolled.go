@@ -22,7 +22,7 @@ const (
 	listenerCheckTimeout     = 2 * time.Second
 )
 
-var errUnenrolledMirror = errors.New("it has a mirror, but the recovered state lacks its identity key; recover again with --mirror and a copy of its " +
+var errUnenrolledMirror = errors.New("it has a mirror, but the recovered state lacks its identity key and its address; recover again with --mirror and a copy of its " +
 	mirrorapi.DirectoryName + " directory")
 
 // unenrolledNodes are storage nodes that only a token would admit. The recovered state may lack the revocation of that token, so
@@ -37,23 +37,27 @@ type unenrolledReport struct {
 	receivedAt time.Time
 }
 
-// observeUnenrolledNode records whether the sender of request has a mirror. Anyone with the token can use the name of a
-// stopped mirror, so the absence of one counts only if the sender listens at the address that the cluster has for that name.
-// A state that names no mirror may be that of release 0.5.0, whose recovery needs no particular address.
-func (c *mirrorComparison) observeUnenrolledNode(ctx context.Context, request *keyapi.EnrollRequest) {
-	check := originCheck{Mirror: state.Mirror{Node: request.Node.ID(), Address: request.Node.Address}}
-	if request.HasMirror {
-		check.err = errUnenrolledMirror
-		c.unenrolled.recordCheck(check)
-		return
-	}
+// observeUnenrolledNode records whether the sender of request has a mirror. Anyone with the token can use the name of a stopped
+// node, so the sender counts as that node only if it listens at the address that the cluster has for the name. It then
+// mayEnroll if it has a mirror, as an earlier disk of that node does, because compareOrigin could not read the mirror otherwise.
+func (c *mirrorComparison) observeUnenrolledNode(ctx context.Context, request *keyapi.EnrollRequest) (mayEnroll bool) {
 	ctx, cancel := context.WithTimeout(ctx, listenerCheckTimeout)
 	defer cancel()
+	check := originCheck{Mirror: state.Mirror{Node: request.Node.ID(), Address: request.Node.Address}}
 	peer, isKnown := c.term.Endpoint.GetPeer(check.Node)
+	isAtKnownAddress := isKnown && c.term.Endpoint.VerifyListenerKey(ctx, peer, request.PublicKey) == nil
+	// A state that names no mirror may be that of release 0.5.0, whose recovery needs no particular address.
 	namesNoMirror := len(c.term.state.View().Archive.Mirrors.Nodes) == 0
-	if isKnown && (namesNoMirror || c.term.Endpoint.VerifyListenerKey(ctx, peer, request.PublicKey) == nil) {
+	switch {
+	case request.HasMirror && isAtKnownAddress:
+		return true
+	case request.HasMirror:
+		check.err = errUnenrolledMirror
+		c.unenrolled.recordCheck(check)
+	case isAtKnownAddress || (isKnown && namesNoMirror):
 		c.unenrolled.recordCheck(check)
 	}
+	return false
 }
 
 func (u *unenrolledNodes) recordCheck(check originCheck) {

@@ -48,8 +48,9 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 	role := request.Node.Role
 	err = use.Check(credentials)
 	if err == nil && (role == wire.RoleGateway || use.TokenID != "") {
-		if err = c.mirrorComparison.checkOriginVerified(); err != nil && role == wire.RoleStorage {
-			c.mirrorComparison.observeUnenrolledNode(c.ctx, &request)
+		err = c.mirrorComparison.checkOriginVerified()
+		if err != nil && role == wire.RoleStorage && c.mirrorComparison.observeUnenrolledNode(c.ctx, &request) {
+			err = nil
 		}
 	}
 	if err == nil {
