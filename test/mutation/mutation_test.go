@@ -40,7 +40,7 @@ var removedCheck = os.Getenv("` + switchVariable + `")
 
 // testPackages hold the tests that checks.txt names. They are relative to internal/.
 var testPackages = []string{
-	"crypto/seal", "gateway/keycache", "gateway/transfer", "gateway/userdata", "keyservice", "keyservice/erasure", "keyservice/leases",
+	"crypto/keytree", "crypto/seal", "gateway/keycache", "gateway/transfer", "gateway/userdata", "keyservice", "keyservice/erasure", "keyservice/leases",
 	"keyservice/membership", "keyservice/sim", "keyservice/state",
 }
 

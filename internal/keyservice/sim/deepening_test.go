@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/crypto/seal"
 )
 
 // GetSplitLimit makes a level of the small tree take many epochs.
@@ -126,5 +128,21 @@ func TestDeepeningWaitsForTheArchive(t *testing.T) {
 		}
 		s.waitUntilDeepened()
 		s.waitUntilSettled()
+	})
+}
+
+func TestDeepeningGivesNoShareBeforeAReplacementIsArchived(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.startWithFullTree()
+		s.growToDepth(treeShape.Depth + 4)
+		s.runUntil("the deepening has begun", func() bool { return s.oracle.newestShape != treeShape })
+		s.faults.archiveDownUntil = s.now + 4*time.Second
+		incoming := s.startReplacementWithTwoDown()
+		s.runFor(2 * time.Second)
+		for _, epoch := range s.oracle.findings.Epochs {
+			if slices.ContainsFunc(epoch.Root.Shares, func(share seal.SealedShare) bool { return share.Member == incoming.id }) {
+				failSimulation(errBroken, "epoch %d has a share for a member that a recovery would forget", epoch.Number)
+			}
+		}
 	})
 }
