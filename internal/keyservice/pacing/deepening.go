@@ -57,7 +57,8 @@ func (p *DeepeningPacer) GetDelay(input DeepeningInput) time.Duration {
 	if !input.HasLaggingMember {
 		interval = min(interval, minDeepeningInterval+time.Duration(input.RemovedCount-p.last.RemovedCount)*delayPerRemoval)
 	}
-	return max(0, p.last.Now+interval-input.Now)
+	// A member may lag for a moment only, and nothing wakes the caller when it has caught up.
+	return min(max(0, p.last.Now+interval-input.Now), minDeepeningInterval)
 }
 
 // RecordDeepening notes that a deepening was proposed after GetDelay of input.

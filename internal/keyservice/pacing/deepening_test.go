@@ -17,10 +17,13 @@ func TestDeepeningYieldsToRemovalsAndLaggingMembers(t *testing.T) {
 		{Now: first.Now, RemovedCount: 40}:       70 * time.Millisecond,
 		{Now: first.Now, RemovedCount: 1e6}:      500 * time.Millisecond,
 		{Now: first.Now, HasLaggingMember: true}: 500 * time.Millisecond,
-		{Now: first.Now + time.Second}:           0,
 	} {
-		if delay := pacer.GetDelay(input); delay != expected {
-			t.Errorf("input %+v: delay = %s, expected %s", input, delay, expected)
+		input.Now += expected - time.Millisecond
+		if delay := pacer.GetDelay(input); delay != time.Millisecond {
+			t.Errorf("input %+v: delay = %s, expected the last millisecond of %s", input, delay, expected)
 		}
+	}
+	if delay := pacer.GetDelay(DeepeningInput{Now: first.Now, HasLaggingMember: true}); delay != minDeepeningInterval {
+		t.Errorf("delay until a lagging member is checked again = %s, expected %s", delay, minDeepeningInterval)
 	}
 }

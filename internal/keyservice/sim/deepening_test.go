@@ -137,7 +137,8 @@ func TestDeepeningGivesNoShareBeforeAReplacementIsArchived(t *testing.T) {
 		s.growToDepth(treeShape.Depth + 4)
 		s.runUntil("the deepening has begun", func() bool { return s.oracle.newestShape != treeShape })
 		s.faults.archiveDownUntil = s.now + 4*time.Second
-		incoming := s.startReplacementWithTwoDown()
+		incoming := s.nodes[0].addSuccessor()
+		s.runUntil("the replacement has started", func() bool { return s.oracle.newest.Replacement != nil })
 		s.runFor(2 * time.Second)
 		for _, epoch := range s.oracle.findings.Epochs {
 			if slices.ContainsFunc(epoch.Root.Shares, func(share seal.SealedShare) bool { return share.Member == incoming.id }) {
