@@ -47,7 +47,7 @@ lint: test-tools
 	$(WITH_TOOLS) with-node-tools eslint --config tools/node/eslint.config.cjs .
 	$(WITH_TOOLS) with-node-tools tsc --noEmit --checkJs --strict --target es2022 web/verify/page.js web/verify/globals.d.ts
 	$(WITH_TOOLS) ruff check --no-cache .
-	$(WITH_TOOLS) mypy --strict --ignore-missing-imports --cache-dir /dev/null client/examples
+	$(WITH_TOOLS) mypy --strict --ignore-missing-imports --cache-dir /dev/null client/examples experiments/fullsize
 
 receipt-page:
 	mkdir -p bin
