@@ -29,16 +29,17 @@ start_cluster
 sample_counters >"$directory/counters.txt" &
 run_bench --report "$directory/report.json" "$@" >"$directory/bench.txt" 2>&1 || { tail -n 3 "$directory/bench.txt" >&2 && exit 1; }
 print_report load "$directory/report.json"
-read -r start seconds rate < <(jq -r '"\(.start) \(.series | length) \([.total | del(.erasure) | .[].per_second] | add)"' "$directory/report.json")
-awk -v start="$(date --date "$start" +%s.%N)" -v seconds="$seconds" -v rate="$rate" '
+read -r start seconds generator_cores rate < <(jq -r '"\(.start) \(.series | length) \(.generator_cores) \([.total | del(.erasure) | .[].per_second] | add)"' "$directory/report.json")
+awk -v start="$(date --date "$start" +%s.%N)" -v seconds="$seconds" -v rate="$rate" -v generator_cores="$generator_cores" '
 	function get_cost(name) { return (last[name] - first[name]) / (last_time[name] - first_time[name]) / rate }
 	$1 >= start && $1 <= start + seconds {
 		if (!($2 in first)) { first[$2] = $3; first_time[$2] = $1 }
 		last[$2] = $3; last_time[$2] = $1
 	}
 	END {
-		printf "%.0f requests/s; per request: %.0f us of CPU (gateways %.0f, storage %.0f, keys %.0f), ", rate,
-			get_cost("gateway_cpu") + get_cost("storage_cpu") + get_cost("key_cpu"),
-			get_cost("gateway_cpu"), get_cost("storage_cpu"), get_cost("key_cpu")
+		generator = generator_cores * 1e6 / rate
+		printf "%.0f requests/s; per request: %.0f us of CPU (gateways %.0f, storage %.0f, keys %.0f, generator %.0f), ", rate,
+			get_cost("gateway_cpu") + get_cost("storage_cpu") + get_cost("key_cpu") + generator,
+			get_cost("gateway_cpu"), get_cost("storage_cpu"), get_cost("key_cpu"), generator
 		printf "%.2f TCP segments (2 are HTTP), %.3f log syncs\n", get_cost("segments"), get_cost("syncs")
 	}' "$directory/counters.txt"
