@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 // AppendUvarint appends a variable-length integer.
@@ -131,6 +132,10 @@ func (d *Decoder) Uint64() uint64 {
 
 // Uvarint decodes the output of AppendUvarint.
 func (d *Decoder) Uvarint() uint64 {
+	if d.offset < len(d.input) && d.input[d.offset] < 0x80 {
+		d.offset++
+		return uint64(d.input[d.offset-1])
+	}
 	value, length := binary.Uvarint(d.input[d.offset:])
 	if length <= 0 {
 		d.fail("a varint")
@@ -144,7 +149,8 @@ func (d *Decoder) Uvarint() uint64 {
 // hold that many elements of minElementBytes, so the result is safe to allocate.
 func (d *Decoder) Count(minElementBytes int) int {
 	count := d.Uvarint()
-	if count > uint64(d.Remaining()/max(minElementBytes, 1)) {
+	// A division would cost more than the rest of a typical field's decoding.
+	if overflow, totalBytes := bits.Mul64(count, uint64(max(minElementBytes, 1))); overflow != 0 || totalBytes > uint64(d.Remaining()) {
 		d.fail("a count that fits the message")
 		return 0
 	}

@@ -83,11 +83,9 @@ func (w *window) applyBatch(batch *Batch) {
 	for _, recordKey := range batch.RemovedKeys {
 		w.removeRecord(recordKey)
 	}
-	for _, entry := range batch.Entries {
-		w.removeRecord(entry.RecordKey)
-	}
 	for index, entry := range batch.Entries {
 		if !w.covers(entry.getCursor()) {
+			w.removeRecord(entry.RecordKey)
 			continue
 		}
 		entryBytes := entry.getMaxEncodedBytes() + packedBytesPerEntry
@@ -95,9 +93,36 @@ func (w *window) applyBatch(batch *Batch) {
 			w.replaceArena(entryBytes * (len(batch.Entries) - index))
 		}
 		at := len(w.arena)
-		w.arena, w.added = w.arena.appendEntry(entry), append(w.added, address(at))
+		w.arena = w.arena.appendEntry(entry)
 		w.liveBytes += len(w.arena) - at
+		w.putEntry(address(at))
 	}
+}
+
+// maxLinearSearchCount is the number of addresses that can be read in the time of a binary search, which reads entries.
+const maxLinearSearchCount = 1024
+
+// putEntry adds the entry at an address, in place of any with the same record key. An overwrite keeps the
+// position of its object in both orders, so it needs no sort.
+func (w *window) putEntry(at address) {
+	keyIndex, exists := w.findRecord(w.arena.getRecordKey(at))
+	if !exists {
+		w.added = append(w.added, at)
+		return
+	}
+	previous := w.byRecordKey[keyIndex]
+	w.liveBytes -= len(w.arena.getEncoded(previous))
+	if w.arena.compareByName(previous, at) != 0 {
+		w.removed, w.added = append(w.removed, previous), append(w.added, at)
+		return
+	}
+	var nameIndex int
+	if len(w.byName) <= maxLinearSearchCount {
+		nameIndex = slices.Index(w.byName, previous)
+	} else {
+		nameIndex, _ = slices.BinarySearchFunc(w.byName, previous, w.arena.compareByName)
+	}
+	w.byName[nameIndex], w.byRecordKey[keyIndex] = at, at
 }
 
 // fitCapacity narrows the window if necessary. It keeps covering the start of query.
@@ -113,11 +138,15 @@ func (w *window) fitCapacity(query *Query) {
 // minReplacedBytes is the garbage that even the smallest arena may keep.
 const minReplacedBytes = 1 << 10
 
-func (w *window) removeRecord(recordKey string) {
-	index, exists := slices.BinarySearchFunc(w.byRecordKey, recordKey, func(at address, recordKey string) int {
+// findRecord returns the index of recordKey in byRecordKey.
+func (w *window) findRecord(recordKey string) (index int, exists bool) {
+	return slices.BinarySearchFunc(w.byRecordKey, recordKey, func(at address, recordKey string) int {
 		return strings.Compare(w.arena.getRecordKey(at), recordKey)
 	})
-	if exists {
+}
+
+func (w *window) removeRecord(recordKey string) {
+	if index, exists := w.findRecord(recordKey); exists {
 		w.removed = append(w.removed, w.byRecordKey[index])
 		w.liveBytes -= len(w.arena.getEncoded(w.byRecordKey[index]))
 	}

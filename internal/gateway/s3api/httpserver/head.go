@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/bytescan"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -91,7 +92,7 @@ func cutLine(text []byte) (line, rest []byte) {
 }
 
 func isValidTarget(target string) bool {
-	return target != "" && httpguts.ValidHeaderFieldValue(target) && strings.IndexByte(target, '\t') < 0
+	return target != "" && !bytescan.HasControl(target)
 }
 
 // parseHeader converts the name in line to lower case.
@@ -106,7 +107,8 @@ func parseHeader(line []byte) (header sigv4.Field, isValid bool) {
 		}
 	}
 	value := wipe.AliasString(line[colon+1:])
-	return sigv4.Field{Name: wipe.AliasString(line[:colon]), Value: textproto.TrimString(value)}, httpguts.ValidHeaderFieldValue(value)
+	isValid = !bytescan.HasControl(value) || httpguts.ValidHeaderFieldValue(value)
+	return sigv4.Field{Name: wipe.AliasString(line[:colon]), Value: textproto.TrimString(value)}, isValid
 }
 
 // interpretHeaders sets request.ContentLength and request.LacksFraming.

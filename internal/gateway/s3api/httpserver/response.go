@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/harbornote/shredstore/internal/sys/bufferpool"
-
+	"github.com/harbornote/shredstore/internal/sys/bytescan"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -130,7 +130,10 @@ func appendResponseHead(buffer []byte, response *Response, length int64, options
 	for _, header := range response.Headers {
 		buffer = wipe.Grow(buffer, len(lineEnd+": "+lineEnd+lineEnd)+len(header.Name)+len(header.Value))
 		buffer = append(append(append(buffer, lineEnd...), header.Name...), ": "...)
-		buffer = append(buffer, lineBreakRemover.Replace(header.Value)...)
+		if bytescan.HasControl(header.Value) {
+			header.Value = lineBreakRemover.Replace(header.Value)
+		}
+		buffer = append(buffer, header.Value...)
 	}
 	return append(buffer, lineEnd+lineEnd...)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/sys/bytescan"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -26,6 +27,9 @@ type Writer struct {
 	response *httpserver.Response
 	buffer   []byte
 	root     string
+	// dateOffset, unless zero, is where buffer has the date of day, which counts from 1970.
+	dateOffset int
+	day        int64
 }
 
 // Start begins a document in the body of response. An empty namespace is omitted.
@@ -82,7 +86,7 @@ func (w *Writer) AddText(name, text string) {
 // AddEscaped adds text to the open element.
 func (w *Writer) AddEscaped(text string) {
 	w.reserveText(text)
-	if GetEscapedLength(text) == len(text) {
+	if !bytescan.HasMarkup(text) {
 		w.AddMarkup(text)
 		return
 	}
@@ -108,6 +112,9 @@ var escapedLengths = func() (lengths [256]uint8) {
 
 // GetEscapedLength returns the number of bytes that AddEscaped writes for text.
 func GetEscapedLength(text string) (length int) {
+	if !bytescan.HasMarkup(text) {
+		return len(text)
+	}
 	for index := range len(text) {
 		length += int(escapedLengths[text[index]])
 	}
@@ -160,19 +167,28 @@ func (w *Writer) AddTime(name string, value time.Time) {
 // AddTimeText adds value to the open element, as markup. It drops fractions of a second, as S3 does, so that a listing
 // agrees with the Last-Modified header.
 func (w *Writer) AddTimeText(value time.Time) {
+	const secondsPerDay = 24 * 60 * 60
+	day, second := value.Unix()/secondsPerDay, int(value.Unix()%secondsPerDay)
+	if second < 0 {
+		day, second = day-1, second+secondsPerDay
+	}
 	start := len(w.buffer)
 	w.AddMarkup("0000-00-00T00:00:00.000Z")
 	text := w.buffer[start:]
 	setPair := func(offset, number int) { text[offset], text[offset+1] = byte('0'+number/10), byte('0'+number%10) }
-	year, month, day := value.UTC().Date()
-	hour, minute, second := value.UTC().Clock()
-	setPair(0, year/100%100)
-	setPair(2, year%100)
-	setPair(5, int(month))
-	setPair(8, day)
-	setPair(11, hour)
-	setPair(14, minute)
-	setPair(17, second)
+	if w.dateOffset > 0 && day == w.day {
+		copy(text, w.buffer[w.dateOffset:][:len(time.DateOnly)])
+	} else {
+		year, month, dayOfMonth := value.UTC().Date()
+		setPair(0, year/100%100)
+		setPair(2, year%100)
+		setPair(5, int(month))
+		setPair(8, dayOfMonth)
+		w.dateOffset, w.day = start, day
+	}
+	setPair(11, second/3600)
+	setPair(14, second/60%60)
+	setPair(17, second%60)
 }
 
 // AddOwner adds an element that describes the only owner, model.OwnerName.
