@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -14,6 +15,20 @@ import (
 func (c *Client) ListBackups(ctx context.Context) ([]Backup, error) {
 	response, err := getJSON[BackupsResponse](ctx, c, "backups")
 	return response.Backups, err
+}
+
+// LatestBackupID stands for the newest backup or restore point.
+const LatestBackupID = adminapi.LatestBackupID
+
+// SelectBackup describes the backup or restore point that selector names, as BackupRequest.BackupID does.
+func (c *Client) SelectBackup(ctx context.Context, selector string) (Backup, error) {
+	return getJSON[Backup](ctx, c, "backups/"+url.PathEscape(selector))
+}
+
+// ListRestorePoints returns their IDs, oldest first.
+func (c *Client) ListRestorePoints(ctx context.Context) ([]string, error) {
+	response, err := getJSON[RestorePointsResponse](ctx, c, "restore-points")
+	return response.IDs, err
 }
 
 // RunBackupJob submits a job and waits until it has finished, passing each

@@ -30,7 +30,13 @@ type BackupProgress = adminapi.BackupProgress
 // BackupJob answers POST backup-jobs and GET backup-jobs/ID.
 type BackupJob = adminapi.BackupJob
 
-// Backup describes a finished backup.
+// RestorePointsResponse answers GET restore-points.
+type RestorePointsResponse = adminapi.RestorePointsResponse
+
+// ContinuousBackupStatus describes the last round of the continuous backup.
+type ContinuousBackupStatus = adminapi.ContinuousBackupStatus
+
+// Backup describes a finished backup, or a restore point.
 type Backup = adminapi.Backup
 
 // BackupsResponse answers GET backups.

@@ -212,6 +212,14 @@ groups:
           summary: "A file that backups depend on is damaged or missing, or the repository cannot be read."
           runbook: "Run shredstore status, which names the file, and check the repository's storage. The next backup replaces the file; shredstore backup create starts one now."
 
+      - alert: ShredstoreRecoveryPointOld
+        expr: max(shredstore_backup_recovery_point_age_seconds) > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The loss of a partition would lose the writes of the last {{ $value | humanizeDuration }}."
+          runbook: "Run shredstore status, which says why the last restore point is behind."
+
       - alert: ShredstoreBackupOmitsObjects
         expr: max(shredstore_backup_omitted_objects) > 0
         for: 1m

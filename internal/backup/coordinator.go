@@ -79,6 +79,8 @@ type Coordinator struct {
 	Cluster  Cluster
 	Keys     KeyService
 	Fencer   Fencer
+	// Archiver may be nil if no job is a rollback.
+	Archiver *Archiver
 }
 
 // jobRun is one attempt at a job.
@@ -125,6 +127,7 @@ func (c *Coordinator) RunJob(ctx context.Context, job Job, policy adminapi.Polic
 	}
 	outcome := run.outcome
 	outcome.JobID, outcome.Result, outcome.Damage = job.ID, run.state.Result, run.state.Damage
+	outcome.Result.UndoID = run.state.UndoID
 	if err != nil && errors.Is(context.Cause(ctx), ErrCanceled) {
 		err = ErrCanceled
 	}

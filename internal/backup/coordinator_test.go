@@ -108,6 +108,10 @@ func (c *testCluster) GetLineage(partition wire.PartitionID) (Lineage, error) {
 	return Lineage{Incarnation: c.incarnation.Load()}, nil
 }
 
+func (c *testCluster) UsePacedView(ctx context.Context, partition wire.PartitionID, _ time.Duration, use func(export.View) error) error {
+	return c.UseBackupView(ctx, partition, use)
+}
+
 func (c *testCluster) UseBackupView(_ context.Context, _ wire.PartitionID, use func(export.View) error) error {
 	(*c.duringExport.Load())()
 	return use(c)

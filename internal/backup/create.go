@@ -62,6 +62,9 @@ func (r *jobRun) completeBackup(ctx context.Context, manifest *Manifest) error {
 		return fmt.Errorf("the key archive does not hold the keys of the backup's users: %w", err)
 	}
 	manifest.WrittenBytes, manifest.ListingChunkCount = r.state.Result.WrittenBytes, archived.ListingChunkCount
+	if r.Archiver != nil {
+		manifest.FinishedAt = r.Archiver.log.GetClusterTime()
+	}
 	return r.writeManifest(ctx, manifest)
 }
 
@@ -158,6 +161,7 @@ func (c *backupWriter) copyUsers(ctx context.Context) error {
 		completeTask: func(task *Task, preceding *TaskResult) (err error) {
 			task.Kind, task.PreviousCreateID, task.IsFull = TaskCopy, c.job.PreviousCreateID, c.job.Request.Full
 			task.Entries, task.Damage = layers.ClipEntries(c.base.Entries, task.Range), c.damage.Select(task.Range)
+			task.RestorePoint = c.Archiver.listEntries(c.Location, task.Range)
 			if preceding != nil {
 				task.Preceding = &preceding.Entry
 			}

@@ -31,6 +31,9 @@ func NewSubmissionEvent(job adminapi.BackupJob) keyapi.Event {
 	case request.Operation == adminapi.BackupRestore:
 		details["backup"], details["all"] = request.BackupID, fmt.Sprint(request.All)
 		details["overwrite"], details["lost_only"] = fmt.Sprint(request.Overwrite), fmt.Sprint(request.LostOnly)
+		if request.Rollback {
+			details["rollback"] = "true"
+		}
 		if len(request.Ranges) > 0 {
 			details["ranges"] = strings.Join(request.Ranges, ",")
 		}
@@ -51,6 +54,9 @@ func NewOutcomeEvent(request adminapi.BackupRequest, outcome Outcome) keyapi.Eve
 	}
 	if request.Operation == adminapi.BackupRestore {
 		details["restored_objects"] = fmt.Sprint(outcome.Result.RestoredObjects)
+		if request.Rollback {
+			details["removed_objects"], details["undo"] = fmt.Sprint(outcome.Result.RemovedObjects), outcome.Result.UndoID
+		}
 	} else {
 		details["deleted_backups"] = strings.Join(outcome.Result.DeletedBackups, ",")
 	}

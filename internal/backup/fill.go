@@ -77,7 +77,7 @@ func runForPartitions(partitions []Partition, run func(Partition) error) error {
 
 func (r *jobRun) fillPartition(ctx context.Context, manifest *Manifest, partition Partition) error {
 	task := &Task{
-		Kind: TaskFill, Partition: partition.ID, Range: partition.Range, BackupID: manifest.ID,
+		Kind: TaskFill, Partition: partition.ID, Range: partition.Range, BackupID: manifest.getSourceID(partition.Range),
 		Entries: layers.ClipEntries(manifest.Entries, partition.Range), Layers: manifest.selectLayers(partition.Range),
 	}
 	r.setCopyTimes(task, manifest)

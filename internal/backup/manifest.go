@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -42,6 +43,11 @@ type Manifest struct {
 	WrittenBytes int64          `json:"written_bytes"`
 	// StartedAt is the SubmittedAt of the backup's job.
 	StartedAt time.Time `json:"started_at,omitzero"`
+	// FinishedAt follows the copying of every user. Releases up to 0.5.0 wrote none.
+	FinishedAt time.Time `json:"finished_at,omitzero"`
+	// Only a restore point has RoundID, the round that began at StartedAt, and BaseID, the newest backup then.
+	RoundID string `json:"round_id,omitempty"`
+	BaseID  string `json:"base_id,omitempty"`
 	// ListingChunkCount is that of keyapi.ArchivedUsers after the last user was copied. Releases up to 0.4.0 wrote none.
 	ListingChunkCount *uint64 `json:"listing_chunk_count,omitempty"`
 	// LostObjects counts the records of which no replica had an intact copy.
@@ -67,6 +73,14 @@ func (s storedBackup) getTime() time.Time {
 		return parseID(s.id)
 	}
 	return s.StartedAt
+}
+
+// getFinishTime returns when the backup ended, or if that is unknown when it began.
+func (s storedBackup) getFinishTime() time.Time {
+	if s.err != nil || s.FinishedAt.IsZero() {
+		return s.getTime()
+	}
+	return s.FinishedAt
 }
 
 // predatesUser reports whether the backup is known to have ended before user was created. A backup
@@ -104,9 +118,9 @@ type Tagger interface {
 	VerifyTag(ctx context.Context, label string, message []byte, tag [sha256.Size]byte) error
 }
 
-// parseID returns the time in a job or backup ID, or zero if id is malformed.
+// parseID returns the time in the ID of a job, a backup or a restore point, or zero if id is malformed.
 func parseID(id string) time.Time {
-	submittedAt, _ := time.Parse(idLayout, id)
+	submittedAt, _ := time.Parse(idLayout, strings.TrimSuffix(id, pointSuffix))
 	return submittedAt
 }
 

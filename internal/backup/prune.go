@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -25,6 +24,11 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 		return err
 	}
 	expired, kept := r.selectExpired(backups)
+	points, err := r.selectPoints(ctx, expired, kept)
+	if err != nil {
+		return fmt.Errorf("nothing was pruned: %w", err)
+	}
+	expired, kept = points.keepBases(expired, kept)
 	progressManifest, err := r.readProgressManifest(ctx, findNewestManifest(backups))
 	if err == nil {
 		err = r.checkEvidence(backups, kept)
@@ -35,12 +39,15 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was pruned: %w", err)
 	}
+	if err := r.deletePoints(ctx, points.expiredIDs); err != nil {
+		return err
+	}
 	undeleted, err := r.deleteManifests(ctx, expired)
 	if err != nil {
 		return err
 	}
 	kept = append(undeleted, kept...)
-	slices.SortFunc(kept, func(a, b storedBackup) int { return strings.Compare(a.id, b.id) })
+	sortBackups(kept)
 	var manifests []*Manifest
 	for _, stored := range slices.Backward(kept) {
 		if !stored.IsFormat1() {
@@ -50,6 +57,9 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	if progressManifest != nil {
 		manifests = slices.Insert(manifests, 0, progressManifest)
 	}
+	if points.oldest != nil {
+		manifests = append(manifests, points.oldest)
+	}
 	if len(manifests) > 0 {
 		tasks := newInspections(TaskPruneFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
 		knownIDs := make([]string, len(backups))
@@ -57,7 +67,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 			knownIDs[index] = stored.id
 		}
 		for _, task := range tasks {
-			task.DryRun, task.KnownBackupIDs = r.job.Request.DryRun, knownIDs
+			task.DryRun, task.KnownBackupIDs, task.FirstRoundID = r.job.Request.DryRun, knownIDs, points.firstRoundID
 		}
 		err = r.runWhileSaving(ctx, r.saveState, func() error { return r.runRepositoryPhase(ctx, phasePrune, tasks) })
 	}
@@ -226,6 +236,9 @@ func (r *jobRun) deleteManifest(ctx context.Context, id string) error {
 func newPruneFilter(ctx context.Context, files repository.Repository, task Task) func(jobID string) (bool, error) {
 	isEarlier, store := newEarlierJobFilter(task.JobID), &Store{Files: files}
 	return func(jobID string) (bool, error) {
+		if isPointID(jobID) {
+			return jobID < task.FirstRoundID, nil
+		}
 		if !isEarlier(jobID) || task.KnownBackupIDs == nil || slices.Contains(task.KnownBackupIDs, jobID) {
 			return isEarlier(jobID), nil
 		}

@@ -34,6 +34,7 @@ type Job struct {
 	State  *JobState         `json:"state,omitempty"`
 	// These are those of the queue when the job started.
 	LastBackupID string `json:"-"`
+	LastPointID  string `json:"-"`
 	VerifyCursor int    `json:"-"`
 	// CreateIDs are the create jobs that the queue had recorded then.
 	CreateIDs []string `json:"-"`
@@ -72,6 +73,8 @@ type Queue struct {
 	LastError    string `json:"last_error,omitempty"`
 	// LastBackupAt is the SubmittedAt of that backup's job.
 	LastBackupAt time.Time `json:"last_backup_at,omitzero"`
+	// LastPointID is the ID of the newest restore point, which may not have been written. It needs wire.ClusterVersion5.
+	LastPointID string `json:"last_point_id,omitempty"`
 	// NeedsFullBackup is set from when a verify or restore finds damage at cluster
 	// version 1 until a full backup completes.
 	NeedsFullBackup bool `json:"needs_full_backup,omitempty"`
@@ -201,7 +204,7 @@ func (q *Queue) ListRunnable() []Job {
 			if job.LastBackupID, job.VerifyCursor = q.LastBackupID, q.VerifyCursor; job.Request.Operation != adminapi.BackupCreate {
 				job.Damage = q.Damage
 			}
-			job.CreateIDs = q.listCreateIDs()
+			job.CreateIDs, job.LastPointID = q.listCreateIDs(), q.LastPointID
 			runnable = append(runnable, job)
 		}
 	}
@@ -215,6 +218,14 @@ func (q *Queue) listCreateIDs() (ids []string) {
 		}
 	}
 	return ids
+}
+
+// getLastFinishedCreateID returns "" if no create job has finished.
+func (q *Queue) getLastFinishedCreateID() string {
+	if job := q.FindJob(q.LastCreateID); job != nil && !job.IsFinished {
+		return q.findFirstJob(func(job Job) bool { return !job.IsFinished && job.Request.Operation == adminapi.BackupCreate }).PreviousCreateID
+	}
+	return q.LastCreateID
 }
 
 // IsWaiting reports whether job id has not started because of an earlier one.
@@ -261,7 +272,7 @@ func (q *Queue) HasDamage() bool { return q.NeedsFullBackup || len(q.Damage) > 0
 // HasRestoredSince reports whether a restore after the job jobID may have changed a partition.
 func (q *Queue) HasRestoredSince(jobID string) bool {
 	return slices.ContainsFunc(q.Jobs, func(job Job) bool {
-		hasChanges := job.Request.FromReturned || job.Result.RecreatedPartitions > 0 || job.Result.RestoredObjects > 0
+		hasChanges := job.Request.FromReturned || job.Result.RecreatedPartitions > 0 || job.Result.RestoredObjects+job.Result.RemovedObjects > 0
 		return job.ID > jobID && !job.Request.DryRun && hasChanges
 	})
 }

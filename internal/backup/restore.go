@@ -26,18 +26,21 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 	if err == nil && request.DiscardMinority && request.All {
 		err = r.verifyReplacement(ctx, stored.Manifest)
 	}
+	if err == nil && request.Rollback {
+		err = r.beginRollback(ctx, stored.Manifest)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	var lost []wire.PartitionID
-	if request.All {
+	if request.All && !request.Rollback {
 		if lost, err = r.Cluster.RecreateLostPartitions(ctx, request); err != nil {
 			return err
 		}
 	}
 	ranges := r.selectRestoredRanges(lost)
 	for _, partition := range r.listFilling(ranges) {
-		if lost = append(lost, partition.ID); !request.All {
+		if lost = append(lost, partition.ID); !request.All || request.Rollback {
 			return fmt.Errorf("the restore of partition %d is unfinished; finish it with --all --lost-only, which restores first whoever sends a request: %w",
 				partition.ID, wire.ErrConflict)
 		}
@@ -144,7 +147,7 @@ func (r *jobRun) selectRestoredRanges(lost []wire.PartitionID) (ranges []wire.Ra
 		}
 	}
 	if r.state.Incarnations != incarnations || (r.state.Phase != phaseImport && r.state.Phase != phaseRepair) {
-		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations, StartIndexes: r.state.StartIndexes, HasSubmittedStart: r.state.HasSubmittedStart}
+		r.state = JobState{JobID: r.job.ID, Incarnations: incarnations, StartIndexes: r.state.StartIndexes, HasSubmittedStart: r.state.HasSubmittedStart, UndoID: r.state.UndoID}
 	}
 	if !r.job.Request.All {
 		return r.job.listSelectedRanges()
@@ -187,9 +190,9 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		return err
 	}
 	request := r.job.Request
-	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
+	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) (err error) {
 		r.setCopyTimes(task, manifest)
-		task.BackupID, task.ObjectIDs, task.HasUnsweptUsers = manifest.ID, r.job.ObjectIDs, r.job.HasUnsweptUsers
+		task.BackupID, task.ObjectIDs, task.HasUnsweptUsers = manifest.getSourceID(task.Range), r.job.ObjectIDs, r.job.HasUnsweptUsers
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
 		if users, index := findByUser(r.state.StartIndexes, task.Range.Start); index != 0 {
 			task.Range, task.StartIndex = task.Range.Intersect(users), index
@@ -204,7 +207,12 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		// A task has one entry, so that a failure affects no other.
 		task.Kind, task.Entries = TaskRestore, layers.ClipEntries(manifest.Entries, task.Range)[:1]
 		task.Range = task.Entries[0].Range
-		return nil
+		if !request.Rollback {
+			return nil
+		}
+		task.IsRollback, task.PreviousCreateID = true, r.job.PreviousCreateID
+		task.Lineage, err = r.Cluster.GetLineage(task.Partition)
+		return err
 	}})
 }
 

@@ -13,6 +13,9 @@ import (
 // age below which a cluster gets no scheduled backup.
 const scheduleRetryInterval = time.Hour
 
+// baseRetryInterval separates the attempts at a backup that restore points need.
+const baseRetryInterval = 10 * time.Minute
+
 // FindDueJob returns the job that the schedule requires at now, or nil: a backup in
 // each interval and after a report of damage or loss, and then the jobs that follow it.
 func (q *Queue) FindDueJob(policy adminapi.Policy, isLastBackupMissing bool, now time.Time) *Submission {
@@ -39,6 +42,21 @@ func (q *Queue) FindDueJob(policy adminapi.Policy, isLastBackupMissing bool, now
 		return nil
 	}
 	return newScheduledJob(adminapi.BackupCreate, q.LastCreateID)
+}
+
+// FindDueBase returns the backup that restore points need after that of the job lastCreateID, or nil
+// if another has been submitted since. It waits for restores, which may still re-create partitions.
+func (q *Queue) FindDueBase(lastCreateID string, now time.Time) *Submission {
+	if q.LastCreateID != lastCreateID || slices.ContainsFunc(q.ListUnfinished(), Job.isRestore) {
+		return nil
+	}
+	const requestPrefix = "base of restore points after "
+	last := q.FindJob(lastCreateID)
+	isRetry := last != nil && (last.Error != "" || strings.HasPrefix(last.Request.RequestID, requestPrefix) && !q.HasRestoredSince(lastCreateID))
+	if isRetry && now.Sub(last.getTime()).Abs() < baseRetryInterval {
+		return nil
+	}
+	return &Submission{Request: adminapi.BackupRequest{Operation: adminapi.BackupCreate, RequestID: requestPrefix + lastCreateID}}
 }
 
 // isScheduled reports whether the job is a result of newScheduledJob.

@@ -47,6 +47,8 @@ type JobState struct {
 	// HasSubmittedStart means that StartIndexes came with the submission, so the job reads no
 	// later one from a partition that serves users. It needs wire.ClusterVersion5.
 	HasSubmittedStart bool `json:"submitted_start,omitempty"`
+	// UndoID is the restore point that a rollback has written before its first change.
+	UndoID string `json:"undo_id,omitempty"`
 	// Merge is set once a restore from returned replicas may have written. Result then counts only later incarnations.
 	Merge *MergeState `json:"merge,omitempty"`
 	// Damage lists the files that the next backup must replace.
@@ -118,6 +120,7 @@ func (r *jobRun) addResult(covered wire.Range, result *TaskResult) {
 	total.DeletedBytes += result.DeletedBytes
 	total.RestoredObjects += result.RestoredObjects
 	total.ExistingObjects += result.ExistingObjects
+	total.RemovedObjects += result.RemovedObjects
 	total.ErasedObjects += result.ErasedObjects
 	total.DamagedObjects += result.DamagedObjects
 	total.RepairedVersions += result.RepairedVersions

@@ -53,7 +53,7 @@ func (s *Store) listIDs(ctx context.Context) ([]string, error) {
 	var ids []string
 	for _, file := range listed {
 		name := strings.TrimSuffix(strings.TrimPrefix(file.Name, manifestPrefix), layers.DuplicateSuffix)
-		if id, isDocument := strings.CutSuffix(name, documentSuffix); isDocument && !parseID(id).IsZero() {
+		if id, isDocument := strings.CutSuffix(name, documentSuffix); isDocument && IsID(id) && !isPointID(id) {
 			ids = append(ids, id)
 		}
 	}
@@ -71,6 +71,13 @@ func (s *Store) CheckBackupExists(ctx context.Context, id string) error {
 
 // readBackup fails only if the repository or the key service does.
 func (s *Store) readBackup(ctx context.Context, id string) (storedBackup, error) {
+	if isPointID(id) {
+		stored, err := s.readPoint(ctx, id)
+		if err == nil && stored.err == nil {
+			stored.markLaggingEntries()
+		}
+		return stored, err
+	}
 	stored, err := s.readManifestCopies(ctx, id, !s.skipsSecondCopy)
 	if s.skipsSecondCopy && err == nil && stored.err == nil && stored.IsFormat1() {
 		return s.readManifestCopies(ctx, id, true) // The other copy may be authentic.
@@ -110,12 +117,18 @@ func (s *Store) addBackups(ctx context.Context, backups []storedBackup, ids []st
 		if err != nil {
 			return nil, err
 		}
-		if !errors.Is(stored.err, wire.ErrNotFound) {
+		if !stored.isAbsent() {
 			backups = append(backups, stored)
 		}
 	}
-	slices.SortFunc(backups, func(a, b storedBackup) int { return strings.Compare(a.id, b.id) })
+	sortBackups(backups)
 	return backups, nil
+}
+
+func (s storedBackup) isAbsent() bool { return errors.Is(s.err, wire.ErrNotFound) }
+
+func sortBackups(backups []storedBackup) {
+	slices.SortFunc(backups, func(a, b storedBackup) int { return strings.Compare(a.id, b.id) })
 }
 
 // readAllBackups returns the backups, oldest first. A listing does not prove that one is
@@ -188,17 +201,24 @@ func (s *Store) ListBackups(ctx context.Context) ([]adminapi.Backup, error) {
 	backups, err := s.copyForRequest().readAllBackups(ctx)
 	descriptions := make([]adminapi.Backup, len(backups))
 	for index, stored := range backups {
-		description := adminapi.Backup{ID: stored.id, StartedAt: stored.getTime()}
-		if stored.err != nil {
-			description.Error = stored.err.Error()
-		} else {
-			description.TotalBytes, description.WrittenBytes = stored.TotalBytes, stored.WrittenBytes
-			description.DamagedObjects, description.IsAuthenticated = stored.LostObjects, !stored.IsFormat1()
-			description.Partial = stored.describePartial(wire.Range{})
-		}
-		descriptions[index] = description
+		descriptions[index] = stored.describe()
 	}
 	return descriptions, err
+}
+
+func (s storedBackup) describe() adminapi.Backup {
+	if s.Manifest == nil && s.err == nil {
+		return adminapi.Backup{}
+	}
+	description := adminapi.Backup{ID: s.id, StartedAt: s.getTime()}
+	if s.err != nil {
+		description.Error = s.err.Error()
+		return description
+	}
+	description.TotalBytes, description.WrittenBytes = s.TotalBytes, s.WrittenBytes
+	description.DamagedObjects, description.IsAuthenticated = s.LostObjects, !s.IsFormat1()
+	description.Partial = s.describePartial(wire.Range{})
+	return description
 }
 
 func (s *Store) writeManifest(ctx context.Context, manifest *Manifest) error {
@@ -208,6 +228,8 @@ func (s *Store) writeManifest(ctx context.Context, manifest *Manifest) error {
 		return err
 	case manifest.IsUnfinished:
 		return s.Files.Put(ctx, progressManifestName, encoded)
+	case isPointID(manifest.ID):
+		return s.Files.Put(ctx, formatPointName(manifest.ID), encoded)
 	case manifest.IsFormat1():
 		return s.Files.Put(ctx, formatManifestName(manifest.ID), encoded)
 	default:

@@ -58,6 +58,10 @@ func (s *Submission) Validate() error {
 		problem = fmt.Sprintf("ranges must be at most %d pairs of hexadecimal bounds, such as 40-80", maxReportedCount)
 	case request.Operation == adminapi.BackupRestore && s.countSelectors() != 1:
 		problem = "a restore needs one of all, user, users and ranges"
+	case request.Rollback && (request.Operation != adminapi.BackupRestore || !request.Overwrite):
+		problem = "rollback needs the operation restore"
+	case request.Rollback && (request.LostOnly || request.DiscardMinority):
+		problem = "rollback excludes lost_only and discard_minority"
 	case request.LostOnly && !request.All:
 		problem = "lost_only needs all"
 	case request.User != "" || len(request.Users) > 0:

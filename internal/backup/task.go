@@ -39,6 +39,8 @@ const (
 	TaskRecordDeletions TaskKind = "record deletions"
 	// TaskReadFill names the backup that has filled the partition. It needs wire.ClusterVersion4.
 	TaskReadFill TaskKind = "read fill"
+	// TaskWriteDeltas is a node's share of a round of the Archiver. It needs wire.ClusterVersion5.
+	TaskWriteDeltas TaskKind = "write deltas"
 )
 
 // Task is one node's share of a job. Running it again is harmless.
@@ -62,12 +64,21 @@ type Task struct {
 	IsFull           bool              `json:"full,omitempty"`
 	OutageTimeout    time.Duration     `json:"outage_timeout,omitempty"`
 	StoresLocations  bool              `json:"stores_locations,omitempty"`
+	RestorePoint     []layers.Entry    `json:"restore_point,omitempty"`
+
+	// RoundID and Deltas are the arguments of a TaskWriteDeltas.
+	RoundID string           `json:"round_id,omitempty"`
+	Deltas  []PartitionDelta `json:"deltas,omitempty"`
+	// IsRollback makes a TaskRestore change only the objects that differ, and delete those that the backup lacks.
+	IsRollback bool `json:"rollback,omitempty"`
 
 	// Entries are the parents of a copy, or the source of a restore.
 	Entries    []layers.Entry     `json:"entries,omitempty"`
 	Inspection *layers.Inspection `json:"inspection,omitempty"`
 	// KnownBackupIDs are the backups that a prune has read. It is nil from release 0.3.0.
 	KnownBackupIDs []string `json:"known_backup_ids,omitzero"`
+	// FirstRoundID is the oldest round of the Archiver whose files a prune keeps although no manifest names them.
+	FirstRoundID string `json:"first_round_id,omitempty"`
 	// Layers holds the newest layer of each chain to verify or import from.
 	Layers []string `json:"layers,omitempty"`
 
@@ -135,6 +146,8 @@ type TaskResult struct {
 	Covered *wire.Range `json:"covered,omitempty"`
 	// Entry is the result of a copy.
 	Entry layers.Entry `json:"entry,omitzero"`
+	// Deltas has an element for each of Task.Deltas.
+	Deltas []DeltaOutcome `json:"deltas,omitempty"`
 
 	WrittenBytes  int64 `json:"written_bytes,omitempty"`
 	VerifiedBytes int64 `json:"verified_bytes,omitempty"`
@@ -186,6 +199,8 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 		return w.readFill(ctx, task)
 	case task.Kind == TaskRecover:
 		return w.recoverReplica(ctx, files, task)
+	case task.Kind == TaskWriteDeltas:
+		return w.writeDeltas(ctx, files, task)
 	case task.Kind == TaskCopy:
 		return w.copyUsers(ctx, files, task)
 	case task.Kind == TaskRestore:
@@ -218,7 +233,7 @@ func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, tas
 	request := layers.Request{
 		JobID: task.JobID, StartedAt: cmp.Or(task.BackupTime, parseID(task.JobID)), Range: task.Range, Lineage: task.Lineage, Parents: task.Entries,
 		PreviousCreateID: task.PreviousCreateID, Preceding: task.Preceding, Damage: task.Damage, IsFull: task.IsFull, TimeLimit: task.TimeLimit,
-		OutageTimeout: task.OutageTimeout, StoresLocations: task.StoresLocations,
+		OutageTimeout: task.OutageTimeout, StoresLocations: task.StoresLocations, RestorePoint: task.RestorePoint,
 	}
 	err := w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) error {
 		written, err := layers.Write(ctx, files, view, request)
@@ -275,7 +290,7 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 		if w.config.Storage.StoresStamps() { // An earlier controller would refuse these fields in the job's result.
 			result.AddedVersionCount, result.AddedVersions = added.AddedVersionCount, added.AddedVersions
 		}
-		if err != nil || len(task.lostSpans) == 0 || task.DryRun || len(task.ObjectIDs) > 0 || result.UnorderedObjects > 0 {
+		if err != nil || len(task.lostSpans) == 0 || task.DryRun || task.IsRollback || len(task.ObjectIDs) > 0 || result.UnorderedObjects > 0 {
 			return err
 		}
 		unresolved := storageapi.JoinSpans(append(incomplete, result.lostSpans...)...)
@@ -298,6 +313,9 @@ func (w *Worker) restoreUsers(ctx context.Context, files *taskRepository, task T
 	}
 	reader := w.newRestoreReader(files)
 	reader.OmitsDamagedSpans = task.Overwrite
+	if task.IsRollback {
+		return w.rollBackUsers(ctx, reader, task, entries[0])
+	}
 	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task, entries[0].Range))
 	return describeRestore(restored, reader), err
 }
@@ -337,7 +355,7 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 		return countObjects(source)
 	}
 	summary, err := export.Import(ctx, w.config.Storage, source, export.ImportOptions{
-		Overwrite: task.Overwrite, DryRun: task.DryRun, BackupTime: task.BackupTime, HasUnsweptUsers: task.HasUnsweptUsers,
+		Overwrite: task.Overwrite, RemovesObjects: task.IsRollback, DryRun: task.DryRun, BackupTime: task.BackupTime, HasUnsweptUsers: task.HasUnsweptUsers,
 		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
 		Target: task.target, StartIndex: task.StartIndex, LocateBlobs: task.locateBlobs, LostSpans: task.lostSpans, ReportIncomplete: task.reportIncomplete,
 		FindDeletion: task.findDeletion, ReportAddedVersion: task.reportAddedVersion,

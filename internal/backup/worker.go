@@ -45,6 +45,8 @@ type Exporter interface {
 	// GetLeader returns the node that the local replica of partition follows or is, or zero.
 	GetLeader(partition wire.PartitionID) wire.NodeID
 	UseBackupView(ctx context.Context, partition wire.PartitionID, use func(export.View) error) error
+	// UsePacedView is UseBackupView for work that yields to requests for up to duration. Only its opening ends with ctx.
+	UsePacedView(ctx context.Context, partition wire.PartitionID, duration time.Duration, use func(export.View) error) error
 	UseRestoreTarget(ctx context.Context, partition wire.PartitionID, use func(context.Context, export.Target) error) error
 }
 
@@ -63,6 +65,7 @@ type Worker struct {
 	config                         WorkerConfig
 	sweepSlots, requestedUserSlots *semaphore.Weighted
 	goroutines                     sync.WaitGroup
+	deltaWriters                   deltaWriters
 
 	mutex        sync.Mutex
 	tasks        map[taskKey]*taskRun
@@ -122,6 +125,7 @@ func (w *Worker) Stop() {
 		run.cancel()
 	}
 	w.mutex.Unlock()
+	w.deltaWriters.stopRollups()
 	w.goroutines.Wait()
 }
 
@@ -154,8 +158,8 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 		return run, nil
 	}
 	weight := 1
-	if task.isFill() || task.Kind == TaskRecordDeletions {
-		weight = 0 // Each partition has at most one. The worker's slots bound the work of fills, and the other is one commit.
+	if task.isFill() || task.Kind == TaskRecordDeletions || task.Kind == TaskWriteDeltas {
+		weight = 0 // Each partition has at most one of each kind, and none of them may wait for other jobs.
 	}
 	if w.isStopped || w.runningCount+weight > maxTaskCount {
 		return nil, fmt.Errorf("backup worker is stopping or at its limit of %d tasks: %w", maxTaskCount, wire.ErrOverloaded)

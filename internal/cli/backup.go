@@ -11,14 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func init() {
 	registerCommand(func() *cobra.Command {
 		return newCommandGroup("backup", "Create, verify, restore and prune data backups",
-			newBackupCreateCommand(), newBackupListCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupPruneCommand(),
-			newBackupCancelCommand())
+			newBackupCreateCommand(), newBackupListCommand(), newBackupPointsCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(),
+			newBackupPruneCommand(), newBackupCancelCommand())
 	})
 }
 
@@ -196,13 +197,37 @@ func newBackupVerifyCommand() *cobra.Command {
 // selectBackup returns the backup that arguments name, or else the newest.
 func selectBackup(command *cobra.Command, cluster *client.Client, arguments []string) (string, error) {
 	if len(arguments) > 0 {
-		return arguments[0], nil
+		return resolveBackupID(command, cluster, arguments[0])
 	}
 	backups, err := cluster.ListBackups(command.Context())
 	if len(backups) == 0 {
 		return "", cmp.Or(err, fmt.Errorf("the repository holds no backup: %w", client.ErrNotFound))
 	}
 	return backups[len(backups)-1].ID, nil
+}
+
+// resolveBackupID returns the ID that selector stands for, so that a question and every later step concern the same backup.
+func resolveBackupID(command *cobra.Command, cluster *client.Client, selector string) (string, error) {
+	if backup.IsID(selector) {
+		return selector, nil
+	}
+	selected, err := cluster.SelectBackup(command.Context(), selector)
+	return selected.ID, err
+}
+
+func newBackupPointsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "points", Short: "List the restore points, oldest first", Example: "  shredstore backup points", Args: cobra.NoArgs}
+	return clusterReport[client.RestorePointsResponse]{
+		fetch: func(cluster *client.Client, _ []string) (client.RestorePointsResponse, error) {
+			ids, err := cluster.ListRestorePoints(command.Context())
+			return client.RestorePointsResponse{IDs: ids}, err
+		},
+		printText: func(output io.Writer, response client.RestorePointsResponse) {
+			for _, id := range response.IDs {
+				fmt.Fprintln(output, id)
+			}
+		},
+	}.attachTo(command)
 }
 
 func runDrill(command *cobra.Command, cluster *client.Client, step client.DrillRequest) (*client.DrillCounts, error) {

@@ -6,23 +6,28 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func newBackupRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore ID {--all | --user ID [--prefix PREFIX] | --file FILE | --range RANGE,...}",
-		Short: "Restore missing objects from a backup",
+		Use:   "restore {ID | latest | --at TIME} {--all | --user ID [--prefix PREFIX] | --file FILE | --range RANGE,...}",
+		Short: "Restore missing objects from a backup or a restore point",
 		Long: "Restore the objects of a backup that are missing now. Objects that the backup lacks are kept, and erased\n" +
 			"users stay erased. The objects that a damaged file holds are left out, and the command then fails.",
-		Example: "  shredstore backup restore 20270108T020000.000Z --user marek --yes",
-		Args:    cobra.ExactArgs(1),
+		Example: "  shredstore backup restore 20270108T020000.000Z --user marek --yes\n" +
+			"  shredstore backup restore --at 2027-01-08T14:30:00Z --all --rollback --dry-run",
+		Args: cobra.MaximumNArgs(1),
 	}
 	request, flags := client.BackupRequest{Operation: client.BackupRestore}, command.Flags()
+	moment := flags.String("at", "", "restore from the last restore point before this time, in RFC 3339, or from the latest")
+	flags.BoolVar(&request.Rollback, "rollback", false, "also revert overwritten objects and delete newer ones; it first writes a restore point that undoes this")
 	flags.BoolVar(&request.All, "all", false, "restore every user, and re-create partitions whose replicas are all lost")
 	userIDs := flags.StringArray("user", nil, "restore one user")
 	flags.StringVar(&request.Prefix, "prefix", "", "with --user, restore only the objects whose names start with this")
@@ -35,7 +40,10 @@ func newBackupRestoreCommand() *cobra.Command {
 	flags.BoolVar(&request.DiscardMinority, "discard-minority", false, "with --all, also re-create partitions of which only a minority of replicas survives; those become returned replicas")
 	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation")
 	return clusterReport[client.BackupJob]{
-		checkUsage: func([]string) error {
+		checkUsage: func(arguments []string) error {
+			if err := checkRestoreSource(&request, arguments, *moment, flags.Changed("at")); err != nil {
+				return err
+			}
 			selectorCount := len(*userIDs) + min(len(request.Ranges), 1)
 			if flags.Changed("file") {
 				selectorCount++
@@ -49,38 +57,73 @@ func newBackupRestoreCommand() *cobra.Command {
 			return nil
 		},
 		fetch: func(cluster *client.Client, arguments []string) (_ client.BackupJob, err error) {
-			request.BackupID, request.User = arguments[0], cmp.Or(*userIDs...)
+			request.User = cmp.Or(*userIDs...)
+			if request.BackupID, err = resolveBackupID(command, cluster, cmp.Or(*moment, cmp.Or(arguments...))); err != nil {
+				return client.BackupJob{}, err
+			}
 			if flags.Changed("file") {
-				if request.Users, err = idFile.ReadWithArguments(command, nil); err != nil {
-					return client.BackupJob{}, err
-				}
+				request.Users, err = idFile.ReadWithArguments(command, nil)
 			}
-			if request.Overwrite {
-				if err := refuseStrippedZeros(command, cluster, &idFile, request.Users); err != nil {
-					return client.BackupJob{}, err
-				}
+			if err == nil && (request.Overwrite || request.Rollback) {
+				err = refuseStrippedZeros(command, cluster, &idFile, request.Users)
 			}
-			if !*isConfirmed && !request.DryRun {
-				if err := confirmAction(command, formatRestoreQuestion(request)); err != nil {
-					return client.BackupJob{}, err
-				}
+			if err == nil && !*isConfirmed && !request.DryRun {
+				err = confirmAction(command, formatRestoreQuestion(request))
+			}
+			if err != nil {
+				return client.BackupJob{}, err
 			}
 			job, err := runBackupJob(command, cluster, request)
 			printAddedVersions(command, cluster, &job.Result)
-			return job, err
+			return job, addUndoID(err, job.Result.UndoID)
 		},
 		printText: func(output io.Writer, job client.BackupJob) {
 			printDryRunNotice(output, job)
-			fmt.Fprintf(output, "Restored %d objects; skipped %d that exist and %d of erased users\n",
-				job.Result.RestoredObjects, job.Result.ExistingObjects, job.Result.ErasedObjects)
-			if job.Result.RepairedVersions > 0 {
-				fmt.Fprintf(output, "Repaired the chunks of %d existing versions\n", job.Result.RepairedVersions)
-			}
-			if job.Result.RecreatedPartitions > 0 {
-				fmt.Fprintf(output, "Re-created %d lost partitions\n", job.Result.RecreatedPartitions)
-			}
+			printRestoreCounts(output, &job, !backup.IsID(cmp.Or(flags.Args()...)))
 		},
 	}.attachTo(command)
+}
+
+func checkRestoreSource(request *client.BackupRequest, arguments []string, moment string, hasMoment bool) error {
+	if _, err := time.Parse(time.RFC3339, moment); hasMoment && moment != client.LatestBackupID && err != nil {
+		return newUsageError("--at is %q, expected latest or a time with its zone, such as 2027-01-08T14:30:00Z", moment)
+	}
+	if hasMoment == (len(arguments) > 0) || cmp.Or(moment, cmp.Or(arguments...)) == "" {
+		return newUsageError("give either an ID or --at")
+	}
+	if request.Rollback && (request.Prefix != "" || request.LostOnly || request.DiscardMinority) {
+		return newUsageError("--rollback excludes --prefix, --lost-only and --discard-minority")
+	}
+	return nil
+}
+
+func addUndoID(err error, undoID string) error {
+	if err == nil || undoID == "" {
+		return err
+	}
+	return fmt.Errorf("%w; a rollback to %s undoes what this one has changed", err, undoID)
+}
+
+// printRestoreCounts names the backup if the command has selected it.
+func printRestoreCounts(output io.Writer, job *client.BackupJob, isSelected bool) {
+	result := &job.Result
+	if isSelected {
+		fmt.Fprintf(output, "Source: %s\n", job.Request.BackupID)
+	}
+	if job.Request.Rollback {
+		fmt.Fprintf(output, "Reverted %d objects and deleted %d; kept %d that were changed since the start\n", result.RestoredObjects, result.RemovedObjects, result.ExistingObjects)
+	} else {
+		fmt.Fprintf(output, "Restored %d objects; skipped %d that exist and %d of erased users\n", result.RestoredObjects, result.ExistingObjects, result.ErasedObjects)
+	}
+	if result.RepairedVersions > 0 {
+		fmt.Fprintf(output, "Repaired the chunks of %d existing versions\n", result.RepairedVersions)
+	}
+	if result.RecreatedPartitions > 0 {
+		fmt.Fprintf(output, "Re-created %d lost partitions\n", result.RecreatedPartitions)
+	}
+	if result.UndoID != "" {
+		fmt.Fprintf(output, "To undo this, roll the same users back to %s\n", result.UndoID)
+	}
 }
 
 func formatRestoreQuestion(request client.BackupRequest) string {
@@ -89,6 +132,9 @@ func formatRestoreQuestion(request client.BackupRequest) string {
 		subject = fmt.Sprintf("%d users", len(request.Users))
 	} else if request.Prefix != "" {
 		subject = fmt.Sprintf("the objects of %s that start with %q", subject, request.Prefix)
+	}
+	if request.Rollback {
+		return fmt.Sprintf("Roll %s back to %s, reverting every later write and DELETING every newer object?", subject, request.BackupID)
 	}
 	question := fmt.Sprintf("Restore %s from backup %s", subject, request.BackupID)
 	if request.Overwrite {

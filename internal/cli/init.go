@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/node"
 )
@@ -108,6 +109,9 @@ func (o *initOptions) completeSettings() (wire.ClusterSettings, error) {
 	}
 	if err := repository.CheckNewLocation(settings.BackupRepository); err != nil {
 		return settings, newUsageError("--backup-repository: %v", err)
+	}
+	if settings.BackupRepository != "" {
+		settings.ContinuousBackupSeconds = int64(backup.DefaultRoundInterval / time.Second)
 	}
 	node.ChoosePartitions(&settings)
 	for _, keyNode := range o.keyNodes {

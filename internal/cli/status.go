@@ -131,6 +131,14 @@ func printBackupStatus(output io.Writer, status client.BackupStatus) {
 		fmt.Fprintf(output, "Last backup:\t%s (%s)\n", status.LastID, humanize.Time(status.LastStartedAt))
 	}
 	printIfSet(output, "Backup error", status.LastError)
+	if continuous := status.Continuous; continuous != nil {
+		state := "none"
+		if continuous.LastID != "" {
+			state = fmt.Sprintf("%s (%s), in restore point %s", continuous.RecoveryPoint.Format(time.RFC3339), humanize.Time(continuous.RecoveryPoint), continuous.LastID)
+		}
+		fmt.Fprintf(output, "Recovery point:\t%s\n", state)
+		printIfSet(output, "Restore point error", continuous.Error)
+	}
 	for _, former := range status.FormerRepositories {
 		state := fmt.Sprintf("holds %d backups that nothing prunes, %d of them beyond the retention", former.BackupCount, former.ExpiredBackupCount)
 		if former.Error != "" {

@@ -15,7 +15,11 @@ import (
 
 func (l *leader) updatePolicy(ctx context.Context, changes map[string]int64) (policy adminapi.Policy, err error) {
 	// Validating first keeps arbitrary input out of the log.
-	if err = applyPolicyChanges(&policy, changes); err == nil && len(changes) > 0 {
+	err = applyPolicyChanges(&policy, changes)
+	if _, isSet := changes[continuousBackupField]; isSet && err == nil {
+		err = l.getClusterVersion().Require(wire.ClusterVersion5, "the continuous backup")
+	}
+	if err == nil && len(changes) > 0 {
 		_, err = l.propose(ctx, command{PolicyChanges: changes})
 	}
 	l.machine.read(func() { policy = l.machine.policy })

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ type runningJob struct {
 }
 
 func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (adminapi.BackupJob, error) {
-	if err := submission.Validate(); err != nil {
+	if err := cmp.Or(submission.Validate(), l.checkRestorePointsSupported(&submission)); err != nil {
 		return adminapi.BackupJob{}, err
 	}
 	var err error
@@ -125,7 +126,7 @@ func (l *leader) startJobs(ctx context.Context) error {
 	}
 	var due *backup.Submission
 	var blockingPruneID string
-	now := l.getClusterTime()
+	now, archiveStatus := l.getClusterTime(), l.archiver.GetStatus()
 	// A job leaves runningJobs only after its outcome has been applied, so under
 	// the machine's lock a finished job cannot be started again.
 	l.machine.read(func() {
@@ -140,7 +141,7 @@ func (l *leader) startJobs(ctx context.Context) error {
 		}
 		blockingPruneID = l.machine.jobs.FindBlockingPrune()
 		if l.getRepositoryLocation(policy) != "" && !now.IsZero() {
-			due = l.machine.jobs.FindDueJob(policy, l.isLastBackupMissing(&l.machine.jobs), now)
+			due = cmp.Or(l.machine.jobs.FindDueJob(policy, l.isLastBackupMissing(&l.machine.jobs), now), l.findDueBase(archiveStatus, now))
 		}
 	})
 	if blockingPruneID != "" {
@@ -182,7 +183,7 @@ func (l *leader) runJob(ctx context.Context, job backup.Job, policy adminapi.Pol
 	if err != nil {
 		return backup.Outcome{JobID: job.ID, Error: err.Error()}
 	}
-	coordinator := backup.Coordinator{Store: store, Endpoint: l.config.Endpoint, Cluster: l, Keys: l.keys, Fencer: l.config.Storage}
+	coordinator := l.newCoordinator(store)
 	runCoordinator := func() backup.Outcome {
 		return coordinator.RunJob(ctx, job, policy, func(progress adminapi.BackupProgress) { running.progress.Store(&progress) })
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/controller/volumes"
 	"github.com/harbornote/shredstore/internal/sys/wait"
@@ -38,6 +39,8 @@ type leader struct {
 	// runningJobs maps the ID of each job in progress to its client.BackupProgress.
 	runningJobs sync.Map
 	probe       repositoryProbe
+	archiver    *backup.Archiver
+	rounds      roundSchedule
 	// formerProbes measures the repositories to which backups no longer go.
 	formerProbes formerRepositoryProbes
 	stopLeases   stopLeases
@@ -96,7 +99,7 @@ func (l *leader) run(ctx context.Context) {
 		l.lastInheritedJobID = job.ID
 	}
 	l.config.Logger.Info("became controller leader")
-	l.mirroredAt = time.Now()
+	l.mirroredAt, l.archiver = time.Now(), backup.NewArchiver(ctx, l)
 	l.leader.Store(l)
 	steps := []func(context.Context) error{
 		l.mirrorKeyGroup,
@@ -110,6 +113,7 @@ func (l *leader) run(ctx context.Context) {
 		l.checkLostVolumes,
 		l.checkReachability,
 		l.startJobs,
+		l.writeRestorePoints,
 		l.probeRepository,
 		l.probeFormerRepositories,
 		l.saveRecoveryState,
@@ -128,12 +132,14 @@ func (l *leader) run(ctx context.Context) {
 	<-ctx.Done()
 	l.leader.Store(nil)
 	l.activities.Wait()
+	l.archiver.WaitForTasks()
 }
 
 // initializeState commits the first command, unless an earlier leader has. A recovered
 // cluster waits for its archive, because it would otherwise admit removed nodes.
 func (l *leader) initializeState(ctx context.Context) error {
 	first := command{Command: topology.Command{Initialize: &topology.Initialization{HistoryID: rand.Uint64() | 1, IsRebuilt: l.config.IsRecovered}}}
+	first.ContinuousBackupSeconds = l.config.Settings.ContinuousBackupSeconds
 	if first.Initialize.RecordNodeCount = l.config.Settings.InitialRecordNodes; l.config.IsRecovered && first.Initialize.RecordNodeCount > 0 {
 		first.Initialize.RecordNodeCount = topology.UnknownRecordNodes
 	}

@@ -41,6 +41,9 @@ type command struct {
 	// SaveJobState and SetRepository need wire.ClusterVersion2.
 	SaveJobState  *backup.JobState `json:"save_job_state,omitempty"`
 	SetRepository string           `json:"set_repository,omitempty"`
+	// RestorePointID raises backup.Queue.LastPointID. ContinuousBackupSeconds may accompany Initialize. Both need wire.ClusterVersion5.
+	RestorePointID          string `json:"restore_point_id,omitempty"`
+	ContinuousBackupSeconds int64  `json:"continuous_backup_seconds,omitempty"`
 	// FormerRepository may accompany SetRepository. It needs wire.ClusterVersion5.
 	FormerRepository *formerRepository `json:"former_repository,omitempty"`
 
@@ -124,6 +127,9 @@ func (m *machine) applyChange(logIndex uint64, c *command) any {
 	if m.jobs.CreatedAt.IsZero() {
 		m.jobs.CreatedAt = c.Time
 	}
+	if c.Initialize != nil && m.topology.Version.HistoryID == 0 {
+		m.policy.ContinuousBackupSeconds = c.ContinuousBackupSeconds
+	}
 	if c.Initialize != nil && c.Initialize.IsRebuilt && m.topology.Version.HistoryID == 0 {
 		m.jobs.Damage = c.ArchivedDamage
 		if c.ArchivedPolicy != nil {
@@ -153,6 +159,9 @@ func (m *machine) applyChange(logIndex uint64, c *command) any {
 			return err
 		}
 		return job
+	case c.RestorePointID != "":
+		m.jobs.LastPointID = max(m.jobs.LastPointID, c.RestorePointID)
+		return nil
 	case c.SaveJobState != nil:
 		m.jobs.SaveState(*c.SaveJobState)
 		return nil
@@ -160,7 +169,7 @@ func (m *machine) applyChange(logIndex uint64, c *command) any {
 		return m.applyRepositoryChange(c)
 	case c.FinishJob != nil:
 		job := m.jobs.Finish(*c.FinishJob)
-		if job != nil && (job.Error == "" || c.FinishJob.IsRestoreComplete) && job.Request.Operation == adminapi.BackupRestore && job.Request.All && !job.Request.DryRun {
+		if job != nil && (job.Error == "" || c.FinishJob.IsRestoreComplete) && job.Request.Operation == adminapi.BackupRestore && job.Request.All && !job.Request.DryRun && !job.Request.Rollback {
 			m.topology.FinishRestore(logIndex)
 		}
 		return nil

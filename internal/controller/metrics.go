@@ -26,6 +26,7 @@ var (
 	diskGauge             = describeGauge("cluster_node_disk_bytes", "Size of a storage node's filesystem.", "node")
 	diskFreeGauge         = describeGauge("cluster_node_disk_free_bytes", "Free space of a storage node's filesystem.", "node")
 	backupAgeGauge        = describeGauge("backup_age_seconds", "Time since the newest complete backup started, or else since the cluster was created.")
+	recoveryPointGauge    = describeGauge("backup_recovery_point_age_seconds", "Time since the moment before which the newest restore point has every acknowledged write.")
 	backupFailedGauge     = describeGauge("backup_job_failed", "1 if the last job of the operation, create, prune or rolling verify, failed.", "operation")
 	backupIncompleteGauge = describeGauge("backup_omitted_objects", "Objects that the last backup left out, because no replica had an intact copy.")
 	backupUnprunedGauge   = describeGauge("backup_unpruned_repositories", "Former repositories that hold a backup beyond the retention, or cannot be listed.")
@@ -38,7 +39,7 @@ type metricsCollector struct{ controller *Controller }
 func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, missingReplicasGauge, returnedGauge,
-		nodeUpGauge, nodeSlowGauge, diskGauge, diskFreeGauge, backupAgeGauge,
+		nodeUpGauge, nodeSlowGauge, diskGauge, diskFreeGauge, backupAgeGauge, recoveryPointGauge,
 		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge, backupUnprunedGauge, keyMajorityGauge, partitionMajorityGauge,
 	} {
 		descriptions <- description
@@ -80,6 +81,9 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if l.getRepositoryLocation(o.Policy) != "" {
 		emit(backupAgeGauge, l.clock.Now().Sub(cmp.Or(o.Jobs.GetLastBackupTime(), o.Jobs.CreatedAt)).Abs().Seconds())
+		if age, isMeasured := l.measureRecoveryPointAge(o.Policy, &o.Jobs); isMeasured {
+			emit(recoveryPointGauge, age.Seconds())
+		}
 		emit(backupIncompleteGauge, float64(o.Jobs.GetLastFinished(adminapi.BackupCreate).Result.DamagedObjects))
 		emit(backupUnprunedGauge, float64(l.countUnprunedRepositories()))
 		emit(backupDamagedGauge, indicator[o.Jobs.HasDamage() || l.getProbeError(&o.Jobs) != nil])

@@ -13,6 +13,9 @@ const (
 	maxPolicySeconds = 100 * 365 * secondsPerDay
 )
 
+// continuousBackupField needs wire.ClusterVersion5.
+const continuousBackupField = "continuous_backup_seconds"
+
 var defaultPolicy = adminapi.Policy{
 	// A short delay is cheap: a node that returns keeps every replica whose move
 	// has not begun, and MaxMovesPerNode lets only a few begin at a time.
@@ -40,6 +43,7 @@ func applyPolicyChanges(policy *adminapi.Policy, changes map[string]int64) error
 		"backup_offset_seconds":         {&next.BackupOffsetSeconds, 0, maxPolicySeconds},
 		"backup_retention_seconds":      {&next.BackupRetentionSeconds, 1, maxPolicySeconds},
 		"backup_bytes_per_second":       {&next.BackupBytesPerSecond, 1 << 20, 1 << 40},
+		continuousBackupField:           {&next.ContinuousBackupSeconds, 0, secondsPerHour},
 		"backup_verify_bytes":           {&next.BackupVerifyBytes, 0, 1 << 60},
 	}
 	for name, value := range changes {

@@ -18,6 +18,8 @@ const maxLocationBytes = 1024
 
 func (c *Controller) registerBackupHandlers() {
 	handleAdminRequest(c, placement.MethodCancelBackupJob, (*leader).cancelJob)
+	handleAdminRequest(c, placement.MethodSelectBackup, (*leader).selectBackup)
+	handleAdminRequest(c, placement.MethodListRestorePoints, (*leader).listRestorePoints)
 	handleAdminRequest(c, placement.MethodLocateBackup, (*leader).locateBackup)
 	handleAdminRequest(c, placement.MethodListBackupRecords, (*leader).listBackupRecords)
 	handleOnLeader(c, placement.MethodGetRepositoryAccess, wire.RoleStorage, (*leader).getRepositoryAccess)

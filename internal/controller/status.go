@@ -220,7 +220,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterSta
 		Backup: adminapi.BackupStatus{
 			IsEnabled: l.getRepositoryLocation(o.Policy) != "",
 			LastID:    o.Jobs.LastBackupID, LastStartedAt: o.Jobs.GetLastBackupTime(), LastError: l.describeBackupError(&o.Jobs),
-			FormerRepositories: l.describeFormerRepositories(),
+			FormerRepositories: l.describeFormerRepositories(), Continuous: l.describeContinuousBackup(o.Policy),
 		},
 	}
 	status.Volumes.IsLostCountPartial = mayLackLostVolumes

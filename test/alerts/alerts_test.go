@@ -79,6 +79,7 @@ var faultsByAlert = map[string]series{
 	"ShredstoreKeyNodeAwaitsConfirmation":    {`shredstore_key_nodes_awaiting_confirmation`: "1+0"},
 	"ShredstoreSealStoreUnconfirmed":         {`shredstore_key_unconfirmed_seal_stores`: "1+0"},
 	"ShredstoreSealStoreAbandoned":           {`shredstore_key_abandoned_seal_stores`: "1+0"},
+	"ShredstoreRecoveryPointOld":             {`shredstore_backup_recovery_point_age_seconds`: "61+0"},
 	"ShredstoreBackupOmitsObjects":           {`shredstore_backup_omitted_objects`: "1+0"},
 	"ShredstoreFormerRepositoryUnpruned":     {`shredstore_backup_unpruned_repositories`: "1+0"},
 	"ShredstoreSweepsSuspended":              {`shredstore_partitions_with_missing_replicas`: "1+0"},

@@ -179,3 +179,31 @@ func TestAuditReadsTablesOfInterruptedFlush(t *testing.T) {
 		t.Errorf("audit reported %+v, expected the user's key and 2 damaged files", report)
 	}
 }
+
+// The backup precedes every object, so only the files of restore points have them.
+func TestAuditReadsRestorePointsAndNoneRestoresAnErasedUser(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1})
+	cluster.CreateUsers("halina", "marek")
+	cluster.RunCLI("backup", "create")
+	storeObjects(t, cluster.NewS3Client(0), "halina")
+	storeObjects(t, cluster.NewS3Client(0), "marek")
+	cluster.WaitForRestorePoint()
+	cluster.RunCLI("policy", "--continuous-backup", "0")
+	seals, repository := listSealDirectories(cluster.ListNodes(wire.RoleKey)), []string{cluster.BackupRepository}
+	checkVerdicts(t, cluster, audit.VerdictRecovered, audit.VerdictRecovered, seals, repository)
+
+	earlierRepository := copyDirectories(t, cluster.BackupRepository)
+	cluster.EraseUsers("halina")
+	for id := range strings.FieldsSeq(cluster.RunCLI("backup", "points")) {
+		cluster.RunCLI("backup", "restore", id, "--all", "--overwrite", "--yes")
+		cluster.RunCLI("backup", "restore", id, "--all", "--rollback", "--yes")
+		if _, err := cluster.NewS3Client(0).Get(t.Context(), "halina", "photo"); harness.GetErrorCode(err) != "UserErased" {
+			t.Errorf("after the restore of %s: error = %v, expected UserErased", id, err)
+		}
+	}
+	report := checkVerdicts(t, cluster, audit.VerdictErased, audit.VerdictRecovered, seals, repository, earlierRepository)
+	if report.Users[0].ObjectsFound == 0 {
+		t.Errorf("audit reported %+v, expected it to find the ciphertext of the erased user", report.Users[0])
+	}
+}

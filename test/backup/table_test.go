@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -25,6 +26,8 @@ type recoveryDrill struct {
 	afterCommand func()
 	// backupDirectory replaces the placeholder DIRECTORY.
 	backupDirectory string
+	// moment replaces the placeholder TIME.
+	moment time.Time
 }
 
 // losses causes the loss of each row, prepares as the row says, and sets the objects that are
@@ -43,6 +46,15 @@ var losses = map[string]func(*recoveryDrill){
 		d.putPhotos(d.userIDs[1:2])
 		d.expectRestored(d.backup.contents)
 	},
+	"Objects that a faulty release has changed": func(d *recoveryDrill) {
+		d.changeObjects(d.userIDs[1:])
+		d.moment = d.waitForRestorePoint()
+		saved := maps.Clone(d.expected)
+		d.putPhotos(d.userIDs)
+		d.putObject(d.userIDs[1], "new", noteBytes)
+		d.deleteObject(objectPath{d.userIDs[0], "note-0"})
+		d.expected = saved
+	},
 	"One storage node": func(d *recoveryDrill) {
 		d.changeObjects(d.userIDs[1:])
 		d.replaceStorageNodes(1)
@@ -56,8 +68,16 @@ var losses = map[string]func(*recoveryDrill){
 		d.backup = d.createBackup()
 		d.wipeStorageNodes(2)
 	},
-	"All replicas of a partition, but no volume": func(d *recoveryDrill) { d.wipeStorageNodes(3) },
-	"Every storage node":                         func(d *recoveryDrill) { d.replaceStorageNodes(3) },
+	"All replicas of a partition, but no volume": func(d *recoveryDrill) {
+		d.changeObjects(d.userIDs[1:])
+		d.waitForRestorePoint()
+		d.wipeStorageNodes(3)
+	},
+	"Every storage node": func(d *recoveryDrill) {
+		d.changeObjects(d.userIDs[1:])
+		d.waitForRestorePoint()
+		d.replaceStorageNodes(3)
+	},
 	"Partitions that are being restored from the wrong backup": func(d *recoveryDrill) {
 		d.putObject(d.userIDs[1], "video", 64<<20)
 		wrong := d.createBackup()
@@ -87,6 +107,8 @@ var losses = map[string]func(*recoveryDrill){
 		d.afterCommand = func() { d.StartNodes(d.nodes...) }
 	},
 	"Every disk, except the seal stores and the repository": func(d *recoveryDrill) {
+		d.changeObjects(d.userIDs[1:])
+		d.waitForRestorePoint()
 		d.wipeNodes(wire.AllRoles)
 		d.afterCommand = func() {
 			d.GetNode("gateway-1").Start() // It is not ready until partitions exist.
@@ -103,6 +125,12 @@ var losses = map[string]func(*recoveryDrill){
 		d.nodes = d.nodes[:1]
 		harness.RequireNoError(d.t, errors.Join(os.Rename(d.BackupRepository, d.BackupRepository+".lost"), os.MkdirAll(d.BackupRepository, 0o700)))
 	},
+}
+
+// waitForRestorePoint enables the continuous backup, and returns a time by which a restore point has every write so far.
+func (d *dataset) waitForRestorePoint() time.Time {
+	d.WaitForRestorePoint()
+	return time.Now()
 }
 
 // deleteAllExpecting deletes every object, and expects those to return that isRestored selects.
@@ -142,7 +170,7 @@ func (d *recoveryDrill) runCommand(command string) {
 		values := map[string][]string{
 			"BACKUP": {d.backup.ID}, "USER": {d.userIDs[1]}, "PREFIX": {"pho"}, "FILE": {listPath}, "NODE": {node.Name},
 			"TOKEN_FILE": {node.GetFlag("--token-file")}, "DATA_DIR": {node.DataDirectory}, "DIRECTORY": {d.backupDirectory},
-			"SEAL_STORE_FLAGS": {"--seal-store", "file", "--seal-dir", node.SealDirectory},
+			"TIME": {d.moment.Format(time.RFC3339Nano)}, "SEAL_STORE_FLAGS": {"--seal-store", "file", "--seal-dir", node.SealDirectory},
 		}
 		var arguments []string
 		for word := range strings.FieldsSeq(command) {

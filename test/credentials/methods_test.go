@@ -93,6 +93,7 @@ var methodGroups = []methodGroup{
 	{"administration", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodConfirmNode, placement.MethodGetStatus, placement.MethodGetNode, placement.MethodDrainNode, placement.MethodRemoveNode,
 		placement.MethodCheckSafeToStop, placement.MethodUpdatePolicy, placement.MethodSubmitBackupJob, placement.MethodGetBackupJob,
+		placement.MethodSelectBackup, placement.MethodListRestorePoints,
 		placement.MethodListBackups, placement.MethodCancelBackupJob, placement.MethodLocateBackup, placement.MethodSetBackupRepository,
 		placement.MethodListPartitions, placement.MethodSplitPartition, placement.MethodRecoverPartitions, placement.MethodSwapBucketDefaults,
 		placement.MethodSetPreferredZone, placement.MethodListReturned, placement.MethodReadReturnedRecords, placement.MethodDiscardReturned, placement.MethodListBackupRecords,

@@ -138,6 +138,9 @@ func startRun(t *testing.T, executable string, seed uint64, steps []step) *run {
 	r.adminKey, r.supportKey = r.createAccessKey(adminPermissions), r.createAccessKey("erase")
 	r.gateways = []harness.S3Client{r.newS3Client(0, r.adminKey), r.newS3Client(1, r.adminKey)}
 	r.runCLI(0, "policy --backup-interval 0 --repair-delay 5s --yes")
+	if supportsCommand(executable, "policy --continuous-backup") { // It would add backups that the model lacks, so only its own steps enable it.
+		r.runCLI(0, "policy --continuous-backup 0")
+	}
 	// From 01:00, only the step that passes days reaches a midnight.
 	r.clock.AdvanceTime(time.Until(roundUpToMidnight(time.Now()).Add(time.Hour)))
 	r.daysPassedAt = time.Now()

@@ -28,7 +28,7 @@ var (
 	executablePath  = flag.String("executable", "", "absolute path that keeps the built binary; an existing file is reused")
 )
 
-var allSteps = slices.Concat(objectSteps, batchSteps, erasureSteps, backupSteps, restoreSteps, requireAllNodes(disasterSteps, clusterSteps, credentialSteps, mirrorSteps))
+var allSteps = slices.Concat(objectSteps, batchSteps, erasureSteps, backupSteps, restoreSteps, requireAllNodes(restorePointSteps, disasterSteps, clusterSteps, credentialSteps, mirrorSteps))
 
 // exemptCommands holds the reason why no step runs a command.
 var exemptCommands = map[string]string{

@@ -17,12 +17,16 @@ const (
 	BackupPrune   BackupOperation = "prune"
 )
 
+// LatestBackupID stands for the newest backup or restore point.
+const LatestBackupID = "latest"
+
 // BackupRequest is the body of POST backup-jobs.
 type BackupRequest struct {
 	// RequestID makes retries idempotent. RunBackupJob generates one if needed.
 	RequestID string          `json:"request_id"`
 	Operation BackupOperation `json:"operation"`
-	// BackupID names the backup to verify or restore.
+	// BackupID names the backup or restore point to verify or restore. It may also be LatestBackupID, or a time in RFC 3339
+	// for the last one that ended by then. A job reports the ID.
 	BackupID string `json:"backup_id,omitempty"`
 	// DryRun makes a restore or prune count without changing anything. With FromReturned it is the comparison
 	// that precedes a discard: it changes no object, but stores which deletions the replicas had.
@@ -53,6 +57,8 @@ type BackupRequest struct {
 	DiscardedIDs []string `json:"discarded_ids,omitempty"`
 	// Overwrite makes a restore replace objects that exist.
 	Overwrite bool `json:"overwrite,omitempty"`
+	// Rollback implies Overwrite, and also deletes the objects that the backup lacks. It needs cluster version 5.
+	Rollback bool `json:"rollback,omitempty"`
 	// DiscardMinority lets a restore of all users re-create partitions that lost
 	// their majority for good although some replica may survive.
 	DiscardMinority bool `json:"discard_minority,omitempty"`
@@ -74,6 +80,9 @@ type BackupResult struct {
 	ErasedObjects   uint64   `json:"erased_objects"`
 	DeletedBytes    int64    `json:"deleted_bytes"`
 	DeletedBackups  []string `json:"deleted_backups,omitempty"`
+	// RemovedObjects counts the objects that a rollback has deleted. A rollback to the restore point UndoID undoes it.
+	RemovedObjects uint64 `json:"removed_objects,omitempty"`
+	UndoID         string `json:"undo_id,omitempty"`
 	// RecreatedPartitions counts the lost partitions that a restore replaced.
 	RecreatedPartitions int `json:"recreated_partitions"`
 	// DamagedObjects counts the objects that a backup left out because no replica had an
@@ -176,7 +185,7 @@ const CanceledJobError = "canceled by an administrator"
 // IsCanceled reports whether an administrator's request ended the job.
 func (j *BackupJob) IsCanceled() bool { return j.Error == CanceledJobError }
 
-// Backup describes a finished backup.
+// Backup describes a finished backup, or a restore point. It answers GET backups/SELECTOR, which is as BackupRequest.BackupID.
 type Backup struct {
 	ID        string    `json:"id"`
 	StartedAt time.Time `json:"started_at"`
@@ -197,6 +206,21 @@ type Backup struct {
 // BackupsResponse answers GET backups.
 type BackupsResponse struct {
 	Backups []Backup `json:"backups"`
+}
+
+// RestorePointsResponse answers GET restore-points.
+type RestorePointsResponse struct {
+	// IDs are ordered oldest first. Each is accepted as a BackupRequest.BackupID.
+	IDs []string `json:"ids"`
+}
+
+// ContinuousBackupStatus describes the last round of the continuous backup.
+type ContinuousBackupStatus struct {
+	// LastID is the newest restore point. It has every write that was acknowledged before RecoveryPoint.
+	LastID        string    `json:"last_id,omitempty"`
+	RecoveryPoint time.Time `json:"recovery_point,omitzero"`
+	// Error says why the round has not advanced RecoveryPoint.
+	Error string `json:"error,omitempty"`
 }
 
 // BackupCancellation is the body of POST backup-cancellations.

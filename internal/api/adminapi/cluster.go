@@ -83,6 +83,8 @@ type BackupStatus struct {
 	LastError string `json:"last_error,omitempty"`
 	// SharesLocationWithKeyArchive means that whoever writes the backups can delete the key archive.
 	SharesLocationWithKeyArchive bool `json:"shares_location_with_key_archive,omitempty"`
+	// Continuous is nil while Policy.ContinuousBackupSeconds is 0.
+	Continuous *ContinuousBackupStatus `json:"continuous,omitempty"`
 	// Jobs lists the unfinished jobs.
 	Jobs []BackupJob `json:"jobs,omitempty"`
 	// FormerRepositories lists the earlier repositories that still hold backups, or cannot be listed.
@@ -193,6 +195,8 @@ type Policy struct {
 	// BackupVerifyBytes is about how much the scheduled verifications read each day, and a manual rolling
 	// one reads. Zero selects a thirtieth of the repository, and at least 64 GiB.
 	BackupVerifyBytes int64 `json:"backup_verify_bytes,omitempty"`
+	// ContinuousBackupSeconds is the period of restore points; 0 disables them. It needs cluster version 5.
+	ContinuousBackupSeconds int64 `json:"continuous_backup_seconds,omitempty"`
 	// BackupRepository is empty unless SetBackupRepository has replaced the one of `init`.
 	BackupRepository string `json:"backup_repository,omitempty"`
 	// PreferredZone is empty unless SetPreferredZone has named one.

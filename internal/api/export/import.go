@@ -34,6 +34,8 @@ type ImportOptions struct {
 	IncludeUser func(wire.StorageID) bool
 	// Overwrite replaces existing objects instead of skipping them. An existing config stays.
 	Overwrite bool
+	// RemovesObjects, with Overwrite, deletes an object of which the source has only a deletion, or only expired versions.
+	RemovesObjects bool
 	// BackupTime is when the source was copied, or earlier. What had expired by then stays expired.
 	BackupTime time.Time
 	// StartTime is when the restore began: the time of the call by default.
@@ -72,6 +74,8 @@ type ImportSummary struct {
 	// ErasedObjects were skipped because their user is fenced.
 	ErasedObjects uint64 `json:"erased_objects"`
 	Fences        uint64 `json:"fences"`
+	// RemovedObjects were deleted because of ImportOptions.RemovesObjects.
+	RemovedObjects uint64 `json:"removed_objects,omitempty"`
 	// UnorderedObjects were skipped because they may have been changed, or may have expired.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
 }
@@ -81,6 +85,7 @@ func (s *ImportSummary) Add(other ImportSummary) {
 	s.RestoredObjects += other.RestoredObjects
 	s.ExistingObjects += other.ExistingObjects
 	s.ErasedObjects += other.ErasedObjects
+	s.RemovedObjects += other.RemovedObjects
 	s.Fences += other.Fences
 	s.UnorderedObjects += other.UnorderedObjects
 }
@@ -130,6 +135,10 @@ func (im *importer) addSummary(counted ImportSummary) {
 }
 
 func (im *importer) importItem(ctx context.Context, item *Item) error {
+	if item.Record.Deleted && im.options.RemovesObjects {
+		_, err := im.selectObject(ctx, item)
+		return err
+	}
 	if item.Record.Deleted && im.options.FillRevision == 0 || (im.options.IncludeUser != nil && !im.options.IncludeUser(item.User)) {
 		return ctx.Err()
 	} else if item.Record.Deleted {

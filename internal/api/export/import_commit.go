@@ -35,6 +35,8 @@ func (im *importer) commitObject(ctx context.Context, object *importedObject) er
 	}
 	var counted ImportSummary
 	switch {
+	case err == nil && object.recordCount == 0:
+		counted.RemovedObjects++
 	case err == nil:
 		counted.RestoredObjects++
 	case errors.Is(err, wire.ErrErased):

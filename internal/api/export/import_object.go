@@ -239,7 +239,7 @@ func (im *importer) finishObject(ctx context.Context) error {
 		return err
 	}
 	im.object = nil
-	if object.recordCount == 0 && object.refusal == nil {
+	if object.recordCount == 0 && object.refusal == nil && !im.options.RemovesObjects {
 		return nil
 	}
 	if object.commitBytes > maxConcurrentCommitBytes {

@@ -28,6 +28,9 @@ type View interface {
 	GetLostSpans() storageapi.SpanSet
 	// KnowsChangesSince reports whether the view holds every deletion after index.
 	KnowsChangesSince(index uint64) bool
+	// SelectChanges returns the view of only the entries that have changed after sinceIndex. Its visits
+	// read little else if that index is recent.
+	SelectChanges(sinceIndex uint64) View
 	// VisitSizes passes visit the size of each record and deletion of users, in
 	// order, without reading a value. A deletion has zero bytes.
 	VisitSizes(users wire.Range, visit func(user wire.StorageID, revision storageapi.Revision, sizeBytes int)) error

@@ -44,6 +44,9 @@ const (
 	MethodAssessCopies
 	MethodAssessStores
 	MethodAdoptReplicas
+	// The next two need wire.ClusterVersion5.
+	MethodSelectBackup
+	MethodListRestorePoints
 )
 
 // UpdateRequest asks for the changes after Since.

@@ -25,6 +25,8 @@ type ClusterSettings struct {
 	BackupRepository string `json:"backup_repository,omitempty"`
 	// KeyArchive, if set, receives the key archive instead. It has the same form.
 	KeyArchive string `json:"key_archive,omitempty"`
+	// ContinuousBackupSeconds is the first value of that policy.
+	ContinuousBackupSeconds int64 `json:"continuous_backup_seconds,omitempty"`
 	// Versioning makes every bucket start with versioning enabled.
 	Versioning bool `json:"versioning,omitempty"`
 	// NoncurrentVersionDays is how long noncurrent versions are kept in buckets

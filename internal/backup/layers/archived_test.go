@@ -34,7 +34,7 @@ func TestArchivedFileIsFoundByTheCheckAndReplaced(t *testing.T) {
 			t.Fatalf("the check found %v, expected only %s", found, archivedName)
 		}
 		request := Request{JobID: m.lastID + "1", PreviousCreateID: m.lastID, StartedAt: m.now, Parents: entries, Damage: found}
-		next := testutil.RequireValue(Write(t.Context(), files, modelView{m, wire.Range{}}, request)).Entry
+		next := testutil.RequireValue(Write(t.Context(), files, modelView{model: m, users: wire.Range{}}, request)).Entry
 		for value := range 16 {
 			inspection := Inspection{Prefix: Prefix{Value: value, DigitCount: 1}, Backups: [][]Entry{{next}}}
 			if damage := testutil.RequireValue(inspection.Verify(t.Context(), files)).Damage; len(damage) > 0 {

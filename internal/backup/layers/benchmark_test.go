@@ -196,3 +196,5 @@ func BenchmarkPartitionAtTrueCounts(b *testing.B) {
 		})
 	}
 }
+
+func (v generatedView) SelectChanges(uint64) export.View { panic("the benchmark writes no delta") }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,10 +81,30 @@ type blobCopier struct {
 	writtenBytes atomic.Int64
 	// outageDeadline is set when a chunk is first unavailable.
 	outageDeadline atomic.Pointer[time.Time]
+	// deltaBlobs holds the copies that restore points have made since the parents.
+	deltaBlobs map[userBlob]blobCopy
 }
 
 func newBlobCopier(files repository.Repository, view export.View, request *Request) *blobCopier {
 	return &blobCopier{files: files, view: view, request: request, transfers: semaphore.NewWeighted(maxTransferChunkCount)}
+}
+
+// loadDeltaBlobs skips the damaged parts of entries, whose blobs are then copied again.
+func (c *blobCopier) loadDeltaBlobs(ctx context.Context, entries []Entry) error {
+	reader := NewReader(c.files)
+	c.deltaBlobs = map[userBlob]blobCopy{}
+	for _, entry := range entries {
+		loaded, err := reader.readChain(ctx, entry)
+		var blobs map[userBlob]blobCopy
+		if err == nil {
+			blobs, err = reader.readDeltaBlobs(ctx, loaded.listDeltas(), entry.Range)
+		}
+		if err != nil && !IsDamage(err) {
+			return err
+		}
+		maps.Copy(c.deltaBlobs, blobs)
+	}
+	return nil
 }
 
 // startCopies sets queued.blobs, whose parts are complete once waitForCopies returns.
@@ -91,14 +112,18 @@ func (c *blobCopier) startCopies(ctx context.Context, queued *queuedItem, stored
 	queued.blobs = make([]blobCopy, len(queued.Record.Blobs))
 	for index, source := range queued.Record.Blobs {
 		blob, isStored := stored[source.ID]
+		// The parents lack an unchanged blob only where their files are damaged.
+		isInParents := isStored && blob.chunkCount == source.ChunkCount
+		if queued.isWritten = queued.isWritten || !isInParents; !isInParents {
+			blob, isStored = c.deltaBlobs[userBlob{queued.User, source.ID}]
+		}
 		if isStored = isStored && blob.chunkCount == source.ChunkCount; !isStored {
 			blob = blobCopy{id: source.ID, chunkCount: source.ChunkCount, jobID: c.request.JobID, parts: make([]blobPart, countParts(source.ChunkCount))}
 		}
 		queued.blobs[index] = blob
-		// The parents lack an unchanged blob only where their files are damaged.
-		queued.isWritten = queued.isWritten || !isStored
 		for partIndex := range blob.parts {
-			if isStored && !c.isSuspect(queued.User, &blob, partIndex) {
+			isTrusted := isStored && !c.isSuspect(queued.User, &blob, partIndex)
+			if isTrusted && isInParents {
 				continue
 			}
 			weight := getTransferWeight(blob.countPartChunks(partIndex))
@@ -109,11 +134,19 @@ func (c *blobCopier) startCopies(ctx context.Context, queued *queuedItem, stored
 			c.goroutines.Go(func() {
 				defer c.transfers.Release(weight)
 				defer queued.copies.Done()
-				queued.recordError(c.copyPart(ctx, queued.User, source, &blob, partIndex, isStored))
+				// The check that precedes a backup has not covered the files of restore points.
+				if !isTrusted || !c.hasPart(ctx, blob.describePart(queued.User, partIndex)) {
+					queued.recordError(c.copyPart(ctx, queued.User, source, &blob, partIndex, isStored))
+				}
 			})
 		}
 	}
 	return nil
+}
+
+func (c *blobCopier) hasPart(ctx context.Context, part Part) bool {
+	_, err := c.files.GetRange(ctx, part.Name, part.SizeBytes-1, 1)
+	return err == nil
 }
 
 func (c *blobCopier) isSuspect(user wire.StorageID, blob *blobCopy, partIndex int) bool {

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -48,6 +49,8 @@ type Entry struct {
 	UnavailableObjects int64 `json:"unavailable_objects,omitempty"`
 	// CarriedFrom is a backup that is no newer than those copies. It is empty if there are none.
 	CarriedFrom string `json:"carried_from,omitempty"`
+	// Chain is zero in a backup.
+	Chain ChainHead `json:"chain,omitzero"`
 }
 
 // Index lists the segments that hold the users of Range.
@@ -86,6 +89,10 @@ type CopyPosition struct {
 	Dates storageapi.DateHistory `json:"dates,omitzero"`
 }
 
+func newCopyPosition(view export.View, users wire.Range) CopyPosition {
+	return CopyPosition{Range: users, Term: view.GetTerm(), LogIndex: view.GetIndex(), Coverage: view.GetCoverage(users), Dates: view.GetDateHistory()}
+}
+
 // UserSize is a number of bytes of the user at Position.
 type UserSize struct {
 	Position  ObjectAddress `json:"position"`
@@ -108,7 +115,9 @@ type Segment struct {
 	First     ObjectAddress `json:"first"`
 	Last      ObjectAddress `json:"last"`
 	SizeBytes int64         `json:"size_bytes"`
-	// The block table takes up the last TableBytes of the file.
+	// Offset is where the segment starts, if the file is a bundle.
+	Offset int64 `json:"offset,omitempty"`
+	// The block table takes up the last TableBytes of the segment.
 	TableBytes  int    `json:"table_bytes"`
 	TableDigest Digest `json:"table_digest"`
 }
@@ -183,8 +192,16 @@ func (x *Index) listSegments() (segments []Segment) {
 }
 
 // ReadIndex returns the index of entry, clipped to the entry's range. The error
-// wraps wire.ErrCorrupt if both of its copies are damaged.
-func (r *Reader) ReadIndex(ctx context.Context, entry Entry) (index Index, err error) {
+// wraps wire.ErrCorrupt if both of its copies are damaged, or the description of a delta is.
+func (r *Reader) ReadIndex(ctx context.Context, entry Entry) (Index, error) {
+	c, err := r.readChain(ctx, entry)
+	if err != nil {
+		return Index{}, err
+	}
+	return c.buildIndex(), nil
+}
+
+func (r *Reader) readBaseIndex(ctx context.Context, entry Entry) (index Index, err error) {
 	damagedNames, err := ReadDuplicated(ctx, r.files, entry.Index, false, func(name string, encoded []byte) error {
 		if sha256.Sum256(encoded) != entry.Digest {
 			return newChecksumError(name)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -91,8 +92,20 @@ func (n Inspection) Verify(ctx context.Context, files repository.Repository) (In
 	if err != nil {
 		return InspectionResult{}, err
 	}
-	err = v.verifyFiles(ctx, files, "")
-	return v.result, err
+	if err := v.verifyFiles(ctx, files, ""); err != nil {
+		return v.result, err
+	}
+	reader := NewReader(files)
+	for segments := range slices.Chunk(v.bundled, maxConcurrentReadCount) {
+		if _, err := reader.readSegments(ctx, segments); err != nil {
+			return v.result, err
+		}
+		for _, segment := range segments {
+			v.result.VerifiedBytes += segment.SizeBytes
+		}
+	}
+	v.result.Damage = v.result.Damage.Add(reader.ListDamage()...)
+	return v.result, nil
 }
 
 // verifyFiles compares the needed files of the jobs after afterJobID with their digests.

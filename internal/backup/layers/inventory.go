@@ -26,6 +26,8 @@ type inventory struct {
 	reader *Reader
 	users  wire.Range
 	needed map[string]*neededFile
+	// bundled holds the segments of deltas that start in the prefix. A prune selects their files by age.
+	bundled []Segment
 	// unknown holds the users for whom damage hides which files are needed.
 	unknown   []wire.Range
 	seenBlobs map[blobKey]bool
@@ -75,14 +77,25 @@ func (v *inventory) addEntry(ctx context.Context, entry Entry, isNewest bool) er
 	for _, name := range []string{entry.Index, entry.Index + DuplicateSuffix} {
 		v.addFile(name, neededFile{users: entry.Range, digest: entry.Digest, isNewest: isNewest})
 	}
-	index, err := v.reader.ReadIndex(ctx, entry)
+	loaded, err := v.reader.readChain(ctx, entry)
 	if errors.Is(err, wire.ErrCorrupt) {
 		v.unknown = append(v.unknown, entry.Extent)
 		return nil
 	} else if err != nil {
 		return err
 	}
+	// A later delta may refer to any blob of these, even to one whose record has been deleted and is then restored.
+	if err := v.reader.visitDeltaBlobs(ctx, loaded.listDeltas(), v.users, func(record *item) { v.addBlobs(record, isNewest) }); err != nil {
+		return err
+	}
+	index := loaded.buildIndex()
 	for _, segment := range index.listSegments() {
+		if segment.isBundled() {
+			if v.users.Contains(segment.Range.Start) {
+				v.bundled = append(v.bundled, segment)
+			}
+			continue
+		}
 		file := v.addFile(segment.Name, neededFile{sizeBytes: segment.SizeBytes, users: segment.Range, isNewest: isNewest})
 		if file != nil && !slices.ContainsFunc(file.references, func(other Segment) bool { return other.Range.Covers(segment.Range) }) {
 			file.references = append(file.references, segment)

@@ -108,6 +108,7 @@ type model struct {
 }
 
 type modelBackup struct {
+	id       string
 	entries  []Entry
 	contents contents
 	result   Result
@@ -196,7 +197,13 @@ func (m *model) describeContents() contents {
 // modelView implements export.View.
 type modelView struct {
 	*model
-	users wire.Range
+	users      wire.Range
+	sinceIndex uint64
+}
+
+func (v modelView) SelectChanges(sinceIndex uint64) export.View {
+	v.sinceIndex = sinceIndex
+	return v
 }
 
 func (v modelView) GetRange() wire.Range                   { return v.users }
@@ -215,7 +222,7 @@ func (v modelView) KnowsChangesSince(index uint64) bool {
 
 func (v modelView) listNames(users wire.Range) (names []recordName) {
 	for name, stored := range v.items {
-		if users.Contains(name.user) && (!stored.Record.Deleted || storageapi.GetEntryIndex(stored.Record.Revision) > v.horizon) {
+		if index := storageapi.GetEntryIndex(stored.Record.Revision); users.Contains(name.user) && index > v.sinceIndex && (!stored.Record.Deleted || index > v.horizon) {
 			names = append(names, name)
 		}
 	}
@@ -244,8 +251,16 @@ func (v modelView) VisitItems(_ context.Context, users wire.Range, isSelected fu
 	return nil
 }
 
-func (v modelView) VisitBlobRecords(wire.Range, func(*export.Item) error) error {
-	return errors.ErrUnsupported
+func (v modelView) VisitBlobRecords(users wire.Range, visit func(*export.Item) error) error {
+	for _, name := range v.listNames(users) {
+		if stored := v.items[name]; len(stored.Record.Blobs) > 0 {
+			stored.Record.Attributes.Stamps.Write.Revision = stored.Record.Revision
+			if err := visit(&stored); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (v modelView) AppendChunk(_ context.Context, buffer []byte, _ wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error) {
@@ -264,14 +279,14 @@ func (m *model) createBackup(template Request) modelBackup {
 	m.t.Helper()
 	m.now, m.files.writtenNames, m.files.writtenBytes = m.now.Add(24*time.Hour), nil, 0
 	template.JobID, template.PreviousCreateID, template.StartedAt, template.Lineage = m.now.Format("20060102T15"), m.lastID, m.now, m.lineage
-	backup := modelBackup{contents: m.describeContents()}
+	backup := modelBackup{id: template.JobID, contents: m.describeContents()}
 	for _, users := range m.partitions {
 		request := template
 		for request.Range.Start = users.Start; request.Preceding == nil || request.Preceding.Range.End != users.End; {
 			if len(m.backups) > 0 {
 				request.Parents = ClipEntries(m.backups[len(m.backups)-1].entries, request.Range.Intersect(users))
 			}
-			result, err := Write(m.t.Context(), m.files, modelView{m, users}, request)
+			result, err := Write(m.t.Context(), m.files, modelView{model: m, users: users}, request)
 			testutil.RequireNoError(m.t, err)
 			backup.result.LostRecordCount += result.LostRecordCount
 			backup.result.PreviouslyLostCount += result.PreviouslyLostCount

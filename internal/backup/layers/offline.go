@@ -18,7 +18,7 @@ type FileVisitor interface {
 }
 
 // VisitFile passes visitor the records or chunks in the file at filePath, if that is a
-// segment or a blob. It is for offline inspection: it needs no manifest or index, so it
+// segment, a bundle or a blob. It is for offline inspection: it needs no manifest or index, so it
 // also reads the files of unfinished and pruned backups, and the intact parts of
 // damaged ones.
 func VisitFile(filePath string, visitor FileVisitor) error {
@@ -26,7 +26,7 @@ func VisitFile(filePath string, visitor FileVisitor) error {
 	if !isValid {
 		return nil
 	}
-	if strings.HasSuffix(name.id, recordsSuffix) {
+	if strings.HasSuffix(name.id, recordsSuffix) || strings.HasSuffix(name.id, bundleSuffix) {
 		return visitSegmentFile(filePath, visitor)
 	}
 	idText, partText, _ := strings.Cut(name.id, ".")
@@ -51,7 +51,8 @@ func visitSegmentFile(filePath string, visitor FileVisitor) error {
 	for _, block := range strings.Split(string(content), segmentMagic)[1:] {
 		items, _, blockErr := cutBlock([]byte(segmentMagic + block))
 		for _, decoded := range items {
-			if decoded.Kind != export.KindRecord || decoded.isLost {
+			isOfCatalog := len(decoded.blobs) > 0 && len(decoded.Record.Meta)+len(decoded.Record.Value) == 0
+			if decoded.Kind != export.KindRecord || decoded.isLost || isOfCatalog {
 				continue
 			}
 			if err := visitor.VisitRecord(decoded.User, decoded.Record); err != nil {

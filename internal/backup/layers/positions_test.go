@@ -15,7 +15,7 @@ func TestIndexHasThePositionOfEachStep(t *testing.T) {
 	for _, users := range []wire.Range{{End: middle}, {Start: middle}} {
 		m.putRecord(recordName{users.Start, "0123456789abcdef"}, 10)
 		request.Range = users
-		request.Preceding = new(testutil.RequireValue(Write(t.Context(), m.files, modelView{m, wire.Range{}}, request)).Entry)
+		request.Preceding = new(testutil.RequireValue(Write(t.Context(), m.files, modelView{model: m, users: wire.Range{}}, request)).Entry)
 		expected = append(expected, CopyPosition{Range: users, Term: 1, LogIndex: m.logIndex})
 	}
 	index := testutil.RequireValue(NewReader(m.files).ReadIndex(t.Context(), *request.Preceding))

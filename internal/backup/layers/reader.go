@@ -69,6 +69,22 @@ type cursor struct {
 	segments []Segment
 }
 
+// loadFirstSegments saves the latency of one request for each of the hundreds of layers that a restore point may have.
+func (r *Reader) loadFirstSegments(ctx context.Context, cursors []cursor) error {
+	var loaded []*cursor
+	var segments []Segment
+	for index := range cursors {
+		if c := &cursors[index]; len(c.segments) > 0 && (r.cache == nil || c.segments[0].isBundled()) {
+			loaded, segments, c.segments = append(loaded, c), append(segments, c.segments[0]), c.segments[1:]
+		}
+	}
+	contents, err := r.readSegments(ctx, segments)
+	for index, c := range loaded {
+		c.elements = contents[index]
+	}
+	return err
+}
+
 // compareElements puts a damaged span before the items at its address.
 func compareElements(a, b *element) int {
 	if order := a.address.Compare(b.address); order != 0 {
@@ -152,6 +168,10 @@ func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Ran
 				segments = layer.Catalog
 			}
 			cursors[depth].segments = clipSegments(segments, users)
+		}
+		if err := r.loadFirstSegments(ctx, cursors); err != nil {
+			yield(element{}, err)
+			return
 		}
 		// mergeCatalog reads all items of a damaged span from the records.
 		filter := spanFilter{keepsNewer: mode != modeCatalog && !r.OmitsDamagedSpans}

@@ -62,16 +62,22 @@ func (r *Reader) Restore(ctx context.Context, entry Entry, timeLimit time.Durati
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	readElement, stop := iter.Pull2(r.mergeStampedRecords(ctx, index, entry.Range, false))
+	return r.restoreElements(ctx, r.mergeStampedRecords(ctx, index, entry.Range, false), entry.Range, index.LostSpans, timeLimit, importItems)
+}
+
+func (r *Reader) restoreElements(ctx context.Context, elements iter.Seq2[element, error], users wire.Range, lostSpans storageapi.SpanSet,
+	timeLimit time.Duration, importItems ImportFunc,
+) (RestoreResult, error) {
+	readElement, stop := iter.Pull2(elements)
 	defer stop()
 	s := &restorer{
 		reader: r, importItems: importItems, transfers: semaphore.NewWeighted(maxTransferChunkCount), readElement: readElement,
-		result: RestoreResult{Range: entry.Range}, damagedSpans: &spanCollector{spans: index.LostSpans},
+		result: RestoreResult{Range: users}, damagedSpans: &spanCollector{spans: lostSpans},
 	}
 	if timeLimit > 0 {
 		s.deadline = time.Now().Add(timeLimit)
 	}
-	err = s.importAll(ctx)
+	err := s.importAll(ctx)
 	return s.result, err
 }
 

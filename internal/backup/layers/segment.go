@@ -2,6 +2,7 @@ package layers
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -34,6 +35,10 @@ type blockLocation struct {
 type segmentWriter struct {
 	files         repository.Repository
 	jobID, suffix string
+	// bundler, unless nil, replaces those three fields.
+	bundler *Bundler
+	// targetBytes defaults to targetSegmentBytes.
+	targetBytes int
 
 	content []byte
 	blocks  []blockLocation
@@ -56,7 +61,7 @@ func (w *segmentWriter) addItem(ctx context.Context, next *item) (int, error) {
 	if int64(len(w.content))-block.offset >= targetBlockBytes {
 		w.closeBlock()
 	}
-	if len(w.content) >= targetSegmentBytes {
+	if len(w.content) >= cmp.Or(w.targetBytes, targetSegmentBytes) {
 		return sizeBytes, w.flushSegment(ctx)
 	}
 	return sizeBytes, nil
@@ -71,7 +76,7 @@ func (w *segmentWriter) closeBlock() {
 	}
 }
 
-func (w *segmentWriter) flushSegment(ctx context.Context) error {
+func (w *segmentWriter) flushSegment(ctx context.Context) (err error) {
 	if w.closeBlock(); len(w.blocks) == 0 {
 		return nil
 	}
@@ -79,14 +84,20 @@ func (w *segmentWriter) flushSegment(ctx context.Context) error {
 	for _, block := range w.blocks {
 		table = append(wire.AppendUvarint(block.last.Append(block.first.Append(table)), uint64(block.sizeBytes)), block.digest[:]...)
 	}
-	first, last, content := w.blocks[0].first, w.blocks[len(w.blocks)-1].last, slices.Concat(w.content, table)
+	first, last := w.blocks[0].first, w.blocks[len(w.blocks)-1].last
 	segment := Segment{
-		Name: generateRecordFileName(first.User, w.jobID, w.suffix), Range: GetUserRange(first.User, last.User), First: first, Last: last,
-		SizeBytes: int64(len(content)), TableBytes: len(table), TableDigest: sha256.Sum256(table),
+		Range: GetUserRange(first.User, last.User), First: first, Last: last,
+		SizeBytes: int64(len(w.content) + len(table)), TableBytes: len(table), TableDigest: sha256.Sum256(table),
+	}
+	if w.bundler != nil {
+		segment.Name, segment.Offset, err = w.bundler.addContent(ctx, first.User, w.content, table)
+	} else {
+		segment.Name = generateRecordFileName(first.User, w.jobID, w.suffix)
+		err = w.files.Put(ctx, segment.Name, slices.Concat(w.content, table))
 	}
 	w.content, w.blocks = w.content[:0], nil
 	w.segments, w.writtenBytes = append(w.segments, segment), w.writtenBytes+segment.SizeBytes
-	return w.files.Put(ctx, segment.Name, content)
+	return err
 }
 
 // element is an item, or a span of addresses whose items cannot be read.
@@ -117,7 +128,9 @@ func (r *Reader) readSegment(ctx context.Context, segment Segment) ([]element, e
 	read := &segmentRead{Reader: r, segment: segment, users: segment.Range}
 	var err error
 	if segment.SizeBytes <= 2*targetBlockBytes || segment.Range.Covers(GetUserRange(segment.First.User, segment.Last.User)) {
-		if read.content, err = r.files.Get(ctx, segment.Name); err == nil && int64(len(read.content)) != segment.SizeBytes {
+		if segment.isBundled() {
+			read.content, err = read.readRange(ctx, 0, segment.SizeBytes)
+		} else if read.content, err = r.files.Get(ctx, segment.Name); err == nil && int64(len(read.content)) != segment.SizeBytes {
 			err = newChecksumError(segment.Name)
 		}
 	}
@@ -135,7 +148,7 @@ func (s *segmentRead) readRange(ctx context.Context, offset, length int64) ([]by
 	if s.content != nil {
 		return s.content[offset : offset+length], nil
 	}
-	return s.files.GetRange(ctx, s.segment.Name, offset, int(length))
+	return s.files.GetRange(ctx, s.segment.Name, s.segment.Offset+offset, int(length))
 }
 
 // readTable returns the blocks that overlap the users.

@@ -23,6 +23,8 @@ type Request struct {
 	// their layers are extended if they are of Lineage and of a job up to PreviousCreateID.
 	Parents          []Entry `json:"parents,omitempty"`
 	PreviousCreateID string  `json:"previous_create_id,omitempty"`
+	// RestorePoint holds the entries of the last restore point. The blobs of their deltas are reused too.
+	RestorePoint []Entry `json:"-"`
 	// Preceding, if set, is the result for the users just before Range. The new entry includes it.
 	Preceding *Entry `json:"preceding,omitempty"`
 	// Damage lists the files to replace.
@@ -63,6 +65,9 @@ func Write(ctx context.Context, files repository.Repository, view export.View, r
 		return Result{}, err
 	}
 	w := newLayerWriter(reader, view, &request, p)
+	if err := w.copier.loadDeltaBlobs(ctx, ClipEntries(request.RestorePoint, p.users)); err != nil {
+		return Result{}, err
+	}
 	covered, err := w.writeLayer(ctx)
 	if err != nil {
 		return Result{}, err
@@ -110,9 +115,7 @@ func (w *layerWriter) buildIndex(covered wire.Range) Index {
 	kept := covered.ListGaps(w.plan.rewritten)
 	index := w.plan.base.clip(kept...)
 	index.Range, index.JobID, index.Lineage, index.LogIndex = covered, w.request.JobID, w.request.Lineage, w.view.GetIndex()
-	index.Positions = []CopyPosition{{
-		Range: covered, Term: w.view.GetTerm(), LogIndex: index.LogIndex, Coverage: w.view.GetCoverage(covered), Dates: w.view.GetDateHistory(),
-	}}
+	index.Positions = []CopyPosition{newCopyPosition(w.view, covered)}
 	index.HasLocations, index.LostSpans = w.request.StoresLocations, w.view.GetLostSpans().SelectUsers(covered)
 	if len(kept) == 0 {
 		index.CompactedAt = w.request.StartedAt

@@ -50,6 +50,8 @@ func (h *handlers) listClusterRoutes() []model.AdminRoute {
 		forward(http.MethodPost, "partitions/adopt", admin, placement.MethodAdoptReplicas, decodeBody[adminapi.AdoptionRequest]),
 		forward(http.MethodPost, "policy", admin, placement.MethodUpdatePolicy, decodeBody[map[string]int64]),
 		forward(http.MethodGet, "backups", adminOrAudit, placement.MethodListBackups, ignoreBody),
+		forward(http.MethodGet, "backups/{id}", adminOrAudit, placement.MethodSelectBackup, getPathID),
+		forward(http.MethodGet, "restore-points", adminOrAudit, placement.MethodListRestorePoints, ignoreBody),
 		exposeJobRefusal(forward(http.MethodPost, "backup-jobs", admin, placement.MethodSubmitBackupJob, h.buildSubmission)),
 		forward(http.MethodGet, "backup-jobs/{id}", admin, placement.MethodGetBackupJob, getPathID),
 		forward(http.MethodPost, "backup-cancellations", admin, placement.MethodCancelBackupJob, decodeBody[adminapi.BackupCancellation]),

@@ -29,6 +29,13 @@ func (h *handlers) buildSubmission(ctx context.Context, adminRequest *model.Admi
 	if err := adminRequest.DecodeJSON(request); err != nil {
 		return nil, err
 	}
+	if request.Rollback && request.Prefix != "" {
+		return nil, fmt.Errorf("rollback excludes prefix: %w", wire.ErrInvalid)
+	}
+	request.Overwrite = request.Overwrite || request.Rollback
+	if request.BackupID, err = h.resolveBackupID(ctx, request.BackupID); err != nil {
+		return nil, err
+	}
 	if request.Operation != adminapi.BackupRestore {
 		return submission, submission.Validate()
 	}
@@ -66,6 +73,15 @@ func (h *handlers) buildSubmission(ctx context.Context, adminRequest *model.Admi
 		return nil, err
 	}
 	return submission, sweeper.ScheduleRestoreSweep(ctx, h.Store)
+}
+
+// resolveBackupID returns the ID that selector stands for, if that is adminapi.LatestBackupID or a time.
+func (h *handlers) resolveBackupID(ctx context.Context, selector string) (string, error) {
+	if selector == "" || backup.IsID(selector) || h.GetClusterVersion() < wire.ClusterVersion5 {
+		return selector, nil
+	}
+	selected, err := transport.CallJSON[adminapi.Backup](ctx, h.Controller, transport.LaneControl, placement.MethodSelectBackup, selector)
+	return selected.ID, err
 }
 
 // findRestoredUsers returns the storage IDs of those of userIDs who are not erased.

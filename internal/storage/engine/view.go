@@ -1,13 +1,16 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // View is a partition as of a flush. While it is open, reclamation keeps the
@@ -47,6 +50,24 @@ func (p *Partition) OpenView() (*View, error) {
 
 // OpenCurrentView returns a view that includes every update that has returned.
 func (p *Partition) OpenCurrentView() (*View, error) { return p.openViewIncluding(p.GetAppliedIndex()) }
+
+// OpenCurrentViewInBackground is OpenCurrentView for a caller that no request waits for. It starts a
+// flush only if none has happened within flushDelay, so the views of several partitions share one.
+func (p *Partition) OpenCurrentViewInBackground(ctx context.Context, flushDelay time.Duration) (*View, error) {
+	const pollCount = 16
+	appliedIndex := p.GetAppliedIndex()
+	for pollIndex := 0; pollIndex < pollCount && p.GetDurableIndex() < appliedIndex; pollIndex++ {
+		if err := wait.Sleep(ctx, flushDelay/pollCount); err != nil {
+			return nil, err
+		}
+	}
+	if p.GetDurableIndex() < appliedIndex {
+		if err := p.engine.flushInBackground(); err != nil {
+			return nil, err
+		}
+	}
+	return p.openViewIncluding(appliedIndex)
+}
 
 func (p *Partition) openViewIncluding(appliedIndex uint64) (*View, error) {
 	if p.GetDurableIndex() < appliedIndex {

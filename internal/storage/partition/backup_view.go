@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -14,21 +15,35 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
+// flushDelayDivisor is the part of its duration for which a paced view waits for a flush that is due anyway.
+const flushDelayDivisor = 4
+
 // UseBackupView calls use with a view of partition that includes every write
 // acknowledged before the call. Only the leader has one.
 func (s *Server) UseBackupView(ctx context.Context, partition wire.PartitionID, use func(export.View) error) error {
+	return s.UsePacedView(ctx, partition, 0, use)
+}
+
+// UsePacedView is UseBackupView for work that should end within duration, and until then yields to requests.
+// A zero duration disables that.
+func (s *Server) UsePacedView(ctx context.Context, partition wire.PartitionID, duration time.Duration, use func(export.View) error) error {
+	startedAt := time.Now()
 	r, err := s.beginCall(partition, wire.RoleStorage)
 	if err != nil {
 		return err
 	}
 	defer s.calls.Done()
-	view, err := r.openPinnedView(ctx)
+	view, err := r.openPinnedView(ctx, min(duration/flushDelayDivisor, maxFlushInterval))
 	if err != nil {
 		return err
 	}
 	defer view.Close()
+	var pacer *iosched.Pacer
+	if duration > 0 {
+		pacer = s.scheduler.NewPacer(func() float64 { return 2*float64(time.Since(startedAt))/float64(duration) - 1 })
+	}
 	return use(&backupView{
-		pinnedView: view, replica: r, term: r.group.GetStatus().LastTerm,
+		pinnedView: view, replica: r, pacer: pacer, term: r.group.GetStatus().LastTerm,
 		hasStamps: view.HasStamps() || s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion5, hasEarlierReplicas: r.hasEarlierReplicas(),
 	})
 }
@@ -54,6 +69,15 @@ type backupView struct {
 	term    uint64
 	// These are fixed when the view is opened.
 	hasStamps, hasEarlierReplicas bool
+	sinceIndex                    uint64
+	// pacer may be nil.
+	pacer *iosched.Pacer
+}
+
+func (v *backupView) SelectChanges(sinceIndex uint64) export.View {
+	selected := *v
+	selected.sinceIndex = sinceIndex
+	return &selected
 }
 
 func (v *backupView) GetTerm() uint64 { return v.term }
@@ -88,7 +112,8 @@ func (v *backupView) addStamps(visit func(*export.Item, bool) error) (func(*expo
 // listEntries yields the entries and tombstones of kind for users, and ends with an error or nothing.
 func (v *backupView) listEntries(kind engine.EntryKind, users wire.Range) iter.Seq2[*engine.Item, error] {
 	return func(yield func(*engine.Item, error) bool) {
-		err := v.VisitEntries(kind, users.Start, 0, true, func(item *engine.Item) error {
+		err := v.VisitEntries(kind, users.Start, v.sinceIndex, true, func(item *engine.Item) error {
+			v.pacer.CountItem()
 			if !users.Contains(item.User) || !item.Expiry.IsStaged() && !yield(item, nil) {
 				return errStopVisit
 			}
@@ -146,9 +171,12 @@ func (v *backupView) VisitItems(ctx context.Context, users wire.Range, isSelecte
 	if err != nil {
 		return err
 	}
-	pages := backupPages{replica: v.replica, visit: visit}
-	err = v.VisitUsers(users.Start, 0, func(user wire.StorageID, state engine.UserState, config []byte) error {
-		if users.Contains(user) && isSelected(user, state.GetRevision()) {
+	pages := backupPages{replica: v.replica, pacer: v.pacer, visit: visit}
+	err = v.VisitUsers(users.Start, v.sinceIndex, func(user wire.StorageID, state engine.UserState, config []byte) error {
+		if !users.Contains(user) {
+			return errStopVisit
+		}
+		if isSelected(user, state.GetRevision()) {
 			item := &export.Item{Kind: export.KindConfig, User: user, Record: storageapi.Record{Revision: state.GetRevision(), Value: slices.Clone(config)}}
 			if state.IsFenced() {
 				item.Kind = export.KindFence
@@ -159,7 +187,7 @@ func (v *backupView) VisitItems(ctx context.Context, users wire.Range, isSelecte
 		}
 		return nil
 	})
-	if err == nil {
+	if err == nil || errors.Is(err, errStopVisit) {
 		err = v.visitRange(users, func(item *engine.Item) error {
 			if !isSelected(item.User, item.Revision) {
 				return nil
@@ -177,13 +205,17 @@ func (v *backupView) VisitItems(ctx context.Context, users wire.Range, isSelecte
 }
 
 func (v *backupView) VisitBlobRecords(users wire.Range, visit func(*export.Item) error) error {
+	visitWithStamps, err := v.addStamps(func(item *export.Item, _ bool) error { return visit(item) })
+	if err != nil {
+		return err
+	}
 	return v.visitRange(users, func(item *engine.Item) error {
 		if len(item.Blobs) == 0 {
 			return nil
 		}
 		stored := item.Clone()
-		record := storageapi.Record{Key: stored.Key, Revision: stored.Revision, Blobs: stored.Blobs}
-		return visit(&export.Item{Kind: export.KindRecord, User: stored.User, Record: record})
+		record := storageapi.Record{Key: stored.Key, Revision: stored.Revision, Expiry: stored.Expiry, Attributes: stored.Attributes, Blobs: stored.Blobs}
+		return visitWithStamps(&export.Item{Kind: export.KindRecord, User: stored.User, Record: record}, false)
 	})
 }
 
@@ -195,6 +227,7 @@ func (v *backupView) AppendChunk(ctx context.Context, buffer []byte, user wire.S
 // config of its user.
 type backupPages struct {
 	replica *replica
+	pacer   *iosched.Pacer
 	visit   func(*export.Item, bool) error
 	// userItems holds the fences and configs that have not been visited yet.
 	userItems []*export.Item
@@ -218,6 +251,7 @@ func (p *backupPages) flushPage(ctx context.Context) error {
 		return err
 	}
 	for index, stored := range page {
+		p.pacer.CountItem()
 		for ; len(p.userItems) > 0 && p.userItems[0].User.Compare(stored.User) <= 0; p.userItems = p.userItems[1:] {
 			if err := p.visit(p.userItems[0], false); err != nil {
 				return err

@@ -73,8 +73,9 @@ type pinnedView struct {
 	pin *storageclient.Pin
 }
 
-// openPinnedView returns a view that includes every write acknowledged before the call.
-func (r *replica) openPinnedView(ctx context.Context) (_ *pinnedView, err error) {
+// openPinnedView returns a view that includes every write acknowledged before the call. It waits
+// up to flushDelay before it forces a flush.
+func (r *replica) openPinnedView(ctx context.Context, flushDelay time.Duration) (_ *pinnedView, err error) {
 	if _, err := r.group.ReadIndexAndWait(ctx); err != nil {
 		return nil, err
 	}
@@ -89,7 +90,9 @@ func (r *replica) openPinnedView(ctx context.Context) (_ *pinnedView, err error)
 		}
 		_, err = r.group.ReadIndexAndWait(ctx)
 	}
-	if err == nil {
+	if err == nil && flushDelay > 0 {
+		v.View, err = r.partition.OpenCurrentViewInBackground(ctx, flushDelay)
+	} else if err == nil {
 		v.View, err = r.partition.OpenCurrentView()
 	}
 	if err == nil && v.pin == nil && v.GetChunkFilePhase() != engine.ChunkFilesOpen {

@@ -19,7 +19,7 @@ import (
 // exportWithChunks converts a snapshot to a backup stream of format 1, in which each record's chunks follow it.
 func (n *testNode) exportWithChunks(ctx context.Context, sinceIndex uint64, output io.Writer) (export.Header, error) {
 	r := n.getReplica()
-	view, err := r.openPinnedView(ctx)
+	view, err := r.openPinnedView(ctx, 0)
 	if err != nil {
 		return export.Header{}, err
 	}

@@ -1,0 +1,147 @@
+package layers
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+)
+
+// maxComparedRecordCount ends a comparison after the user who is being read then.
+const maxComparedRecordCount = 100_000
+
+// Difference lists the objects whose versions differ between a backup and a partition.
+type Difference struct {
+	// Range is the first part of the entry's range.
+	Range wire.Range
+	// Changed holds the objects that the backup has, and Added, in order, those that it lacks.
+	Changed map[ObjectAddress]bool
+	Added   []ObjectAddress
+	// IncompleteRanges hold the users with an object that may differ, and of which the backup may lack a record.
+	IncompleteRanges []wire.Range
+}
+
+// versionDigests maps the keys of an object's records to the digests of their contents, or for a tombstone to zero.
+type versionDigests map[string]Digest
+
+func isVersion(next *export.Item) bool {
+	return next.Kind == export.KindRecord && !storageapi.IsUploadKey(next.Record.Key) && !storageapi.IsRetainedKey(next.Record.Key)
+}
+
+func digestVersion(record *storageapi.Record) Digest {
+	if record.Deleted {
+		return Digest{}
+	}
+	return sha256.Sum256(append(wire.AppendBytes(nil, record.Meta), record.Value...))
+}
+
+// CompareWithView compares the first users of index with view, which is of a partition with lineage.
+// If the two have one history, it reads only the records of view that have changed since index.
+func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.View, lineage Lineage, lastCreateID string) (Difference, error) {
+	hasOnlyChanges := index.Lineage == lineage && index.JobID <= lastCreateID && view.KnowsChangesSince(index.LogIndex)
+	if hasOnlyChanges {
+		view = view.SelectChanges(index.LogIndex)
+	}
+	difference := Difference{Range: index.Range.Intersect(view.GetRange()), Changed: map[ObjectAddress]bool{}}
+	current, err := readVersionDigests(ctx, view, &difference.Range)
+	if err != nil || hasOnlyChanges && len(current) == 0 {
+		return difference, err
+	}
+	addresses, users := slices.SortedFunc(maps.Keys(current), ObjectAddress.Compare), difference.Range
+	if hasOnlyChanges {
+		users = GetUserRange(addresses[0].User, addresses[len(addresses)-1].User)
+	}
+
+	// This removes the records that the backup has from current.
+	isStored, unknown := map[ObjectAddress]bool{}, slices.Clone(index.LostSpans)
+	for next, err := range r.mergeRecords(ctx, index, users) {
+		switch {
+		case err != nil:
+			return difference, err
+		case next.item == nil:
+			unknown = append(unknown, storageapi.Span{First: next.address, Last: next.lastAddress})
+		case isVersion(&next.item.Item):
+			digest, exists := current[next.address][string(next.item.Record.Key)]
+			if current[next.address] != nil {
+				isStored[next.address] = true
+				delete(current[next.address], string(next.item.Record.Key))
+			}
+			if exists && digest != digestVersion(&next.item.Record) || !exists && !hasOnlyChanges {
+				difference.Changed[next.address] = true
+			}
+		}
+	}
+	unknown = storageapi.JoinSpans(unknown...)
+	var incomplete []wire.Range
+	if !hasOnlyChanges {
+		for _, span := range unknown.SelectUsers(difference.Range) {
+			incomplete = append(incomplete, GetUserRange(span.First.User, span.Last.User))
+		}
+	}
+	for _, address := range addresses {
+		hasOtherVersion := slices.ContainsFunc(slices.Collect(maps.Values(current[address])), func(digest Digest) bool { return digest != Digest{} })
+		isUnknown := unknown.Overlaps(storageapi.Span{First: address, Last: address})
+		switch {
+		case isUnknown, hasOtherVersion && !isStored[address] && slices.Contains(index.IncompleteUsers, ObjectAddress{User: address.User}):
+			delete(difference.Changed, address)
+			incomplete = append(incomplete, GetUserRange(address.User, address.User))
+		case hasOtherVersion && isStored[address]:
+			difference.Changed[address] = true
+		case hasOtherVersion:
+			difference.Added = append(difference.Added, address)
+		}
+	}
+	difference.IncompleteRanges = wire.JoinRanges(incomplete...)
+	return difference, nil
+}
+
+// readVersionDigests reduces users to those that it has read.
+func readVersionDigests(ctx context.Context, view export.View, users *wire.Range) (map[ObjectAddress]versionDigests, error) {
+	current, recordCount := map[ObjectAddress]versionDigests{}, 0
+	var lastUser wire.StorageID
+	selectAll := func(wire.StorageID, storageapi.Revision) bool { return true }
+	// The digest of a damaged record is that of no version, so the backup replaces it.
+	err := view.VisitItems(ctx, *users, selectAll, func(next *export.Item, _ bool) error {
+		if recordCount >= maxComparedRecordCount && next.User != lastUser {
+			users.End = next.User
+			return errTimeLimit
+		}
+		if lastUser = next.User; isVersion(next) {
+			address := (&item{Item: *next}).getAddress()
+			if current[address] == nil {
+				current[address] = versionDigests{}
+			}
+			current[address][string(next.Record.Key)] = digestVersion(&next.Record)
+			recordCount++
+		}
+		return nil
+	})
+	if errors.Is(err, errTimeLimit) {
+		err = nil
+	}
+	return current, err
+}
+
+// RestoreChanged is Restore for the versions of difference.Changed.
+func (r *Reader) RestoreChanged(ctx context.Context, index Index, difference *Difference, importItems ImportFunc) (RestoreResult, error) {
+	if len(difference.Changed) == 0 {
+		return RestoreResult{Range: difference.Range}, nil
+	}
+	addresses := slices.SortedFunc(maps.Keys(difference.Changed), ObjectAddress.Compare)
+	users := GetUserRange(addresses[0].User, addresses[len(addresses)-1].User)
+	elements := func(yield func(element, error) bool) {
+		for next, err := range r.mergeStampedRecords(ctx, index, users, false) {
+			// A config has the rules by which the versions that follow it may have expired.
+			isSelected := next.item == nil || next.item.Kind == export.KindConfig || difference.Changed[next.address] && isVersion(&next.item.Item)
+			if isSelected && !yield(next, err) {
+				return
+			}
+		}
+	}
+	return r.restoreElements(ctx, elements, difference.Range, nil, 0, importItems)
+}

@@ -1,0 +1,278 @@
+package layers
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
+)
+
+const (
+	// defaultRollupDeltaCount is an hour of rounds at their default interval.
+	defaultRollupDeltaCount = 240
+	// maxRollupCount bounds a chain whose base is not replaced. The next rollup then replaces all others.
+	maxRollupCount = 48
+)
+
+// ErrNeedsBackup means that no delta can continue the backups of a range, as after a restore has re-created its partition.
+var ErrNeedsBackup = errors.New("the changes since the last backup are unknown, so restore points need a new one")
+
+// DeltaRequest asks for the next delta of the users of Base.Range.
+type DeltaRequest struct {
+	// Base is the entry of the newest backup, with Chain.BaseID and Chain.CopiedFrom.
+	Base Entry `json:"base"`
+	// Previous is the entry of the last restore point for the same range. It may be Base.
+	Previous Entry   `json:"previous"`
+	Lineage  Lineage `json:"lineage"`
+	// LastCreateID is as Request.PreviousCreateID.
+	LastCreateID string `json:"last_create_id"`
+	// TimeLimit, unless zero, defers the users with many new chunks that have not been copied by then.
+	TimeLimit time.Duration `json:"time_limit,omitempty"`
+}
+
+// DeltaResult describes the chain after a request.
+type DeltaResult struct {
+	// Entry has no Chain.SourceID if its contents are new.
+	Entry Entry `json:"entry"`
+	// IsRollupDue asks the caller for DeltaWriter.WriteRollup. IsRollupOverdue means that those keep failing.
+	IsRollupDue     bool `json:"-"`
+	IsRollupOverdue bool `json:"rollup_overdue,omitempty"`
+}
+
+// DeltaWriter extends the chain of one range. It keeps that chain in memory, so that a round
+// reads nothing from the repository. The zero value is ready, and safe for concurrent use.
+type DeltaWriter struct {
+	// rollupDeltaCount, unless zero, replaces defaultRollupDeltaCount in tests.
+	rollupDeltaCount int
+
+	mutex sync.Mutex
+	// current is the chain of the last request, and next its result, which the caller may not have stored.
+	current, next *cachedChain
+	// rollup, unless nil, waits for the next delta.
+	rollup *finishedRollup
+}
+
+type cachedChain struct {
+	chain
+	blobs *chainBlobs
+}
+
+type finishedRollup struct {
+	// source is the chain from which the rollup began.
+	source chain
+	// rollups replace those of source.
+	rollups []*delta
+}
+
+func (c *cachedChain) isOf(entry *Entry) bool {
+	return c != nil && c.entry.Index == entry.Index && c.entry.Range == entry.Range && c.entry.Chain.Last == entry.Chain.Last
+}
+
+// WriteDelta adds the changes that view has after request.Previous to bundler. The result is
+// valid once that is flushed. It fails with wire.ErrStale unless view holds the whole range.
+func (w *DeltaWriter) WriteDelta(ctx context.Context, view export.View, bundler *Bundler, request DeltaRequest) (DeltaResult, error) {
+	if !view.GetRange().Covers(request.Base.Range) {
+		return DeltaResult{}, fmt.Errorf("the partition has range %s, which does not cover %s: %w", view.GetRange(), request.Base.Range, wire.ErrStale)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	reader := NewReader(bundler.files)
+	newBase, err := w.selectChain(ctx, reader, view, &request)
+	if err != nil {
+		return DeltaResult{}, err
+	}
+	current := w.current
+	changes := changeSet{reader: reader, view: view, bundler: bundler, chain: current, sinceIndex: current.getLogIndex(), timeLimit: request.TimeLimit}
+	added, err := changes.writeLayer(ctx)
+	if err != nil {
+		return DeltaResult{}, err
+	}
+
+	next := *current
+	isShortened := w.shortenChain(&next, newBase, added.Deferred)
+	head := &next.entry.Chain
+	head.LogIndex, head.CopiedFrom = view.GetIndex(), bundler.roundID
+	if isShortened || current.needsDelta(added) {
+		if err := next.appendDelta(ctx, bundler, added); err != nil {
+			return DeltaResult{}, err
+		}
+		head.DeferredObjects = changes.deferredObjectCount
+	}
+	w.next = &next
+	dueCount := cmp.Or(w.rollupDeltaCount, defaultRollupDeltaCount)
+	return DeltaResult{Entry: next.entry, IsRollupDue: len(next.recent) >= dueCount && w.rollup == nil, IsRollupOverdue: len(next.recent) >= 3*dueCount}, nil
+}
+
+// selectChain sets current. It also returns the chain of request.Base, if that should replace the base of current.
+func (w *DeltaWriter) selectChain(ctx context.Context, reader *Reader, view export.View, request *DeltaRequest) (newBase *cachedChain, _ error) {
+	previous, err := w.loadChain(ctx, reader, view, request, request.Previous)
+	if err != nil {
+		return nil, err
+	}
+	if previous == nil || previous.entry.Chain.BaseID != request.Base.Chain.BaseID {
+		if newBase, err = w.loadChain(ctx, reader, view, request, request.Base); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case previous == nil && newBase == nil:
+		return nil, ErrNeedsBackup
+	case previous == nil || newBase != nil && newBase.base.LogIndex >= previous.getLogIndex():
+		w.current = newBase
+		return nil, nil
+	case newBase != nil && newBase.base.LogIndex < previous.base.LogIndex:
+		newBase = nil // The deltas do not reach back that far.
+	}
+	w.current = previous
+	return newBase, nil
+}
+
+// loadChain returns nil if the chain of entry is damaged, or if view cannot continue it.
+func (w *DeltaWriter) loadChain(ctx context.Context, reader *Reader, view export.View, request *DeltaRequest, entry Entry) (*cachedChain, error) {
+	if entry.IsMissing() || entry.Chain.IsClosed {
+		return nil, nil
+	}
+	loaded := cachedChain{blobs: &chainBlobs{}}
+	var err error
+	switch {
+	case w.next.isOf(&entry):
+		loaded = *w.next
+	case w.current.isOf(&entry):
+		loaded = *w.current
+	default:
+		loaded.chain, err = reader.readChain(ctx, entry)
+	}
+	if errors.Is(err, wire.ErrCorrupt) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	loaded.entry = entry
+	// A log index means nothing in another history; see planLayer.
+	isSameHistory := loaded.base.Lineage == request.Lineage && loaded.base.JobID <= request.LastCreateID
+	isKnown := view.KnowsChangesSince(loaded.getMinLogIndex()) && max(loaded.getLogIndex(), loaded.base.getMaxLogIndex()) <= view.GetIndex()
+	if !isSameHistory || !isKnown {
+		return nil, nil
+	}
+	return &loaded, nil
+}
+
+// shortenChain replaces the base of c with newBase, or else some of its deltas with the finished rollup. Neither
+// may have a later state of a user than the deltas have, so both wait for the users who were deferred before them.
+func (w *DeltaWriter) shortenChain(c *cachedChain, newBase *cachedChain, deferred []deferredUser) (isShortened bool) {
+	isAfterDeferred := func(logIndex uint64) bool {
+		return slices.ContainsFunc(deferred, func(user deferredUser) bool { return user.SinceIndex < logIndex })
+	}
+	if w.rollup != nil && (w.rollup.source.entry.Index != c.entry.Index || !slices.Equal(listLocations(w.rollup.source.rollups), listLocations(c.rollups))) {
+		w.rollup = nil
+	}
+	switch {
+	case newBase != nil && !isAfterDeferred(newBase.base.getMaxLogIndex()):
+		c.entry, c.base, w.rollup = newBase.entry, newBase.base, nil
+		c.rollups, c.recent = dropDeltasUpTo(c.rollups, c.base.LogIndex), dropDeltasUpTo(c.recent, c.base.LogIndex)
+	case w.rollup != nil && !isAfterDeferred(w.rollup.getLogIndex()) && w.rollup.getLogIndex() <= c.getLogIndex():
+		c.rollups, c.recent = w.rollup.rollups, dropDeltasUpTo(c.recent, w.rollup.getLogIndex())
+	default:
+		return false
+	}
+	// A prune may delete the blobs to which only the dropped deltas refer.
+	c.blobs = &chainBlobs{pending: c.blobs.pending}
+	return true
+}
+
+func (r *finishedRollup) getLogIndex() uint64 { return r.rollups[len(r.rollups)-1].Position.LogIndex }
+
+// needsDelta is false if added says nothing new. A merge of returned replicas may have changed only its coverage.
+func (c *chain) needsDelta(added *delta) bool {
+	if len(c.recent) == 0 || len(added.Layer.Records)+len(added.Deferred)+len(c.listDeferred()) > 0 {
+		return true
+	}
+	isSameLoss := slices.Equal(added.LostSpans, c.recent[len(c.recent)-1].LostSpans.SelectUsers(c.entry.Range))
+	return !isSameLoss || keepsTombstones(added.Position.Coverage, c.base.Lineage)
+}
+
+// appendDelta stores the description of added, and makes it the last delta of c.
+func (c *chain) appendDelta(ctx context.Context, bundler *Bundler, added *delta) error {
+	added.Rollups, added.RecentCount = listLocations(c.rollups), len(c.recent)
+	added.Recent = listLocations(c.recent[max(0, len(c.recent)-linkedDeltaCount):])
+	if !c.base.keepsTombstones() {
+		coverage := slices.Clone(added.Position.Coverage)
+		for index := range coverage {
+			coverage[index].PurgedIncarnation = max(coverage[index].PurgedIncarnation, placement.GetIncarnationOrder(c.base.Lineage.Incarnation))
+		}
+		added.Position.Coverage = coverage
+	}
+	if err := added.store(ctx, bundler); err != nil {
+		return err
+	}
+	c.recent = append(slices.Clip(c.recent), added)
+	if c.entry.IsUnavailable {
+		c.entry.IsUnavailable, c.entry.CarriedFrom = false, ""
+	}
+	head := &c.entry.Chain
+	head.Last, head.SourceID, head.FirstRoundID, head.DeferredFrom = added.location, "", added.RoundID, ""
+	for _, other := range c.listDeltas() {
+		head.FirstRoundID = min(head.FirstRoundID, other.RoundID)
+	}
+	for _, deferred := range added.Deferred {
+		head.DeferredFrom = min(cmp.Or(head.DeferredFrom, deferred.CopiedFrom), deferred.CopiedFrom)
+	}
+	return nil
+}
+
+func (d *delta) store(ctx context.Context, bundler *Bundler) error {
+	encoded, err := json.Marshal(d)
+	if err != nil {
+		return err
+	}
+	d.location = link{SizeBytes: len(encoded), Digest: sha256.Sum256(encoded)}
+	d.location.Name, d.location.Offset, err = bundler.addContent(ctx, d.Position.Range.Start, encoded)
+	return err
+}
+
+// WriteRollup writes one delta with the changes of the recent deltas of entry, a durable result of WriteDelta. It reads
+// them from view, because reads of the repository may be charged for. It runs beside WriteDelta, which then uses the result.
+func (w *DeltaWriter) WriteRollup(ctx context.Context, files repository.Repository, view export.View, entry Entry) error {
+	reader, bundler := NewReader(files), NewBundler(files, entry.Chain.CopiedFrom)
+	source, err := reader.readChain(ctx, entry)
+	if errors.Is(err, wire.ErrCorrupt) {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.current, w.next = nil, nil // The next request finds the damage too, and starts from the base.
+	}
+	if err != nil {
+		return err
+	}
+	rollup, sinceIndex := &finishedRollup{source: source}, source.base.LogIndex
+	if count := len(source.rollups); count > 0 && count < maxRollupCount {
+		rollup.rollups, sinceIndex = slices.Clip(source.rollups), source.rollups[count-1].Position.LogIndex
+	}
+	if !view.GetRange().Covers(entry.Range) || !view.KnowsChangesSince(sinceIndex) || view.GetIndex() < source.getLogIndex() {
+		return fmt.Errorf("the partition does not know the changes of range %s after index %d: %w", entry.Range, sinceIndex, wire.ErrStale)
+	}
+	changes := changeSet{
+		reader: reader, view: view, bundler: bundler, chain: &cachedChain{chain: source, blobs: &chainBlobs{}}, sinceIndex: sinceIndex, isRollup: true,
+	}
+	added, err := changes.writeLayer(ctx)
+	if err == nil {
+		err = errors.Join(added.store(ctx, bundler), bundler.Flush(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	rollup.rollups = append(rollup.rollups, added)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.rollup = rollup
+	return nil
+}

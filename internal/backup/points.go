@@ -1,0 +1,156 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+)
+
+// A restore point is a manifest whose entries extend those of backups with deltas. It has one copy, because the one before
+// it is nearly the same. Its ID is a time before which all its users were copied, and pointSuffix. It needs wire.ClusterVersion5.
+const (
+	pointPrefix = "points/"
+	// pointSuffix also ends the IDs of rounds, after which the files of deltas are named.
+	pointSuffix = "P"
+)
+
+func formatPointID(moment time.Time) string { return moment.UTC().Format(idLayout) + pointSuffix }
+
+func isPointID(id string) bool { return strings.HasSuffix(id, pointSuffix) && !parseID(id).IsZero() }
+
+// generatePointID returns the ID of now, unless that does not follow previousID.
+func generatePointID(now time.Time, previousID string) string {
+	return max(formatPointID(now), formatPointID(parseID(previousID).Add(time.Millisecond)))
+}
+
+func formatPointName(id string) string { return pointPrefix + id + documentSuffix }
+
+// ListPointIDs returns the IDs of the restore points, oldest first.
+func (s *Store) ListPointIDs(ctx context.Context) ([]string, error) {
+	listed, err := s.Files.List(ctx, pointPrefix)
+	ids := make([]string, 0, len(listed))
+	for _, file := range listed {
+		if id, isDocument := strings.CutSuffix(strings.TrimPrefix(file.Name, pointPrefix), documentSuffix); isDocument && isPointID(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// readPoint is readBackup for a restore point, whose entries it returns as they are stored.
+func (s *Store) readPoint(ctx context.Context, id string) (storedBackup, error) {
+	stored, name := storedBackup{id: id}, formatPointName(id)
+	encoded, err := s.Files.Get(ctx, name)
+	if err == nil {
+		stored.Manifest, err = s.decodeManifest(ctx, name, encoded)
+	}
+	if err == nil && (stored.ID != id || stored.RoundID == "") {
+		err = fmt.Errorf("file %s is not the manifest of restore point %s: %w", name, id, wire.ErrCorrupt)
+	}
+	if layers.IsDamage(err) {
+		return storedBackup{id: id, err: fmt.Errorf("restore point %s: %w", id, err)}, nil
+	}
+	return stored, err
+}
+
+// markLaggingEntries makes the entries of a restore point that lack some write from before its round those of a partial backup.
+func (m *Manifest) markLaggingEntries() {
+	for index := range m.Entries {
+		entry := &m.Entries[index]
+		if head := &entry.Chain; head.CopiedFrom < m.RoundID {
+			entry.IsUnavailable, entry.CarriedFrom = true, getOldestID(entry.CarriedFrom, head.CopiedFrom, head.DeferredFrom)
+		} else if head.DeferredObjects > 0 {
+			entry.UnavailableObjects, entry.CarriedFrom = entry.UnavailableObjects+head.DeferredObjects, getOldestID(entry.CarriedFrom, head.DeferredFrom)
+		}
+	}
+}
+
+// getOldestID ignores empty IDs.
+func getOldestID(ids ...string) (oldest string) {
+	for _, id := range ids {
+		oldest = min(cmp.Or(oldest, id), cmp.Or(id, oldest))
+	}
+	return oldest
+}
+
+// getSourceID returns the first restore point or backup that had what m has of users. A fill records that ID, so
+// it continues when its command is repeated with a later restore point, in which only other partitions have changed.
+func (m *Manifest) getSourceID(users wire.Range) (sourceID string) {
+	for _, entry := range layers.ClipEntries(m.Entries, users) {
+		sourceID = max(sourceID, entry.Chain.SourceID)
+	}
+	return cmp.Or(sourceID, m.ID)
+}
+
+// IsID reports whether selector is the ID of a backup or of a restore point.
+func IsID(selector string) bool { return !parseID(selector).IsZero() }
+
+// SelectBackup describes the backup or restore point that selector names: by its ID, as adminapi.LatestBackupID, or as the
+// last one that ended by a time in RFC 3339. A listing may omit lastPointID, which is Queue.LastPointID. now is the cluster time.
+func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, now time.Time) (adminapi.Backup, error) {
+	s = s.copyForRequest()
+	if IsID(selector) {
+		stored, err := s.findBackup(ctx, selector)
+		return stored.describe(), err
+	}
+	limit, err := time.Parse(time.RFC3339, selector)
+	switch {
+	case selector == adminapi.LatestBackupID:
+	case err != nil:
+		return adminapi.Backup{}, fmt.Errorf("backup %.64q is neither an ID of the form %s, nor %q, nor a time such as 2027-01-08T14:30:00Z: %w",
+			selector, idLayout, adminapi.LatestBackupID, wire.ErrInvalid)
+	case !now.IsZero() && limit.Sub(now) > time.Minute:
+		return adminapi.Backup{}, fmt.Errorf("time %s is after the cluster time, %s: %w", selector, now.Format(time.RFC3339), wire.ErrInvalid)
+	}
+	isLatest := selector == adminapi.LatestBackupID
+	selected, err := s.findLastPoint(ctx, lastPointID, func(id string) bool { return isLatest || !parseID(id).After(limit) })
+	if err != nil {
+		return adminapi.Backup{}, err
+	}
+	backups, err := s.readAllBackups(ctx)
+	for _, stored := range backups {
+		// A damaged manifest must not make the command select older data without a word.
+		hasEnded := isLatest || stored.err != nil && !stored.getTime().After(limit) || stored.err == nil && !stored.FinishedAt.IsZero() && !stored.FinishedAt.After(limit)
+		if hasEnded && (selected.id == "" || stored.id > selected.id || stored.err == nil && selected.err == nil && stored.id > selected.RoundID) {
+			selected = stored
+		}
+	}
+	switch {
+	case err != nil:
+		return adminapi.Backup{}, err
+	case selected.id == "" && isLatest:
+		return adminapi.Backup{}, fmt.Errorf("the repository holds no backup: %w", wire.ErrNotFound)
+	case selected.id == "":
+		return adminapi.Backup{}, fmt.Errorf("no restore point or backup is known to have ended by %s; `shredstore backup list` shows the IDs: %w", selector, wire.ErrNotFound)
+	case selected.err != nil:
+		return adminapi.Backup{}, fmt.Errorf("%s; choose an earlier ID or time: %w", selected.err.Error(), wire.ErrConflict)
+	}
+	return selected.describe(), nil
+}
+
+// findLastPoint returns the newest restore point that isEligible accepts, which may be damaged, or the zero value.
+func (s *Store) findLastPoint(ctx context.Context, lastPointID string, isEligible func(id string) bool) (storedBackup, error) {
+	ids, err := s.ListPointIDs(ctx)
+	if err != nil {
+		return storedBackup{}, err
+	}
+	if lastPointID != "" {
+		ids = slices.Compact(slices.Sorted(slices.Values(append(ids, lastPointID))))
+	}
+	for _, id := range slices.Backward(ids) {
+		if !isEligible(id) {
+			continue
+		}
+		if stored, err := s.readBackup(ctx, id); err != nil || !stored.isAbsent() {
+			return stored, err
+		}
+	}
+	return storedBackup{}, nil
+}

@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/sys/wait"
+)
+
+// beginRollback commits the ID of a restore point that follows the start indexes. A rollback changes only
+// objects that no request has changed since those, so that point has everything which it replaces.
+func (r *jobRun) beginRollback(ctx context.Context, source *Manifest) error {
+	if source.IsFormat1() {
+		return fmt.Errorf("a rollback needs a backup of release 0.3.0 or later: %w", wire.ErrInvalid)
+	}
+	for deadline := time.Now().Add(stallTimeout); r.state.UndoID == "" && !r.job.Request.DryRun; {
+		point, err := r.Archiver.RunRound(ctx, r.Coordinator, r.policy)
+		if point != nil && !point.isLagging(r.job.listSelectedRanges()) {
+			r.updateState(func() { r.state.UndoID = point.ID })
+			return r.saveState(ctx)
+		}
+		if errors.Is(err, layers.ErrNeedsBackup) {
+			err = fmt.Errorf("%w; run `shredstore backup create`", err)
+		} else if !errors.Is(err, ErrNoBackup) && time.Now().Before(deadline) && wait.Sleep(ctx, time.Second) == nil {
+			continue
+		}
+		return fmt.Errorf("a rollback first writes a restore point that can undo it: %w", errors.Join(err, ctx.Err()))
+	}
+	return nil
+}
+
+// isLagging reports whether the round of a restore point has failed to copy a change of some user of ranges.
+func (m *Manifest) isLagging(ranges []wire.Range) bool {
+	return slices.ContainsFunc(m.Entries, func(entry layers.Entry) bool {
+		return (entry.Chain.CopiedFrom < m.RoundID || entry.Chain.DeferredObjects > 0) && overlapsAny(ranges, entry.Range)
+	})
+}
+
+// rollBackUsers runs a TaskRestore with IsRollback for the first users of entry. It restores before
+// it deletes, so that a renamed object is never absent under both names.
+func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task Task, entry layers.Entry) (TaskResult, error) {
+	index, err := reader.ReadRestorableIndex(ctx, entry)
+	if err != nil {
+		return TaskResult{}, err
+	}
+	var difference layers.Difference
+	err = w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) (err error) {
+		if !view.GetRange().Contains(entry.Range.Start) {
+			return fmt.Errorf("the partition has range %s, which lacks the start of %s: %w", view.GetRange(), entry.Range, wire.ErrStale)
+		}
+		difference, err = reader.CompareWithView(ctx, index, view, task.Lineage, task.PreviousCreateID)
+		return err
+	})
+	if err != nil {
+		return TaskResult{}, err
+	}
+	importItems := w.newImporter(task, entry.Range)
+	restored, err := reader.RestoreChanged(ctx, index, &difference, importItems)
+	if err == nil {
+		var removed export.ImportSummary
+		removed, err = importItems(ctx, &deletionSource{difference.Added})
+		restored.Add(removed)
+	}
+	restored.IncompleteRanges = append(restored.IncompleteRanges, difference.IncompleteRanges...)
+	return describeRestore(restored, reader), err
+}
+
+// deletionSource is the export.Source of a deletion of each object.
+type deletionSource struct{ objects []storageapi.ObjectAddress }
+
+func (s *deletionSource) ReadChunk() ([]byte, error) { return nil, io.EOF }
+
+func (s *deletionSource) Next() (export.Item, error) {
+	if len(s.objects) == 0 {
+		return export.Item{}, io.EOF
+	}
+	next := s.objects[0]
+	s.objects = s.objects[1:]
+	return export.Item{Kind: export.KindRecord, User: next.User, Record: storageapi.Record{Key: next.Object[:], Deleted: true}}, nil
+}
