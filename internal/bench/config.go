@@ -58,6 +58,8 @@ type Config struct {
 	Duration, Warmup, TrialDuration time.Duration
 	// LatencyLimit applies to the 99th percentile, and Timeout to each request.
 	LatencyLimit, Timeout time.Duration
+	// QueueTimeout, unless zero, rejects a request that is still unsent this long after its scheduled time.
+	QueueTimeout time.Duration
 	// VerifyTimeout bounds the retries of each request outside the load, and the
 	// final wait for receipts.
 	VerifyTimeout time.Duration
@@ -127,7 +129,7 @@ func (c *Config) Validate() error {
 		{c.Concurrency == 0 || c.Rate == 0 && c.MaxUserRate == 0, "--concurrency excludes --rate and --max-user-rate"},
 		{!c.isSearch() || c.ShardCount == 1 && c.StartAt.IsZero(), "--shard and --start-at need --rate or --concurrency"},
 		{isWholeSeconds(c.Duration) && isWholeSeconds(c.TrialDuration), "--duration and --trial-duration must be whole seconds, from 1s to 24h"},
-		{c.Warmup >= 0 && c.LatencyLimit > 0 && c.Timeout > c.LatencyLimit && c.VerifyTimeout > 0, "durations must be positive, and --timeout must exceed --latency-limit"},
+		{min(c.Warmup, c.QueueTimeout) >= 0 && c.LatencyLimit > 0 && c.Timeout > c.LatencyLimit && c.VerifyTimeout > 0, "durations must be positive, and --timeout must exceed --latency-limit"},
 		{min(c.WaveDelay, c.WaveDuration) >= 0 && (!c.isSearch() || c.WaveDelay+c.WaveDuration == 0), "--wave-delay and --wave-duration must be positive, and need --rate or --concurrency"},
 		{isWithin(client.MaxBatchUsers, float64(c.ErasureBatchCount)), fmt.Sprintf("--erasure-batch must be between 0 and %d", client.MaxBatchUsers)},
 		{!c.SkipsUserCreation || c.UserPrefix != "", "--skip-user-creation needs --user-prefix"},

@@ -113,14 +113,17 @@ func (w *worker) startDueOperations(now time.Time) {
 	}
 }
 
-// dropExpiredOperations counts the backlog older than the timeout as failed.
+// dropExpiredOperations counts the backlog older than QueueTimeout as rejected, or else that older than Timeout as failed.
 func (w *worker) dropExpiredOperations(now time.Time) {
-	sampleCount := len(w.samples)
-	for now.Sub(w.nextScheduled) > w.run.config.Timeout && w.nextScheduled.Before(w.phase.end) {
-		w.samples = append(w.samples, report.Sample{Kind: w.stream.kind, Outcome: report.Failed, Scheduled: w.nextScheduled, Completed: now})
+	timeout, outcome, sampleCount := w.run.config.Timeout, report.Failed, len(w.samples)
+	if w.run.config.QueueTimeout > 0 {
+		timeout, outcome = w.run.config.QueueTimeout, report.Rejected
+	}
+	for now.Sub(w.nextScheduled) > timeout && w.nextScheduled.Before(w.phase.end) {
+		w.samples = append(w.samples, report.Sample{Kind: w.stream.kind, Outcome: outcome, Scheduled: w.nextScheduled, Completed: now})
 		w.advanceSchedule()
 	}
-	if len(w.samples) > sampleCount {
+	if len(w.samples) > sampleCount && outcome == report.Failed {
 		w.run.recordError(errNotSent)
 	}
 }

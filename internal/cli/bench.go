@@ -60,6 +60,7 @@ func (o *benchOptions) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "load before the measurement")
 	flags.DurationVar(&c.LatencyLimit, "latency-limit", c.LatencyLimit, "limit of the 99th percentile")
 	flags.DurationVar(&c.Timeout, "timeout", c.Timeout, "timeout of one request")
+	flags.DurationVar(&c.QueueTimeout, "queue-timeout", 0, "count a request as rejected if it waits this long for a connection, as a load balancer does")
 	flags.Float64Var(&c.SearchStartRate, "search-from", c.SearchStartRate, "first rate of the search")
 	flags.DurationVar(&c.TrialDuration, "trial-duration", c.TrialDuration, "length of each trial of the search")
 	flags.IntVar(&c.MaxConnections, "connections", 0, "connection limit of an open loop (default: rate/4, from 256 to 16384)")

@@ -1,57 +1,53 @@
 package admission
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"math"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 func TestFloodOfOneBucketLeavesSlotsForOthers(t *testing.T) {
 	const limit = 1024
-	queue, owners := NewFixedQueue(limit), new(OwnerTable)
+	limiter, owners := NewLimiter(limit), new(OwnerTable)
 	admitRequest := func(bucket string) bool {
-		isRefused := queue.RefuseIfFull(owners.GetCounter(bucket))
-		_, isAdmitted := queue.TryAdmit(owners.GetCounter(bucket), 1)
-		if isAdmitted == isRefused {
-			t.Fatalf("%s: RefuseIfFull and TryAdmit both returned %t", bucket, isRefused)
-		}
+		_, isAdmitted := limiter.TryAdmit(owners.GetCounter(bucket))
 		return isAdmitted
 	}
 	for range 10 * limit {
 		admitRequest("abusive")
 	}
-	if count := queue.GetAdmittedCost(); count != limit/2 {
+	if count := limiter.GetAdmittedCount(); count != limit/2 {
 		t.Errorf("one bucket holds %d slots, expected %d", count, limit/2)
 	}
 	for index := range limit / 4 {
 		bucket := fmt.Sprint("user-", index)
 		if !admitRequest(bucket) && owners.GetCounter(bucket) != owners.GetCounter("abusive") {
-			t.Fatalf("%s was refused with %d requests in flight", bucket, queue.GetAdmittedCost())
+			t.Fatalf("%s was refused with %d requests in flight", bucket, limiter.GetAdmittedCount())
 		}
 	}
 }
 
-// Nothing limits a flood before the overload is detected, so it then holds far more than the limit.
-func TestFloodThatPrecedesTheLimitCausesNoRefusalOfOthers(t *testing.T) {
-	const limit, floodCount = 1024, 4096
-	queue, abusive := NewFixedQueue(math.MaxInt64), new(atomic.Int32)
-	for range floodCount {
-		queue.TryAdmit(abusive, 1)
-	}
-	queue.limit.Store(limit)
-	admittedCount := 0
-	for range floodCount {
-		if _, isAdmitted := queue.TryAdmit(abusive, 1); isAdmitted {
-			t.Fatal("the flooding owner was admitted above the limit")
+// The flood starts before there is a window, and so holds far more than its share.
+func TestFloodOfOneOwnerCausesNoRefusalOfOthers(t *testing.T) {
+	const capacity, ordinaryRate = 10, 5
+	for _, floodRate := range []int64{10, 100} {
+		model := newLoadModel(1, 0)
+		ordinary := model.clients[0]
+		ordinary.weight = ordinaryRate
+		model.runLoad(5*time.Second, ordinaryRate, capacity)
+		flood := &modelClient{queue: ordinary.queue, weight: floodRate, ownerCost: new(atomic.Int32), connectionCount: 8192}
+		model.clients = append(model.clients, flood)
+		completed, _ := model.runLoad(time.Minute, ordinaryRate+floodRate, capacity)
+		if ordinary.refusedCount > 0 || flood.refusedCount == 0 || completed < 59_000*capacity {
+			t.Errorf("floodRate %d: refused %d of the flood and %d others, and completed %d; expected only the former, and the whole capacity",
+				floodRate, flood.refusedCount, ordinary.refusedCount, completed)
 		}
-		if _, isAdmitted := queue.TryAdmit(new(atomic.Int32), 1); isAdmitted {
-			admittedCount++
-		}
-	}
-	if admittedCount != limit/2 {
-		t.Errorf("admitted %d other owners, expected %d", admittedCount, limit/2)
 	}
 }
 
@@ -59,8 +55,9 @@ func TestFloodThatPrecedesTheLimitCausesNoRefusalOfOthers(t *testing.T) {
 func TestOverloadEndsForAPopularOwnerDespitePauses(t *testing.T) {
 	const offeredRate = 50
 	cycle := pauseCycle{50 * time.Millisecond, 160 * time.Millisecond, 75}
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), ownerCost: new(atomic.Int32)}
-	if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.queue.isOverloaded() {
+	model := newLoadModel(1, 0)
+	model.clients[0].ownerCost = new(atomic.Int32)
+	if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.isOverloaded() {
 		t.Fatal("isOverloaded = false at twice the capacity")
 	}
 	model.runCycles(15*time.Second, offeredRate, cycle)
@@ -69,13 +66,25 @@ func TestOverloadEndsForAPopularOwnerDespitePauses(t *testing.T) {
 	}
 }
 
-func TestOwnerWhoStoppedSendingCausesNoRefusalOfOthers(t *testing.T) {
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), ownerCost: new(atomic.Int32)}
-	model.runLoad(time.Millisecond, 2*minLimit, 0)
-	if model.runLoad(4*time.Second, 0, 0); !model.queue.isOverloaded() {
-		t.Fatal("isOverloaded = false after a stall of 4 s")
-	}
-	if _, isAdmitted := model.queue.tryAdmitAt(model.elapsed, new(atomic.Int32), 1); !isAdmitted {
-		t.Error("another owner was refused")
-	}
+func TestWaiterThatLeavesHoldsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, ownerCost := NewQueue(Config{}), new(atomic.Int32)
+		queue.window.limit, queue.window.trial = 1, new(trial)
+		queue.isOpen.Store(false)
+		first, _ := queue.Admit(t.Context(), ownerCost, 1)
+		for timeout, expected := range map[time.Duration]error{time.Second: wire.ErrUnavailable, time.Minute: ErrRefused} {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			start := time.Now()
+			_, err := queue.Admit(ctx, ownerCost, 1)
+			if cancel(); !errors.Is(err, expected) || time.Since(start) > min(timeout, maxWait+sampleInterval) {
+				t.Errorf("timeout %s: error = %v after %s, expected %v", timeout, err, time.Since(start), expected)
+			}
+		}
+		time.AfterFunc(time.Millisecond, func() { first.Release(nil) })
+		last, err := queue.Admit(t.Context(), ownerCost, 1)
+		if last.Release(nil); err != nil || ownerCost.Load() != 0 || queue.activeCost.Load() != 0 {
+			t.Errorf("error = %v, ownerCost = %d and activeCost = %d, expected none", err, ownerCost.Load(), queue.activeCost.Load())
+		}
+		time.Sleep(time.Second)
+	})
 }

@@ -1,12 +1,8 @@
-// Package admission decides which requests a gateway serves. A Queue bounds the work that
-// waits for one resource, such as a partition, and Memory the bytes that clients make the
-// gateway hold. Both refuse without waiting, and both give an owner, usually a user, more
-// only while that owner holds less than remains free. See journal/admission-control.md.
 package admission
 
 import (
-	"hash/maphash"
-	"math"
+	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,159 +10,259 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-var ownerSeed = maphash.MakeSeed()
+const (
+	// minActiveCost is too little to need a window, however slow the resource is. As much may always wait.
+	minActiveCost = 4
+	// An owner who holds over 1/ownerShareDivisor of the window waits behind all other owners.
+	ownerShareDivisor = 4
+	// maxWait bounds the wait without an overload, and the stall of a resource whose peers have all stalled too.
+	maxWait = 5 * time.Second
+)
 
-// OwnerTable holds the admitted cost of each owner. Owners whose hashes collide share
-// a counter, which matters only if one of them has very many requests.
-type OwnerTable [1 << 16]atomic.Int32
+// ErrRefused is the refusal of a Queue.
+var ErrRefused = fmt.Errorf("the admission queue is at its limit: %w", wire.ErrOverloaded)
 
-// GetCounter returns the counter of owner.
-func (t *OwnerTable) GetCounter(owner string) *atomic.Int32 {
-	return &t[maphash.String(ownerSeed, owner)%uint64(len(t))]
-}
-
-// Queue counts the requests that wait for one resource. It admits all of them until they
-// overload the resource, and then as many as keep it busy. A small request has a cost of 1.
-type Queue struct {
-	createdAt           time.Time
-	limit, admittedCost atomic.Int64
-	// intervalEnd is the end of the current interval, in nanoseconds since createdAt.
-	intervalEnd atomic.Int64
-	// dominantCost is the counter of the owner who holds most, once that owner has exceeded a share.
-	dominantCost atomic.Pointer[atomic.Int32]
-	// These counters become the next sample.
-	completed, unloaded completionCounter
-	hasRefused, wasFull atomic.Bool
-
-	mutex      sync.Mutex
-	controller controller
-}
-
-// Config configures a Queue.
+// Config configures a Queue. Its functions may be nil, and must not block.
 type Config struct {
-	// MinLimit is the cost that is admitted however slow the resource is.
-	MinLimit int64
-	// OutageLimit, unless zero, replaces MinLimit during an overload while the resource completes nothing.
-	OutageLimit int64
-	// An owner is admitted while holding less than the free cost divided by ShareDivisor. Zero means 1.
-	ShareDivisor int64
-	// IsContended, unless nil, must return true for an overload to start.
+	// IsContended must return true for the window to close, and for an outage to start.
 	IsContended func() bool
-	// GetRoundTripTime, unless nil, returns the network's part of the latency, or zero if that is unknown.
-	// It must not block. It is called only during an overload, or while a whole window is above the target delay.
+	// IsStallShared reports that all resources of this kind have stalled, so that refusals would help no other.
+	IsStallShared func() bool
+	// GetRoundTripTime returns the network's part of the latency, or zero if that is unknown.
+	// It is called only while the latency is high.
 	GetRoundTripTime func() time.Duration
+}
+
+// Queue stands in front of one remote resource. It lets every request pass until a queue forms inside the resource.
+// It then closes its window, so that the excess waits here, and refuses that excess if it is an overload.
+// A small request has a cost of 1.
+type Queue struct {
+	config    Config
+	createdAt time.Time
+	// activeCost has passed the window and has not been released.
+	activeCost atomic.Int64
+	// isOpen means that the window is unlimited, and that there is no outage.
+	isOpen, isStalled atomic.Bool
+	// intervalEnd and trialStart are in nanoseconds since createdAt.
+	intervalEnd, trialStart atomic.Int64
+	// These counters become the next sample.
+	completed, fresh completionCounter
+
+	mutex   sync.Mutex
+	window  window
+	shedder shedder
+	// ordinary has priority over dominant, which holds the requests of owners who exceed their share.
+	ordinary, dominant waitList
+	// ordinaryLimitedAt delays the limits of ordinary, which may only have to work off the delay that a flood has caused.
+	ordinaryLimitedAt time.Duration
+	// During an outage, only one request at a time is admitted.
+	hasOutage bool
+	// These describe the current interval.
+	longestWait            time.Duration
+	hasRefused, hasDrained bool
+	isTimerArmed           bool
 }
 
 // NewQueue returns an empty Queue.
 func NewQueue(config Config) *Queue {
-	q := &Queue{createdAt: time.Now(), controller: controller{Config: config, baseLatency: MaxQueueDelay}}
-	q.limit.Store(math.MaxInt64)
+	q := &Queue{config: config, createdAt: time.Now(), window: newWindow()}
+	q.isOpen.Store(true)
 	q.intervalEnd.Store(int64(sampleInterval))
 	return q
 }
 
-// NewFixedQueue returns a Queue whose limit never changes, for requests whose latency says nothing about the load.
-func NewFixedQueue(limit int64) *Queue {
-	q := NewQueue(Config{MinLimit: limit})
-	q.limit.Store(limit)
-	q.intervalEnd.Store(math.MaxInt64)
-	return q
-}
-
-// Ticket is the admission of one request.
+// Ticket is the admission of one request by a Queue.
 type Ticket struct {
-	queue           *Queue
-	ownerCost       *atomic.Int32
-	cost            int32
-	admittedAt      time.Duration
-	foundShortQueue bool
+	queue      *Queue
+	ownerCost  *atomic.Int32
+	cost       int32
+	admittedAt time.Duration
 }
 
-// TryAdmit returns a ticket, which the caller must release, unless the request is refused.
-// ownerCost is a counter of an OwnerTable, or nil for a request without an owner.
-func (q *Queue) TryAdmit(ownerCost *atomic.Int32, cost int32) (ticket Ticket, isAdmitted bool) {
-	return q.tryAdmitAt(time.Since(q.createdAt), ownerCost, cost)
+// Admit returns a ticket, which the caller must release. It waits while the window is full. It fails with ErrRefused,
+// or with wire.ErrUnavailable once ctx ends. ownerCost is a counter of an OwnerTable, or nil for a request without an owner.
+func (q *Queue) Admit(ctx context.Context, ownerCost *atomic.Int32, cost int32) (Ticket, error) {
+	ticket, queued, err := q.enterAt(time.Since(q.createdAt), ownerCost, cost)
+	if queued == nil {
+		return ticket, err
+	}
+	q.armTimer()
+	select {
+	case <-queued.done:
+		return queued.ticket, queued.err
+	case <-ctx.Done():
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queued.finish(fmt.Errorf("%w: %w", wire.ErrUnavailable, context.Cause(ctx)))
+	return queued.ticket, queued.err
 }
 
-func (q *Queue) tryAdmitAt(now time.Duration, ownerCost *atomic.Int32, cost int32) (Ticket, bool) {
+// enterAt returns a ticket, a waiter or an error.
+func (q *Queue) enterAt(now time.Duration, ownerCost *atomic.Int32, cost int32) (Ticket, *waiter, error) {
 	q.closeIntervals(now)
-	costBefore := q.admittedCost.Add(int64(cost)) - int64(cost)
-	if q.refuseAtCost(costBefore, ownerCost) {
-		q.admittedCost.Add(-int64(cost))
-		return Ticket{}, false
-	}
-	// An owner who stops sending before there is a limit is never refused.
-	if ownerCost != nil && int64(ownerCost.Add(cost))*(q.getShareDivisor()+1) > q.controller.MinLimit {
-		q.updateDominantOwner(ownerCost)
-	}
-	return Ticket{queue: q, ownerCost: ownerCost, cost: cost, admittedAt: now, foundShortQueue: costBefore < q.controller.MinLimit}, true
-}
-
-// RefuseIfFull reports whether TryAdmit would refuse, so that the caller can skip the work that precedes it.
-func (q *Queue) RefuseIfFull(ownerCost *atomic.Int32) (isRefused bool) {
-	if isRefused = q.refuseAtCost(q.admittedCost.Load(), ownerCost); isRefused {
-		q.closeIntervals(time.Since(q.createdAt))
-	}
-	return isRefused
-}
-
-func (q *Queue) refuseAtCost(admittedCost int64, ownerCost *atomic.Int32) (isRefused bool) {
-	var heldCost int64
-	if ownerCost != nil {
-		heldCost = int64(ownerCost.Load())
-	}
-	limit, divisor := q.limit.Load(), q.getShareDivisor()
-	if heldCost*divisor < limit-admittedCost {
-		return false
-	}
-	maxShare := limit / (divisor + 1)
-	if heldCost > maxShare/2 {
-		q.updateDominantOwner(ownerCost)
-		q.hasRefused.Store(true)
-		return true
-	}
-	// What one owner gained beyond its share, before there was a limit, does not count against the others.
-	if dominant := q.dominantCost.Load(); dominant != nil {
-		surplusCost := int64(dominant.Load()) - maxShare
-		if heldCost*divisor < limit-admittedCost+surplusCost {
-			return false
+	ticket := Ticket{queue: q, ownerCost: ownerCost, cost: cost, admittedAt: now}
+	if !q.isOpen.Load() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		if q.activeCost.Load() >= q.getLimitLocked() || q.ordinary.cost+q.dominant.cost > 0 {
+			queued, err := q.enqueueLocked(ticket)
+			return Ticket{}, queued, err
 		}
 	}
-	q.hasRefused.Store(true)
-	q.wasFull.Store(true)
-	return true
+	ticket.addOwnerCost(cost)
+	q.activeCost.Add(int64(cost))
+	return ticket, nil, nil
 }
 
-func (q *Queue) getShareDivisor() int64 { return max(q.controller.ShareDivisor, 1) }
+func (q *Queue) getLimitLocked() int64 {
+	if q.hasOutage {
+		return 1
+	}
+	return q.window.limit
+}
 
-func (q *Queue) updateDominantOwner(ownerCost *atomic.Int32) {
-	if previous := q.dominantCost.Load(); previous == nil || previous.Load() < ownerCost.Load() {
-		q.dominantCost.Store(ownerCost)
+func (q *Queue) enqueueLocked(ticket Ticket) (*waiter, error) {
+	list, shareCost := &q.ordinary, max(q.window.limit/ownerShareDivisor, minActiveCost)
+	if ticket.ownerCost != nil && int64(ticket.ownerCost.Load()) >= shareCost {
+		list = &q.dominant
+	}
+	if q.hasOutage || list.maxCost > 0 && list.cost >= list.maxCost {
+		q.hasRefused = true
+		return nil, ErrRefused
+	}
+	return list.addWaiter(ticket, list == &q.ordinary), nil
+}
+
+// dispatchLocked admits waiters while the window has room.
+func (q *Queue) dispatchLocked(now time.Duration) {
+	for _, list := range [...]*waitList{&q.ordinary, &q.dominant} {
+		for list.cost > 0 && q.activeCost.Load() < q.getLimitLocked() {
+			oldest := list.getOldest()
+			q.longestWait = max(q.longestWait, now-oldest.ticket.admittedAt)
+			q.activeCost.Add(int64(oldest.ticket.cost))
+			oldest.ticket.admittedAt = now
+			oldest.finish(nil)
+		}
 	}
 }
 
-// GetAdmittedCost returns the cost of the tickets that have not been released.
-func (q *Queue) GetAdmittedCost() int64 { return q.admittedCost.Load() }
-
-// closeIntervals gives the controller a sample for each interval that ended before now.
-// Requests call it, so an idle Queue costs nothing.
-func (q *Queue) closeIntervals(now time.Duration) {
-	if int64(now) < q.intervalEnd.Load() || !q.mutex.TryLock() {
+// armTimer ends the intervals while requests wait, in case no other request does.
+func (q *Queue) armTimer() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isTimerArmed || q.ordinary.cost+q.dominant.cost == 0 {
 		return
 	}
-	defer q.mutex.Unlock()
-	end := max(time.Duration(q.intervalEnd.Load()), now-maxStandingTime)
-	for ; end <= now; end += sampleInterval {
-		q.limit.Store(q.controller.updateLimit(sample{
-			admittedCost: q.admittedCost.Load(), completed: q.completed.takeCompletions(), unloaded: q.unloaded.takeCompletions(),
-			hasRefused: q.hasRefused.Swap(false), wasFull: q.wasFull.Swap(false),
-		}))
-	}
-	q.intervalEnd.Store(int64(end))
+	q.isTimerArmed = true
+	time.AfterFunc(sampleInterval, func() {
+		q.mutex.Lock()
+		q.isTimerArmed = false
+		q.mutex.Unlock()
+		q.closeIntervals(time.Since(q.createdAt))
+		q.armTimer()
+	})
 }
 
-// GetQueue returns the Queue that issued the ticket, or nil after Release.
-func (t *Ticket) GetQueue() *Queue { return t.queue }
+// IsStalled reports that requests are active, and that none has succeeded for a second.
+func (q *Queue) IsStalled() bool {
+	hasNoEvents := time.Since(q.createdAt)-time.Duration(q.intervalEnd.Load()) >= time.Second
+	return q.activeCost.Load() > 0 && (hasNoEvents || q.isStalled.Load())
+}
+
+// closeIntervals takes a sample for each interval that ended before now. Requests call it, so an idle Queue costs nothing.
+func (q *Queue) closeIntervals(now time.Duration) {
+	if int64(now) < q.intervalEnd.Load() {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	end := max(time.Duration(q.intervalEnd.Load()), now-maxWait-time.Second)
+	for ; end <= now; end += sampleInterval {
+		q.takeSampleLocked(end)
+	}
+	q.intervalEnd.Store(int64(end))
+	q.refuseOverdueLocked(now)
+	q.dispatchLocked(now)
+	q.isOpen.Store(q.getLimitLocked() == unlimitedWindow)
+}
+
+func (q *Queue) takeSampleLocked(now time.Duration) {
+	completed, activeCost := q.completed.takeCompletions(), q.activeCost.Load()
+	waitingCost := q.ordinary.cost + q.dominant.cost
+	wait := max(q.longestWait, q.ordinary.getLongestWait(now), q.dominant.getLongestWait(now))
+	isContended := q.config.IsContended == nil || q.config.IsContended()
+	runningTrial := q.window.trial
+	isSaturated, hasTrial := q.window.isSaturated(), runningTrial != nil
+	q.shedder.addSample(loadSample{
+		completedCost: completed.cost, pendingCost: activeCost + waitingCost,
+		isStanding: wait > minAllowedWait || isSaturated || hasTrial || q.window.highDuration > 0,
+		isDrained:  q.hasDrained || activeCost == 0 || q.isOpen.Load() && q.window.highDuration == 0,
+		isLong:     wait > minAllowedWait && isSaturated && !hasTrial && q.window.highDuration == 0,
+		hasRefused: q.hasRefused && !q.hasOutage,
+	})
+	sample := windowSample{
+		completed: completed, fresh: q.fresh.takeCompletions(), activeCost: activeCost, stallDuration: q.shedder.stallDuration,
+		isContended: isContended && activeCost > minActiveCost, load: q.shedder.getLoadState(), usualCost: q.shedder.usualCost,
+		endedAt: q.createdAt.Add(now),
+	}
+	if q.config.GetRoundTripTime != nil && max(completed.getMeanLatency(), q.window.baseLatency) > minTargetLatency {
+		sample.roundTripTime = q.config.GetRoundTripTime()
+	}
+	if q.window.addSample(sample) {
+		q.trialStart.Store(int64(now))
+	} else if hasTrial && q.window.limit == unlimitedWindow {
+		q.shedder.restartBacklog(runningTrial.getDemand(), float64(waitingCost))
+	}
+	q.updateOutageLocked(isContended && activeCost+waitingCost > minActiveCost)
+	q.updateWaitLimitsLocked(now)
+	q.longestWait, q.hasRefused, q.hasDrained = 0, false, false
+}
+
+func (q *Queue) updateWaitLimitsLocked(now time.Duration) {
+	if q.shedder.allowedWait == 0 {
+		q.ordinary.maxCost, q.dominant.maxCost = 0, 0
+		return
+	}
+	if hasJustStarted := q.dominant.maxCost == 0; hasJustStarted && q.dominant.cost > q.ordinary.cost {
+		q.ordinaryLimitedAt = now + failoverTimeout
+	}
+	q.dominant.maxCost = max(q.shedder.getThroughput(q.shedder.allowedWait), minActiveCost)
+	if now >= q.ordinaryLimitedAt {
+		q.ordinary.maxCost = q.dominant.maxCost
+	}
+}
+
+func (q *Queue) updateOutageLocked(mayStart bool) {
+	stallDuration := q.shedder.stallDuration
+	q.isStalled.Store(stallDuration >= time.Second)
+	if q.hasOutage {
+		q.hasOutage = q.hasRefused || stallDuration > 0
+	} else if mayStart && stallDuration >= failoverTimeout+q.window.baseLatency {
+		q.hasOutage = stallDuration >= maxWait || q.config.IsStallShared == nil || !q.config.IsStallShared()
+	}
+}
+
+func (q *Queue) refuseOverdueLocked(now time.Duration) {
+	for _, list := range [...]*waitList{&q.ordinary, &q.dominant} {
+		timeout := maxWait + q.window.baseLatency
+		if q.hasOutage {
+			timeout = 0
+		} else if list.maxCost > 0 {
+			timeout = q.shedder.allowedWait + sampleInterval/2 // maxCost normally suffices.
+		}
+		for list.cost > 0 && list.getLongestWait(now) >= timeout {
+			list.getOldest().finish(ErrRefused)
+			q.hasRefused = true
+		}
+	}
+}
+
+func (t *Ticket) addOwnerCost(cost int32) {
+	if t.ownerCost != nil {
+		t.ownerCost.Add(cost)
+	}
+}
 
 // Release ends the admission of a request whose outcome is err. A transient error does not
 // count as throughput. Release does nothing on a zero or released Ticket.
@@ -179,20 +275,24 @@ func (t *Ticket) Release(err error) {
 func (t *Ticket) releaseAt(now time.Duration, err error) {
 	q, cost := t.queue, int64(t.cost)
 	q.closeIntervals(now)
-	q.admittedCost.Add(-cost)
-	if t.ownerCost != nil {
-		t.ownerCost.Add(-t.cost)
-	}
-	if err == nil || !wire.IsTransient(err) {
-		q.completed.addRequest(cost, now-t.admittedAt)
-		if limit := q.limit.Load(); limit < q.controller.MinLimit {
-			q.limit.CompareAndSwap(limit, q.controller.MinLimit) // An outage has ended.
-		}
-		if t.foundShortQueue {
-			q.unloaded.addRequest(cost, now-t.admittedAt)
+	q.activeCost.Add(-cost)
+	t.addOwnerCost(-t.cost)
+	latency, hasSucceeded := now-t.admittedAt, err == nil || !wire.IsTransient(err)
+	if hasSucceeded {
+		q.completed.addRequest(cost, latency)
+		if int64(t.admittedAt) >= q.trialStart.Load() {
+			q.fresh.addRequest(cost, latency)
 		}
 	}
 	*t = Ticket{}
+	if !q.isOpen.Load() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.hasOutage = q.hasOutage && !hasSucceeded
+		isIdle := q.ordinary.cost+q.dominant.cost == 0 && q.window.trial == nil && latency < q.window.targetLatency*3/4
+		q.hasDrained = q.hasDrained || isIdle
+		q.dispatchLocked(now)
+	}
 }
 
 // completionCounter accumulates the completions of the current interval.

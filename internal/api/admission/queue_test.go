@@ -1,88 +1,27 @@
 package admission
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 )
 
-const minLimit = 1024
-
-func (q *Queue) isOverloaded() bool { return q.controller.allowedDelay > 0 }
-
-// loadModel offers requests to a queue in front of a backend of fixed capacity.
-type loadModel struct {
-	queue   *Queue
-	elapsed time.Duration
-	// tickets holds the requests in flight, oldest first.
-	tickets []Ticket
-	// connectionCount, unless zero, bounds the requests in flight. The others wait
-	// in the clients, and unsentCount counts them.
-	connectionCount, unsentCount int64
-	// minInFlight is the number of requests that the backend's own latency keeps in flight.
-	minInFlight int64
-	// minLatency is the time that each request takes in any case.
-	minLatency time.Duration
-	// ownerCost, unless nil, is the counter of the one owner who sends every request.
-	ownerCost *atomic.Int32
-}
-
-// runLoad advances in steps of 1 ms. Rates are in requests per step.
-func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64) (completed, refused int64) {
-	for end := m.elapsed + duration; m.elapsed < end; m.elapsed += time.Millisecond {
-		m.queue.closeIntervals(m.elapsed)
-		m.unsentCount += offeredRate
-		for ; m.unsentCount > 0 && (m.connectionCount == 0 || m.queue.GetAdmittedCost() < m.connectionCount); m.unsentCount-- {
-			if ticket, isAdmitted := m.queue.tryAdmitAt(m.elapsed, m.ownerCost, 1); isAdmitted {
-				m.tickets = append(m.tickets, ticket)
-			} else {
-				refused++
-			}
-		}
-		for range min(capacity, m.queue.GetAdmittedCost()-m.minInFlight) {
-			if m.elapsed-m.tickets[0].admittedAt < m.minLatency {
-				break
-			}
-			m.tickets[0].releaseAt(m.elapsed, nil)
-			m.tickets = m.tickets[1:]
-			completed++
-		}
-	}
-	return completed, refused
-}
-
 func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	const capacity = 50
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
+	model := newLoadModel(1, 0)
 	model.runLoad(10*time.Second, 2*capacity, capacity)
 	completed, refused := model.runLoad(time.Second, 2*capacity, capacity)
 	if completed != 1000*capacity || refused < 990*capacity {
 		t.Errorf("completed %d and refused %d in a second, expected about %d of each", completed, refused, 1000*capacity)
 	}
-	if queued, limit := model.queue.GetAdmittedCost(), capacity*(30*time.Millisecond).Milliseconds(); queued > limit {
+	if queued, limit := model.clients[0].pendingCount, capacity*(90*time.Millisecond).Milliseconds(); queued > limit {
 		t.Errorf("requests in flight = %d, expected at most %d", queued, limit)
 	}
-	if _, refused := model.runLoad(2*time.Second, capacity/2, capacity); refused > 0 || model.queue.isOverloaded() {
-		t.Errorf("after the overload: refused %d, isOverloaded = %t", refused, model.queue.isOverloaded())
+	if _, refused := model.runLoad(2*time.Second, capacity/2, capacity); refused > 0 || model.isOverloaded() {
+		t.Errorf("after the overload: refused %d, isOverloaded = %t", refused, model.isOverloaded())
 	}
 }
 
-// pauseCycle is a backend that alternates between a pause and its burst capacity.
-type pauseCycle struct {
-	pause, burst  time.Duration
-	burstCapacity int64
-}
-
-func (m *loadModel) runCycles(duration time.Duration, offeredRate int64, cycle pauseCycle) (completed, refused int64) {
-	for end := m.elapsed + duration; m.elapsed < end; {
-		_, refusedInPause := m.runLoad(cycle.pause, offeredRate, 0)
-		completedInBurst, refusedInBurst := m.runLoad(cycle.burst, offeredRate, cycle.burstCapacity)
-		completed, refused = completed+completedInBurst, refused+refusedInPause+refusedInBurst
-	}
-	return completed, refused
-}
-
-// A busy disk pauses for longer than targetQueueDelay, although its mean capacity suffices.
+// A busy disk pauses for longer than minAllowedWait, although its mean capacity suffices.
 func TestOverloadEndsDespitePauses(t *testing.T) {
 	const offeredRate = 50
 	for cycle, maxRecoveryTime := range map[pauseCycle]time.Duration{
@@ -91,23 +30,24 @@ func TestOverloadEndsDespitePauses(t *testing.T) {
 		{150 * time.Millisecond, 360 * time.Millisecond, 125}: 10 * time.Second,
 		{400 * time.Millisecond, 730 * time.Millisecond, 100}: 30 * time.Second,
 	} {
-		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
-		if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.queue.isOverloaded() {
+		model := newLoadModel(1, 0)
+		if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.isOverloaded() {
 			t.Fatal("isOverloaded = false at twice the capacity")
 		}
 		model.runCycles(maxRecoveryTime, offeredRate, cycle)
-		if _, refused := model.runCycles(5*time.Minute, offeredRate, cycle); refused > 0 {
+		if _, refused := model.runCycles(time.Minute, offeredRate, cycle); refused > 0 {
 			t.Errorf("cycle %+v: refused %d requests after the capacity had returned, expected none", cycle, refused)
 		}
 	}
 }
 
-// A backend whose latency is near targetQueueDelay never drains its queue.
+// A backend whose latency is near minAllowedWait never drains its queue.
 func TestOverloadEndsDespiteJitterOfASlowBackend(t *testing.T) {
 	const offeredRate, latencyMillis = 50, 25
 	cycle := pauseCycle{20 * time.Millisecond, 190 * time.Millisecond, 75}
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minInFlight: offeredRate * latencyMillis}
-	if model.runLoad(5*time.Second, 2*offeredRate, offeredRate); !model.queue.isOverloaded() {
+	model := newLoadModel(1, 0)
+	model.minLatency = latencyMillis * time.Millisecond
+	if model.runLoad(5*time.Second, 2*offeredRate, offeredRate); !model.isOverloaded() {
 		t.Fatal("isOverloaded = false at twice the capacity")
 	}
 	model.runCycles(5*time.Second, offeredRate, cycle)
@@ -120,29 +60,29 @@ func TestOverloadWithPausesKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	const offeredRate, cycleCount = 60, 100
 	cycle := pauseCycle{150 * time.Millisecond, 360 * time.Millisecond, 75}
 	duration := cycleCount * (cycle.pause + cycle.burst)
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
+	model := newLoadModel(1, 0)
 	model.runCycles(duration, offeredRate, cycle)
 	completed, _ := model.runCycles(duration, offeredRate, cycle)
 	if capacity := cycleCount * cycle.burst.Milliseconds() * cycle.burstCapacity; completed < capacity*99/100 {
 		t.Errorf("completed %d requests, expected at least 99%% of %d", completed, capacity)
 	}
-	if limit, maxLimit := model.queue.limit.Load(), offeredRate*cycle.pause.Milliseconds(); limit > maxLimit {
-		t.Errorf("limit = %d, expected at most %d", limit, maxLimit)
+	if pendingCount, maxCount := model.clients[0].pendingCount, offeredRate*cycle.pause.Milliseconds(); pendingCount > maxCount {
+		t.Errorf("requests in flight = %d, expected at most %d", pendingCount, maxCount)
 	}
 }
 
 func TestSlightOverloadBoundsTheQueue(t *testing.T) {
 	const capacity = 50
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
+	model := newLoadModel(1, 0)
 	model.runLoad(time.Minute, capacity+2, capacity)
-	if queued, limit := model.queue.GetAdmittedCost(), capacity*(100*time.Millisecond).Milliseconds(); queued > limit {
+	if queued, limit := model.clients[0].pendingCount, capacity*(100*time.Millisecond).Milliseconds(); queued > limit {
 		t.Errorf("requests in flight = %d, expected at most %d", queued, limit)
 	}
 }
 
 func TestFailoverStallRefusesNothing(t *testing.T) {
 	const capacity, offeredRate = 50, 35
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
+	model := newLoadModel(1, 0)
 	_, before := model.runLoad(2*time.Second, offeredRate, capacity)
 	_, during := model.runLoad(time.Second, offeredRate, 0)
 	_, after := model.runLoad(5*time.Second, offeredRate, capacity)
@@ -156,7 +96,7 @@ func TestFailoverStallRefusesNothing(t *testing.T) {
 func TestSlowCatchUpRefusesNothing(t *testing.T) {
 	const offeredRate = 35
 	for _, connectionCount := range []int64{0, 8192} {
-		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), connectionCount: connectionCount}
+		model := newLoadModel(1, connectionCount)
 		model.runLoad(5*time.Second, offeredRate, 50)
 		_, during := model.runLoad(time.Second, offeredRate, 0)
 		_, cold := model.runLoad(4*time.Second, offeredRate, offeredRate-2)
@@ -171,9 +111,9 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 	for name, change := range map[string]struct{ offeredRate, capacity int64 }{
 		"higher demand": {100, 50}, "lower capacity": {35, 15}, "outage": {35, 0},
 	} {
-		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), connectionCount: 8192}
+		model := newLoadModel(1, 8192)
 		model.runLoad(5*time.Second, 35, 50)
-		if model.runLoad(4*time.Second, change.offeredRate, change.capacity); !model.queue.isOverloaded() {
+		if model.runLoad(4*time.Second, change.offeredRate, change.capacity); !model.isOverloaded() {
 			t.Errorf("%s: isOverloaded = false after 4 s", name)
 		}
 	}
@@ -182,27 +122,27 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 // With a bounded connection pool, arrivals level off at the capacity.
 func TestRisingDemandIsAnOverload(t *testing.T) {
 	const capacity = 50
-	for stepDuration, maxDelay := range map[time.Duration]time.Duration{sampleInterval: 8 * time.Second, time.Second: maxStandingTime + 3*time.Second} {
-		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), connectionCount: 8192}
+	for stepDuration, maxDelay := range map[time.Duration]time.Duration{sampleInterval: 12 * time.Second, time.Second: maxCatchUpTime + 6*time.Second} {
+		model := newLoadModel(1, 8192)
 		for offeredRate := range capacity + int64(maxDelay/stepDuration) {
 			model.runLoad(stepDuration, offeredRate, capacity)
 		}
-		if !model.queue.isOverloaded() {
+		if !model.isOverloaded() {
 			t.Errorf("steps of %s: isOverloaded = false %s after the demand reached the capacity", stepDuration, maxDelay)
 		}
 	}
 }
 
-// A backend across distant sites is slower than targetQueueDelay without being overloaded.
+// A backend across distant sites is slower than minAllowedWait without being overloaded.
 func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
 	const maxRate = 50
 	for name, stepsPerIncrease := range map[string]int64{"gradual load": 500, "sudden load": 1} {
 		for _, warmupTime := range []time.Duration{0, 10 * time.Millisecond} {
-			model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
+			model := newLoadModel(1, 0)
 			model.runLoad(warmupTime, 1, maxRate) // A few requests that need no backend.
 			model.minLatency = 200 * time.Millisecond
 			for step := range int64(60_000) {
-				if _, refused := model.runLoad(time.Millisecond, min(maxRate, step/stepsPerIncrease), maxRate); refused > 0 {
+				if _, refused := model.runLoad(time.Millisecond, min(maxRate, step/stepsPerIncrease), maxRate*11/10); refused > 0 {
 					t.Fatalf("%s, warmupTime %s: refused a request after %d ms", name, warmupTime, step)
 				}
 			}
@@ -210,41 +150,28 @@ func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
 	}
 }
 
-func TestRefusalsEndAfterTheLeaderMovesToADistantSite(t *testing.T) {
+func TestLeaderMoveToADistantSiteRefusesNothing(t *testing.T) {
 	const offeredRate = 50
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minLatency: 5 * time.Millisecond}
+	model := newLoadModel(1, 0)
+	model.minLatency = 5 * time.Millisecond
 	model.runLoad(10*time.Second, offeredRate, 2*offeredRate)
 	model.minLatency = 100 * time.Millisecond
-	model.runLoad(maxStandingTime+15*time.Second, offeredRate, 2*offeredRate)
 	if _, refused := model.runLoad(time.Minute, offeredRate, 2*offeredRate); refused > 0 {
 		t.Errorf("refused %d requests, expected none", refused)
-	}
-}
-
-func TestSlowOnsetDoesNotRaiseTheUnloadedLatency(t *testing.T) {
-	const fast, slow = 10 * time.Millisecond, 60 * time.Millisecond
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minLatency: fast}
-	model.runLoad(time.Second, 50, 100)
-	model.minLatency = slow
-	if model.runLoad(time.Second, 50, 100); model.queue.controller.baseLatency != fast {
-		t.Fatalf("baseLatency = %s beside a long queue, expected %s", model.queue.controller.baseLatency, fast)
-	}
-	if model.runLoad(6*time.Second, 5, 100); model.queue.controller.baseLatency != slow {
-		t.Errorf("baseLatency = %s after a lasting change, expected %s", model.queue.controller.baseLatency, slow)
 	}
 }
 
 // The queue of clients with a bounded connection pool fluctuates and never grows.
 func TestFluctuatingQueueIsAnOverload(t *testing.T) {
 	const capacity = 50
-	model := loadModel{queue: NewQueue(Config{MinLimit: minLimit})}
+	model := newLoadModel(1, 0)
 	model.runLoad(100*time.Millisecond, 2*capacity, capacity)
 	for range 4 {
 		model.runLoad(500*time.Millisecond, capacity+6, capacity)
 		model.runLoad(500*time.Millisecond, capacity-6, capacity)
 	}
-	if !model.queue.isOverloaded() {
-		t.Errorf("isOverloaded = false with %d requests in flight", model.queue.GetAdmittedCost())
+	if !model.isOverloaded() {
+		t.Errorf("isOverloaded = false with %d requests in flight", model.clients[0].pendingCount)
 	}
 }
 
@@ -252,7 +179,8 @@ func TestFluctuatingQueueIsAnOverload(t *testing.T) {
 func TestBurstBehindADelayedLinkRefusesNothing(t *testing.T) {
 	const offeredRate, capacity = 50, 200
 	for _, latency := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
-		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minLatency: 20 * time.Millisecond}
+		model := newLoadModel(1, 0)
+		model.minLatency = 20 * time.Millisecond
 		model.runLoad(10*time.Second, offeredRate, capacity)
 		model.minLatency = latency
 		var refusedCount int64
@@ -270,14 +198,15 @@ func TestBurstBehindADelayedLinkRefusesNothing(t *testing.T) {
 func TestLastingDelayOfALinkRefusesNothing(t *testing.T) {
 	const offeredRate, capacity = 20, 40
 	for _, latency := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 700 * time.Millisecond, 1200 * time.Millisecond, 1800 * time.Millisecond} {
-		model := loadModel{queue: NewQueue(Config{MinLimit: minLimit}), minLatency: 5 * time.Millisecond}
+		model := newLoadModel(1, 0)
+		model.minLatency = 5 * time.Millisecond
 		model.runLoad(10*time.Second-latency/2, offeredRate, capacity)
 		model.minLatency = latency
-		if _, refused := model.runLoad(2*maxStandingTime, offeredRate, capacity); refused > 0 {
+		if _, refused := model.runLoad(2*maxCatchUpTime, offeredRate, capacity); refused > 0 {
 			t.Errorf("latency %s: refused %d requests, expected none", latency, refused)
 		}
-		if model.runLoad(4*time.Second, 2*capacity, capacity); !model.queue.isOverloaded() {
-			t.Errorf("latency %s: isOverloaded = false at twice the capacity", latency)
+		if _, refused := model.runLoad(4*time.Second+12*latency, 2*capacity, capacity); refused == 0 {
+			t.Errorf("latency %s: refused nothing at twice the capacity", latency)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -17,6 +18,8 @@ const (
 	maxLookupBatchCount   = 256
 	maxInFlightBatchCount = 16
 	maxQueuedLookupCount  = 1 << 16
+	// Admission limits nothing while fewer than minContendedLookupCount lookups are pending.
+	minContendedLookupCount = 512
 )
 
 var errLeaderSilent = fmt.Errorf("no key leader answers lookups: %w", wire.ErrUnavailable)
@@ -47,6 +50,9 @@ type batchSender func(ctx context.Context, batch []*lookup, isHedge bool) error
 // lookupQueue combines concurrent lookups into batches.
 type lookupQueue struct {
 	sendBatch batchSender
+	admission *admission.Queue
+	// pendingCount is the number of calls of lookupKey.
+	pendingCount atomic.Int32
 	// inFlight holds one element for each batch that is being sent.
 	inFlight chan struct{}
 	// batchFilled ends the dispatcher's delay.
@@ -60,11 +66,20 @@ type lookupQueue struct {
 }
 
 func newLookupQueue(sendBatch batchSender) *lookupQueue {
-	return &lookupQueue{sendBatch: sendBatch, inFlight: make(chan struct{}, maxInFlightBatchCount), batchFilled: make(chan struct{}, 1)}
+	q := &lookupQueue{sendBatch: sendBatch, inFlight: make(chan struct{}, maxInFlightBatchCount), batchFilled: make(chan struct{}, 1)}
+	q.admission = admission.NewQueue(admission.Config{IsContended: func() bool { return q.pendingCount.Load() >= minContendedLookupCount }})
+	return q
 }
 
 // lookupKey adds userID to the next batch and waits for its result.
-func (q *lookupQueue) lookupKey(ctx context.Context, userID string) (KeyInfo, error) {
+func (q *lookupQueue) lookupKey(ctx context.Context, userID string) (_ KeyInfo, err error) {
+	q.pendingCount.Add(1)
+	defer q.pendingCount.Add(-1)
+	ticket, err := q.admission.Admit(ctx, nil, 1)
+	if err != nil {
+		return KeyInfo{}, fmt.Errorf("look up key: %w", err)
+	}
+	defer func() { ticket.Release(err) }()
 	request := &lookup{userID: userID, done: make(chan struct{})}
 	if err := q.enqueueLookup(request); err != nil {
 		return KeyInfo{}, err

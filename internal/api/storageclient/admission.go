@@ -1,25 +1,22 @@
 package storageclient
 
 import (
-	"fmt"
+	"context"
+	"errors"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 const (
 	// A request has a cost of 1, and 1 more for each costUnitBytes that it writes.
 	costUnitBytes = 4 << 10
-	// minAdmittedCost is what each queue of a partition admits however slow the partition is.
-	// A partition that answers nothing gets one request at a time.
-	minAdmittedCost = 64
-	// No overload starts while the whole client has fewer than minContendedRequests pending,
+	// No queue limits its partition while the whole client has fewer than minContendedRequests pending,
 	// because so few leave enough connections for the users of other partitions.
 	minContendedRequests = 512
 )
-
-var errPartitionOverloaded = fmt.Errorf("the partition's queue is at its limit: %w", wire.ErrOverloaded)
 
 // requestClass selects one of a partition's admission queues. The classes wait for
 // different resources, so slow writes cause no refusal of a read.
@@ -35,42 +32,51 @@ const (
 func (r *route) newAdmissionQueues() (queues [classCount]*admission.Queue) {
 	isContended := func() bool { return r.client.pacer.pendingCount.Load() >= minContendedRequests }
 	for class := range queues {
+		isStallShared := func() bool { return r.client.areAllQueuesStalled(requestClass(class)) }
 		queues[class] = admission.NewQueue(admission.Config{
-			MinLimit: minAdmittedCost, OutageLimit: 1, IsContended: isContended, GetRoundTripTime: r.getRoundTripTime,
+			IsContended: isContended, IsStallShared: isStallShared, GetRoundTripTime: r.getRoundTripTime,
 		})
 	}
 	return queues
 }
 
-// admitRequest returns a ticket for a request of user that writes sizeBytes. A refusal also
-// fails the requests that were queued before the overload was detected.
-func (r *route) admitRequest(class requestClass, user wire.StorageID, sizeBytes int) (admission.Ticket, error) {
+// admitRequest returns a ticket for a request of user that writes sizeBytes, which may take a wait. It ends the stage Gateway of record.
+// A refusal also fails the requests that were queued before the overload was detected.
+func (r *route) admitRequest(ctx context.Context, class requestClass, user wire.StorageID, sizeBytes int, record *stages.Record) (admission.Ticket, error) {
+	record.EndStage(stages.Gateway)
 	userCost := r.client.userCosts[class].GetCounter(string(user[:]))
-	ticket, isAdmitted := r.queues[class].TryAdmit(userCost, int32(1+sizeBytes/costUnitBytes))
+	ticket, err := r.queues[class].Admit(ctx, userCost, int32(1+sizeBytes/costUnitBytes))
+	if err != nil {
+		r.recordFailedWait(record, err)
+	}
 	switch {
-	case isAdmitted:
-		return ticket, nil
+	case !errors.Is(err, admission.ErrRefused):
 	case class == classWrite:
 		r.writes.failOverdueBatches()
 		r.deletions.failOverdueBatches()
 	case class == classRead:
 		r.reads.failOverdueBatches()
 	}
-	return ticket, errPartitionOverloaded
+	return ticket, err
 }
 
-// IsPartitionStalled reports whether a call to the partition of user has been unanswered for over admission.MaxQueueDelay.
-func (c *Client) IsPartitionStalled(user wire.StorageID) bool {
-	return c.getUserRoute(user).overdueCallCount.Load() > 0
+// areAllQueuesStalled implements admission.Config.IsStallShared. An idle queue counts as one that has not stalled.
+func (c *Client) areAllQueuesStalled(class requestClass) bool {
+	areStalled := true
+	c.routes.Range(func(_, r any) bool {
+		areStalled = r.(*route).queues[class].IsStalled()
+		return areStalled
+	})
+	return areStalled
 }
 
-// failOverdueBatches fails the batches that are still unsent after admission.MaxQueueDelay.
+// failOverdueBatches fails the batches that are still unsent after admission.MaxAllowedWait.
 func (p *pipeline[Reply]) failOverdueBatches() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.queue) > 0 && time.Since(p.queue[0].createdAt) > admission.MaxQueueDelay {
+	for len(p.queue) > 0 && time.Since(p.queue[0].createdAt) > admission.MaxAllowedWait {
 		overdue := p.removeOldestBatch()
-		overdue.err = errPartitionOverloaded
+		overdue.err = admission.ErrRefused
 		overdue.finish()
 		payloadPool.Put(overdue.payload)
 	}

@@ -17,36 +17,36 @@ const failoverTime = 2 * time.Second
 // newModelRoute returns a route of client whose partition answers each batch of writes with serve.
 func newModelRoute(client *Client, serve func(ctx context.Context, requestCount int) error) *route {
 	r := newRoute(client, 0)
+	client.routes.Store(wire.PartitionID(1), newRoute(client, 1)) // It shows that a stall is not shared.
 	replaceWriteCalls(r, func(ctx context.Context, requestCount int) (writeReply, error) {
 		return writeReply{}, serve(ctx, requestCount)
 	})
 	return r
 }
 
-// startWrite queues a write as Commit does, and reports whether it was admitted.
-func startWrite(r *route, user wire.StorageID, sizeBytes int) bool {
-	ticket, err := r.admitRequest(classWrite, user, sizeBytes)
-	if err != nil {
-		return false
-	}
+// startWrite sends a write as Commit does, and adds a refusal to refusedCount.
+func startWrite(r *route, user wire.StorageID, sizeBytes int, refusedCount *atomic.Int64) {
 	r.client.pacer.pendingCount.Add(1)
-	pending, _, _ := r.writes.enqueue(0, func(payload []byte) []byte { return payload }) // It has no bytes to refuse.
 	go func() {
+		defer r.client.pacer.pendingCount.Add(-1)
+		ticket, err := r.admitRequest(context.Background(), classWrite, user, sizeBytes, nil)
+		if err != nil {
+			refusedCount.Add(1)
+			return
+		}
+		pending, _, _ := r.writes.enqueue(0, func(payload []byte) []byte { return payload }) // It has no bytes to refuse.
 		ticket.Release(pending.wait(context.Background()))
-		r.client.pacer.pendingCount.Add(-1)
 	}()
-	return true
 }
 
 // runLoad offers one request per millisecond, each of another user, and returns how many were refused.
-func runLoad(r *route, duration time.Duration) (refusedCount int) {
+func runLoad(r *route, duration time.Duration) int64 {
+	var refusedCount atomic.Int64
 	for index := range duration / time.Millisecond {
-		if !startWrite(r, wire.StorageID{byte(index), byte(index >> 8)}, 0) {
-			refusedCount++
-		}
+		startWrite(r, wire.StorageID{byte(index), byte(index >> 8)}, 0, &refusedCount)
 		time.Sleep(time.Millisecond)
 	}
-	return refusedCount
+	return refusedCount.Load()
 }
 
 func TestStalledPartitionHoldsFewRequests(t *testing.T) {
@@ -132,7 +132,7 @@ func TestSlowPartitionLeavesConnectionsForTheOthers(t *testing.T) {
 		for step := range 10_000 {
 			pendingCount := client.pacer.pendingCount.Load()
 			if pendingCount < connectionCount {
-				startWrite(slow, wire.StorageID{byte(step), byte(step >> 8)}, 0)
+				startWrite(slow, wire.StorageID{byte(step), byte(step >> 8)}, 0, new(atomic.Int64))
 			}
 			if step >= 5000 && pendingCount > connectionCount/4 {
 				t.Errorf("the slow partition holds %d of %d connections after %d ms", pendingCount, connectionCount, step)
@@ -149,20 +149,16 @@ func TestLargeWritesOfOneUserCauseNoRefusalOfOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDiskRoute(new(Client), 700*time.Microsecond)
 		abusive, costs := wire.StorageID{0, 0, 1}, &r.client.userCosts[classWrite]
-		abusiveRefusalCount, otherRefusalCount := 0, 0
+		var abusiveRefusalCount, otherRefusalCount atomic.Int64
 		for step := range 15_000 {
-			other, isSettled := wire.StorageID{byte(step)}, step >= 5000
-			sharesCounter := costs.GetCounter(string(other[:])) == costs.GetCounter(string(abusive[:]))
-			if !startWrite(r, abusive, 32<<10) && isSettled {
-				abusiveRefusalCount++
-			}
-			if !startWrite(r, other, 0) && isSettled && !sharesCounter {
-				otherRefusalCount++
+			startWrite(r, abusive, 32<<10, &abusiveRefusalCount)
+			if other := (wire.StorageID{byte(step)}); costs.GetCounter(string(other[:])) != costs.GetCounter(string(abusive[:])) {
+				startWrite(r, other, 0, &otherRefusalCount)
 			}
 			time.Sleep(time.Millisecond)
 		}
-		if abusiveRefusalCount == 0 || otherRefusalCount > 0 {
-			t.Errorf("refused %d writes of the abusive user and %d of others, expected only the former", abusiveRefusalCount, otherRefusalCount)
+		if abusiveRefusalCount.Load() == 0 || otherRefusalCount.Load() > 0 {
+			t.Errorf("refused %d writes of the abusive user and %d of others, expected only the former", abusiveRefusalCount.Load(), otherRefusalCount.Load())
 		}
 		time.Sleep(requestTimeout)
 	})

@@ -4,7 +4,7 @@
 // Every operation is linearizable and fails with wire.ErrErased once the user
 // is fenced. Operations follow leader changes and splits, and retry for up to ten seconds or
 // until their context ends, and then fail with wire.ErrUnavailable.
-// wire.ErrOverloaded is returned at once.
+// wire.ErrOverloaded is not retried.
 package storageclient
 
 import (

@@ -17,7 +17,7 @@ const failedWatchDelay = 50 * time.Millisecond
 // ScanChanges returns one page of objects, whose Position is zero only if it has expired. It needs wire.ClusterVersion5.
 // To follow a user's changes, give the Position of the first page of a pass as Since on every page of the next pass.
 func (c *Client) ScanChanges(ctx context.Context, scan storageapi.ChangeScan, record *stages.Record) (_ storageapi.ChangePage, err error) {
-	ticket, err := c.getUserRoute(scan.User).admitRequest(classScan, scan.User, 0)
+	ticket, err := c.getUserRoute(scan.User).admitRequest(ctx, classScan, scan.User, 0, record)
 	if err != nil {
 		return storageapi.ChangePage{}, err
 	}

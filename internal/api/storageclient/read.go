@@ -55,14 +55,13 @@ func (c *Client) GetConfigWithStages(ctx context.Context, user wire.StorageID, r
 // lookUp returns a reply with StatusOK or StatusNotFound.
 func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest, record *stages.Record) (_ *storageapi.GetReply, err error) {
 	r := c.getUserRoute(request.User)
-	ticket, err := r.admitRequest(classRead, request.User, 0)
+	c.pacer.pendingCount.Add(1)
+	defer c.pacer.pendingCount.Add(-1)
+	ticket, err := r.admitRequest(ctx, classRead, request.User, 0, record)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { ticket.Release(err) }()
-	c.pacer.pendingCount.Add(1)
-	defer c.pacer.pendingCount.Add(-1)
-	record.EndStage(stages.Gateway)
 	for {
 		reads, index, err := r.reads.enqueue(len(request.Key), request.Append)
 		if err != nil {
@@ -122,18 +121,19 @@ func (c *Client) Scan(ctx context.Context, scan storageapi.Scan) (storageapi.Sca
 
 // ScanWithStages is Scan, and adds its time to record.
 func (c *Client) ScanWithStages(ctx context.Context, scan storageapi.Scan, record *stages.Record) (_ storageapi.ScanResult, err error) {
+	c.pacer.pendingCount.Add(1)
+	defer c.pacer.pendingCount.Add(-1)
 	// Refusing a later page would waste the earlier ones.
 	if len(scan.After) == 0 {
 		var ticket admission.Ticket
-		ticket, err = c.getUserRoute(scan.User).admitRequest(classScan, scan.User, 0)
+		ticket, err = c.getUserRoute(scan.User).admitRequest(ctx, classScan, scan.User, 0, record)
 		if err != nil {
 			return storageapi.ScanResult{}, err
 		}
 		defer func() { ticket.Release(err) }()
+	} else {
+		record.EndStage(stages.Gateway)
 	}
-	c.pacer.pendingCount.Add(1)
-	defer c.pacer.pendingCount.Add(-1)
-	record.EndStage(stages.Gateway)
 	// Most listings are one small page, which can share the packets of other requests.
 	lane := transport.LaneDefault
 	if scan.IncludeValues || len(scan.After) > 0 {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
@@ -25,8 +24,6 @@ type route struct {
 	deletions pipeline[writeReply]
 	reads     pipeline[readReply]
 	queues    [classCount]*admission.Queue
-	// overdueCallCount counts the calls that have been in flight for over admission.MaxQueueDelay.
-	overdueCallCount atomic.Int32
 
 	mutex  sync.Mutex
 	leader wire.NodeID
@@ -94,7 +91,6 @@ func (r *route) newLeaderCall(lane transport.Lane, method wire.Method, payload [
 
 // callLeader sends a request that is no batch. A listing on the default lane leaves with the batches of the next tick.
 func (r *route) callLeader(ctx context.Context, lane transport.Lane, method wire.Method, payload []byte) (leaderReply, error) {
-	defer r.endCall(time.AfterFunc(admission.MaxQueueDelay, func() { r.overdueCallCount.Add(1) }))
 	call := r.newLeaderCall(lane, method, payload)
 	if method == storageapi.MethodScan && lane == transport.LaneDefault {
 		call.group = r.client.pacer.joinNextTick()
@@ -139,12 +135,6 @@ func (r *route) completeCall(ctx context.Context, call *leaderCall) (leaderReply
 			call.seen = storageapi.PartitionPosition{Incarnation: current.Incarnation}
 		}
 		call.sentAt = time.Now()
-	}
-}
-
-func (r *route) endCall(overdueTimer *time.Timer) {
-	if !overdueTimer.Stop() {
-		r.overdueCallCount.Add(-1)
 	}
 }
 

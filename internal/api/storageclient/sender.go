@@ -7,10 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
+
+// timeoutCheckInterval is the longest time for which the timer of a batchSender is armed.
+const timeoutCheckInterval = 500 * time.Millisecond
 
 // errRepeatBatch means that a batch had no effect, and must be encoded and sent again.
 var errRepeatBatch = errors.New("the batch must be repeated")
@@ -42,11 +44,10 @@ type batchSender[Reply any] struct {
 	mutex sync.Mutex
 	// batch is nil while the sender is idle.
 	batch        *batch[Reply]
-	startedAt    time.Time
 	firstAttempt transport.StartedCall
 	// timer runs checkTimeouts. It stays armed from one batch to the next.
-	timer                   *time.Timer
-	isTimerArmed, isOverdue bool
+	timer        *time.Timer
+	isTimerArmed bool
 }
 
 // requestSendLocked has the queued batches sent: full ones at once, and the last one at the pacer's next tick.
@@ -118,13 +119,12 @@ func (s *batchSender[Reply]) startBatch(group *transport.FlushGroup, next *batch
 	defer s.mutex.Unlock()
 	s.batch, s.firstAttempt = next, transport.StartedCall{}
 	s.prepareCall()
-	s.startedAt = s.call.startedAt
 	if !s.isTimerArmed {
-		s.armTimerLocked(admission.MaxQueueDelay)
+		s.armTimerLocked(timeoutCheckInterval)
 	}
 	// completeCall reports why an unusual batch cannot be sent.
 	s.call.node = r.selectNode()
-	if s.call.node == 0 || r.checkHistory() != nil || s.getDeadline().Sub(s.startedAt) < admission.MaxQueueDelay {
+	if s.call.node == 0 || r.checkHistory() != nil || s.getDeadline().Sub(s.call.startedAt) < timeoutCheckInterval {
 		go s.finishSlowly()
 		return
 	}
@@ -185,10 +185,7 @@ func (s *batchSender[Reply]) finishSlowly() {
 func (s *batchSender[Reply]) finishBatch(err error) {
 	s.mutex.Lock()
 	finished := s.batch
-	if s.isOverdue {
-		s.pipeline.route.overdueCallCount.Add(-1)
-	}
-	s.batch, s.call, s.isOverdue = nil, leaderCall{}, false
+	s.batch, s.call = nil, leaderCall{}
 	s.mutex.Unlock()
 	payloadPool.Put(finished.payload)
 	s.pipeline.releaseSender(s)
@@ -205,8 +202,7 @@ func (s *batchSender[Reply]) armTimerLocked(delay time.Duration) {
 	}
 }
 
-// checkTimeouts counts the batch in flight as overdue after admission.MaxQueueDelay, and ends its first
-// attempt at its deadline.
+// checkTimeouts ends the first attempt of the batch in flight at its deadline.
 func (s *batchSender[Reply]) checkTimeouts() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -214,17 +210,9 @@ func (s *batchSender[Reply]) checkTimeouts() {
 	if s.batch == nil {
 		return
 	}
-	if untilOverdue := admission.MaxQueueDelay - time.Since(s.startedAt); untilOverdue > 0 {
-		s.armTimerLocked(untilOverdue)
-		return
-	}
-	if !s.isOverdue {
-		s.isOverdue = true
-		s.pipeline.route.overdueCallCount.Add(1)
-	}
 	if untilDeadline := time.Until(s.getDeadline()); untilDeadline > 0 {
 		// The next batch may need the timer before this deadline.
-		s.armTimerLocked(min(untilDeadline, admission.MaxQueueDelay))
+		s.armTimerLocked(min(untilDeadline, timeoutCheckInterval))
 	} else if s.firstAttempt != (transport.StartedCall{}) {
 		s.firstAttempt.Cancel(context.DeadlineExceeded)
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -30,7 +29,7 @@ func replaceWriteCalls(r *route, serve func(ctx context.Context, requestCount in
 }
 
 // The node still answers pings, so only the sender's timer can end the call. That timer was armed for an earlier batch.
-func TestUnansweredBatchStallsItsPartitionUntilItsDeadline(t *testing.T) {
+func TestUnansweredBatchFailsAtItsDeadline(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		var isSilent atomic.Bool
 		client := newScriptedClient(t, func(storageapi.BatchHeader) (storageapi.Status, error) {
@@ -41,7 +40,7 @@ func TestUnansweredBatchStallsItsPartitionUntilItsDeadline(t *testing.T) {
 		})
 		_, err := client.Commit(t.Context(), &storageapi.Commit{})
 		testutil.RequireNoError(t, err)
-		time.Sleep(admission.MaxQueueDelay / 2)
+		time.Sleep(timeoutCheckInterval / 2)
 
 		isSilent.Store(true)
 		start, result := time.Now(), make(chan error)
@@ -49,17 +48,8 @@ func TestUnansweredBatchStallsItsPartitionUntilItsDeadline(t *testing.T) {
 			_, err := client.Commit(t.Context(), &storageapi.Commit{})
 			result <- err
 		}()
-		for _, age := range []time.Duration{admission.MaxQueueDelay - time.Millisecond, admission.MaxQueueDelay + time.Millisecond} {
-			time.Sleep(age - time.Since(start))
-			if isStalled := client.IsPartitionStalled(wire.StorageID{}); isStalled != (age > admission.MaxQueueDelay) {
-				t.Errorf("after %s: isStalled = %t", age, isStalled)
-			}
-		}
 		if err := <-result; !errors.Is(err, wire.ErrUnavailable) || time.Since(start) != requestTimeout {
 			t.Errorf("error = %v after %s, expected %v after %s", err, time.Since(start), wire.ErrUnavailable, requestTimeout)
-		}
-		if client.IsPartitionStalled(wire.StorageID{}) {
-			t.Error("the partition is still stalled")
 		}
 	})
 }

@@ -3,6 +3,7 @@ package storageclient
 import (
 	"errors"
 
+	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/stages"
 )
 
@@ -12,7 +13,7 @@ func (r *route) recordFailedWait(record *stages.Record, err error) {
 		return
 	}
 	record.SetPartition(r.partition, r.selectNode())
-	if errors.Is(err, errPartitionOverloaded) {
+	if errors.Is(err, admission.ErrRefused) {
 		record.EndStage(stages.Batch)
 	} else {
 		record.EndStage(stages.Retry)

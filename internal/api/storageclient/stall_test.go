@@ -13,10 +13,11 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
-func TestUnansweredScanIsPendingAndMarksItsPartitionAsStalled(t *testing.T) {
+func TestUnansweredScanIsPendingAndStallsItsQueue(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		endpoint := transporttest.NewNetwork(t).AddEndpoint("gateway", wire.RoleGateway)
 		client := New(endpoint, placement.NewStaticWatcher(1, placement.Assignment{}))
+		isStalled := client.getUserRoute(wire.StorageID{}).queues[classScan].IsStalled
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error, 1)
 		go func() {
@@ -24,10 +25,10 @@ func TestUnansweredScanIsPendingAndMarksItsPartitionAsStalled(t *testing.T) {
 			result <- err
 		}()
 		testutil.WaitUntil(t, time.Minute, "the partition is stalled, with one pending request", func() bool {
-			return client.IsPartitionStalled(wire.StorageID{}) && client.pacer.pendingCount.Load() == 1
+			return isStalled() && client.pacer.pendingCount.Load() == 1
 		})
 		cancel()
-		if err := <-result; err == nil || client.IsPartitionStalled(wire.StorageID{}) {
+		if err := <-result; err == nil || isStalled() {
 			t.Errorf("error = %v, expected an error and the end of the stall", err)
 		}
 	})

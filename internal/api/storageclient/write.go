@@ -133,17 +133,19 @@ func (c *Client) CommitWithStages(ctx context.Context, commit *storageapi.Commit
 	if err != nil {
 		return 0, err
 	}
+	c.pacer.pendingCount.Add(1)
+	defer c.pacer.pendingCount.Add(-1)
 	// Refusing the commit of an upload would waste its chunks.
 	if len(commit.Uploads) == 0 {
 		var ticket admission.Ticket
-		ticket, err = c.getUserRoute(commit.User).admitRequest(classWrite, commit.User, sizeBytes)
+		ticket, err = c.getUserRoute(commit.User).admitRequest(ctx, classWrite, commit.User, sizeBytes, record)
 		if err != nil {
 			return 0, err
 		}
 		defer func() { ticket.Release(err) }()
+	} else {
+		record.EndStage(stages.Gateway)
 	}
-	c.pacer.pendingCount.Add(1)
-	defer c.pacer.pendingCount.Add(-1)
 	command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
 	if !c.storesAttributes() {
 		command.Mutations = removeAttributes(command.Mutations)
@@ -151,7 +153,6 @@ func (c *Client) CommitWithStages(ctx context.Context, commit *storageapi.Commit
 	for _, upload := range commit.Uploads {
 		command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
 	}
-	record.EndStage(stages.Gateway)
 	revision, status, err := c.applyCommand(ctx, &command, sizeBytes, record)
 	if status == storageapi.StatusConfigChanged {
 		return 0, c.describeConfigChange(ctx, commit.User)

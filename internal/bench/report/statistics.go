@@ -95,10 +95,12 @@ type Statistics struct {
 	Failed     int64 `json:"failed"`
 
 	// The percentiles are in milliseconds and rank a miss at the request timeout.
-	P50       float64   `json:"p50_ms"`
-	P99       float64   `json:"p99_ms"`
-	P999      float64   `json:"p999_ms"`
-	Max       float64   `json:"max_ms"`
+	P50  float64 `json:"p50_ms"`
+	P99  float64 `json:"p99_ms"`
+	P999 float64 `json:"p999_ms"`
+	Max  float64 `json:"max_ms"`
+	// ServedP99 covers only the successes.
+	ServedP99 float64   `json:"served_p99_ms"`
 	Histogram Histogram `json:"histogram"`
 }
 
@@ -146,6 +148,7 @@ func (i Interval) computeDerivedFields(secondCount int) {
 		values := s.Histogram.getValues()
 		getMilliseconds := func(percentile float64) float64 { return float64(values.ValueAtPercentile(percentile)) / 1000 }
 		s.P50, s.P99, s.P999, s.Max = getMilliseconds(50), getMilliseconds(99), getMilliseconds(99.9), getMilliseconds(100)
+		s.ServedP99 = getMilliseconds(99 * float64(s.Succeeded) / float64(max(s.Succeeded+s.Rejected+s.Failed, 1)))
 		s.PerSecond = float64(min(s.Completed, s.Succeeded)) / float64(secondCount)
 	}
 }

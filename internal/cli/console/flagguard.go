@@ -21,18 +21,21 @@ var overridableCommands = []string{"serve", "dev", "bench"}
 // flagsWithEmptyValue select nothing, or have a documented meaning for "".
 var flagsWithEmptyValue = []string{"reference", "description", "preferred-zone"}
 
+// flagWithFlagValue passes its value to another command as a flag.
+const flagWithFlagValue = "gateway-arg"
+
 // guardedValue refuses the mistakes by which part of a command line is silently dropped:
 // `--file a --file b` ignores a, `--reference $UNSET --dry-run` ignores --dry-run, and
 // `--file "$UNSET"` acts as if the flag were absent, which often selects everything.
 type guardedValue struct {
 	pflag.Value
-	isRepeatable, acceptsEmpty bool
+	isRepeatable, acceptsEmpty, acceptsFlag bool
 	// text is nil until the flag is set.
 	text *string
 }
 
 func (v *guardedValue) Set(text string) error {
-	if flagPattern.MatchString(text) {
+	if flagPattern.MatchString(text) && !v.acceptsFlag {
 		return fmt.Errorf("the value is missing: %s is a flag", text)
 	}
 	if strings.TrimSpace(text) == "" && !v.acceptsEmpty {
@@ -50,7 +53,9 @@ func guardFlags(command *cobra.Command, isOverridable bool) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		if _, isList := flag.Value.(pflag.SliceValue); flag.NoOptDefVal == "" {
 			acceptsEmpty := isOverridable || slices.Contains(flagsWithEmptyValue, flag.Name)
-			flag.Value = &guardedValue{Value: flag.Value, isRepeatable: isOverridable || isList, acceptsEmpty: acceptsEmpty}
+			flag.Value = &guardedValue{
+				Value: flag.Value, isRepeatable: isOverridable || isList, acceptsEmpty: acceptsEmpty, acceptsFlag: flag.Name == flagWithFlagValue,
+			}
 		}
 	})
 	for _, subcommand := range command.Commands() {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/sliceutil"
 
@@ -89,14 +88,4 @@ func (s *Service) findRestrictions(ctx context.Context, buckets []string) (state
 		}
 	}
 	return states, nil
-}
-
-// IsPartitionStalled implements model.BucketBackend.
-func (s *Service) IsPartitionStalled(bucket string) bool {
-	var keyHandle keycache.Handle
-	if !s.KeyCache.OpenCachedHandle(bucket, &keyHandle) {
-		return false
-	}
-	defer keyHandle.Close()
-	return s.Storage.IsPartitionStalled(keyHandle.StorageID())
 }

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
-	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
@@ -16,8 +16,8 @@ const (
 	documentMemoryFactor = 4
 )
 
-// enterQueue admits a request that holds no ticket.
-func (x *exchange) enterQueue(queue *admission.Queue) error {
+// enterQueue admits a request that holds no permit.
+func (x *exchange) enterQueue(queue *admission.Limiter) error {
 	var ownerCost *atomic.Int32
 	switch {
 	case queue == x.handler.requests:
@@ -29,29 +29,23 @@ func (x *exchange) enterQueue(queue *admission.Queue) error {
 		ownerCost = x.handler.accessKeyCosts.GetCounter(x.AccessKey.ID)
 	}
 	var isAdmitted bool
-	if x.ticket, isAdmitted = queue.TryAdmit(ownerCost, 1); !isAdmitted {
+	if x.permit, isAdmitted = queue.TryAdmit(ownerCost); !isAdmitted {
 		return model.ErrSlowDown
-	}
-	if queue != x.handler.adminRequests {
-		x.HTTP.Control.SetMonitor(x)
 	}
 	return nil
 }
 
-// CheckRequest implements httpserver.Monitor. A request for a stalled partition uses neither the CPU
-// nor the key service, so it gives up its ticket. The partition's own queues limit such requests.
-func (x *exchange) CheckRequest() {
-	if x.ticket.GetQueue() != nil && x.backend.IsPartitionStalled(x.Bucket) {
-		x.ticket.Release(wire.ErrUnavailable)
-	}
+// leaveQueue releases any permit of the request, and returns the permit's limiter or nil.
+func (x *exchange) leaveQueue() *admission.Limiter {
+	return x.permit.Release()
 }
 
-// leaveQueue releases any ticket of a request whose outcome is err, and returns the ticket's queue or nil.
-func (x *exchange) leaveQueue(err error) *admission.Queue {
-	x.HTTP.Control.SetMonitor(nil)
-	queue := x.ticket.GetQueue()
-	x.ticket.Release(err)
-	return queue
+// checkCPUGate refuses a request that has waited too long for the CPU of an overloaded gateway.
+func (x *exchange) checkCPUGate() error {
+	if x.handler.cpuGate.RefuseRequest(x.Stages.Durations[stages.Socket], x.handler.bucketCosts.GetCounter(x.Bucket)) {
+		return model.ErrSlowDown
+	}
+	return nil
 }
 
 // reserveMemory grows the request's reservation to sizeBytes.
@@ -88,10 +82,10 @@ func (x *exchange) retainResponseMemory() {
 	}
 }
 
-// beginTransfer exchanges the request's ticket for a reservation of memory, because
+// beginTransfer exchanges the request's permit for a reservation of memory, because
 // the client sets the pace from here on.
 func (x *exchange) beginTransfer() error {
-	x.leaveQueue(nil)
+	x.leaveQueue()
 	if !x.isTransfer {
 		x.handler.transferCount.Add(1)
 	}
@@ -99,16 +93,16 @@ func (x *exchange) beginTransfer() error {
 	return x.reserveMemory(transferOverheadBytes)
 }
 
-// waitForClient runs read, whose duration the client controls, without the request's ticket.
+// waitForClient runs read, whose duration the client controls, without the request's permit.
 func (x *exchange) waitForClient(read func() error) error {
-	queue := x.leaveQueue(nil)
+	queue := x.leaveQueue()
 	if err := read(); err != nil || queue == nil {
 		return err
 	}
 	return x.enterQueue(queue)
 }
 
-// readFromClient reads source to its end. Meanwhile the request holds no ticket, and only
+// readFromClient reads source to its end. Meanwhile the request holds no permit, and only
 // as much memory as the client has sent.
 func (x *exchange) readFromClient(source io.Reader) (content []byte, err error) {
 	err = x.waitForClient(func() (err error) {

@@ -51,7 +51,7 @@ func (x *exchange) getCORSRules() ([]model.CORSRule, error) {
 	if err := x.enterQueue(x.handler.requests); err != nil {
 		return nil, err
 	}
-	defer x.leaveQueue(nil)
+	defer x.leaveQueue()
 	config, err := x.backend.GetBucketConfig(x.Context, x.Bucket)
 	return config.CORS, err
 }
@@ -62,7 +62,7 @@ func (x *exchange) peekCORSRules() ([]model.CORSRule, error) {
 	if err := x.enterQueue(x.handler.anonymousReads); err != nil {
 		return nil, err
 	}
-	defer x.leaveQueue(nil)
+	defer x.leaveQueue()
 	config, isCached, err := x.backend.PeekBucketConfig(x.Context, x.Bucket)
 	if !isCached {
 		return x.backend.GetBucketDefaults().CORS, errKeyNotCached

@@ -54,7 +54,7 @@ type requestState struct {
 	// form is set for a browser's POST.
 	form *payload.Form
 
-	ticket admission.Ticket
+	permit admission.Permit
 	// memory is empty unless the request streams a body or has a large document.
 	memory     admission.Reservation
 	isTransfer bool
@@ -131,8 +131,8 @@ func (x *exchange) serveOperation() error {
 	if err == nil {
 		x.operationName = selected.name
 	}
-	if x.handler.requests.RefuseIfFull(x.handler.bucketCosts.GetCounter(x.Bucket)) {
-		return model.ErrSlowDown
+	if err := x.checkCPUGate(); err != nil {
+		return err
 	}
 	if err := x.authenticateOperation(); err != nil {
 		return err
@@ -171,7 +171,7 @@ func (x *exchange) runOperation(selected *operation) error {
 			return err
 		}
 	}
-	// A small body is read first, so that a slow client holds no ticket.
+	// A small body is read first, so that a slow client holds no permit.
 	if err := x.bufferSmallBody(); err != nil {
 		return err
 	}
@@ -180,12 +180,12 @@ func (x *exchange) runOperation(selected *operation) error {
 	}
 	x.Stages.EndStage(stages.Queue)
 	err = selected.serve(x)
-	x.leaveQueue(err)
+	x.leaveQueue()
 	return err
 }
 
 func (x *exchange) releaseResources() {
-	x.leaveQueue(nil)
+	x.leaveQueue()
 	x.memory.Release()
 	if x.isTransfer {
 		x.handler.transferCount.Add(-1)

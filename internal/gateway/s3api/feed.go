@@ -72,15 +72,15 @@ func (x *exchange) parseFeedParameters(query *model.ChangeQuery) (waitDuration t
 }
 
 // awaitChanges continues the feed after page, which is empty, until document has a change or waitDuration has passed. That
-// page was a correct answer, so it outlasts an overload or a failover. The request holds a ticket only while it reads.
+// page was a correct answer, so it outlasts an overload or a failover. The request holds a permit only while it reads.
 func (x *exchange) awaitChanges(query model.ChangeQuery, page model.ChangePage, document *changeDocument, waitDuration time.Duration) (model.ChangePage, error) {
 	ctx, cancel := context.WithTimeout(x.handler.pollContext, waitDuration)
 	defer cancel()
 	monitor := &feedMonitor{control: x.HTTP.Control, endWait: cancel}
-	defer x.leaveQueue(nil)
+	defer x.HTTP.Control.SetMonitor(nil)
 	var readErr error
 	for failureCount, readAt := 0, (time.Time{}); document.changeCount == 0 && !page.HasMore; readAt = time.Now() {
-		x.leaveQueue(readErr)
+		x.leaveQueue()
 		x.HTTP.Control.SetMonitor(monitor)
 		if readErr == nil {
 			_ = x.backend.AwaitChange(ctx, x.Bucket, page.Cursor) // The next read reports why the key was revoked.
@@ -107,6 +107,7 @@ func (x *exchange) awaitChanges(query model.ChangeQuery, page model.ChangePage, 
 
 // rereadChanges ends with ctx, which bounds the wait.
 func (x *exchange) rereadChanges(ctx context.Context, query model.ChangeQuery) (model.ChangePage, error) {
+	x.HTTP.Control.SetMonitor(nil)
 	if err := x.enterQueue(x.handler.requests); err != nil {
 		return model.ChangePage{}, err
 	}

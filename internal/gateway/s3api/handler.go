@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -33,15 +34,15 @@ type Handler struct {
 	// serverContext ends when shutdown begins, pollContext a little later, and adminContext when it times out.
 	serverContext, pollContext, adminContext context.Context
 
-	// requests bounds what waits for the gateway's CPU or for the key service. Partitions have their own queues.
-	requests      *admission.Queue
+	// requests only counts the S3 requests, and bucketCosts those of each bucket. cpuGate and the partitions' queues limit them.
+	requests      *admission.Limiter
 	bucketCosts   admission.OwnerTable
-	refusals      admission.RefusalPacer
-	adminRequests *admission.Queue
+	cpuGate       admission.CPUGate
+	adminRequests *admission.Limiter
 	// accessKeyCosts holds the owners of adminRequests.
 	accessKeyCosts admission.OwnerTable
 	// anonymousReads bounds the storage reads of unsigned requests.
-	anonymousReads *admission.Queue
+	anonymousReads *admission.Limiter
 	transferCount  atomic.Int64
 	// anonymousLookups bounds the preflights that reach the key service.
 	anonymousLookups *rate.Limiter
@@ -56,8 +57,6 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 	// One access key gets at most half of maxAdminRequests.
 	const maxAdminRequests, unthrottledLogCount = 16384, 20
 	const maxAnonymousReads, anonymousLookupsPerSecond = 256, 10
-	// Half of MinConcurrency would let one bucket keep the CPU saturated.
-	const bucketShareDivisor = 7
 	config.Memory = cmp.Or(config.Memory, admission.NewMemory(0))
 	config.Limits = config.Limits.withDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
@@ -76,15 +75,15 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 		serverContext:    ctx,
 		pollContext:      delayCancellation(ctx, config.DrainDelay+pollShutdownTimeout),
 		adminContext:     delayCancellation(ctx, config.DrainDelay+config.Limits.ShutdownTimeout),
-		requests:         admission.NewQueue(admission.Config{MinLimit: int64(config.Limits.MinConcurrency), ShareDivisor: bucketShareDivisor}),
-		adminRequests:    admission.NewFixedQueue(maxAdminRequests),
-		anonymousReads:   admission.NewFixedQueue(maxAnonymousReads),
+		requests:         admission.NewLimiter(math.MaxInt64),
+		adminRequests:    admission.NewLimiter(maxAdminRequests),
+		anonymousReads:   admission.NewLimiter(maxAnonymousReads),
 		exchanges:        sync.Pool{New: func() any { return new(exchange) }},
 		anonymousLookups: rate.NewLimiter(anonymousLookupsPerSecond, anonymousLookupsPerSecond),
 		errorLog:         rate.Sometimes{First: unthrottledLogCount, Interval: time.Second},
 	}
-	go handler.refusals.Run(ctx)
-	registerGauge(config.Metrics, "requests_in_flight", "Admitted S3 requests other than transfers.", handler.requests.GetAdmittedCost)
+	go handler.cpuGate.Run(ctx, handler.requests.GetAdmittedCount)
+	registerGauge(config.Metrics, "requests_in_flight", "Admitted S3 requests other than transfers.", handler.requests.GetAdmittedCount)
 	registerGauge(config.Metrics, "transfers_in_flight", "Streamed uploads, downloads and copies.", handler.transferCount.Load)
 	return handler
 }
@@ -120,7 +119,7 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	x.recordOutcome(err)
 	x.releaseResources()
 	h.exchanges.Put(x)
-	time.Sleep(h.refusals.RecordResponse(err != nil && model.ClassifyError(err) == model.ErrSlowDown))
+	time.Sleep(h.cpuGate.RecordResponse(err != nil && model.ClassifyError(err) == model.ErrSlowDown))
 }
 
 // ServeProtocolError implements httpserver.Handler.

@@ -79,6 +79,9 @@ func (x *exchange) serveKMS() error {
 	} else if serve == nil {
 		return errKMSOperation
 	}
+	if err := x.checkCPUGate(); err != nil {
+		return err
+	}
 	request, err := x.readKMSRequest()
 	if err != nil {
 		return err
@@ -88,7 +91,7 @@ func (x *exchange) serveKMS() error {
 	}
 	x.Stages.EndStage(stages.Queue)
 	response, err := serve(x, request)
-	if x.leaveQueue(err); err != nil {
+	if x.leaveQueue(); err != nil {
 		return err
 	} else if request.DryRun {
 		return errKMSDryRun

@@ -62,9 +62,6 @@ type Limits struct {
 	// MaxConnections bounds open connections. Default 32768, or three quarters
 	// of the file descriptor limit if that is less.
 	MaxConnections int
-	// MinConcurrency is the number of concurrent requests that is admitted
-	// however slow the backend is. Default 1024.
-	MinConcurrency int
 	// ClientTimeout is how far a client may fall behind 1 KiB/s. Default 20 s.
 	ClientTimeout time.Duration
 	// StallTimeout ends a request whose backend makes no progress. Default 10 s.
@@ -78,7 +75,6 @@ type Limits struct {
 func (l Limits) withDefaults() Limits {
 	return Limits{
 		MaxConnections:  cmp.Or(l.MaxConnections, computeConnectionLimit()),
-		MinConcurrency:  cmp.Or(l.MinConcurrency, 1024),
 		ClientTimeout:   cmp.Or(l.ClientTimeout, 20*time.Second),
 		StallTimeout:    cmp.Or(l.StallTimeout, 10*time.Second),
 		KeepAliveDelay:  cmp.Or(l.KeepAliveDelay, 3*time.Second),

@@ -244,31 +244,3 @@ func TestIdleConnectionStaysOpenDuringDrainDelay(t *testing.T) {
 	idle.sendHead(t, "PUT", "/user/key", emptyLength)
 	idle.receiveReply(t).expectStatus(t, 200, "").expectHeaders(t, headers{"Connection": "close"})
 }
-
-func TestPersistentQueueGets503UntilItDrains(t *testing.T) {
-	t.Parallel()
-	blockage, unblock := context.WithCancel(t.Context())
-	defer unblock()
-	server := startServer(t, withLimits(s3api.Limits{MinConcurrency: 2}),
-		withPutHook(func(_ context.Context, input model.PutInput) error {
-			if input.Key == "blocked" {
-				<-blockage.Done()
-			}
-			return nil
-		}))
-	queued := make([]rawConnection, 16)
-	for index := range queued {
-		queued[index] = server.openConnection(t)
-		queued[index].sendHead(t, "PUT", "/user/blocked", emptyLength)
-	}
-	probe := call{method: "PUT", target: "/user/key"}
-	for deadline := time.Now().Add(testTimeout); server.sendCall(t, probe).status == 200 && time.Now().Before(deadline); {
-		time.Sleep(500 * time.Millisecond)
-	}
-	server.sendCall(t, probe).expectStatus(t, 503, "SlowDown")
-	unblock()
-	for _, conn := range queued {
-		conn.receiveReply(t).expectStatus(t, 200, "")
-	}
-	server.sendCall(t, probe).expectStatus(t, 200, "")
-}

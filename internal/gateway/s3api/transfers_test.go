@@ -124,23 +124,3 @@ func TestEmptyUploadHoldsNoTicketWhileItWaitsForItsTrailers(t *testing.T) {
 	conn.sendText(t, "5\r\n0\r\n\r\n\r\n0\r\n\r\n")
 	conn.receiveReply(t).expectStatus(t, http.StatusOK, "")
 }
-
-// stalledBackend has a stalled partition for the bucket "stalled".
-type stalledBackend struct{ model.Backend }
-
-func (stalledBackend) IsPartitionStalled(bucket string) bool { return bucket == "stalled" }
-
-func TestRequestForAStalledPartitionReleasesItsTicket(t *testing.T) {
-	t.Parallel()
-	registry, started := prometheus.NewRegistry(), make(chan struct{})
-	server := startServer(t, withPutHook(func(context.Context, model.PutInput) error {
-		started <- struct{}{}
-		<-t.Context().Done()
-		return nil
-	}), func(config *s3api.Config) { config.Metrics, config.Backend = registry, stalledBackend{config.Backend} })
-	for _, bucket := range []string{"healthy", "stalled", "stalled"} {
-		server.openConnection(t).sendHead(t, http.MethodPut, "/"+bucket+"/note", "Content-Length: 0\r\n")
-		<-started
-	}
-	testutil.WaitUntil(t, testTimeout, "only the healthy bucket holds a ticket", func() bool { return countTickets(t, registry) == 1 })
-}

@@ -67,8 +67,6 @@ type BucketBackend interface {
 	// ApplyLifecycle expires the versions that are due by the current rules, and stores the times of the others.
 	// It needs more memory than a small request only after beginLargeScan has returned true.
 	ApplyLifecycle(ctx context.Context, bucket string, beginLargeScan func() bool) error
-	// IsPartitionStalled reports whether the partition of bucket is known not to answer. It does not block.
-	IsPartitionStalled(bucket string) bool
 }
 
 // ObjectBackend manages objects and their versions.

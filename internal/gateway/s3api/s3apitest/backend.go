@@ -80,9 +80,6 @@ func (*Backend) GetAccessKey(_ context.Context, id string) (*wire.AccessKey, err
 	return &wire.AccessKey{ID: strings.Clone(id), Secret: Secret, Permissions: permissions}, nil
 }
 
-// IsPartitionStalled implements model.Backend.
-func (*Backend) IsPartitionStalled(string) bool { return false }
-
 // HeadBucket implements model.Backend.
 func (*Backend) HeadBucket(context.Context, string) error { return nil }
 

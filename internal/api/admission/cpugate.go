@@ -1,0 +1,72 @@
+package admission
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// No overload starts while fewer than minWaitingRequests wait for the CPU, however busy the host is.
+	minWaitingRequests = 256
+	// During an overload, an owner with maxOwnerRequests is refused after a wait of dominantOwnerWait, so that the others need not be.
+	maxOwnerRequests  = 128
+	dominantOwnerWait = 2 * time.Millisecond
+	// An interval counts as one with refusals from one in this many requests. A busy gateway always has a few late ones.
+	notableRefusalDivisor = 100
+)
+
+// CPUGate refuses the requests that have waited too long for the CPU of an overloaded gateway. The kernel's time of
+// arrival measures that wait, so a slow partition or key service never counts. It is safe for concurrent use.
+type CPUGate struct {
+	// allowedWait is the shedder's, in nanoseconds.
+	allowedWait atomic.Int64
+	// These counters become the next sample.
+	arrivals     completionCounter
+	refusedCount atomic.Int64
+	pacer        refusalPacer
+	// These fields belong to the goroutine of Run. The refusals so far will have been sent after remainingDelay.
+	shedder        shedder
+	remainingDelay time.Duration
+}
+
+// RefuseRequest counts a request that has waited in its socket for wait, and whose owner has ownerCount admitted ones.
+func (g *CPUGate) RefuseRequest(wait time.Duration, ownerCount *atomic.Int32) (isRefused bool) {
+	// A client that sends requests ahead makes them wait for each other.
+	g.arrivals.addRequest(1, min(wait, failoverTimeout))
+	allowedWait := time.Duration(g.allowedWait.Load())
+	if allowedWait == 0 || wait <= dominantOwnerWait || wait <= allowedWait && ownerCount.Load() < maxOwnerRequests {
+		return false
+	}
+	g.refusedCount.Add(1)
+	return true
+}
+
+// RecordResponse counts a response, and returns how long the caller must delay it.
+func (g *CPUGate) RecordResponse(isRefusal bool) time.Duration {
+	return g.pacer.recordResponse(isRefusal)
+}
+
+// Run takes samples until ctx ends. getAdmittedCount returns the number of requests that are being served.
+func (g *CPUGate) Run(ctx context.Context, getAdmittedCount func() int64) {
+	for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
+		g.takeSample(getAdmittedCount())
+	}
+}
+
+func (g *CPUGate) takeSample(admittedCount int64) {
+	arrivals, refusedCount := g.arrivals.takeCompletions(), g.refusedCount.Swap(0)
+	// This is Little's law.
+	waitingCount := int64(arrivals.weightedLatency / sampleInterval)
+	isStanding, isDrained := arrivals.getMeanLatency() > minAllowedWait, arrivals.getMeanLatency() < minAllowedWait/3
+	delay := g.pacer.updateDelay(!isDrained || refusedCount > 0)
+	if g.remainingDelay -= sampleInterval; refusedCount*notableRefusalDivisor > arrivals.cost {
+		g.remainingDelay = max(g.remainingDelay, delay, 1)
+	}
+	g.shedder.addSample(loadSample{
+		completedCost: arrivals.cost - refusedCount, pendingCost: waitingCount + admittedCount,
+		isStanding: isStanding, isDrained: isDrained && g.remainingDelay <= 0, isLong: isStanding && waitingCount >= minWaitingRequests,
+		hasRefused: g.remainingDelay > 0,
+	})
+	g.allowedWait.Store(int64(g.shedder.allowedWait))
+}

@@ -1,0 +1,154 @@
+package admission
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// A model gateway runs eventsPerStep events in each millisecond. A refusal is one event, and a served request two.
+const eventsPerStep, eventsPerCompletion = 100, 2
+
+const modelCapacity = eventsPerStep / eventsPerCompletion
+
+// modelEvent is a request that has arrived, or the reply of storage to an admitted one.
+type modelEvent struct {
+	clients     *clientGroup
+	arrivedStep int
+	isAdmitted  bool
+}
+
+// clientGroup sends rate requests in each step, as far as it has idle connections.
+type clientGroup struct {
+	rate, idleCount, unsentCount int
+	// ownerCount, unless nil, is the counter of the one owner who sends every request.
+	ownerCount   *atomic.Int32
+	refusedCount int
+	// latencySteps holds the latency of each served request.
+	latencySteps []int
+}
+
+type modelGateway struct {
+	gate   CPUGate
+	step   int
+	groups []*clientGroup
+	// runnable holds the events that wait for the CPU, and delayed the refusals that have been decided, by step.
+	runnable []modelEvent
+	delayed  map[int][]*clientGroup
+	// awaitingStorage becomes runnable in the next step, unless isStorageStalled.
+	awaitingStorage  []modelEvent
+	isStorageStalled bool
+	admittedCount    int64
+}
+
+func newModelGateway(groups ...*clientGroup) *modelGateway {
+	return &modelGateway{groups: groups, delayed: map[int][]*clientGroup{}}
+}
+
+func (g *modelGateway) runSteps(stepCount int) {
+	for _, group := range g.groups {
+		group.refusedCount, group.latencySteps = 0, nil
+	}
+	for end := g.step + stepCount; g.step < end; g.step++ {
+		for _, group := range g.delayed[g.step] {
+			group.idleCount++
+		}
+		delete(g.delayed, g.step)
+		if !g.isStorageStalled {
+			g.runnable, g.awaitingStorage = append(g.runnable, g.awaitingStorage...), g.awaitingStorage[:0]
+		}
+		for _, group := range g.groups {
+			for group.unsentCount += group.rate; min(group.unsentCount, group.idleCount) > 0; group.unsentCount-- {
+				group.idleCount--
+				g.runnable = append(g.runnable, modelEvent{clients: group, arrivedStep: g.step})
+			}
+		}
+		if time.Duration(g.step)*time.Millisecond%sampleInterval == 0 {
+			g.gate.takeSample(g.admittedCount)
+		}
+		for range min(eventsPerStep, len(g.runnable)) {
+			g.runEvent(g.runnable[0])
+			g.runnable = g.runnable[1:]
+		}
+	}
+}
+
+func (g *modelGateway) runEvent(event modelEvent) {
+	group, ownerCount := event.clients, event.clients.ownerCount
+	if ownerCount == nil {
+		ownerCount = new(atomic.Int32)
+	}
+	switch {
+	case event.isAdmitted:
+		g.gate.RecordResponse(false)
+		ownerCount.Add(-1)
+		g.admittedCount, group.idleCount = g.admittedCount-1, group.idleCount+1
+		group.latencySteps = append(group.latencySteps, g.step-event.arrivedStep)
+	case g.gate.RefuseRequest(time.Duration(g.step-event.arrivedStep)*time.Millisecond, ownerCount):
+		group.refusedCount++
+		responseStep := g.step + 1 + int(g.gate.RecordResponse(true).Milliseconds())
+		g.delayed[responseStep] = append(g.delayed[responseStep], group)
+	default:
+		ownerCount.Add(1)
+		g.admittedCount++
+		event.isAdmitted = true
+		g.awaitingStorage = append(g.awaitingStorage, event)
+	}
+}
+
+func (g *clientGroup) getP99Steps() int {
+	slices.Sort(g.latencySteps)
+	return g.latencySteps[len(g.latencySteps)*99/100]
+}
+
+func TestRefusalsDoNotStarveASaturatedGateway(t *testing.T) {
+	const warmupSteps, measuredSteps, maxLatencySteps = 5_000, 20_000, 250
+	for name, ownerCount := range map[string]*atomic.Int32{"many users": nil, "one user": new(atomic.Int32)} {
+		clients := &clientGroup{rate: 2 * modelCapacity, idleCount: 8192, ownerCount: ownerCount}
+		gateway := newModelGateway(clients)
+		gateway.runSteps(warmupSteps)
+		gateway.runSteps(measuredSteps)
+		if minCount := measuredSteps * modelCapacity * 9 / 10; len(clients.latencySteps) < minCount || clients.getP99Steps() > maxLatencySteps {
+			t.Errorf("%s: completed %d requests at a p99 of %d ms, expected at least %d at %d ms",
+				name, len(clients.latencySteps), clients.getP99Steps(), minCount, maxLatencySteps)
+		}
+	}
+}
+
+func TestFloodOfOneOwnerLeavesTheCPUToOthers(t *testing.T) {
+	const maxLatencySteps = 50
+	others := &clientGroup{rate: modelCapacity / 2, idleCount: 8192}
+	gateway := newModelGateway(others, &clientGroup{rate: 1000, idleCount: 8192, ownerCount: new(atomic.Int32)})
+	gateway.runSteps(5_000)
+	if gateway.runSteps(20_000); others.refusedCount > 0 || others.getP99Steps() > maxLatencySteps {
+		t.Errorf("other owners had %d refusals and a p99 of %d ms, expected none and at most %d ms", others.refusedCount, others.getP99Steps(), maxLatencySteps)
+	}
+}
+
+func TestCatchUpAfterAStallOfStorageRefusesNothing(t *testing.T) {
+	for _, connectionCount := range []int{8192, 1 << 20} {
+		for _, stallSteps := range []int{1_000, 3_000} {
+			clients := &clientGroup{rate: modelCapacity * 8 / 10, idleCount: connectionCount}
+			gateway := newModelGateway(clients)
+			gateway.runSteps(5_000)
+			gateway.isStorageStalled = true
+			gateway.runSteps(stallSteps)
+			refusedInStall := clients.refusedCount
+			gateway.isStorageStalled = false
+			if gateway.runSteps(20_000); refusedInStall+clients.refusedCount > 0 {
+				t.Errorf("%d connections, stall of %d ms: refused %d requests, expected none", connectionCount, stallSteps, refusedInStall+clients.refusedCount)
+			}
+		}
+	}
+}
+
+func TestGatewayWithSpareCPURefusesAtOnce(t *testing.T) {
+	var pacer refusalPacer
+	for range 100 {
+		if delay := pacer.recordResponse(true); delay != 0 {
+			t.Fatalf("delay = %s, expected none", delay)
+		}
+		pacer.updateDelay(false)
+	}
+}

@@ -1,0 +1,180 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	unlimitedWindow = math.MaxInt64
+	// minTargetLatency is the latency that keeps a resource with group commit busy.
+	minTargetLatency = 50 * time.Millisecond
+	// The throughput and the mean latency follow the samples with a time constant of smoothingSampleCount.
+	smoothingSampleCount = 5
+	// A trial starts once the latency has been high for trialDelay, and ends once it has not fallen for trialTimeout.
+	trialDelay   = 600 * time.Millisecond
+	trialTimeout = 500 * time.Millisecond
+	// Trials are repeated every minTrialPeriod, or every trialPeriodFactor base latencies. A confirmed base latency
+	// multiplies the latter by confirmedPeriodFactor.
+	confirmedPeriodFactor = 4
+	minTrialPeriod        = 4 * time.Second
+	trialPeriodFactor     = 8
+)
+
+// completions sums served requests. weightedLatency is the sum of cost times latency.
+type completions struct {
+	cost            int64
+	weightedLatency time.Duration
+}
+
+func (c completions) getMeanLatency() time.Duration {
+	return c.weightedLatency / time.Duration(max(c.cost, 1))
+}
+
+// windowSample describes one sampleInterval of the requests that a Queue has let pass.
+type windowSample struct {
+	// fresh is the part of completed that was admitted after the start of the latest trial.
+	completed, fresh completions
+	activeCost       int64
+	// stallDuration is the time without a completion.
+	stallDuration, roundTripTime time.Duration
+	// isContended means that enough requests are pending to justify a window.
+	isContended bool
+	load        loadState
+	// usualCost completed in an interval before the current backlog.
+	usualCost float64
+	// endedAt is the end of the interval on the wall clock.
+	endedAt time.Time
+}
+
+// window bounds the cost that a resource serves at once, so that any excess waits in the gateway.
+//
+// A high latency may be a queue inside the resource, or just its latency. A trial tells them apart at the price of
+// a delay, and refuses nothing: a small window empties a queue, but leaves any other latency as it is.
+type window struct {
+	limit int64
+	// baseLatency is the latency without a queue, as far as a trial has found it. A window keeps the latency at targetLatency.
+	baseLatency, targetLatency time.Duration
+	// isBaseConfirmed means that the latest trial did not change baseLatency much.
+	isBaseConfirmed bool
+	// latency is that of the latest sample with completions. highDuration is how long it has been far above the target.
+	latency, highDuration time.Duration
+	// throughput is the smoothed cost that completes in an interval outside trials, and meanLatency its latency.
+	throughput  float64
+	meanLatency time.Duration
+	// trial is nil unless the window is measuring baseLatency.
+	trial *trial
+}
+
+type trial struct {
+	// These preceded the trial.
+	initialCost                        int64
+	wasOpen                            bool
+	initialLatency, initialBaseLatency time.Duration
+	// lowestLatency is zero until one of the trial's own requests has completed.
+	lowestLatency time.Duration
+	// sinceFall is the time since lowestLatency last fell by a tenth.
+	sinceFall time.Duration
+}
+
+// getDemand returns the cost that arrived in an interval before the trial, provided that there was no queue.
+func (t *trial) getDemand() float64 {
+	return float64(t.initialCost) * float64(sampleInterval) / float64(max(t.lowestLatency, 1))
+}
+
+func newWindow() window { return window{limit: unlimitedWindow, targetLatency: minTargetLatency} }
+
+// isSaturated reports that the window keeps a queue inside the resource, so that a larger one would only add latency.
+func (w *window) isSaturated() bool {
+	return w.limit != unlimitedWindow && w.meanLatency > w.targetLatency*3/4
+}
+
+// addSample reports whether a trial has started.
+func (w *window) addSample(latest windowSample) (hasTrialStarted bool) {
+	if latest.completed.cost > 0 || latest.activeCost == 0 {
+		w.latency = latest.completed.getMeanLatency()
+		w.meanLatency += (w.latency - w.meanLatency) / smoothingSampleCount
+	}
+	if latest.completed.cost > 0 {
+		w.baseLatency = min(w.baseLatency, w.latency)
+	}
+	isOpen := w.limit == unlimitedWindow
+	isHigh := max(w.latency, latest.stallDuration) > w.targetLatency+max(minTargetLatency/2, w.targetLatency/4)
+	w.highDuration = extendWhile(w.highDuration, isHigh && w.trial == nil)
+	if w.trial != nil {
+		isOpen = w.continueTrial(latest)
+	} else {
+		// A long stall says nothing about the capacity.
+		if latest.stallDuration <= max(2*sampleInterval, w.targetLatency) {
+			w.throughput += (float64(latest.completed.cost) - w.throughput) / float64(max(smoothingSampleCount, 2*w.targetLatency/sampleInterval))
+		}
+		isOpen = isOpen || latest.load == loadCalm
+		if hasTrialStarted = w.isTrialDue(latest, isOpen); hasTrialStarted {
+			if w.limit == unlimitedWindow && latest.stallDuration > 0 {
+				w.throughput = max(w.throughput, latest.usualCost)
+			}
+			w.trial = &trial{initialLatency: w.latency, initialBaseLatency: w.baseLatency, initialCost: latest.activeCost, wasOpen: isOpen}
+			isOpen = false
+		}
+	}
+
+	w.targetLatency = max(minTargetLatency, max(w.baseLatency, latest.roundTripTime)*3/2)
+	switch {
+	case isOpen:
+		w.limit = unlimitedWindow
+	case w.trial != nil:
+		w.limit = w.getCost(max(minTargetLatency/2, latest.roundTripTime))
+	default:
+		w.limit = w.getCost(w.targetLatency)
+	}
+	return hasTrialStarted
+}
+
+// getCost applies Little's law. It rounds up, so that the queues of one resource slowly approach equal windows.
+func (w *window) getCost(latency time.Duration) int64 {
+	return int64(w.throughput*float64(latency)/float64(sampleInterval)) + 1
+}
+
+func (w *window) isTrialDue(latest windowSample, isOpen bool) bool {
+	if isOpen && !latest.isContended {
+		return false
+	}
+	if w.highDuration >= trialDelay && w.latency > w.targetLatency && (!isOpen || latest.load >= loadSuspect) {
+		return true
+	}
+	isExplained := w.baseLatency <= 2*latest.roundTripTime+minTargetLatency || w.isBaseConfirmed && w.latency <= w.baseLatency*5/4
+	if isOpen && (isExplained || latest.load != loadCalm) {
+		return false
+	}
+	// A trial may mistake the queues of other gateways for the base latency, so they all repeat it at the
+	// same time of the wall clock. Each period is a multiple of the shorter ones.
+	period, minPeriod := minTrialPeriod, trialPeriodFactor*w.baseLatency
+	if !isOpen && w.isBaseConfirmed {
+		minPeriod *= confirmedPeriodFactor
+	}
+	for period < minPeriod {
+		period *= 2
+	}
+	return latest.endedAt.Sub(latest.endedAt.Truncate(period)) < sampleInterval
+}
+
+// continueTrial reports whether the trial has ended without finding a queue.
+func (w *window) continueTrial(latest windowSample) (opensWindow bool) {
+	t := w.trial
+	t.sinceFall = extendWhile(t.sinceFall, t.lowestLatency > 0 || latest.activeCost == 0)
+	if latency := max(latest.fresh.getMeanLatency(), 1); latest.fresh.cost > 0 && (t.lowestLatency == 0 || latency < t.lowestLatency) {
+		if t.lowestLatency == 0 || latency < t.lowestLatency*9/10 {
+			t.sinceFall = 0
+		}
+		t.lowestLatency = latency
+	}
+	isNegligible := t.lowestLatency > 0 && t.lowestLatency <= minTargetLatency*2/3
+	isConfirmed := t.lowestLatency > 0 && (t.lowestLatency-t.initialBaseLatency).Abs() <= t.initialBaseLatency/8
+	if !isNegligible && !isConfirmed && t.sinceFall < trialTimeout {
+		return false
+	}
+	w.isBaseConfirmed = isConfirmed
+	w.baseLatency, w.meanLatency, w.trial = min(t.lowestLatency, failoverTimeout), t.lowestLatency, nil
+	foundQueue := isNegligible || t.lowestLatency < t.initialLatency*3/4
+	return !foundQueue && (t.wasOpen || !isConfirmed && latest.load != loadOverloaded)
+}

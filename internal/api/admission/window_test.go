@@ -1,0 +1,149 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// runOnEachShape calls check with each kind of backend, for few and many queues, with and without a connection limit.
+func runOnEachShape(t *testing.T, check func(t *testing.T, model *loadModel)) {
+	for _, hasGroupCommit := range []bool{false, true} {
+		for _, queueCount := range []int{1, 6, 48} {
+			for _, connectionCount := range []int64{0, 8192} {
+				t.Run(fmt.Sprintf("hasGroupCommit=%t,queues=%d,connections=%d", hasGroupCommit, queueCount, connectionCount), func(t *testing.T) {
+					t.Parallel()
+					model := newLoadModel(queueCount, connectionCount)
+					model.hasGroupCommit, model.minLatency = hasGroupCommit, time.Millisecond
+					check(t, model)
+				})
+			}
+		}
+	}
+}
+
+// requireControlledOverload checks the targets of docs/gateway.md in each of 12 periods.
+func requireControlledOverload(t *testing.T, model *loadModel, capacity int64) {
+	t.Helper()
+	const period, maxLatency = 5 * time.Second, 250 * time.Millisecond
+	for index := range 12 {
+		completed, _ := model.runLoad(period, 2*capacity, capacity)
+		if minCount := capacity * period.Milliseconds() * 9 / 10; completed < minCount || model.getP99() > maxLatency {
+			t.Fatalf("period %d: completed %d at a p99 of %s, expected at least %d at %s", index, completed, model.getP99(), minCount, maxLatency)
+		}
+	}
+}
+
+func TestTwiceTheCapacityKeepsThroughputAndLatency(t *testing.T) {
+	runOnEachShape(t, func(t *testing.T, model *loadModel) {
+		const capacity = 10
+		model.runLoad(5*time.Second, capacity/2, capacity)
+		model.runLoad(5*time.Second, 2*capacity, capacity)
+		requireControlledOverload(t, model, capacity)
+		model.runLoad(time.Second, capacity/2, capacity)
+		if _, refused := model.runLoad(time.Second, capacity/2, capacity); refused > 0 || model.getP99() > 10*time.Millisecond {
+			t.Errorf("1 s after the overload: refused %d at a p99 of %s, expected none at 10ms", refused, model.getP99())
+		}
+	})
+}
+
+// The backend gives no sign of whether its latency is a queue (LOAD-7).
+func TestRisingLatencyRefusesNothing(t *testing.T) {
+	for _, risePerSecond := range []time.Duration{3 * time.Millisecond, 15 * time.Millisecond, 40 * time.Millisecond} {
+		runOnEachShape(t, func(t *testing.T, model *loadModel) {
+			const offeredRate, capacity, maxLatency = 2, 20, 800 * time.Millisecond
+			model.runLoad(5*time.Second, offeredRate, capacity)
+			for range 2 * time.Minute / sampleInterval {
+				model.minLatency = min(model.minLatency+risePerSecond/10, maxLatency)
+				if _, refused := model.runLoad(sampleInterval, offeredRate, capacity); refused > 0 {
+					t.Fatalf("risePerSecond %s: refused %d requests at a latency of %s, expected none", risePerSecond, refused, model.minLatency)
+				}
+			}
+		})
+	}
+}
+
+func TestOverloadAfterAHighLatencyIsControlled(t *testing.T) {
+	runOnEachShape(t, func(t *testing.T, model *loadModel) {
+		const capacity = 10
+		model.minLatency = 200 * time.Millisecond
+		model.runLoad(10*time.Second, capacity/2, capacity)
+		model.minLatency = time.Millisecond
+		model.runLoad(20*time.Second, 2*capacity, capacity)
+		requireControlledOverload(t, model, capacity)
+	})
+}
+
+func TestStallsThatCanBeWorkedOffRefuseNothing(t *testing.T) {
+	const offeredRate, capacity = 16, 20
+	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second, 1500 * time.Millisecond, 3 * time.Second} {
+		runOnEachShape(t, func(t *testing.T, model *loadModel) {
+			for _, client := range model.clients {
+				client.queue.config.IsStallShared = func() bool { return true }
+			}
+			model.runLoad(5*time.Second, offeredRate, capacity)
+			_, inStall := model.runLoad(stall, offeredRate, 0)
+			_, inBurst := model.runLoad(500*time.Millisecond, offeredRate*3/2, capacity)
+			_, afterBurst := model.runLoad(3*time.Second, offeredRate, capacity)
+			_, inSecondStall := model.runLoad(min(stall, time.Second), offeredRate, 0)
+			_, inCatchUp := model.runLoad(30*time.Second, offeredRate, capacity)
+			if counts := [...]int64{inStall, inBurst, afterBurst, inSecondStall, inCatchUp}; counts != [len(counts)]int64{} {
+				t.Errorf("stall %s: refusals by phase = %v, expected none", stall, counts)
+			}
+		})
+	}
+}
+
+func TestLatencyStepWithJitterRefusesNothing(t *testing.T) {
+	const offeredRate, capacity, jitter = 20, 40, 30 * time.Millisecond
+	model := newLoadModel(1, 0)
+	// The jitter raises the latency of one second in three, before and after the step.
+	for second := range 60 {
+		if model.minLatency = 5 * time.Millisecond; second >= 12 {
+			model.minLatency += 100 * time.Millisecond
+		}
+		if second%3 == 0 {
+			model.minLatency += jitter
+		}
+		if _, refusedCount := model.runLoad(time.Second, offeredRate, capacity); refusedCount > 0 {
+			t.Fatalf("refused %d requests in second %d, expected none", refusedCount, second)
+		}
+	}
+}
+
+// newLinkModel returns a model whose minLatency is the round-trip time of its network.
+func newLinkModel() *loadModel {
+	model := newLoadModel(1, 0)
+	model.minLatency = 5 * time.Millisecond
+	model.clients[0].queue.config.GetRoundTripTime = func() time.Duration { return model.minLatency }
+	return model
+}
+
+func TestRisingRoundTripTimeDelaysNothing(t *testing.T) {
+	const offeredRate, capacity = 5, 10
+	model := newLinkModel()
+	model.runLoad(10*time.Second, offeredRate, capacity)
+	for range time.Minute / sampleInterval {
+		model.minLatency += 2 * time.Millisecond
+		if _, refusedCount := model.runLoad(sampleInterval, offeredRate, capacity); refusedCount > 0 || model.getP99() > model.minLatency {
+			t.Fatalf("refused %d requests at a p99 of %s, expected none at %s", refusedCount, model.getP99(), model.minLatency)
+		}
+	}
+	if _, refusedCount := model.runLoad(10*time.Second, 4*capacity, capacity); refusedCount == 0 {
+		t.Error("refused nothing at four times the capacity")
+	}
+}
+
+// A step of 700 ms exceeds the ping timeout, so it begins with the stall of a reconnection.
+func TestRefusalsEndAfterAStallThatLeavesTheLinkDelayed(t *testing.T) {
+	const offeredRate, capacity = 1, 10
+	model := newLinkModel()
+	model.runLoad(10*time.Second, offeredRate, capacity)
+	model.minLatency = 700 * time.Millisecond
+	if model.runLoad(2700*time.Millisecond, offeredRate, 0); !model.isOverloaded() {
+		t.Fatal("isOverloaded = false after the stall")
+	}
+	if _, refusedCount := model.runLoad(time.Minute, offeredRate, capacity); refusedCount > offeredRate {
+		t.Errorf("refused %d requests after the stall, expected at most those of its first step", refusedCount)
+	}
+}
