@@ -35,7 +35,7 @@ func (x *exchange) replaceLifecycle(status int, rules []model.LifecycleRule) err
 }
 
 // applyLifecycle runs as a transfer for a large bucket, since it may take seconds. Without
-// the memory for that it keeps its ticket, because the change is stored and can no longer be refused.
+// the memory for that it keeps its permit, because the change is stored and can no longer be refused.
 func (x *exchange) applyLifecycle() error {
 	const scanMemoryBytes = 8 << 20
 	return x.backend.ApplyLifecycle(x.Context, x.Bucket, func() bool { return x.reserveMemory(scanMemoryBytes) == nil && x.beginTransfer() == nil })
