@@ -10,6 +10,13 @@ const (
 	BackupPrune   = adminapi.BackupPrune
 )
 
+// The verdicts of a ClusterStatus, from the best to the worst.
+const (
+	VerdictHealthy  = adminapi.VerdictHealthy
+	VerdictDegraded = adminapi.VerdictDegraded
+	VerdictCritical = adminapi.VerdictCritical
+)
+
 // The states of a node.
 const (
 	NodeActive   = adminapi.NodeActive

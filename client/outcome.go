@@ -37,6 +37,8 @@ var changeDescriptions = map[string]string{
 	"POST tokens/retire-legacy":        "the retirement of the legacy tokens",
 	"POST authority/rotate":            "the rotation of the authority",
 	"POST nodes/drain":                 "the change of the node's drain",
+	"POST disks/drain":                 "the change of the disk's drain",
+	"POST nodes/maintenance":           "the change of the maintenance window",
 	"POST nodes/remove":                "the removal of the node",
 	"POST nodes/confirm":               "the confirmation of the node",
 	"POST partitions/split":            "the split of the partition",

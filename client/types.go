@@ -92,6 +92,12 @@ type FormerRepository = adminapi.FormerRepository
 // ClusterStatus answers GET status.
 type ClusterStatus = adminapi.ClusterStatus
 
+// Verdict summarizes the health of a cluster.
+type Verdict = adminapi.Verdict
+
+// Problem is one reason for a verdict other than VerdictHealthy.
+type Problem = adminapi.Problem
+
 // DrainRequest is the body of POST nodes/drain.
 type DrainRequest = adminapi.DrainRequest
 

@@ -246,6 +246,16 @@ groups:
           summary: "Gateway {{ $labels.instance }} answers {{ $value | humanizePercentage }} of its requests with a 5xx status."
           runbook: "503 means overload, a partition without a majority or an expired key lease: run shredstore status. For 500, the gateway's log has the error."
 
+      - alert: ShredstoreLatencyHigh
+        expr: >
+          sum(rate(shredstore_s3_request_duration_seconds_bucket{operation=~"GetObject|PutObject", le="0.25"}[5m]))
+          / sum(rate(shredstore_s3_request_duration_seconds_bucket{operation=~"GetObject|PutObject", le="+Inf"}[5m])) < 0.99
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the reads and writes take at most 250 ms."
+          runbook: "Run shredstore trace --summary for the slow stage, and shredstore top for a busy user (docs/tracing.md). An upload's time includes its transfer, so lower the 0.99 if over 1% are large."
+
       - alert: ShredstoreKeyMajorityInOneDomain
         expr: shredstore_key_majority_in_one_domain > 0
         for: 15m
@@ -263,12 +273,20 @@ groups:
           runbook: "shredstore status names it. Add or restart storage nodes so that three zones and hosts have space; the replicas then move by themselves."
 
       - alert: ShredstoreNodeDown
-        expr: shredstore_cluster_node_up == 0
+        expr: shredstore_cluster_node_up == 0 unless on (node) shredstore_cluster_node_in_maintenance == 1
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: "Node {{ $labels.node }} has not contacted the controller."
           runbook: "Restart it, or run shredstore node remove if it is gone for good."
+
+      - alert: ShredstoreZoneDown
+        expr: avg by (zone) (shredstore_cluster_node_up{zone!=""} unless on (node) shredstore_cluster_node_in_maintenance == 1) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node of zone {{ $labels.zone }} has contacted the controller, so one more failure can stop requests."
+          runbook: "Stop all maintenance in the other zones, and check the zone's power and network. If it will return soon, shredstore node maintenance --zone ZONE --for DURATION avoids a rebuild."
 
       - alert: ShredstoreNodeSlow
         expr: shredstore_cluster_node_slow == 1

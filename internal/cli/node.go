@@ -17,7 +17,8 @@ const drainPollInterval = 500 * time.Millisecond
 func init() {
 	registerCommand(func() *cobra.Command {
 		return newCommandGroup("node", "Manage the cluster's membership",
-			newNodeConfirmCommand(), newNodeDrainCommand(), newNodeRemoveCommand(), newNodeSafeToStopCommand())
+			newNodeConfirmCommand(), newNodeDrainCommand(), newNodeDrainDiskCommand(), newNodeMaintenanceCommand(),
+			newNodeRemoveCommand(), newNodeSafeToStopCommand())
 	})
 }
 

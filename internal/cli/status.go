@@ -24,19 +24,28 @@ func init() { registerCommand(newStatusCommand) }
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
-		Short:   "Show nodes, partitions, volumes, pending erasures and backups",
-		Example: "  shredstore status --json",
+		Short:   "Show a verdict, and the zones, nodes, partitions, volumes, erasures and backups",
+		Example: "  shredstore status --json\n  shredstore status --check",
 		Args:    cobra.NoArgs,
 	}
+	isCheck := command.Flags().Bool("check", false, "exit with 1 unless the verdict is healthy")
 	return clusterReport[client.ClusterStatus]{
 		fetch: func(cluster *client.Client, _ []string) (client.ClusterStatus, error) {
 			return cluster.GetStatus(command.Context())
 		},
 		printText: printStatus,
+		checkResult: func(status client.ClusterStatus) error {
+			if *isCheck && status.Verdict != client.VerdictHealthy {
+				return fmt.Errorf("the verdict is %s", formatVerdict(status.Verdict))
+			}
+			return nil
+		},
 	}.attachTo(command)
 }
 
 func printStatus(output io.Writer, status client.ClusterStatus) {
+	printVerdict(output, status)
+	printZones(output, status.Nodes)
 	counts := status.Partitions
 	fmt.Fprintf(output, "Cluster:\t%s, version %d, controller leader %s\n", status.ClusterID, status.ClusterVersion, status.ControllerLeader)
 	fmt.Fprintf(output, "Partitions:\t%d; %d unavailable, %d under-replicated, %d moving\n", counts.Total, counts.Unavailable, counts.UnderReplicated, counts.Moving)

@@ -46,6 +46,9 @@ func printDisks(output io.Writer, node client.NodeStatus) {
 		if disk.IsFull {
 			printIfSet(output, label, "full")
 		}
+		if disk.State != "" {
+			printIfSet(output, label, fmt.Sprintf("%s, %d volumes", disk.State, disk.VolumeCount))
+		}
 		printIfSet(output, label, disk.Problem)
 		printIfSet(output, label, disk.StalledMove)
 		printIfSet(output, label, disk.CopyProblem)

@@ -37,6 +37,8 @@ func (c *Controller) registerHandlers() {
 	handleAdminRequest(c, placement.MethodGetStatus, (*leader).getStatus)
 	handleAdminRequest(c, placement.MethodGetNode, (*leader).getNode)
 	handleAdminRequest(c, placement.MethodDrainNode, (*leader).drainNode)
+	handleAdminRequest(c, placement.MethodDrainDisk, (*leader).drainDisk)
+	handleAdminRequest(c, placement.MethodSetMaintenance, (*leader).setMaintenance)
 	handleAdminRequest(c, placement.MethodRemoveNode, (*leader).removeNode)
 	handleAdminRequest(c, placement.MethodCheckSafeToStop, (*leader).checkSafeToStop)
 	handleAdminRequest(c, placement.MethodUpdatePolicy, (*leader).updatePolicy)

@@ -160,7 +160,7 @@ func (l *leader) initializeState(ctx context.Context) error {
 // propose returns the result of a command once it has been applied. Of the commands that are
 // proposed with one wire.RequestIdentity in ctx, only the first takes effect.
 func (l *leader) propose(ctx context.Context, c command) (any, error) {
-	c.Version, c.Time = commandVersion, cmp.Or(c.Time, l.clusterClock.GetTime(), l.clock.Now()).UTC()
+	c.Version, c.Time = commandVersion, cmp.Or(c.Time, l.getCommandTime()).UTC()
 	// A split names its generation and a job its own request ID, so a late copy of either changes nothing.
 	if c.Request == nil && c.Splits == nil && c.SubmitJob == nil {
 		c.Request = l.describeRequest(ctx, c.listSettings()...)
@@ -266,12 +266,17 @@ func (l *leader) planPlacement(ctx context.Context) error {
 func (l *leader) assessHealth() map[wire.NodeID]topology.Health {
 	var nodes []wire.NodeID
 	var repairDelay time.Duration
+	isInMaintenance, now := map[wire.NodeID]bool{}, l.getCommandTime()
 	l.machine.read(func() {
+		for name := range l.machine.maintenance {
+			isInMaintenance[wire.NewNodeID(name)] = l.machine.maintenance.isOpen(name, now)
+		}
 		nodes, repairDelay = l.machine.topology.ListStorageNodes(), time.Duration(l.machine.policy.RepairDelaySeconds)*time.Second
 	})
 	health := l.heartbeats.assessHealth(nodes, repairDelay, time.Now())
 	for id, node := range health {
 		node.IsUnreachable = node.IsUp && l.reachability.getEntry(id).isUnreachableFromPeers()
+		node.IsDead = node.IsDead && !isInMaintenance[id]
 		health[id] = node
 	}
 	return health

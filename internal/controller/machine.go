@@ -52,6 +52,8 @@ type command struct {
 	SetPreferredZone *string `json:"set_preferred_zone,omitempty"`
 	// SetStopApprovals needs wire.ClusterVersion5.
 	SetStopApprovals *stopApprovals `json:"set_stop_approvals,omitempty"`
+	// SetMaintenance needs wire.ClusterVersion5.
+	SetMaintenance *maintenanceChange `json:"set_maintenance,omitempty"`
 }
 
 // machine is the controller group's state machine. Nothing slow runs under its
@@ -69,6 +71,7 @@ type machine struct {
 
 	formerRepositories formerRepositories
 	stopApprovals      stopApprovals
+	maintenance        maintenanceWindows
 
 	// fileMutex serializes the writers of the state file.
 	fileMutex     sync.Mutex
@@ -149,6 +152,9 @@ func (m *machine) applyChange(logIndex uint64, c *command) any {
 		return nil
 	case c.SetPreferredZone != nil:
 		m.policy.PreferredZone = *c.SetPreferredZone
+		return nil
+	case c.SetMaintenance != nil:
+		m.maintenance = m.maintenance.withChange(c.SetMaintenance, c.Time)
 		return nil
 	case c.SetStopApprovals != nil:
 		m.stopApprovals = *c.SetStopApprovals

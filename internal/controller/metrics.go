@@ -21,7 +21,8 @@ var (
 	movingGauge           = describeGauge("partitions_moving", "Partitions with a membership change in progress.")
 	missingReplicasGauge  = describeGauge("partitions_with_missing_replicas", "Restored or recovered partitions that free no unreferenced chunks until their lost replicas are given up.")
 	returnedGauge         = describeGauge("returned_replicas", "Returned replicas that wait to be recovered or discarded. Their partitions free no unreferenced chunks either.")
-	nodeUpGauge           = describeGauge("cluster_node_up", "1 if the node contacted the controller recently.", "node", "role")
+	nodeUpGauge           = describeGauge("cluster_node_up", "1 if the node contacted the controller recently.", "node", "role", "zone")
+	maintenanceGauge      = describeGauge("cluster_node_in_maintenance", "1 while a maintenance window postpones the rebuild of the node's replicas.", "node")
 	nodeSlowGauge         = describeGauge("cluster_node_slow", "1 if the node hands over its leaderships, or the gateway fails /readyz, because it is slow or half connected.", "node", "role")
 	diskGauge             = describeGauge("cluster_node_disk_bytes", "Size of a storage node's filesystem.", "node")
 	diskFreeGauge         = describeGauge("cluster_node_disk_free_bytes", "Free space of a storage node's filesystem.", "node")
@@ -39,7 +40,7 @@ type metricsCollector struct{ controller *Controller }
 func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, missingReplicasGauge, returnedGauge,
-		nodeUpGauge, nodeSlowGauge, diskGauge, diskFreeGauge, backupAgeGauge, recoveryPointGauge,
+		nodeUpGauge, maintenanceGauge, nodeSlowGauge, diskGauge, diskFreeGauge, backupAgeGauge, recoveryPointGauge,
 		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge, backupUnprunedGauge, keyMajorityGauge, partitionMajorityGauge,
 	} {
 		descriptions <- description
@@ -71,7 +72,8 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit(returnedGauge, float64(o.Records.CountReturnedReplicas()))
 	for _, node := range o.describeNodes() {
 		if node.State != adminapi.NodeRemoved {
-			emit(nodeUpGauge, indicator[node.IsUp], node.Name, node.Role)
+			emit(nodeUpGauge, indicator[node.IsUp], node.Name, node.Role, node.Zone)
+			emit(maintenanceGauge, indicator[!node.MaintenanceUntil.IsZero()], node.Name)
 			emit(nodeSlowGauge, indicator[node.Slowness != ""], node.Name, node.Role)
 		}
 		if node.DiskBytes > 0 {

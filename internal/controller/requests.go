@@ -63,6 +63,10 @@ func (c *command) listSettings() []string {
 		return []string{"backup_repository"}
 	case c.FormerRepository != nil:
 		return []string{"former repository " + c.FormerRepository.Location}
+	case c.SetMaintenance != nil:
+		return c.SetMaintenance.listSettings()
+	case c.Volumes != nil && c.Volumes.Drain != nil:
+		return []string{"disk " + c.Volumes.Drain.Disk.String()}
 	case c.Drain != nil:
 		return []string{"node " + c.Drain.Name}
 	case c.Remove != "":

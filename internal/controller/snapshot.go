@@ -35,6 +35,7 @@ type snapshot struct {
 
 	FormerRepositories formerRepositories `json:"former_repositories,omitempty"`
 	StopApprovals      stopApprovals      `json:"stop_approvals,omitempty"`
+	Maintenance        maintenanceWindows `json:"maintenance,omitempty"`
 }
 
 func openMachine(directory string, partitionCount int) (*machine, error) {
@@ -71,6 +72,7 @@ func (m *machine) loadState(encoded []byte) error {
 	m.appliedIndex, m.topology, m.policy, m.jobs = loaded.AppliedIndex, state, loaded.Policy, loaded.Jobs
 	m.volumes, m.requests = cmp.Or(loaded.Volumes, new(volumes.State)), loaded.Requests
 	m.formerRepositories, m.stopApprovals = loaded.FormerRepositories, loaded.StopApprovals
+	m.maintenance = loaded.Maintenance
 	m.durableIndex.Store(loaded.AppliedIndex)
 	return nil
 }
@@ -80,7 +82,7 @@ func (m *machine) takeSnapshot() *snapshot {
 	defer m.mutex.RUnlock()
 	return &snapshot{
 		AppliedIndex: m.appliedIndex, Records: m.topology.Clone(), Volumes: m.volumes, Policy: m.policy, Jobs: m.jobs, Requests: m.requests,
-		FormerRepositories: m.formerRepositories, StopApprovals: m.stopApprovals,
+		FormerRepositories: m.formerRepositories, StopApprovals: m.stopApprovals, Maintenance: m.maintenance,
 	}
 }
 

@@ -26,6 +26,8 @@ const keyStatusTimeout = 3 * time.Second
 // observation joins the replicated state with the nodes' latest reports.
 type observation struct {
 	*snapshot
+	// clusterTime is comparable with the times of commands.
+	clusterTime time.Time
 	// heartbeats holds the nodes that are up.
 	heartbeats    map[wire.NodeID]lastHeartbeat
 	replicaCounts map[wire.NodeID]int
@@ -46,6 +48,7 @@ type observation struct {
 func (l *leader) observe(since time.Time) *observation {
 	o := &observation{snapshot: l.machine.takeSnapshot(), heartbeats: l.heartbeats.copyHeartbeats(), replicaCounts: map[wire.NodeID]int{}}
 	o.diskProblems, o.volumeLeader = map[wire.NodeID]string{}, l.volumes
+	o.clusterTime = l.getCommandTime()
 	o.unregisteredNodes = l.listUnregisteredNodes(o.Records)
 	for id, latest := range o.heartbeats {
 		if latest.Disk.Problem != "" {
@@ -166,7 +169,7 @@ func (o *observation) describeRecord(id wire.NodeID, node topology.Node) adminap
 		Name: node.Name, Role: node.Role.String(), Address: node.Address, Zone: node.Zone, Host: node.Host,
 		State: adminapi.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,
 		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes, IsDiskFull: o.hasFullDisk(id), DiskProblem: o.diskProblems[id],
-		Slowness:    latest.Slowness,
+		Slowness: latest.Slowness, MaintenanceUntil: o.Maintenance.getEnd(node.Name, o.clusterTime),
 		VolumeCount: o.assessVolumes().ReplicaCounts[id], BlobDisks: o.assessVolumes().Disks[id],
 	}
 	if isUp {
@@ -235,8 +238,10 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterSta
 	keyStatus, err := l.getKeyStatus(ctx)
 	if err != nil {
 		status.KeyServiceError = err.Error()
+		status.Verdict, status.Problems = assessCluster(&status, nil)
 		return status, nil
 	}
+	status.Verdict, status.Problems = assessCluster(&status, &keyStatus)
 	status.KeyService, err = json.Marshal(keyStatus)
 	return status, err
 }

@@ -39,6 +39,7 @@ func (l *leader) GetVolumeState() (state *volumes.State, version placement.Versi
 // DescribeCluster implements volumes.Host.
 func (l *leader) DescribeCluster() *volumes.Cluster {
 	cluster := &volumes.Cluster{InitialNodeCount: l.config.Settings.InitialStorageNodes, ListeningSince: l.heartbeats.getListeningSince(time.Now())}
+	now := l.getCommandTime()
 	l.machine.read(func() {
 		m := l.machine
 		cluster.MayLackDisks = m.isRelearningVolumes()
@@ -49,6 +50,7 @@ func (l *leader) DescribeCluster() *volumes.Cluster {
 				entry := l.reachability.getEntry(id)
 				cluster.Nodes[id] = volumes.Node{
 					Node: node.Node, IsDraining: node.IsDraining, IsRemoved: node.IsRemoved, ModifiedIndex: node.ModifiedIndex,
+					IsInMaintenance:        m.maintenance.isOpen(node.Name, now),
 					IsUnreachableFromPeers: entry.isUnreachableFromPeers(), IsUnreachableFromController: entry.isUnreachableFromController(),
 				}
 			}

@@ -17,6 +17,7 @@ const (
 	// sampleCount samples, one a minute, outlive the longest `for` of a rule.
 	sampleCount    = 1500
 	requestsSeries = `shredstore_s3_request_duration_seconds_count{instance="gateway-1",status="%d"}`
+	bucketSeries   = `shredstore_s3_request_duration_seconds_bucket{operation="PutObject",le="%s"}`
 )
 
 // series maps a selector to its first value and its increase per sample, as "A+B". Earlier
@@ -60,6 +61,11 @@ var healthySeries = series{
 	`shredstore_partitions_with_majority_in_one_domain{domain="zone"}`:           "0+0",
 	`shredstore_cluster_node_slow`:                                               "0+0",
 	`shredstore_cluster_node_up`:                                                 "1+0",
+	`shredstore_cluster_node_up{node="key-1",zone="a"}`:                          "1+0",
+	`shredstore_cluster_node_up{node="rebooting",zone="b"}`:                      "0+0",
+	`shredstore_cluster_node_in_maintenance{node="rebooting"}`:                   "1+0",
+	fmt.Sprintf(bucketSeries, "0.25"):                                            "0+995",
+	fmt.Sprintf(bucketSeries, "+Inf"):                                            "0+1000",
 	`shredstore_backup_age_seconds`:                                              "0+60",
 	`shredstore_backup_damaged`:                                                  "0+0",
 	`shredstore_backup_job_failed{operation="prune"}`:                            "0+0",
@@ -105,6 +111,8 @@ var faultsByAlert = map[string]series{
 	"ShredstoreServerErrorRateHigh":          {fmt.Sprintf(requestsSeries, 503): "0+50"},
 	"ShredstoreKeyMajorityInOneDomain":       {`shredstore_key_majority_in_one_domain{domain="zone"}`: "1+0"},
 	"ShredstorePartitionMajorityInOneDomain": {`shredstore_partitions_with_majority_in_one_domain{domain="zone"}`: "1+0"},
+	"ShredstoreLatencyHigh":                  {fmt.Sprintf(bucketSeries, "0.25"): "0+980"},
+	"ShredstoreZoneDown":                     {`shredstore_cluster_node_up{node="key-1",zone="a"}`: "1+0x1494 0+0"},
 	"ShredstoreNodeSlow":                     {`shredstore_cluster_node_slow`: "1+0"},
 	"ShredstoreNodeDown":                     {`shredstore_cluster_node_up`: "0+0"},
 	"ShredstoreCertificateExpiring":          {`shredstore_certificate_expiry_timestamp_seconds`: "1700000+0"},

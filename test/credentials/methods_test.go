@@ -97,7 +97,7 @@ var methodGroups = []methodGroup{
 		placement.MethodListBackups, placement.MethodCancelBackupJob, placement.MethodLocateBackup, placement.MethodSetBackupRepository,
 		placement.MethodListPartitions, placement.MethodSplitPartition, placement.MethodRecoverPartitions, placement.MethodSwapBucketDefaults,
 		placement.MethodSetPreferredZone, placement.MethodListReturned, placement.MethodReadReturnedRecords, placement.MethodDiscardReturned, placement.MethodListBackupRecords,
-		placement.MethodAdoptReplicas,
+		placement.MethodAdoptReplicas, placement.MethodSetMaintenance, placement.MethodDrainDisk,
 	}},
 	{"user states and new events", wire.RoleKey, wire.RoleKey | wire.RoleGateway, []wire.Method{
 		keyapi.MethodCheckUsers, keyapi.MethodListUsers, keyapi.MethodRecordEvent,

@@ -16,9 +16,9 @@ var clusterSteps = []step{
 			r.waitForSuccess("partition split", fmt.Sprint(chooseOne(r, r.listPartitions()...).ID))
 			r.waitUntilRepaired()
 		}},
-	{name: "restart a node safely", weight: 1, commands: []string{"node safe-to-stop"}, conditions: []condition{hasRecords, hasNoReturnedRecords},
+	{name: "restart a node safely", weight: 1, commands: []string{"node safe-to-stop", "node maintenance"}, conditions: []condition{hasRecords, hasNoReturnedRecords},
 		execute: restartNodeSafely},
-	{name: "replace a storage node", weight: 0.5, commands: []string{"node drain", "node remove"}, execute: replaceStorageNode,
+	{name: "replace a storage node", weight: 0.5, commands: []string{"node drain-disk", "node drain", "node remove"}, execute: replaceStorageNode,
 		conditions: []condition{hasRecords, hasNoReturnedRecords, hasNoUnmountedBlobs, func(r *run) bool {
 			return !hasSeparateBlobNodes(r) && !r.hasUnmountedRecords && !r.hasUnreadableBlobs()
 		}}},
@@ -104,6 +104,8 @@ func (r *run) waitUntilRepaired() {
 }
 
 func restartNodeSafely(r *run) {
+	r.runCLI(0, "node maintenance --for 10m", r.recordNodes[0].Name)
+	defer r.runCLI(0, "node maintenance --end", r.recordNodes[0].Name)
 	r.runCLI(1, "node safe-to-stop", r.recordNodes[0].Name, r.recordNodes[1].Name)
 	r.runCLI(1, "node safe-to-stop key-1 key-2")
 	node := chooseOne(r, r.listActiveNodes(wire.AllRoles)...)
@@ -122,6 +124,9 @@ func replaceStorageNode(r *run) {
 	added.SetFlag("--zone", replaced.GetFlag("--zone"))
 	r.prepareNode(added)
 	r.cluster.StartNodes(added)
+	node, err := r.cluster.Client.GetNode(r.t.Context(), replaced.Name)
+	harness.RequireNoError(r.t, err)
+	r.runCLI(0, "node drain-disk", replaced.Name, node.BlobDisks[0].Directory)
 	r.runCLI(0, "node drain", replaced.Name)
 	r.runCLI(0, "node remove", replaced.Name)
 	replaced.Kill()

@@ -37,6 +37,8 @@ type NodeStatus struct {
 	IsDiskFull bool `json:"disk_full,omitempty"`
 	// Slowness says why a key or storage node hands over its leaderships, or why a gateway fails /readyz.
 	Slowness string `json:"slowness,omitempty"`
+	// MaintenanceUntil is the end of the node's maintenance window, if one is open.
+	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 	// DiskProblem says why a node that is running counts as down.
 	DiskProblem string `json:"disk_problem,omitempty"`
 	// VolumeCount is the number of replicas of volumes on BlobDisks.
@@ -103,6 +105,10 @@ type FormerRepository struct {
 
 // ClusterStatus answers GET status.
 type ClusterStatus struct {
+	// Verdict is empty while the controller leader runs release 0.5.0. Problems has the critical ones first.
+	Verdict  Verdict   `json:"verdict,omitempty"`
+	Problems []Problem `json:"problems,omitempty"`
+
 	ClusterID        string          `json:"cluster_id"`
 	ClusterVersion   int             `json:"cluster_version"`
 	ControllerLeader string          `json:"controller_leader"`

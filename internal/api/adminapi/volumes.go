@@ -41,6 +41,8 @@ type VolumeCounts struct {
 // DiskStatus describes one blob directory of a storage node.
 type DiskStatus struct {
 	Directory string `json:"directory"`
+	// State is NodeDraining or NodeDrained after a DiskDrainRequest, and otherwise empty.
+	State NodeState `json:"state,omitempty"`
 	// Problem is empty if the disk works.
 	Problem        string `json:"problem,omitempty"`
 	IsFull         bool   `json:"full,omitempty"`

@@ -22,6 +22,8 @@ type Command struct {
 	Changes []Record `json:"changes,omitempty"`
 	// ForgottenDisks are gone, and no volume refers to them.
 	ForgottenDisks []blobapi.DiskID `json:"forgotten_disks,omitempty"`
+	// Drain needs wire.ClusterVersion5.
+	Drain *DiskDrain `json:"drain,omitempty"`
 	// Sweep and AreReferencesKnown set the fields of State. They need wire.ClusterVersion3.
 	Sweep              *SweepProgress `json:"sweep,omitempty"`
 	AreReferencesKnown bool           `json:"references_known,omitempty"`
@@ -62,7 +64,7 @@ func (l *WatermarkList) UnmarshalJSON(encoded []byte) (err error) {
 func (s *State) Apply(logIndex uint64, command *Command) (next *State, refusal error) {
 	next = &State{Index: s.Index, Disks: s.Disks, volumes: *s.volumes.Copy(), revisions: *s.revisions.Copy()}
 	next.Sweep, next.AreReferencesKnown = *cmp.Or(command.Sweep, &s.Sweep), s.AreReferencesKnown || command.AreReferencesKnown
-	if len(command.Watermarks)+len(command.ForgottenDisks) > 0 || command.Register != nil {
+	if len(command.Watermarks)+len(command.ForgottenDisks) > 0 || command.Register != nil || command.Drain != nil {
 		next.Disks = make(map[blobapi.DiskID]Disk, len(s.Disks)+1)
 		maps.Copy(next.Disks, s.Disks)
 	}
@@ -74,6 +76,12 @@ func (s *State) Apply(logIndex uint64, command *Command) (next *State, refusal e
 	}
 	if command.Register != nil {
 		refusal = next.registerDisk(logIndex, command.Register)
+	}
+	if command.Drain != nil {
+		if disk, exists := next.Disks[command.Drain.Disk]; exists {
+			disk.IsDraining = command.Drain.IsDraining
+			next.Disks[disk.ID] = disk
+		}
 	}
 	for position, change := range command.Changes {
 		if current := next.GetRecord(change.ID); (current == nil && change.Revision == 0) || (current != nil && current.Revision == change.Revision) {
@@ -126,6 +134,7 @@ func (s *State) registerDisk(logIndex uint64, request *Registration) error {
 	registered := Disk{
 		ID: request.ID, Node: request.Node, Directory: request.Directory, IsOnRootFilesystem: request.IsOnRootFilesystem,
 		MountPoint: request.MountPoint, Session: request.Session, Watermark: request.Sequence, ModifiedIndex: disk.ModifiedIndex,
+		IsDraining: disk.IsDraining && disk.Node == request.Node,
 	}
 	if s.Disks[request.ID] = registered; !isKnown || disk.IsReplaced || disk.Node != request.Node {
 		publish(registered)

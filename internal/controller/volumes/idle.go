@@ -34,7 +34,7 @@ func (m *model) isIdle(v *volumeModel) bool {
 	if !isReplicated || v.getDamagedSlots() != 0 || v.isLost() || m.canRetire(v) || m.isHeldChunksOutdated(v) {
 		return false
 	}
-	return m.isWellPlaced(v) && v.selectSlots(func(member *diskModel, _ *reportedReplica) bool { return member.node.IsDraining }) == 0
+	return m.isWellPlaced(v) && v.selectSlots(func(member *diskModel, _ *reportedReplica) bool { return member.isDraining() }) == 0
 }
 
 func (t *Tracker) deactivateVolume(v *volumeModel) {
@@ -105,7 +105,7 @@ func (m *model) activateChangedVolumes() {
 		return true
 	})
 	for _, disk := range m.sortedDisks {
-		condition := diskCondition{disk.isLive, disk.node.IsDraining, disk.track.fullReportCount, disk.Node, disk.node.Zone, disk.node.Host}
+		condition := diskCondition{disk.isLive, disk.isDraining(), disk.track.fullReportCount, disk.Node, disk.node.Zone, disk.node.Host}
 		if condition == disk.track.condition && m.clusterLayout == t.layout {
 			continue
 		}

@@ -74,11 +74,11 @@ func (d *diskModel) isFull() bool {
 }
 
 func (d *diskModel) isWritable() bool {
-	return d.isLive && !d.isFull() && !d.node.IsDraining && !d.isUnreachable
+	return d.isLive && !d.isFull() && !d.isDraining() && !d.isUnreachable
 }
 
 // isStaying reports whether the disk belongs to the cluster's layout. Every count of nodes, hosts and zones uses these disks.
-func (d *diskModel) isStaying() bool { return !d.isGone(d.node) && !d.node.IsDraining && !d.isRetired }
+func (d *diskModel) isStaying() bool { return !d.isGone(d.node) && !d.isDraining() && !d.isRetired }
 
 func (m *model) listStayingDisks() []*diskModel {
 	return slices.DeleteFunc(slices.Clone(m.sortedDisks), func(disk *diskModel) bool { return !disk.isStaying() })
@@ -208,7 +208,7 @@ func (m *model) assessDisk(record Disk, since time.Time) *diskModel {
 	listeningTime := m.now.Sub(m.ListeningSince)
 	d.isDown = isGone || listeningTime > downTimeout || m.now.Sub(node.receivedAt) < downTimeout
 	d.downTime = min(m.now.Sub(d.track.liveUntil), listeningTime-downTimeout)
-	d.isDead = d.node.IsRemoved || (isGone && m.now.Sub(d.track.goneSince) >= goneDelay) || d.downTime > m.RepairDelay
+	d.isDead = d.node.IsRemoved || (isGone && m.now.Sub(d.track.goneSince) >= goneDelay) || (d.downTime > m.RepairDelay && !d.node.IsInMaintenance)
 	return d
 }
 

@@ -112,7 +112,7 @@ func (m *model) canHoldUploads(disks []*diskModel) bool {
 
 // listWorkingDisks returns the disks that are writable, or would be with more space.
 func (m *model) listWorkingDisks() []*diskModel {
-	return slices.DeleteFunc(slices.Clone(m.sortedDisks), func(disk *diskModel) bool { return !disk.isLive || disk.node.IsDraining })
+	return slices.DeleteFunc(slices.Clone(m.sortedDisks), func(disk *diskModel) bool { return !disk.isLive || disk.isDraining() })
 }
 
 // isFinished reports whether the volume must be sealed, because it is full or a replica must move.
@@ -120,7 +120,7 @@ func (p *planner) isFinished(v *volumeModel) bool {
 	isLeaving := v.selectSlots(func(member *diskModel, _ *reportedReplica) bool {
 		// While no volume could do better, this one stays, and its member catches up later.
 		isReplaceable := p.canOpenVolume && p.writableNodeCount >= blobapi.ReplicaCount && (member.isDead || member.isFull())
-		return isReplaceable || member.node.IsDraining || (member.isDead && member.isGone(member.node))
+		return isReplaceable || member.isDraining() || (member.isDead && member.isGone(member.node))
 	}) != 0
 	if v.bytes >= p.volumeBytes || v.chunkCount >= maxVolumeChunks || isLeaving || min(p.writableNodeCount, blobapi.ReplicaCount) > v.GetOccupiedSlots().Count() {
 		return true
@@ -254,7 +254,7 @@ func (p *planner) chooseAbsentDisk(members []*diskModel) (chosen *diskModel) {
 		return nil
 	}
 	for _, disk := range p.sortedDisks {
-		isEligible := !disk.isGone(disk.node) && !disk.node.IsDraining && !slices.ContainsFunc(members, disk.sharesNodeWith)
+		isEligible := !disk.isGone(disk.node) && !disk.isDraining() && !slices.ContainsFunc(members, disk.sharesNodeWith)
 		if isEligible && (chosen == nil || disk.openCount < chosen.openCount) {
 			chosen = disk
 		}

@@ -105,14 +105,14 @@ func (p *planner) chooseEmptierDisk(candidates []*diskModel, v *volumeModel, slo
 func (p *planner) listOverloadedDisks() (overloaded []*diskModel) {
 	p.zones = map[string]*diskModel{}
 	for _, disk := range p.sortedDisks {
-		if disk.isLive && !disk.node.IsDraining {
+		if disk.isLive && !disk.isDraining() {
 			for _, sum := range [...]*diskModel{&p.allZones, getOrCreate(p.zones, disk.node.Zone)} {
 				sum.assignedBytes, sum.capacityBytes = sum.assignedBytes+disk.assignedBytes, sum.capacityBytes+disk.capacityBytes
 			}
 		}
 	}
 	for _, disk := range p.sortedDisks {
-		if disk.isLive && !disk.node.IsDraining && disk.getUtilization(0) > min(p.allZones.getUtilization(0), p.zones[disk.node.Zone].getUtilization(0)) {
+		if disk.isLive && !disk.isDraining() && disk.getUtilization(0) > min(p.allZones.getUtilization(0), p.zones[disk.node.Zone].getUtilization(0)) {
 			overloaded = append(overloaded, disk)
 		}
 	}

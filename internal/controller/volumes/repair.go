@@ -44,7 +44,7 @@ func (p *planner) findSlotToReplace(v *volumeModel) int {
 		case member == nil && (p.awaitsHolders(v) || v.GetOccupiedSlots().Count() >= p.replicaCount):
 		case member == nil || member.isDead:
 			return slot
-		case member.node.IsDraining:
+		case member.isDraining():
 			selected = slot
 		case member.isLive && !v.current.Has(slot) && v.current != 0:
 			laggingTime := min(p.now.Sub(v.replicas[slot].confirmedAt), p.now.Sub(member.track.liveSince))

@@ -125,7 +125,7 @@ func (p *planner) advanceMove(v *volumeModel, next *Record) {
 	}
 	isAbsent := disk.isDead || disk.isUnreachable || (disk.isDown && p.now.Sub(disk.track.liveUntil) > cancelDelay)
 	hasMemberReturned := v.track.repairGeneration == v.Generation && v.current.Has(int(v.IncomingSlot))
-	if isAbsent || disk.isFull() || disk.node.IsDraining || hasMemberReturned || p.detectStall(v, disk, replica) {
+	if isAbsent || disk.isFull() || disk.isDraining() || hasMemberReturned || p.detectStall(v, disk, replica) {
 		next.Incoming, next.IncomingSlot, next.Generation = 0, 0, v.Generation+1
 	}
 }

@@ -81,6 +81,8 @@ type Disk struct {
 	IsReplaced bool `json:"replaced,omitempty"`
 	// IsRolledBack is permanent: the directory continues under another ID.
 	IsRolledBack bool `json:"rolled_back,omitempty"`
+	// IsDraining is independent of the drain of its node. It needs wire.ClusterVersion5.
+	IsDraining bool `json:"draining,omitempty"`
 	// ModifiedIndex is the log index of the last change that watchers can see.
 	ModifiedIndex uint64 `json:"modified"`
 }
@@ -89,7 +91,9 @@ type Disk struct {
 type Node struct {
 	placement.Node
 	IsDraining, IsRemoved bool
-	ModifiedIndex         uint64
+	// IsInMaintenance suspends the repair delay of the node's disks.
+	IsInMaintenance bool
+	ModifiedIndex   uint64
 	// The node sends heartbeats, but accepts no connection from other storage nodes, or from the controller.
 	// Only the former affects planning: the node gets no new replica, and keeps those that it has.
 	IsUnreachableFromPeers, IsUnreachableFromController bool

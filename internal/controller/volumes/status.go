@@ -50,7 +50,7 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 	}
 	for _, disk := range m.sortedDisks {
 		if !disk.isGone(disk.node) {
-			a.ReplicaCounts[disk.Node] += disk.countVolumes() + disk.incomingCount + disk.unassignedCount
+			a.ReplicaCounts[disk.Node] += disk.countHeldReplicas()
 		}
 		if disk.isWritable() {
 			a.usable = append(a.usable, disk)
@@ -60,7 +60,7 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 		for _, report := range node.disks {
 			disk := m.getDisk(report.ID)
 			status := adminapi.DiskStatus{
-				Directory: report.Directory, Problem: report.Problem, IsFull: disk.isFull(), VolumeCount: disk.countVolumes(),
+				Directory: report.Directory, Problem: report.Problem, IsFull: disk.isFull(), VolumeCount: disk.countVolumes(), State: disk.getDrainState(),
 				UsedBytes: report.UsedBytes, AvailableBytes: report.AvailableBytes, FilesystemUsedBytes: report.FilesystemUsedBytes,
 			}
 			if !disk.isLive && status.Problem == "" {
@@ -185,29 +185,9 @@ func (a *Assessment) CheckSafeToStop(stopping []wire.NodeID) string {
 	return fmt.Sprintf("%d volumes, such as volume %s, would lack a current majority", len(endangered), endangered[0])
 }
 
-// CheckDrain returns why the volumes of node cannot move to other nodes, or "".
-func (a *Assessment) CheckDrain(node wire.NodeID) string {
-	staying := a.model.listStayingDisks()
-	others := slices.DeleteFunc(slices.Clone(staying), func(disk *diskModel) bool { return disk.Node == node })
-	if len(others) == len(staying) {
-		return ""
-	}
-	name := a.model.Nodes[node].Name
-	// A disk that is down within the repair delay, or has yet to report to this leader, is expected to return.
-	others = slices.DeleteFunc(others, func(disk *diskModel) bool { return disk.isDead || disk.isFull() })
-	if nodeCount := countDomains(others, (*diskModel).sharesNodeWith); nodeCount < blobapi.ReplicaCount {
-		return fmt.Sprintf("draining %q would leave %d nodes with blob disks that work and have space, for %d replicas; add a node first", name, nodeCount, blobapi.ReplicaCount)
-	}
-	if !a.model.canHoldUploads(slices.DeleteFunc(others, func(disk *diskModel) bool { return disk.isDown })) && a.CheckUploadSpace([]wire.NodeID{node}) != "" {
-		return fmt.Sprintf("draining %q would stop uploads, because too many of the other blob disks are full or down", name)
-	}
-	return ""
-}
-
 // CheckUploadSpace returns why uploads depend on the nodes in stopping, or "".
 func (a *Assessment) CheckUploadSpace(stopping []wire.NodeID) string {
-	staying := slices.DeleteFunc(slices.Clone(a.usable), func(disk *diskModel) bool { return slices.Contains(stopping, disk.Node) })
-	if a.model.canHoldUploads(staying) || !a.model.canHoldUploads(a.usable) {
+	if !a.areNeededForUploads(func(disk *diskModel) bool { return slices.Contains(stopping, disk.Node) }) {
 		return ""
 	}
 	return "uploads would fail, because too many of the other blob disks are full or down"

@@ -40,6 +40,8 @@ func (h *handlers) listClusterRoutes() []model.AdminRoute {
 		forward(http.MethodGet, "status", adminOrAudit, placement.MethodGetStatus, ignoreBody),
 		forward(http.MethodGet, "nodes/{id}", adminOrAudit, placement.MethodGetNode, getPathID),
 		forward(http.MethodPost, "nodes/drain", admin, placement.MethodDrainNode, decodeBody[adminapi.DrainRequest]),
+		forward(http.MethodPost, "disks/drain", admin, placement.MethodDrainDisk, decodeBody[adminapi.DiskDrainRequest]),
+		forward(http.MethodPost, "nodes/maintenance", admin, placement.MethodSetMaintenance, decodeBody[adminapi.MaintenanceRequest]),
 		forward(http.MethodPost, "nodes/remove", admin, placement.MethodRemoveNode, h.buildRemoval),
 		forward(http.MethodPost, "nodes/safe-to-stop", adminOrAudit, placement.MethodCheckSafeToStop, buildStopQuery),
 		forward(http.MethodGet, "partitions", adminOrAudit, placement.MethodListPartitions, ignoreBody),

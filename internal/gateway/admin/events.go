@@ -48,6 +48,8 @@ var recordedRoutes = map[string]recordedRoute{
 	"POST tokens/retire-legacy":        {eventType: adminapi.EventLegacyTokensRetired, revokesAccessKey: true},
 	"POST authority/rotate":            {eventType: adminapi.EventAuthorityRotated, responseFields: []string{"target_generation"}},
 	"POST nodes/drain":                 {eventType: adminapi.EventNodeDrained, copiesRequest: true},
+	"POST disks/drain":                 {eventType: adminapi.EventNodeDrained, copiesRequest: true},
+	"POST nodes/maintenance":           {eventType: adminapi.EventPolicyChanged, copiesRequest: true},
 	"POST nodes/remove":                {eventType: adminapi.EventNodeRemoved, copiesRequest: true},
 	"POST nodes/confirm":               {eventType: adminapi.EventNodeConfirmed, copiesRequest: true},
 	"POST preferred-zone":              {eventType: adminapi.EventPolicyChanged, copiesRequest: true},

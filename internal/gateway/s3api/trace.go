@@ -10,17 +10,21 @@ import (
 func (x *exchange) recordOutcome(err error) {
 	x.Stages.EndStage(stages.Gateway)
 	x.handler.metrics.observeRequest(x.operationName, x.response.Status, x.Stages.GetElapsed())
+	receivedBytes, sentBytes := max(x.HTTP.ContentLength, 0), int64(len(x.response.Body))
+	if x.response.Stream != nil {
+		sentBytes += x.response.ContentLength
+	}
+	if err == nil {
+		x.handler.metrics.countBodyBytes(receivedBytes, sentBytes)
+	}
 	if x.handler.config.Traces == nil || x.operationName == healthCheckOperationName {
 		return
 	}
 	request := tracing.Request{
 		ID: x.requestID, Operation: x.operationName, Status: x.response.Status, ReceivedAt: x.ReceivedAt, Stages: &x.Stages,
-		SizeBytes:   max(x.HTTP.ContentLength, 0) + int64(len(x.response.Body)),
+		SizeBytes:   receivedBytes + sentBytes,
 		TraceParent: x.GetHeader("traceparent"),
 		IsUntimed:   x.operationName == adminOperationName || x.isLongPoll(),
-	}
-	if x.response.Stream != nil {
-		request.SizeBytes += x.response.ContentLength
 	}
 	if err != nil {
 		request.ErrorCode = model.ClassifyError(err).Code
