@@ -14,6 +14,9 @@ import (
 // MaxDocumentBytes bounds the size of a receipt or trust file.
 const MaxDocumentBytes = 4 << 20
 
+// maxNestingDepth exceeds that of every valid document. Decoding recurses, and a browser's stack is small.
+const maxNestingDepth = 32
+
 // Hash is a 32-byte value, written as lowercase hexadecimal digits.
 type Hash [32]byte
 
@@ -70,7 +73,7 @@ func DecodeText(data []byte) ([]byte, error) {
 // repeated and differently cased members, so that every JSON parser sees the
 // values that were verified.
 func decodeDocument(data []byte, document any) error {
-	data, err := DecodeText(data)
+	data, err := decodeJSONText(data)
 	if err != nil {
 		return err
 	}
@@ -87,24 +90,41 @@ func decodeDocument(data []byte, document any) error {
 	restoreCheckpoints(actual)
 	canonical, err := json.Marshal(document)
 	if err != nil || json.Unmarshal(canonical, &expected) != nil ||
-		!reflect.DeepEqual(actual, expected) || countMembers(data) != countMembers(canonical) {
+		!reflect.DeepEqual(actual, expected) || measureJSON(data).memberCount != measureJSON(canonical).memberCount {
 		return fmt.Errorf("%w: a JSON member is missing, unknown, repeated or not in canonical form", ErrMalformed)
 	}
 	return nil
 }
 
-// countMembers returns the number of object members in valid JSON.
-func countMembers(data []byte) (count int) {
-	isInString := false
+// decodeJSONText is DecodeText with a limit on the nesting.
+func decodeJSONText(data []byte) ([]byte, error) {
+	text, err := DecodeText(data)
+	if depth := measureJSON(text).maxDepth; depth > maxNestingDepth {
+		return nil, fmt.Errorf("%w: JSON is nested %d levels deep, expected at most %d", ErrMalformed, depth, maxNestingDepth)
+	}
+	return text, err
+}
+
+type jsonShape struct{ memberCount, maxDepth int }
+
+// measureJSON is exact for valid JSON, and does not recurse.
+func measureJSON(data []byte) (shape jsonShape) {
+	isInString, depth := false, 0
 	for index := 0; index < len(data); index++ {
-		switch {
-		case data[index] == '\\':
+		switch character := data[index]; {
+		case character == '\\':
 			index++
-		case data[index] == '"':
+		case character == '"':
 			isInString = !isInString
-		case data[index] == ':' && !isInString:
-			count++
+		case isInString:
+		case character == ':':
+			shape.memberCount++
+		case character == '{' || character == '[':
+			depth++
+			shape.maxDepth = max(shape.maxDepth, depth)
+		case character == '}' || character == ']':
+			depth--
 		}
 	}
-	return count
+	return shape
 }

@@ -39,7 +39,7 @@ func assessCluster(status *adminapi.ClusterStatus, keyStatus *keyapi.Status) (ad
 	problems.addKeyProblems(keyStatus)
 	problems.addNodeProblems(status.Nodes)
 	problems.addIf(status.Backup.LastError != "", adminapi.VerdictDegraded, "the last backup job failed or found damage")
-	if continuous := status.Backup.Continuous; continuous != nil {
+	if continuous := status.Backup.Continuous; continuous != nil && status.Backup.LastID != "" {
 		problems.addIf(continuous.Error != "", adminapi.VerdictDegraded, "the continuous backup does not advance")
 	}
 	if len(problems) == 0 {

@@ -54,6 +54,7 @@ func listScenarioCases(t *testing.T) []pageCase {
 	encodeUTF16 := func(text string) string {
 		return requireValue(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(text, "\n", "\r\n")))
 	}
+	nested := strings.Repeat(`{"a":`, 9000) + "1" + strings.Repeat("}", 9000)
 	noResult := []string{validHeadline, "What was erased"}
 	return []pageCase{
 		{"no-trust", "", valid, []string{"Not checked yet"}, noResult},
@@ -65,6 +66,13 @@ func listScenarioCases(t *testing.T) []pageCase {
 		{"utf-16", encodeUTF16(trust), encodeUTF16(valid), []string{validHeadline, fingerprint}, nil},
 		{"markup", trust, encodeJSON(issuer.EraseUser(markup + strings.Repeat("x", 200))), []string{"ID: " + markup, markup + ": simulated chip"}, nil},
 		{"markup-in-error", trust, `{"version": 1, "salt": "` + markup + `"}`, []string{"not a readable receipt", markup}, noResult},
+		{"response", trust, `{"user": "halina", "state": "complete", "receipt": ` + valid + `}`, []string{validHeadline, "halina"}, nil},
+		{"batch-response", trust, `{"erasures": [{"user": "halina", "receipt": ` + valid + `}]}`, []string{validHeadline, "halina"}, nil},
+		{"response-of-other-user", trust, `{"user": "marek", "receipt": ` + valid + `}`, []string{"not a readable receipt", "marek"}, noResult},
+		{"pending-response", trust, `{"user": "halina", "state": "pending"}`, []string{"has no receipt"}, noResult},
+		{"two-responses", trust, `{"erasures": [{"receipt": ` + valid + `}, {"receipt": ` + unknown + `}]}`, []string{"2 erasures"}, noResult},
+		{"nested", trust, nested, []string{"not a readable receipt", "levels deep"}, noResult},
+		{"nested-trust", nested, valid, []string{"not a readable trust file", "levels deep"}, noResult},
 		{"swapped", valid, trust, []string{"That is a receipt"}, append(noResult, fingerprint)},
 		{"trust-twice", trust, trust, []string{"That is a trust file"}, noResult},
 		{"truncated-trust", trust[:100], valid, []string{"not a readable trust file"}, noResult},

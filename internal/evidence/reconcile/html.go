@@ -64,8 +64,8 @@ type rankedRow struct {
 	userIndex int
 }
 
-// WriteHTML writes a page without scripts or external resources: the exceptions,
-// a histogram of the time to receipt, and the source of each fact.
+// WriteHTML writes a page without scripts or external resources: a histogram of the
+// time to receipt, the exceptions, and the source of each fact.
 func (r *Report) WriteHTML(output io.Writer) error {
 	page := htmlPage{Config: r.config, Summary: r.Summary, Notes: r.listNotes(), CompleteCount: r.Summary.StatusCounts[StatusComplete]}
 	var durations []time.Duration

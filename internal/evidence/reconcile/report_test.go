@@ -50,8 +50,8 @@ func TestDeadlineCountsFromClosure(t *testing.T) {
 		"late     scheduled  closed 2026-12-05T09:30:00Z",
 		"720h0m3s after the closure  (operator's statement, not signed: scheduled 2026-12-05T09:30:00Z to start 2027-01-04T09:30:00Z)",
 		"1 complete within 24h0m0s, 2 late, 0 pending, 2 missing", "1 erasures started more than two days before")
-	requireSubstringsInOrder(t, page.String(), "Exceptions: 4 of 5", "not signed", "<td>&lt;b&gt;</td>", "<td>held</td>", "legal hold since",
-		"<td>future-date</td>", "<td>scheduled</td>", "<td>30 d 3 s</td>", "Median 2 d 3 s", "After the deadline of 1 d", config.Trust.ComputeFingerprint())
+	requireSubstringsInOrder(t, page.String(), "Exceptions: 4 of 5", "Median 2 d 3 s", "After the deadline of 1 d", "not signed", "<td>&lt;b&gt;</td>", "<td>held</td>", "legal hold since",
+		"<td>future-date</td>", "<td>scheduled</td>", "<td>30 d 3 s</td>", config.Trust.ComputeFingerprint())
 }
 
 func TestHTMLTablesAreBounded(t *testing.T) {
@@ -66,7 +66,7 @@ func TestHTMLTablesAreBounded(t *testing.T) {
 	if err != nil || report.WriteHTML(&page) != nil || strings.Count(page.String(), "<td>user-") != maxHTMLRowCount {
 		t.Fatalf("error = %v, or the page does not have %d rows", err, maxHTMLRowCount)
 	}
-	requireSubstringsInOrder(t, page.String(), "1000 missing", "lists all", "No listed account has a receipt")
+	requireSubstringsInOrder(t, page.String(), "No listed account has a receipt", "1000 missing", "lists all", `<thead><tr class="group"><th colspan="6">1000 missing`)
 }
 
 func TestUnexplainedAccountsComeFirst(t *testing.T) {

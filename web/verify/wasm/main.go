@@ -36,7 +36,11 @@ func verifyReceipt(trustFile, receiptFile []byte) outcome {
 	if err != nil {
 		return inspectTrust(trustFile)
 	}
-	result, err := receipt.NewVerifier(trust).VerifyJSON(receiptFile)
+	document, err := receipt.ExtractFromResponse(receiptFile)
+	if err != nil {
+		return outcome{Failure: "malformed_receipt", Detail: err.Error()}
+	}
+	result, err := receipt.NewVerifier(trust).VerifyJSON(document)
 	if err == nil {
 		return outcome{Result: &result}
 	}
