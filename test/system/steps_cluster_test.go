@@ -23,6 +23,7 @@ var clusterSteps = []step{
 			return !hasSeparateBlobNodes(r) && !r.hasUnmountedRecords && !r.hasUnreadableBlobs()
 		}}},
 	{name: "replace a key node", weight: 0.5, commands: []string{"node confirm"}, conditions: []condition{hasRecords}, execute: replaceKeyNode},
+	{name: "deepen the key tree", weight: 0.5, conditions: []condition{hasRecords}, execute: deepenKeyTree},
 	{name: "rewrite the key archive", weight: 0.5, commands: []string{"key-service confirm-archive"}, execute: func(r *run) {
 		r.runCLI(0, "key-service confirm-archive --yes --token-file", r.cluster.GetNode("key-1").GetFlag("--token-file"))
 	}},
@@ -144,6 +145,26 @@ func replaceKeyNode(r *run) {
 	r.runCLI(0, "node confirm", node.Name)
 	r.waitUntilRepaired()
 	r.eventCounts["key_node_replaced"]++
+}
+
+// deepenKeyTree leaves the model unchanged. The final audit finds the earlier wrappings of users who are erased later.
+func deepenKeyTree(r *run) {
+	if !supportsCommand(r.cluster.Executable, "serve --expected-users") {
+		return
+	}
+	depth := chooseOne(r, 12.0, 13.0)
+	keyNodes := r.listActiveNodes(wire.RoleKey)
+	harness.KillNodes(keyNodes)
+	for _, node := range keyNodes {
+		node.SetFlag("--expected-users", map[float64]string{12: "400000000", 13: "1000000000"}[depth])
+	}
+	r.waitUntilRepaired()
+	r.waitForStatus("the key tree is deeper", func(status clusterStatus) error {
+		if status.KeyService.TreeDepth < depth {
+			return fmt.Errorf("depth = %g, expected %g", status.KeyService.TreeDepth, depth)
+		}
+		return nil
+	})
 }
 
 func comparePolicy(r *run) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -114,4 +115,25 @@ func BenchmarkPurgeCompaction(b *testing.B) {
 	b.ReportMetric(float64(maxSublevelCount), "max-sublevels")
 	b.ReportMetric(float64(before.DiskSpaceUsage())/1e6, "initial-MB")
 	b.ReportMetric(float64(maxDiskBytes)/1e6, "max-MB")
+}
+
+// BenchmarkRewriteCachedLeaf rewrites the 24 users of a leaf in a bucket of 48, as among 400 million users.
+func BenchmarkRewriteCachedLeaf(b *testing.B) {
+	const leafBits, usersPerLeaf, leafCount = 24, 24, 1 << 18
+	table := testutil.RequireValue(newUserTable(leafCount * usersPerLeaf))
+	defer table.releaseMemory()
+	setUser := func(leaf, index int) {
+		var subject wire.Subject
+		binary.BigEndian.PutUint32(subject[:], uint32(leaf<<(32-leafBits)+index))
+		table.setUser(&subject, userValue)
+	}
+	for _, position := range rand.Perm(leafCount * usersPerLeaf) {
+		setUser(position/usersPerLeaf, position%usersPerLeaf)
+	}
+	for b.Loop() {
+		leaf := rand.N(leafCount)
+		for index := range usersPerLeaf {
+			setUser(leaf, index)
+		}
+	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// bucketBits gives chains of about 5 entries at 40 million users.
+	// bucketBits gives chains of about 5 entries at 40 million users, and of 48 at 400 million.
 	bucketBits     = 23
 	bucketCount    = 1 << bucketBits
 	stripeCount    = 4096
@@ -43,6 +43,9 @@ type userTable struct {
 
 	// Entries above lastUsed were never allocated.
 	lastUsed, firstFree entryIndex
+	// lastSet, unless zero, is the entry that setUser stored last. A rotation and the loader store
+	// consecutive users, and would otherwise search a chain from its head for each of them.
+	lastSet entryIndex
 }
 
 // newUserTable reserves address space. Pages use memory once they are written.
@@ -69,9 +72,9 @@ func locateBucket(subject []byte) uint32 {
 	return binary.BigEndian.Uint32(padded[:]) >> (32 - bucketBits)
 }
 
-// findLink returns the link to the first entry of bucket that is not before subject.
-func (t *userTable) findLink(bucket uint32, subject *wire.Subject) (link *entryIndex, isEqual bool) {
-	for link = &t.heads[bucket]; *link != 0; link = &t.entries[*link].next {
+// findLink returns the link to the first entry from start on that is not before subject.
+func (t *userTable) findLink(start *entryIndex, subject *wire.Subject) (link *entryIndex, isEqual bool) {
+	for link = start; *link != 0; link = &t.entries[*link].next {
 		if order := bytes.Compare(t.entries[*link].Subject[:], subject[:]); order >= 0 {
 			return link, order == 0
 		}
@@ -89,7 +92,7 @@ func (t *userTable) findUser(destination []byte, subject *wire.Subject) (wrapped
 	if bucket >= t.completeCount.Load() {
 		return nil, false, false
 	}
-	link, found := t.findLink(bucket, subject)
+	link, found := t.findLink(&t.heads[bucket], subject)
 	if found {
 		destination = append(destination, t.entries[*link].Wrapped[:]...)
 	}
@@ -115,7 +118,11 @@ func (t *userTable) setUser(subject *wire.Subject, wrapped []byte) bool {
 	stripe := &t.stripes[bucket%stripeCount]
 	stripe.Lock()
 	defer stripe.Unlock()
-	link, found := t.findLink(bucket, subject)
+	start := &t.heads[bucket]
+	if last := &t.entries[t.lastSet]; t.lastSet != 0 && locateBucket(last.Subject[:]) == bucket && bytes.Compare(last.Subject[:], subject[:]) < 0 {
+		start = &last.next
+	}
+	link, found := t.findLink(start, subject)
 	if wrapped == nil {
 		if found {
 			t.freeEntry(link)
@@ -130,6 +137,7 @@ func (t *userTable) setUser(subject *wire.Subject, wrapped []byte) bool {
 		t.entries[added].Subject, t.entries[added].next, *link = *subject, *link, added
 	}
 	copy(t.entries[*link].Wrapped[:], wrapped)
+	t.lastSet = *link
 	return true
 }
 
@@ -145,6 +153,7 @@ func (t *userTable) allocateEntry() (index entryIndex) {
 
 func (t *userTable) freeEntry(link *entryIndex) {
 	freed := *link
+	t.lastSet = 0
 	*link, t.entries[freed].next, t.firstFree = t.entries[freed].next, t.firstFree, freed
 }
 
