@@ -147,7 +147,7 @@ func replaceKeyNode(r *run) {
 	r.eventCounts["key_node_replaced"]++
 }
 
-// deepenKeyTree leaves the model unchanged. The final audit finds the earlier wrappings of users who are erased later.
+// deepenKeyTree leaves the model unchanged. An audit finds the earlier wrappings of users who are erased later.
 func deepenKeyTree(r *run) {
 	if !supportsCommand(r.cluster.Executable, "serve --expected-users") {
 		return
@@ -156,7 +156,7 @@ func deepenKeyTree(r *run) {
 	keyNodes := r.listActiveNodes(wire.RoleKey)
 	harness.KillNodes(keyNodes)
 	for _, node := range keyNodes {
-		node.SetFlag("--expected-users", map[float64]string{12: "400000000", 13: "1000000000"}[depth])
+		node.Command = append(node.Command, "--expected-users", map[float64]string{12: "400000000", 13: "1000000000"}[depth]) // The last one counts.
 	}
 	r.waitUntilRepaired()
 	r.waitForStatus("the key tree is deeper", func(status clusterStatus) error {
