@@ -121,7 +121,7 @@ func BenchmarkPurgeCompaction(b *testing.B) {
 func BenchmarkRewriteCachedLeaf(b *testing.B) {
 	const leafBits, usersPerLeaf, leafCount = 24, 24, 1 << 18
 	table := testutil.RequireValue(newUserTable(leafCount * usersPerLeaf))
-	defer table.releaseMemory()
+	defer func() { testutil.RequireNoError(b, table.releaseMemory()) }()
 	setUser := func(leaf, index int) {
 		var subject wire.Subject
 		binary.BigEndian.PutUint32(subject[:], uint32(leaf<<(32-leafBits)+index))
