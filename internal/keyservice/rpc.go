@@ -105,6 +105,7 @@ func (n *node) registerClientHandlers() {
 	n.Endpoint.Handle(keyapi.MethodGetErasureStates, gateways, gateCalls(maxReceiptCallCount, onLeader(n, withRoot, leaderCall.getErasureStates)))
 	handleJSON(n, keyapi.MethodCheckUsers, gateways|wire.RoleKey, leaderCall.checkUsers)
 	handleJSON(n, keyapi.MethodListUsers, gateways|wire.RoleKey, leaderCall.listUsers)
+	handleJSON(n, keyapi.MethodFindUserIDs, gateways, leaderCall.findUserIDs)
 	handleJSON(n, keyapi.MethodListErased, everyRole, leaderCall.listErased)
 	handleJSON(n, keyapi.MethodCheckErased, everyRole, leaderCall.checkErased)
 	handleJSON(n, keyapi.MethodRenewLease, gateways, leaderCall.renewLease)

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
@@ -39,6 +41,7 @@ type term struct {
 
 	adminKeyApprovals approvalTable
 	authorityFile     authorityFile
+	userIndexBuilder  singleflight.Group
 }
 
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {

@@ -88,7 +88,7 @@ var methodGroups = []methodGroup{
 	}},
 	{"access keys and tokens", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodCreateAccessKey, keyapi.MethodListAccessKeys, keyapi.MethodRevokeAccessKey, keyapi.MethodCreateToken,
-		keyapi.MethodListTokens, keyapi.MethodRevokeToken, keyapi.MethodRetireLegacyTokens, keyapi.MethodRotateAuthority, keyapi.MethodConfirmAccessKeys,
+		keyapi.MethodListTokens, keyapi.MethodRevokeToken, keyapi.MethodRetireLegacyTokens, keyapi.MethodRotateAuthority, keyapi.MethodConfirmAccessKeys, keyapi.MethodFindUserIDs,
 	}},
 	{"administration", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodConfirmNode, placement.MethodGetStatus, placement.MethodGetNode, placement.MethodDrainNode, placement.MethodRemoveNode,
@@ -116,7 +116,7 @@ var methodGroups = []methodGroup{
 		storageapi.MethodWrite, storageapi.MethodWriteDeletions, storageapi.MethodGet, storageapi.MethodScan, storageapi.MethodFindDamaged,
 		storageapi.MethodRetainUploads, storageapi.MethodGetChunk, blobapi.MethodFindChunks,
 	}},
-	{"change feeds", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodScanChanges, storageapi.MethodWatchUser}},
+	{"change feeds", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodScanChanges, storageapi.MethodScanChangedUsers, storageapi.MethodWatchUser}},
 	{"chunks in volumes", wire.RoleStorage, wire.RoleGateway | wire.RoleStorage, []wire.Method{blobapi.MethodWriteChunk, blobapi.MethodReadChunk}},
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{

@@ -51,6 +51,8 @@ const (
 	MethodCommitOutcome
 	// MethodConfirmAccessKeys needs wire.ClusterVersion5.
 	MethodConfirmAccessKeys
+	// MethodFindUserIDs needs wire.ClusterVersion5.
+	MethodFindUserIDs
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

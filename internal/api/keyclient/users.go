@@ -35,3 +35,10 @@ func (c *Client) CheckUsers(ctx context.Context, userIDs []string) ([]keyapi.Use
 func (c *Client) ListUsers(ctx context.Context, cursor string, limit int) (keyapi.UserPage, error) {
 	return transport.CallJSON[keyapi.UserPage](ctx, c.leader, transport.LaneBulk, keyapi.MethodListUsers, keyapi.ListUsersRequest{Cursor: cursor, Limit: limit})
 }
+
+// FindUserIDs returns the IDs of those of storageIDs whose users are not erased, in no particular order. The first call in a
+// cluster, even without storageIDs, builds the index for that, and fails with wire.ErrUnavailable while this takes long.
+// It needs wire.ClusterVersion5.
+func (c *Client) FindUserIDs(ctx context.Context, storageIDs keyapi.StorageIDs) ([]string, error) {
+	return transport.CallJSON[[]string](ctx, c.leader, transport.LaneBulk, keyapi.MethodFindUserIDs, storageIDs)
+}

@@ -84,5 +84,5 @@ func (k CommandKind) hasUpload() bool {
 }
 
 func (k CommandKind) hasArgument() bool {
-	return (k >= CommandOpenUpload && k <= CommandFinishMigration) || k.liftsGuard() || k == CommandSetDefaultsGeneration
+	return (k >= CommandOpenUpload && k <= CommandFinishMigration) || k.liftsGuard() || k == CommandSetDefaultsGeneration || k == CommandAddFeedMark
 }

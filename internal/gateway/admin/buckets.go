@@ -26,6 +26,7 @@ func (h *handlers) listBucketRoutes() []model.AdminRoute {
 		newAdminRoute(http.MethodGet, "bucket-defaults", wire.PermissionAdmin|wire.PermissionAudit, h.handleGetDefaults),
 		newAdminRoute(http.MethodPost, "bucket-defaults", wire.PermissionAdmin, h.handleSetDefaults),
 		{Method: http.MethodGet, Path: "usage/{user}", Permission: wire.PermissionRead, Handle: h.handleGetUsage},
+		{Method: http.MethodGet, Path: "changed-users", Parameters: []string{"after", "wait"}, Permission: wire.PermissionRead, Handle: h.handleListChangedUsers},
 		{Method: http.MethodPost, Path: "migrations/{user}", Permission: wire.PermissionWrite, Handle: h.handleStartMigration},
 	}
 }

@@ -72,6 +72,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RecordMirrors](),
 	reflect.TypeFor[RaiseLeasePeak](),
 	reflect.TypeFor[LowerLeaseBound](),
+	reflect.TypeFor[IndexUsers](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

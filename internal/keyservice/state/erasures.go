@@ -19,7 +19,7 @@ func (tx *transaction) inspectSubject(subject wire.Subject) (hasKey, isErased bo
 }
 
 // acceptedRecordCount is the most records that acceptErasure writes.
-const acceptedRecordCount = 5
+const acceptedRecordCount = 6
 
 func (tx *transaction) acceptErasure(target ErasureTarget, requestedAtMillis int64) {
 	erasure := PendingErasure{
@@ -35,6 +35,7 @@ func (tx *transaction) acceptErasure(target ErasureTarget, requestedAtMillis int
 		tx.setRecord(encodeIndexKey(revocationPrefix, tx.next.RevocationCount), target.StorageID[:])
 		tx.setRecord(encodeKey(erasedPrefix, target.StorageID[:]), []byte{})
 		tx.next.RevocationCount++
+		tx.removeIndexedUser(target.StorageID)
 		tx.next.UserCount--
 	}
 	erasure.RevocationCount = tx.next.RevocationCount

@@ -53,6 +53,8 @@ type Control struct {
 	Version wire.ClusterVersion `json:"version,omitempty"`
 	// UpgradeChunkCount is View.ListingChunkCount when Version reached wire.ClusterVersion5, or nil. It is never modified in place.
 	UpgradeChunkCount *uint64 `json:"upgrade_chunk_count,omitempty"`
+	// IndexedChunkCount is the number of listing chunks that the user index covers. It needs wire.ClusterVersion5.
+	IndexedChunkCount uint64 `json:"indexed_chunk_count,omitempty"`
 	// Incarnation is 1 after genesis and increases with each recovery.
 	Incarnation uint64           `json:"incarnation"`
 	Epoch       uint64           `json:"epoch"`

@@ -59,6 +59,7 @@ type State struct {
 	// DefaultsGeneration is the highest argument of storageapi.CommandSetDefaultsGeneration.
 	DefaultsGeneration int64
 	Stamps             StampHistory
+	feedMarks          feedMarks
 	// EvictionIndex is the highest EntryIndex of a forgotten session.
 	EvictionIndex  uint64
 	Sessions       map[uint64]BatchOutcome

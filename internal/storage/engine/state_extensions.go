@@ -22,6 +22,8 @@ const (
 	extensionFutureDates byte = 5
 	// extensionAncestry has State.Ancestry. It needs wire.ClusterVersion5.
 	extensionAncestry byte = 6
+	// extensionFeedMarks has State.feedMarks. It needs wire.ClusterVersion5.
+	extensionFeedMarks byte = 7
 )
 
 func (s *State) encodeExtensions(buffer []byte) []byte {
@@ -43,6 +45,9 @@ func (s *State) encodeExtensions(buffer []byte) []byte {
 	if len(s.Ancestry) > 0 {
 		buffer = s.Ancestry.Append(append(buffer, extensionAncestry))
 	}
+	if len(s.feedMarks.marks) > 0 {
+		buffer = s.feedMarks.encode(append(buffer, extensionFeedMarks))
+	}
 	return buffer
 }
 
@@ -61,6 +66,8 @@ func (s *State) decodeExtensions(decoder *wire.Decoder) error {
 			s.futureDates, s.skippedDates = decodeFutureDates(decoder), storageapi.DecodeDateRange(decoder)
 		case extensionAncestry:
 			s.Ancestry = storageapi.DecodeAncestry(decoder)
+		case extensionFeedMarks:
+			s.feedMarks = decodeFeedMarks(decoder)
 		default:
 			return fmt.Errorf("replica state has the unknown extension %d: %w", tag, wire.ErrCorrupt)
 		}

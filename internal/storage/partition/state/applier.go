@@ -142,6 +142,9 @@ func (a *Applier) applyCommand(command *storageapi.Command, revision uint64) (st
 		return storageapi.StatusOK, nil
 	case storageapi.CommandSetDefaultsGeneration:
 		return a.setDefaultsGeneration(int64(command.Argument)), nil
+	case storageapi.CommandAddFeedMark:
+		a.transaction.GetState().AddFeedMark(command.Argument, a.entry.Index)
+		return storageapi.StatusOK, nil
 	case storageapi.CommandFence:
 		if !user.IsFenced() {
 			a.transaction.Fence(command.User, revision)
