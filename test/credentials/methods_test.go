@@ -81,14 +81,14 @@ var methodGroups = []methodGroup{
 		keyapi.MethodLookupKeys, keyapi.MethodLookupKeysUnderLease, keyapi.MethodRenewLease, keyapi.MethodReleaseLease,
 	}},
 	{"users, erasures, receipts and events", wire.RoleKey, wire.RoleGateway, []wire.Method{
-		keyapi.MethodCreateUsers, keyapi.MethodSubmitErasures,
+		keyapi.MethodCreateUsers, keyapi.MethodFindUserIDs, keyapi.MethodSubmitErasures,
 		keyapi.MethodCancelErasures, keyapi.MethodGetErasureStates, keyapi.MethodGetCompressedErasures, keyapi.MethodChangeHolds,
 		keyapi.MethodGetSchedules, keyapi.MethodListSchedules, keyapi.MethodUpdateErasurePolicy, keyapi.MethodGetSalts, keyapi.MethodAbortClosure,
 		keyapi.MethodListCheckpoints, keyapi.MethodReadLog, keyapi.MethodGetPublication, keyapi.MethodListEvents, keyapi.MethodFindOutcome, keyapi.MethodCommitOutcome,
 	}},
 	{"access keys and tokens", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodCreateAccessKey, keyapi.MethodListAccessKeys, keyapi.MethodRevokeAccessKey, keyapi.MethodCreateToken,
-		keyapi.MethodListTokens, keyapi.MethodRevokeToken, keyapi.MethodRetireLegacyTokens, keyapi.MethodRotateAuthority, keyapi.MethodConfirmAccessKeys, keyapi.MethodFindUserIDs,
+		keyapi.MethodListTokens, keyapi.MethodRevokeToken, keyapi.MethodRetireLegacyTokens, keyapi.MethodRotateAuthority, keyapi.MethodConfirmAccessKeys,
 	}},
 	{"administration", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodConfirmNode, placement.MethodGetStatus, placement.MethodGetNode, placement.MethodDrainNode, placement.MethodRemoveNode,
