@@ -15,7 +15,7 @@ type connection struct {
 	// endpointNumber selects the endpoint, modulo their count.
 	endpointNumber   int
 	dialFailureCount int
-	// routedEndpoint is the endpoint for which the worker's router counts op.
+	// routedEndpoint is the endpoint for which the router counts op.
 	routedEndpoint int
 
 	// http and buffers are unused under a multiplexer.

@@ -15,6 +15,8 @@ type driver interface {
 	startOperation(connectionIndex int)
 	// pollCompletions waits at most timeout for an operation to finish.
 	pollCompletions(timeout time.Duration)
+	// closeConnection requires an idle connection. Its next operation dials again.
+	closeConnection(connectionIndex int)
 	// closeConnections requires that no operation is in progress.
 	closeConnections()
 }
@@ -58,6 +60,8 @@ func (d *multiplexerDriver) pollCompletions(timeout time.Duration) {
 		}
 	}
 }
+
+func (d *multiplexerDriver) closeConnection(index int) { d.multiplexer.CloseConnection(index) }
 
 func (d *multiplexerDriver) closeConnections() { d.multiplexer.Close() }
 
@@ -108,6 +112,8 @@ func (d *goroutineDriver) pollCompletions(timeout time.Duration) {
 		d.worker.releaseConnection(<-d.finishedIndexes)
 	}
 }
+
+func (d *goroutineDriver) closeConnection(index int) { d.worker.connections[index].http.Close() }
 
 func (d *goroutineDriver) closeConnections() {
 	for _, startSignal := range d.startSignals {

@@ -122,6 +122,11 @@ func (r *run) runPhase(ctx context.Context, config phaseConfig) *phase {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if r.router != nil && r.config.targetsShredstore() {
+		for index := range r.endpoints {
+			go r.runHealthChecks(ctx, index)
+		}
+	}
 	var workers sync.WaitGroup
 	for _, s := range r.buildStreams(p) {
 		workers.Go(func() { r.runWorker(ctx, p, s) })

@@ -33,8 +33,8 @@ func (r *run) reuseObjects(firstUser, endUser uint32) (err error) {
 
 // countPreloadedNotes searches for the first index that the user lacks.
 func (r *run) countPreloadedNotes(user uint32) (noteCount int, err error) {
-	c := <-r.taskConnections
-	defer func() { r.taskConnections <- c }()
+	c, release := r.takeTaskConnection(0)
+	defer release()
 	r.names.sharedNoteCount = math.MaxUint32
 	noteCount = sort.Search(neverWrittenIndex, func(index int) bool {
 		c.op = operation{deadline: time.Now().Add(r.config.Timeout)}

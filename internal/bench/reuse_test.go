@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/bench/benchtest"
@@ -66,11 +67,13 @@ func TestRoutingSendsEachUserToOneEndpoint(t *testing.T) {
 	t.Parallel()
 	store := benchtest.NewServer()
 	var hostByBucket, hosts sync.Map
+	var writeCount, divertedCount atomic.Int32
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
 			bucket := strings.Split(r.URL.Path, "/")[1]
+			writeCount.Add(1)
 			if host, _ := hostByBucket.LoadOrStore(bucket, r.Host); host != r.Host {
-				t.Errorf("bucket %s was sent to %s and %s", bucket, host, r.Host)
+				divertedCount.Add(1)
 			}
 			hosts.Store("http://"+r.Host, true)
 		}
@@ -80,8 +83,12 @@ func TestRoutingSendsEachUserToOneEndpoint(t *testing.T) {
 	defer second.Close()
 	config := newTestConfig(t, httptest.NewServer(handler))
 	config.Client.Endpoints = append(config.Client.Endpoints, second.URL)
-	config.RoutesByUser, config.MaxConnections = true, 1000
+	config.RoutesByUser, config.MaxConnections, config.PreloadCount = true, 1000, 1
 	runConfig(t, config)
+	// The preload is the first write of each user. The bound on the load diverts a few later ones.
+	if loadCount := writeCount.Load() - int32(config.UserCount); divertedCount.Load()*4 > loadCount {
+		t.Errorf("%d of %d writes went to another endpoint than their user's preload", divertedCount.Load(), loadCount)
+	}
 	for _, endpoint := range config.Client.Endpoints {
 		if _, isUsed := hosts.Load(endpoint); !isUsed {
 			t.Errorf("endpoint %s received no write", endpoint)

@@ -1,15 +1,107 @@
 package bench
 
-import "testing"
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/bench/benchtest"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
 
 func TestRouterBoundsTheLoadOfOneEndpoint(t *testing.T) {
 	const endpointCount, requestCount = 12, 1200
 	r := newRouter(endpointCount)
-	home := r.chooseEndpoint(7)
 	for range requestCount {
 		r.addRequest(r.chooseEndpoint(7))
 	}
-	if count, expected := r.inFlightCounts[home], balanceFactor*requestCount/endpointCount; count < expected || count > expected+1 {
+	count, expected := int(r.endpoints[r.getHomeEndpoint(7)].inFlightCount.Load()), balanceFactorPercent*requestCount/endpointCount/100
+	if count < expected || count > expected+1 {
 		t.Errorf("the user's endpoint has %d requests in flight, expected %d", count, expected)
+	}
+}
+
+func TestUsersOfAnUnreadyEndpointSpreadOverTheOthers(t *testing.T) {
+	const endpointCount, userCount, shardCount = 4, 24_000, 48
+	r := newRouter(endpointCount)
+	r.setReady(0, false)
+	var movedCounts [endpointCount]int
+	for user := range uint64(userCount) {
+		home, chosen := r.getHomeEndpoint(user*shardCount), r.chooseEndpoint(user*shardCount)
+		if (home != 0) != (chosen == home) {
+			t.Fatalf("user %d of endpoint %d was sent to endpoint %d", user, home, chosen)
+		} else if home == 0 {
+			movedCounts[chosen]++
+		}
+	}
+	for _, count := range movedCounts[1:] {
+		if expected := userCount / endpointCount / (endpointCount - 1); count < expected*9/10 || count > expected*11/10 {
+			t.Errorf("movedCounts = %v, expected about %d for each ready endpoint", movedCounts, expected)
+		}
+	}
+	for index := range endpointCount {
+		r.setReady(index, false)
+	}
+	if chosen := r.chooseEndpoint(7); chosen != r.getHomeEndpoint(7) {
+		t.Errorf("without a ready endpoint, the user was sent to endpoint %d instead of %d", chosen, r.getHomeEndpoint(7))
+	}
+}
+
+func TestRouterHasTheSettingsOfHAProxy(t *testing.T) {
+	config, err := os.ReadFile("../../deploy/haproxy/haproxy.cfg")
+	testutil.RequireNoError(t, err)
+	for _, setting := range []string{
+		"hash-balance-factor " + strconv.Itoa(balanceFactorPercent), "timeout check " + tlsCheckTimeout.String(),
+		"inter " + checkInterval.String(), "fastinter " + fastCheckInterval.String(),
+		"fall " + strconv.Itoa(fallCheckCount), "rise " + strconv.Itoa(riseCheckCount),
+	} {
+		if !strings.Contains(string(config), setting) {
+			t.Errorf("haproxy.cfg lacks %q", setting)
+		}
+	}
+}
+
+func TestHealthFollowsFallAndRise(t *testing.T) {
+	var health endpointHealth
+	for index, check := range []struct {
+		statusCode int
+		isReady    bool
+	}{{404, false}, {200, true}, {0, true}, {0, true}, {200, true}, {0, true}, {503, true}, {0, false}, {404, false}, {200, false}, {200, true}} {
+		if isReady, _ := health.recordCheck(check.statusCode); isReady != check.isReady {
+			t.Errorf("check %d with status %d: isReady = %t, expected %t", index, check.statusCode, isReady, check.isReady)
+		}
+	}
+}
+
+func TestLoadAvoidsAnUnreadyEndpoint(t *testing.T) {
+	t.Parallel()
+	store := benchtest.NewServer()
+	var writeCounts [2]atomic.Int32
+	var servers [2]*httptest.Server
+	for index, readyStatus := range []int{http.StatusOK, http.StatusNotFound} {
+		servers[index] = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/readyz" {
+				w.WriteHeader(readyStatus)
+				return
+			}
+			if r.Method == http.MethodPut {
+				writeCounts[index].Add(1)
+			}
+			store.ServeHTTP(w, r)
+		}))
+	}
+	defer servers[1].Close()
+	config := newTestConfig(t, servers[0])
+	config.Client.Endpoints = append(config.Client.Endpoints, servers[1].URL)
+	// The limit makes the generator replace connections.
+	config.RoutesByUser, config.MaxConnections, config.Warmup = true, 2, time.Second
+	runConfig(t, config)
+	if readyCount, unreadyCount := writeCounts[0].Load(), writeCounts[1].Load(); unreadyCount*4 >= readyCount {
+		t.Errorf("the unready endpoint received %d writes and the ready one %d, expected only those before the first check", unreadyCount, readyCount)
 	}
 }

@@ -39,9 +39,11 @@ type run struct {
 	signupCount      atomic.Uint32
 	createdNoteBytes atomic.Int64
 
-	// taskConnections serves the requests that are not part of the load.
-	taskConnections chan *connection
-	wave            *wave
+	// router is nil without Config.RoutesByUser.
+	router *router
+	// taskPools serve the requests that are not part of the load. With a router there is one for each endpoint.
+	taskPools []chan *connection
+	wave      *wave
 
 	// mu guards result.Checks.
 	mu     sync.Mutex
@@ -111,7 +113,10 @@ func newRun(config Config) (*run, error) {
 		},
 	}
 	r.names.shardIndex, r.names.shardCount = uint64(config.ShardIndex), uint64(config.ShardCount)
-	r.taskConnections = newTaskConnections(config.NoteSizes.GetTypicalBytes())
+	if config.RoutesByUser {
+		r.router = newRouter(len(config.Client.Endpoints))
+	}
+	r.createTaskPools()
 	if config.Store != nil {
 		return r, nil
 	}
@@ -134,8 +139,10 @@ func newRun(config Config) (*run, error) {
 }
 
 func (r *run) closeConnections() {
-	for range cap(r.taskConnections) {
-		(<-r.taskConnections).http.Close()
+	for _, pool := range r.taskPools {
+		for range cap(pool) {
+			(<-pool).http.Close()
+		}
 	}
 	for _, erasureClient := range r.erasureClients {
 		erasureClient.Close()

@@ -31,7 +31,7 @@ func (r *run) prepareTarget(ctx context.Context) error {
 		r.sessions = model.NewSessions(r.population, r.config.SessionDuration)
 	}
 	if r.config.Bucket != "" {
-		finished, err := r.executeTask(ctx, func(op *operation) { beginSignup(op, r.config.Bucket) })
+		finished, err := r.executeTask(ctx, 0, func(op *operation) { beginSignup(op, r.config.Bucket) })
 		if err = cmp.Or(err, finished.err); err != nil {
 			return fmt.Errorf("create bucket: %w", err)
 		}

@@ -14,25 +14,53 @@ import (
 
 const (
 	retryInterval        = 100 * time.Millisecond
-	maxTaskConnections   = 512
+	maxTaskCount         = 512
 	maxTaskBytesInFlight = 32 << 20
+	// maxRoutedTaskConnections is the total of all endpoints.
+	maxRoutedTaskConnections = 2048
 )
 
-// newTaskConnections returns the pool for tasks, which are the checked requests
+// createTaskPools creates the connections for tasks, which are the checked requests
 // outside the load: preload, reads after a receipt and read-back.
-func newTaskConnections(bodyBytes int) chan *connection {
-	pool := make(chan *connection, min(maxTaskBytesInFlight/bodyBytes+1, maxTaskConnections))
-	for index := range cap(pool) {
-		pool <- &connection{endpointNumber: index}
+func (r *run) createTaskPools() {
+	poolCount := 1
+	if r.router != nil {
+		poolCount = len(r.router.endpoints)
 	}
-	return pool
+	poolSize := min(r.getMaxTaskCount(), maxRoutedTaskConnections/poolCount+1)
+	for poolIndex := range poolCount {
+		pool := make(chan *connection, poolSize)
+		for index := range poolSize {
+			pool <- &connection{endpointNumber: index*poolCount + poolIndex}
+		}
+		r.taskPools = append(r.taskPools, pool)
+	}
 }
 
-// executeTask begins operations until one gets an answer, right or wrong, and
+func (r *run) getMaxTaskCount() int {
+	return min(maxTaskBytesInFlight/r.config.NoteSizes.GetTypicalBytes()+1, maxTaskCount)
+}
+
+// takeTaskConnection waits for a connection. With a router it leads to the endpoint of user, so
+// a preload fills the gateways' caches as the same writes through a load balancer would.
+func (r *run) takeTaskConnection(user uint32) (c *connection, release func()) {
+	poolIndex := 0
+	if r.router != nil {
+		poolIndex = r.router.getHomeEndpoint(r.names.getUserNumber(user))
+	}
+	c = <-r.taskPools[poolIndex]
+	if c.endpointNumber%len(r.taskPools) != poolIndex { // An error has moved it to another endpoint.
+		c.http.Close()
+		c.endpointNumber = poolIndex
+	}
+	return c, func() { r.taskPools[poolIndex] <- c }
+}
+
+// executeTask begins operations on user until one gets an answer, right or wrong, and
 // returns that one. It fails after VerifyTimeout.
-func (r *run) executeTask(ctx context.Context, begin func(*operation)) (operation, error) {
-	c := <-r.taskConnections
-	defer func() { r.taskConnections <- c }()
+func (r *run) executeTask(ctx context.Context, user uint32, begin func(*operation)) (operation, error) {
+	c, release := r.takeTaskConnection(user)
+	defer release()
 	for deadline := time.Now().Add(r.config.VerifyTimeout); ctx.Err() == nil; sleepUntil(ctx, time.Now().Add(retryInterval)) {
 		c.op = operation{deadline: time.Now().Add(r.config.Timeout)}
 		begin(&c.op)
@@ -52,13 +80,13 @@ func (r *run) executeTask(ctx context.Context, begin func(*operation)) (operatio
 func (r *run) runStep(ctx context.Context, name string, objects iter.Seq[model.Object], objectCount int, begin func(*operation, model.Object)) error {
 	start, startedCount := time.Now(), 0
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(cap(r.taskConnections))
+	group.SetLimit(r.getMaxTaskCount())
 	for object := range objects {
 		if groupCtx.Err() != nil {
 			break
 		}
 		group.Go(func() error {
-			_, err := r.executeTask(groupCtx, func(op *operation) { begin(op, object) })
+			_, err := r.executeTask(groupCtx, object.User, func(op *operation) { begin(op, object) })
 			return err
 		})
 		startedCount++
@@ -91,7 +119,7 @@ func (r *run) listMostPopularUser(ctx context.Context) error {
 	objectCount := r.objects.CountObjects(first.User, model.Note)
 	for first.Index < objectCount {
 		r.config.ReportProgress("Step full listing: %d of %d objects", first.Index, objectCount)
-		page, err := r.executeTask(ctx, func(op *operation) { r.beginListing(op, first) })
+		page, err := r.executeTask(ctx, first.User, func(op *operation) { r.beginListing(op, first) })
 		if err != nil || page.err != nil {
 			return err
 		}

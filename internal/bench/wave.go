@@ -191,7 +191,7 @@ func (w *wave) checkErasure(user uint32, erasure client.Erasure, status client.E
 	if r.objects.CountObjects(user, model.Note) == 0 {
 		return
 	}
-	finished, err := r.executeTask(w.receiptCtx, func(op *operation) { r.beginRead(op, model.Object{User: user}) })
+	finished, err := r.executeTask(w.receiptCtx, user, func(op *operation) { r.beginRead(op, model.Object{User: user}) })
 	if err != nil {
 		r.recordUnanswered(fmt.Errorf("read after a receipt: %w", err))
 	} else if finished.Outcome == report.Erased {

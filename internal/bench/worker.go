@@ -41,7 +41,6 @@ type worker struct {
 	// that carry none now.
 	usedCount int
 	idle      idlePool
-	router    router
 
 	nextScheduled time.Time
 	nextOperation operation
@@ -53,7 +52,7 @@ type worker struct {
 // runWorker returns when the phase is over and no operation is in progress.
 func (r *run) runWorker(ctx context.Context, p *phase, s stream) {
 	w := &worker{run: r, phase: p, stream: s, connections: make([]connection, s.maxConnections), nextScheduled: time.Now()}
-	w.idle, w.router = newIdlePool(len(r.endpoints)), newRouter(len(r.endpoints))
+	w.idle = newIdlePool(len(r.endpoints))
 	var err error
 	if w.driver, err = s.newDriver(w); err != nil {
 		r.abort(err)
@@ -107,7 +106,9 @@ func (w *worker) startDueOperations(now time.Time) {
 		index := w.acquireConnection(op)
 		// The swap keeps the reusable memory of both operations.
 		w.connections[index].op, *op = *op, w.connections[index].op
-		w.connections[index].routedEndpoint = w.router.addRequest(w.connections[index].endpointNumber)
+		if router := w.run.router; router != nil {
+			w.connections[index].routedEndpoint = router.addRequest(w.connections[index].endpointNumber)
+		}
 		w.driver.startOperation(index)
 		w.advanceSchedule()
 	}
@@ -128,24 +129,36 @@ func (w *worker) dropExpiredOperations(now time.Time) {
 	}
 }
 
-// acquireConnection returns an idle or new connection for op. At the connection limit, an
-// operation whose endpoint has no idle connection goes to another endpoint.
+// acquireConnection returns an idle or new connection for op.
 func (w *worker) acquireConnection(op *operation) int {
 	w.startCount++
 	needsSpare := w.usedCount < w.stream.warmConnections && w.startCount%warmConnectionStride == 0
-	if w.run.config.RoutesByUser && op.Kind != report.Signup {
-		endpoint := w.router.chooseEndpoint(w.run.names.getUserNumber(op.object.User))
-		if w.idle.hasEndpointConnection(endpoint) && !needsSpare {
-			return w.idle.takeEndpointConnection(endpoint)
-		}
-		if w.usedCount < len(w.connections) {
-			return w.addConnection(endpoint)
-		}
+	if w.run.router != nil {
+		return w.acquireRoutedConnection(op, needsSpare)
 	}
 	if w.idle.count > 0 && !needsSpare {
 		return w.idle.takeConnection()
 	}
 	return w.addConnection(w.run.config.ShardIndex + int(w.phase.connectionCount.Add(1)))
+}
+
+// acquireRoutedConnection replaces an idle connection of another endpoint once the limit is reached.
+func (w *worker) acquireRoutedConnection(op *operation, needsSpare bool) int {
+	userNumber := w.run.names.getUserNumber(op.object.User)
+	if op.Kind == report.Signup {
+		userNumber = rand.Uint64()
+	}
+	endpoint := w.run.router.chooseEndpoint(userNumber)
+	if w.idle.hasEndpointConnection(endpoint) && !needsSpare {
+		return w.idle.takeEndpointConnection(endpoint)
+	}
+	if w.usedCount < len(w.connections) {
+		return w.addConnection(endpoint)
+	}
+	index := w.idle.takeConnection()
+	w.driver.closeConnection(index)
+	w.connections[index].endpointNumber = endpoint
+	return index
 }
 
 func (w *worker) addConnection(endpointNumber int) int {
@@ -157,7 +170,9 @@ func (w *worker) addConnection(endpointNumber int) int {
 func (w *worker) releaseConnection(index int) {
 	op := &w.connections[index].op
 	op.deadline = time.Time{}
-	w.router.removeRequest(w.connections[index].routedEndpoint)
+	if router := w.run.router; router != nil {
+		router.removeRequest(w.connections[index].routedEndpoint)
+	}
 	w.samples = append(w.samples, op.Sample)
 	w.idle.addConnection(index, w.connections[index].endpointNumber)
 }

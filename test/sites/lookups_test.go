@@ -30,8 +30,8 @@ func BenchmarkKeyLookups(b *testing.B) {
 		{"round-robin", "2000", roundRobin},
 		{"large-cache", "40000", roundRobin},
 		{"by-bucket", "2000", nil},
-		{"factor-150", "2000", []string{"hash-balance-factor 300", "hash-balance-factor 150"}},
-		{"unbounded", "2000", []string{"hash-balance-factor 300", ""}},
+		{"factor-300", "2000", []string{"hash-balance-factor 150", "hash-balance-factor 300"}},
+		{"unbounded", "2000", []string{"hash-balance-factor 150", ""}},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			cluster := startBalancer(b, startRoutedCluster(b, 16, "--key-cache-users="+variant.cacheUsers), variant.replacements...)

@@ -81,7 +81,7 @@ func NewMultiplexer(connectionCount int, handler Handler) (*Multiplexer, error) 
 func (m *Multiplexer) Send(index int, endpoint *Endpoint, request []byte) {
 	s, now := &m.sockets[index], time.Since(m.createdAt)
 	if now-s.lastSentAt > maxIdleTime {
-		m.closeSocket(index)
+		m.CloseConnection(index)
 	}
 	s.isBusy, s.lastSentAt = true, now
 	if s.descriptor != noDescriptor {
@@ -176,7 +176,7 @@ func (m *Multiplexer) receiveAvailable(index int) {
 	case errors.Is(err, unix.EAGAIN):
 		return
 	case !s.isBusy:
-		m.closeSocket(index)
+		m.CloseConnection(index)
 		return
 	case err != nil:
 		m.finishRequest(index, Response{}, fmt.Errorf("receive response: %w", err))
@@ -207,13 +207,14 @@ func (m *Multiplexer) finishRequest(index int, response Response, err error) {
 		m.spareBuffers = append(m.spareBuffers, s.received[:0])
 	}
 	if err != nil || response.closesConnection || len(s.unsent) > 0 {
-		m.closeSocket(index)
+		m.CloseConnection(index)
 	}
 	s.isBusy, s.received = false, nil
 	m.handler(index, response, err)
 }
 
-func (m *Multiplexer) closeSocket(index int) {
+// CloseConnection closes the connection index, on which no request may be in progress.
+func (m *Multiplexer) CloseConnection(index int) {
 	s := &m.sockets[index]
 	if s.descriptor != noDescriptor {
 		// Closing alone leaves the registration while a forked child shares the socket.
@@ -226,7 +227,7 @@ func (m *Multiplexer) closeSocket(index int) {
 // Close closes all connections. No request may be in progress.
 func (m *Multiplexer) Close() {
 	for index := range m.sockets {
-		m.closeSocket(index)
+		m.CloseConnection(index)
 	}
 	unix.Close(m.epoll)
 }
