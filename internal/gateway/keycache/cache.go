@@ -10,9 +10,12 @@ package keycache
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -66,10 +69,12 @@ type Cache struct {
 	seed        maphash.Seed
 	lease       lease
 	revocations revocationLog
+	erased      erasedSet
+	lookupCount atomic.Uint64
 	shards      [shardCount]shard
 }
 
-// Statistics describes a Cache. All fields but KeyCount are cumulative.
+// Statistics describes a Cache. All fields but KeyCount are cumulative. MissCount counts lookups.
 type Statistics struct {
 	KeyCount, HitCount, MissCount uint64
 }
@@ -79,7 +84,7 @@ func New(config Config) *Cache {
 	if config.ReadClock == nil {
 		config.ReadClock = (*clock.Clock)(nil).EstimateBootTime
 	}
-	cache := &Cache{config: config, seed: maphash.MakeSeed()}
+	cache := &Cache{config: config, seed: maphash.MakeSeed(), erased: erasedSet{salt: rand.Text()}}
 	cache.revocations.reset(0)
 	for index := range cache.shards {
 		cache.shards[index].initialize((config.Capacity + shardCount - 1) / shardCount)
@@ -115,11 +120,19 @@ func (c *Cache) OpenHandle(ctx context.Context, userID string, handle *Handle) e
 
 // loadKey fetches a key from the key service and attaches handle to it.
 func (c *Cache) loadKey(ctx context.Context, user hashedUserID, handle *Handle) error {
-	for {
+	for digest := c.erased.computeDigest(user.id); ; {
 		if err := c.CheckLease(); err != nil {
 			return err
 		}
+		startedAt := c.config.ReadClock()
+		if c.erased.hasUser(digest, startedAt) {
+			return wire.ErrErased
+		}
+		c.lookupCount.Add(1)
 		info, err := c.config.KeyService.LookupKey(ctx, user.id)
+		if errors.Is(err, wire.ErrErased) {
+			c.erased.addUser(digest, startedAt)
+		}
 		if err != nil {
 			return err
 		}
@@ -160,7 +173,7 @@ func (c *Cache) EvictErased(userIDs []string) {
 
 // GetStatistics returns the current counters.
 func (c *Cache) GetStatistics() Statistics {
-	var total Statistics
+	total := Statistics{MissCount: c.lookupCount.Load()}
 	for index := range c.shards {
 		c.shards[index].addStatistics(&total)
 	}
@@ -184,6 +197,7 @@ func (c *Cache) revokeUsers(users []wire.StorageID, cause error) {
 }
 
 func (c *Cache) wipeAll() {
+	c.erased.removeAll()
 	for index := range c.shards {
 		c.shards[index].wipeAll()
 	}

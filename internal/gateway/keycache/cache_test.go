@@ -292,3 +292,20 @@ func TestFirstRequestLooksUpAKeyThatBackgroundWorkCached(t *testing.T) {
 		}
 	})
 }
+
+func TestErasedUserIsLookedUpOncePerLifetime(t *testing.T) {
+	runWithCache(t, testCapacity, func(f *fixture) {
+		f.eraseUser("halina")
+		for round := range 2 {
+			for range 5 {
+				f.openHandle("halina", wire.ErrErased)
+			}
+			if lookupCount, missCount := f.getState().lookupCount, f.cache.GetStatistics().MissCount; int(lookupCount) != round+1 || int(missCount) != round+1 {
+				f.t.Errorf("lookupCount = %d and MissCount = %d, expected %d", lookupCount, missCount, round+1)
+			}
+			time.Sleep(erasedLifetime)
+		}
+		f.openHandle("halina", wire.ErrErased)
+		f.openHandle("other", nil)
+	})
+}

@@ -48,7 +48,7 @@ type shard struct {
 	// loadingUserIDs holds the user ID of each handle that waits for a lookup.
 	loadingUserIDs map[*Handle]string
 
-	hitCount, missCount uint64
+	hitCount uint64
 }
 
 func (s *shard) initialize(capacity int) {
@@ -74,7 +74,6 @@ func (s *shard) attachCached(ctx context.Context, user hashedUserID, handle *Han
 	defer s.mutex.Unlock()
 	index, exists := s.findLocked(user)
 	if !exists || s.slots[index].isBackground && !isBackground(ctx) {
-		s.missCount++
 		s.loadingUserIDs[handle] = user.id
 		return false
 	}
@@ -239,5 +238,4 @@ func (s *shard) addStatistics(total *Statistics) {
 	defer s.mutex.Unlock()
 	total.KeyCount += uint64(len(s.byUserHash))
 	total.HitCount += s.hitCount
-	total.MissCount += s.missCount
 }
