@@ -12,7 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-var writeLimits = pipelineLimits{headerBytes: storageapi.DatedBatchHeaderBytes, maxBatchRequests: storageapi.MaxBatchCommands, maxBatchesInFlight: 4}
+var writeLimits = pipelineLimits{headerBytes: storageapi.DatedBatchHeaderBytes, maxBatchRequests: storageapi.MaxBatchCommands, maxBatchesInFlight: 8}
 
 // A batch is refused as a whole, so a deletion that was refused is sent again by itself.
 var deletionLimits = pipelineLimits{headerBytes: storageapi.DatedBatchHeaderBytes, maxBatchRequests: 1, maxBatchesInFlight: 16}
