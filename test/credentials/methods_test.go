@@ -35,6 +35,7 @@ const (
 	methodSnapshotChunk
 	methodConfirmationQuery
 	methodConfirmationAnswer
+	methodRelayedConfirmation
 )
 
 const (
@@ -59,8 +60,11 @@ const (
 
 var (
 	// oneWayMethods send no reply to a caller that they admit.
-	oneWayMethods = []wire.Method{methodRaftMessage, methodRaftPing, methodRaftPong, methodConfirmationQuery, methodConfirmationAnswer}
-	raftMethods   = append([]wire.Method{methodOfferSnapshot, methodSnapshotChunk}, oneWayMethods...)
+	oneWayMethods = append([]wire.Method{storageapi.MethodRelayConfirmation}, raftMessages...)
+	raftMessages  = []wire.Method{
+		methodRaftMessage, methodRaftPing, methodRaftPong, methodConfirmationQuery, methodConfirmationAnswer, methodRelayedConfirmation,
+	}
+	raftMethods = append([]wire.Method{methodOfferSnapshot, methodSnapshotChunk}, raftMessages...)
 )
 
 // methodGroups lists every RPC.
@@ -117,6 +121,7 @@ var methodGroups = []methodGroup{
 		storageapi.MethodRetainUploads, storageapi.MethodGetChunk, blobapi.MethodFindChunks,
 	}},
 	{"change feeds", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodScanChanges, storageapi.MethodScanChangedUsers, storageapi.MethodWatchUser}},
+	{"relayed reads", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodGetWithToken, storageapi.MethodRelayConfirmation}},
 	{"chunks in volumes", wire.RoleStorage, wire.RoleGateway | wire.RoleStorage, []wire.Method{blobapi.MethodWriteChunk, blobapi.MethodReadChunk}},
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{

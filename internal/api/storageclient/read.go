@@ -13,7 +13,7 @@ import (
 
 // One goroutine of the leader serves a batch, so read batches are small and many. Together they cover 50 ms
 // of 15,000 reads per second, which is what one gateway sends to one partition of a busy cluster.
-var readLimits = pipelineLimits{headerBytes: 4, maxBatchRequests: 64, maxBatchesInFlight: 12}
+var readLimits = pipelineLimits{headerBytes: relayTokenBytes + 4, maxBatchRequests: 64, maxBatchesInFlight: 12}
 
 // readReply is the outcome of a batch of reads.
 type readReply struct {
@@ -91,6 +91,7 @@ func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest, reco
 var readProtocol = batchProtocol[readReply]{method: storageapi.MethodGet, encodeHeader: encodeReadHeader, decodeReply: decodeReadReply}
 
 func encodeReadHeader(r *route, _ *clientSession, payload []byte) []byte {
+	payload = payload[relayTokenBytes:]
 	storageapi.AppendPartition(payload[:0], r.partition)
 	return payload
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -127,6 +128,9 @@ func (s *batchSender[Reply]) startBatch(group *transport.FlushGroup, next *batch
 	if s.call.node == 0 || r.checkHistory() != nil || s.getDeadline().Sub(s.call.startedAt) < timeoutCheckInterval {
 		go s.finishSlowly()
 		return
+	}
+	if s.call.method == storageapi.MethodGet {
+		r.requestRelay(group, &s.call, *next.payload)
 	}
 	s.call.hasOutcome = true
 	started, err := r.client.endpoint.StartCall(group, s.call.node, s.call.lane, s.call.method, s.call.payload, s)

@@ -34,6 +34,7 @@ type Host struct {
 	// handovers belongs to the clock's goroutine.
 	handovers        map[wire.GroupID]handover
 	confirmer        *confirmer
+	relays           relayTable
 	pacer            *catchUpPacer
 	rounds           roundScheduler
 	metrics          *hostMetrics

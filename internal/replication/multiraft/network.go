@@ -19,6 +19,7 @@ const (
 	methodSnapshotChunk
 	methodConfirmationQuery
 	methodConfirmationAnswer
+	methodRelayedConfirmation
 	methodEnd
 )
 
@@ -30,6 +31,7 @@ func (h *Host) registerHandlers() {
 	endpoint.HandleInline(methodMessage, role, h.handleMessage)
 	endpoint.HandleInline(methodConfirmationQuery, role, h.confirmer.handleQueries)
 	endpoint.HandleInline(methodConfirmationAnswer, role, h.confirmer.handleAnswers)
+	endpoint.HandleInline(methodRelayedConfirmation, role, h.handleRelayedConfirmation)
 	endpoint.HandleInline(methodPong, role, h.handlePong)
 	endpoint.HandleInline(methodPing, role, func(request transport.Request) {
 		h.sendInstanceID(request.Peer.ID, methodPong)

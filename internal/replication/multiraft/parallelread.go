@@ -27,9 +27,15 @@ type pendingRead struct {
 // StartParallelRead begins a read that involves no worker, and shares its confirmation
 // with the reads of all other groups. What read finds is linearizable if both of its
 // methods get true. Otherwise, or if the result is false, the caller must use ReadIndex.
-func (g *Group) StartParallelRead(read ParallelRead) (isStarted bool) {
+// relayToken, unless zero, also lets a follower's RelayConfirmation confirm the read.
+func (g *Group) StartParallelRead(read ParallelRead, relayToken uint64) (isStarted bool) {
 	g.statusMutex.Lock()
 	state := g.termState
+	var relayed *relayedRead
+	if relayToken != 0 {
+		relayed = &relayedRead{ParallelRead: read, group: g, key: relayKey{token: relayToken, term: state.Term, group: g.id}}
+		read = relayed
+	}
 	pending := pendingRead{ParallelRead: read, group: g, term: state.Term, commitIndex: state.CommitIndex}
 	// An entry that is committed but not applied here has been acknowledged to no client.
 	// It may be a split, though, whose child already takes writes on the other nodes.
@@ -40,6 +46,9 @@ func (g *Group) StartParallelRead(read ParallelRead) (isStarted bool) {
 	g.statusMutex.Unlock()
 	if !state.IsServing() {
 		return false
+	}
+	if relayed != nil {
+		g.host.relays.addPart(relaySlot{key: relayed.key, read: relayed})
 	}
 	g.host.rounds.addRead(pending, isApplied)
 	return true

@@ -20,7 +20,7 @@ func (r recordedRead) ObserveConfirmation(isConfirmed bool) { r <- isConfirmed }
 // startRead returns a function that waits for the read's outcome.
 func startRead(group *Group) (isValid func() bool) {
 	read := make(recordedRead, 2)
-	isStarted := group.StartParallelRead(read)
+	isStarted := group.StartParallelRead(read, 0)
 	return func() bool { return isStarted && <-read && <-read }
 }
 
@@ -93,7 +93,7 @@ func TestParallelReadWaitsForCommittedEntries(t *testing.T) {
 			state := group.getTermState()
 			state.CommitIndex++
 			groupEnvironment{group}.PublishTermState(state)
-			started <- group.StartParallelRead(read)
+			started <- group.StartParallelRead(read, 0)
 		})
 		if !<-started || len(read.recordedRead) > 0 {
 			t.Fatal("the read did not wait for a committed entry")

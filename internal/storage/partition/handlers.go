@@ -60,6 +60,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 	const clients, peers = wire.AllRoles, wire.RoleStorage
 	return map[wire.Method]handler{
 		storageapi.MethodGet:                {clients, s.limits.gets, true, (*replica).serveGet},
+		storageapi.MethodGetWithToken:       {wire.RoleGateway, s.limits.gets, true, (*replica).serveGet},
 		storageapi.MethodScan:               {clients, s.limits.scans, true, (*replica).serveScan},
 		storageapi.MethodRetainUploads:      {clients, s.limits.gets, true, (*replica).serveRetainUploads},
 		storageapi.MethodFindUnknownUploads: {wire.RoleKey, s.limits.scans, true, (*replica).serveFindUnknownUploads},
@@ -82,6 +83,7 @@ func (s *Server) registerHandlers() {
 	s.config.Endpoint.HandleInline(storageapi.MethodWriteDeletions, wire.AllRoles, s.handleDeletions)
 	s.config.Endpoint.Handle(storageapi.MethodFetchDefaultsGeneration, wire.RoleGateway, s.handleFetchDefaultsGeneration)
 	s.config.Endpoint.HandleInline(storageapi.MethodWatchUser, wire.RoleGateway, s.handleWatchUser)
+	s.config.Endpoint.HandleInline(storageapi.MethodRelayConfirmation, wire.RoleGateway, s.handleRelayRequest)
 	for method, handler := range s.listHandlers() {
 		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, method, request) })
 	}
@@ -92,6 +94,7 @@ func (s *Server) removeHandlers() {
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWriteDeletions)
 	s.config.Endpoint.RemoveHandler(storageapi.MethodFetchDefaultsGeneration)
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWatchUser)
+	s.config.Endpoint.RemoveHandler(storageapi.MethodRelayConfirmation)
 	for method := range s.listHandlers() {
 		s.config.Endpoint.RemoveHandler(method)
 	}
@@ -118,6 +121,10 @@ func (s *Server) admitCall(handler *handler, method wire.Method, request transpo
 		request.Reply(nil, err)
 		return
 	}
+	var relayToken uint64
+	if method == storageapi.MethodGetWithToken {
+		relayToken = c.decoder.Uint64()
+	}
 	if isPureRead(method) {
 		s.host.DeferReply(&c.request)
 	}
@@ -125,7 +132,7 @@ func (s *Server) admitCall(handler *handler, method wire.Method, request transpo
 	case limit.admittedCount.Add(1) > limit.maxAdmitted:
 		s.metrics.refusedCalls.WithLabelValues(limit.name).Inc()
 		c.fail(fmt.Errorf("%s queue at limit %d: %w", limit.name, limit.maxAdmitted, wire.ErrOverloaded))
-	case isPureRead(method) && c.startParallelRead():
+	case isPureRead(method) && c.startParallelRead(relayToken):
 	case handler.isLinearizable:
 		c.replica.group.ReadIndex(c.resumeAfterReadIndex)
 	default:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // maxParkedReplyBytes is the size above which a reply that awaits its confirmation
@@ -14,7 +15,8 @@ const maxParkedReplyBytes = 64 << 10
 
 // isPureRead reports whether method may run on a replica that turns out not to lead.
 func isPureRead(method wire.Method) bool {
-	return method == storageapi.MethodGet || method == storageapi.MethodScan || method == storageapi.MethodScanChanges
+	return method == storageapi.MethodGet || method == storageapi.MethodGetWithToken ||
+		method == storageapi.MethodScan || method == storageapi.MethodScanChanges
 }
 
 // parallelRead computes the reply of a call while its leader is being confirmed. It
@@ -29,10 +31,23 @@ type parallelRead struct {
 	finishedCount atomic.Int32
 }
 
-func (c *call) startParallelRead() (isStarted bool) {
+func (c *call) startParallelRead(relayToken uint64) (isStarted bool) {
 	read := &parallelRead{call: c, unreadRequest: c.decoder}
 	read.confirmation.Add(1)
-	return c.replica.group.StartParallelRead(read)
+	return c.replica.group.StartParallelRead(read, relayToken)
+}
+
+// handleRelayRequest serves storageapi.MethodRelayConfirmation.
+func (s *Server) handleRelayRequest(request transport.Request) {
+	decoder := wire.NewDecoder(request.Payload)
+	partition, token := wire.PartitionID(decoder.Uint32()), decoder.Uint64()
+	if decoder.Finish() != nil {
+		return
+	}
+	if r, err := s.beginCall(partition, request.Peer.Role); err == nil {
+		defer s.calls.Done()
+		r.group.RelayConfirmation(token)
+	}
 }
 
 func (r *parallelRead) ObserveApplied(isApplied bool) {

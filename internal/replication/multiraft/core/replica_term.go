@@ -34,6 +34,9 @@ func (r *Replica) publishTermState() {
 // IsServing reports whether the replica leads and has applied every entry of earlier terms.
 func (s TermState) IsServing() bool { return s.Voters != nil }
 
+// GetLeaderNode returns the node that the replica confirms as the leader of Term, or zero.
+func (s TermState) GetLeaderNode() wire.NodeID { return s.leader.Node() }
+
 // ConfirmsLeader reports whether the replica follows the replica on node in term.
 func (s TermState) ConfirmsLeader(node wire.NodeID, term uint64) bool {
 	return s.leader != 0 && s.leader.Node() == node && s.Term == term
