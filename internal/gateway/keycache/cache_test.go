@@ -300,7 +300,7 @@ func TestErasedUserIsLookedUpOncePerLifetime(t *testing.T) {
 			for range 5 {
 				f.openHandle("halina", wire.ErrErased)
 			}
-			if lookupCount, missCount := f.getState().lookupCount, f.cache.GetStatistics().MissCount; int(lookupCount) != round+1 || int(missCount) != round+1 {
+			if lookupCount, missCount := f.getState().lookupCount, f.cache.GetStatistics().MissCount; lookupCount != round+1 || int(missCount) != round+1 {
 				f.t.Errorf("lookupCount = %d and MissCount = %d, expected %d", lookupCount, missCount, round+1)
 			}
 			time.Sleep(erasedLifetime)

@@ -19,7 +19,9 @@ func TestRelayConfirmsOnlyItsOwnTokenInTheLeadersTerm(t *testing.T) {
 			follower.config.Endpoint.HandleInline(methodConfirmationQuery, wire.RoleStorage, func(transport.Request) {})
 		}
 		term, voter := leader.getGroup().getTermState().Term, followers[0].replica
-		addRelay := func(key relayKey, voter wire.ReplicaID) { leader.host.relays.addPart(relaySlot{key: key, voter: voter}) }
+		addRelay := func(key relayKey, voter wire.ReplicaID) {
+			leader.host.relays.addPart(relaySlot{key: key, voter: voter})
+		}
 		token := uint64(0)
 		for _, test := range []struct {
 			name     string
