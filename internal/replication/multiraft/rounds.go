@@ -28,7 +28,35 @@ const (
 	// Each gateway costs a round two packets, so it adds longIntervalPerGateway to baseLongInterval.
 	baseLongInterval       = 3 * time.Millisecond
 	longIntervalPerGateway = 375 * time.Microsecond
+
+	// Rounds have their full length only if each gateway then sends fullPacketRequests requests in one. With fewer,
+	// waiting merges few of the gateways' packets, so rounds shrink in proportion, down to minSparseInterval.
+	fullPacketRequests = 5
+	minSparseInterval  = 2 * time.Millisecond
+	// A gateway sends at least once in maxRoundsPerGatewayTick rounds. Its wait merges more packets than a round's.
+	maxRoundsPerGatewayTick = 2
+	// maxCountedGateways bounds the work of each tick. With so many, rounds have their least length at any rate.
+	maxCountedGateways = 256
 )
+
+// roundPlan is the pace of a host until its next tick.
+type roundPlan struct {
+	// interval is zero if requests should not wait.
+	interval time.Duration
+	// gatewayInterval is the least time between a gateway's packets. It is zero unless rounds are long.
+	gatewayInterval time.Duration
+}
+
+// planRounds takes the rate of clients' requests, and workPerSecond as in updateInterval.
+func planRounds(isLong bool, requestsPerSecond, workPerSecond float64, gatewayCount int) roundPlan {
+	fullInterval := baseLongInterval + time.Duration(min(gatewayCount, maxGatewayCount))*longIntervalPerGateway
+	requestsPerPacket := requestsPerSecond * fullInterval.Seconds() / float64(gatewayCount)
+	interval := max(time.Duration(float64(fullInterval)*min(requestsPerPacket/fullPacketRequests, 1)), minSparseInterval)
+	if !isLong {
+		return roundPlan{interval: min(interval, chooseRoundInterval(workPerSecond, gatewayCount))}
+	}
+	return roundPlan{interval: interval, gatewayInterval: min(maxRoundsPerGatewayTick*interval, fullInterval)}
+}
 
 // chooseRoundInterval returns zero if requests should not wait.
 func chooseRoundInterval(requestsPerSecond float64, gatewayCount int) time.Duration {
@@ -74,25 +102,24 @@ type roundScheduler struct {
 
 // updateInterval runs at each tick of the host's clock. workPerSecond counts reads, and entries or KiB. It leaves key nodes
 // without rounds, because their protocols commit several times in sequence.
-func (s *roundScheduler) updateInterval(workPerSecond float64) (interval time.Duration) {
+func (s *roundScheduler) updateInterval(workPerSecond float64) time.Duration {
 	endpoint, requestCount := s.host.config.Endpoint, s.requestCount.Swap(0)
 	if endpoint.Role() != wire.RoleStorage {
 		return 0
 	}
 	gatewayCount := 1
 	if requestCount > 0 || workPerSecond > 0 {
-		gatewayCount = max(endpoint.CountCallers(wire.RoleGateway, maxGatewayCount), 1)
+		gatewayCount = max(endpoint.CountCallers(wire.RoleGateway, maxCountedGateways), 1)
 	}
-	minRate := float64(minLongRoundRate*min(runtime.GOMAXPROCS(0), maxCoreCount)) / float64(gatewayCount)
+	minRate := float64(minLongRoundRate*min(runtime.GOMAXPROCS(0), maxCoreCount)) / float64(min(gatewayCount, maxGatewayCount))
 	isLong := s.tuner.recordTick(time.Now(), requestCount, minRate)
-	interval = chooseRoundInterval(workPerSecond, gatewayCount)
+	plan := planRounds(isLong, s.tuner.latestRate, workPerSecond, gatewayCount)
 	if isLong {
-		interval = baseLongInterval + time.Duration(gatewayCount)*longIntervalPerGateway
-		s.replies.AnnounceInterval(interval)
+		s.replies.AnnounceInterval(plan.gatewayInterval)
 	}
-	s.intervalNanos.Store(int64(interval))
+	s.intervalNanos.Store(int64(plan.interval))
 	s.isLong.Store(isLong)
-	return interval
+	return plan.interval
 }
 
 // HasLongRounds reports whether replies currently wait for their round.

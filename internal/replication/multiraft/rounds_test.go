@@ -25,6 +25,28 @@ func TestRoundIntervalFollowsRateAndGatewayCount(t *testing.T) {
 	}
 }
 
+func TestRoundsShrinkWhileTheyMergeFewRequests(t *testing.T) {
+	const fullInterval = 6375 * time.Microsecond
+	for _, test := range []struct {
+		isLong            bool
+		requestsPerSecond float64
+		gatewayCount      int
+		expected          roundPlan
+	}{
+		{true, 20_000, 2, roundPlan{3750 * time.Microsecond, 3750 * time.Microsecond}},
+		{true, 11_000, 8, roundPlan{6 * time.Millisecond, 6 * time.Millisecond}},
+		{true, 11_600, 48, roundPlan{minSparseInterval, 2 * minSparseInterval}},
+		{true, 40_000, 48, roundPlan{fullInterval, fullInterval}},
+		{false, 11_600, 48, roundPlan{interval: minSparseInterval}},
+		{false, 11_000, 8, roundPlan{interval: maxRoundInterval}},
+		{false, 100, 48, roundPlan{}},
+	} {
+		if actual := planRounds(test.isLong, test.requestsPerSecond, 3*test.requestsPerSecond, test.gatewayCount); actual != test.expected {
+			t.Errorf("%+v: plan = %+v", test, actual)
+		}
+	}
+}
+
 // The host's clock ends the batching at each tick, and the clients start it again, so
 // the requests also cross every change of mode. The host closes with requests in flight.
 func TestBatchingHostAnswersEveryRequest(t *testing.T) {
@@ -82,6 +104,29 @@ func TestBlockedWorkerDelaysNoOtherGroup(t *testing.T) {
 		}
 		if mean := time.Since(start) / proposalCount; mean > interval*5/4 {
 			t.Errorf("a proposal took %s, expected one round of %s", mean, interval)
+		}
+	})
+}
+
+// A proposal that waited for the previous sync would miss its own round's, and delay the next proposal in the same way.
+func TestRoundAppendsProposalsDuringASync(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		const interval = 4 * time.Millisecond
+		cluster := newTestCluster(t, 3, Config{})
+		cluster.commitCommands(1, cluster.nodes...)
+		leader, _ := cluster.waitForLeader(cluster.nodes...)
+		keepBatching(t, leader.host, interval)
+		group := leader.getGroup()
+		_, err := group.ProposeAndWait(t.Context(), []byte("command"))
+		testutil.RequireNoError(t, err)
+		accepted := make(chan [2]bool)
+		group.enqueueTask(func(r *core.Replica) {
+			r.Propose([]Proposal{{Data: []byte("unsynced")}})
+			r.Advance()
+			accepted <- [2]bool{r.CanAcceptProposals(false), group.canAcceptProposals(false)}
+		})
+		if actual := <-accepted; actual != [2]bool{false, true} {
+			t.Errorf("accepted without and with rounds = %v, expected only with rounds", actual)
 		}
 	})
 }

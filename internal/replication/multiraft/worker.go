@@ -162,7 +162,7 @@ func (g *Group) deliverEvents(events *groupEvents) {
 
 func (g *Group) deliverProposals() {
 	g.mutex.Lock()
-	if !g.hasDueProposalsLocked(1) || !g.replica.CanAcceptProposals(g.proposalBytes >= fullBatchBytes) {
+	if !g.hasDueProposalsLocked(1) || !g.canAcceptProposals(g.proposalBytes >= fullBatchBytes) {
 		g.mutex.Unlock()
 		return
 	}
@@ -175,6 +175,12 @@ func (g *Group) deliverProposals() {
 	g.spareProposals = proposals[:0]
 }
 
+// canAcceptProposals treats the proposals of a round like a full batch. If they waited for the previous sync,
+// they would miss the sync of their own round, and so would those of every later round.
+func (g *Group) canAcceptProposals(hasFullBatch bool) bool {
+	return g.replica.CanAcceptProposals(hasFullBatch || g.host.rounds.isBatching())
+}
+
 func (g *Group) finishRun(hasMoreWork bool) {
 	if needsTicks := g.replica.NeedsTicks(); needsTicks != g.needsTicks.Load() {
 		g.needsTicks.Store(needsTicks)
@@ -183,7 +189,7 @@ func (g *Group) finishRun(hasMoreWork bool) {
 		}
 	}
 	wakeBytes := math.MaxInt
-	if g.replica.CanAcceptProposals(false) {
+	if g.canAcceptProposals(false) {
 		wakeBytes = 1
 	} else if g.replica.CanAcceptProposals(true) {
 		wakeBytes = fullBatchBytes
