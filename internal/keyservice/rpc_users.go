@@ -113,9 +113,8 @@ func (c leaderCall) acceptCreations(payload []byte) ([]byte, error) {
 	c.archiver.creations.adjustCounts(userIDs, 1)
 	defer c.archiver.creations.adjustCounts(userIDs, -1)
 	// A queued creation commits even if c.ctx ends, so it stays pending regardless.
-	states, err := c.logic.CreateUsers(c.term.ctx, userIDs)
+	states, sequence, err := c.logic.CreateUsers(c.term.ctx, userIDs)
 	if err == nil {
-		sequence := c.state.View().Mark.Sequence
 		if err = c.archiver.waitUntilStored(c.term.ctx, sequence); errors.Is(err, errNoKeyStorage) {
 			c.archiver.retainCreations(userIDs, sequence)
 		}

@@ -83,9 +83,7 @@ func (l *Log) Append(entry receipt.Entry) (key, value []byte) {
 		value = append(value, hash[:]...)
 	}
 	firstStoredIndex := tlog.StoredHashIndex(0, int64(index))
-	for level, hash := range hashes {
-		l.cacheHash(firstStoredIndex+int64(level), hash)
-	}
+	l.cacheHashes(firstStoredIndex, hashes...)
 	return encodeKey(index), value
 }
 
@@ -159,18 +157,14 @@ func (l *Log) ReadEntries(start uint64, count int) ([]receipt.Entry, error) {
 }
 
 func (l *Log) readHashes(storedIndexes []int64) ([]tlog.Hash, error) {
-	hashes := make([]tlog.Hash, len(storedIndexes))
-	for position, storedIndex := range storedIndexes {
-		hash, isCached := l.findCachedHash(storedIndex)
-		if !isCached {
-			level, offset := tlog.SplitStoredHashIndex(storedIndex)
-			var err error
-			if hash, err = l.loadHash(level, uint64(offset+1)<<level-1); err != nil {
-				return nil, err
-			}
-			l.cacheHash(storedIndex, hash)
+	hashes, missingPositions := l.findCachedHashes(storedIndexes)
+	for _, position := range missingPositions {
+		level, offset := tlog.SplitStoredHashIndex(storedIndexes[position])
+		var err error
+		if hashes[position], err = l.loadHash(level, uint64(offset+1)<<level-1); err != nil {
+			return nil, err
 		}
-		hashes[position] = hash
+		l.cacheHashes(storedIndexes[position], hashes[position])
 	}
 	return hashes, nil
 }
@@ -187,23 +181,32 @@ func (l *Log) loadHash(level int, lastIndex uint64) (tlog.Hash, error) {
 	return tlog.Hash(value[len(value)-tlog.HashSize:]), nil
 }
 
-func (l *Log) findCachedHash(storedIndex int64) (tlog.Hash, bool) {
+// findCachedHashes locks once for a whole proof, because Append competes with the receipts of a whole round.
+func (l *Log) findCachedHashes(storedIndexes []int64) (hashes []tlog.Hash, missingPositions []int) {
+	hashes = make([]tlog.Hash, len(storedIndexes))
 	l.cacheMutex.Lock()
 	defer l.cacheMutex.Unlock()
-	slot := int(storedIndex % cachedHashCount)
-	if slot >= len(l.cache) {
-		return tlog.Hash{}, false
+	for position, storedIndex := range storedIndexes {
+		slot := int(storedIndex % cachedHashCount)
+		if slot < len(l.cache) && l.cache[slot].isSet && l.cache[slot].storedIndex == storedIndex {
+			hashes[position] = l.cache[slot].hash
+		} else {
+			missingPositions = append(missingPositions, position)
+		}
 	}
-	cached := &l.cache[slot]
-	return cached.hash, cached.isSet && cached.storedIndex == storedIndex
+	return hashes, missingPositions
 }
 
-func (l *Log) cacheHash(storedIndex int64, hash tlog.Hash) {
+// cacheHashes takes hashes with consecutive stored indexes.
+func (l *Log) cacheHashes(firstStoredIndex int64, hashes ...tlog.Hash) {
 	l.cacheMutex.Lock()
 	defer l.cacheMutex.Unlock()
-	slot := int(storedIndex % cachedHashCount)
-	if slot >= len(l.cache) {
-		l.cache = append(l.cache, make([]cachedHash, slot+1-len(l.cache))...)
+	for offset, hash := range hashes {
+		storedIndex := firstStoredIndex + int64(offset)
+		slot := int(storedIndex % cachedHashCount)
+		if slot >= len(l.cache) {
+			l.cache = append(l.cache, make([]cachedHash, slot+1-len(l.cache))...)
+		}
+		l.cache[slot] = cachedHash{storedIndex: storedIndex, hash: hash, isSet: true}
 	}
-	l.cache[slot] = cachedHash{storedIndex: storedIndex, hash: hash, isSet: true}
 }

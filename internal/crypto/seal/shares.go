@@ -63,6 +63,21 @@ func (r *SealedRoot) Threshold() int { return len(r.Shares)/2 + 1 }
 // encrypted share for each recipient. The root is obtained by recombining the
 // shares, and two different majorities are checked to agree on it.
 func GenerateRoot(cluster wire.ClusterID, recipients []Recipient) (keymem.Key, *SealedRoot, error) {
+	root, encryptShares, err := GenerateUnsealedRoot(cluster, recipients)
+	if err != nil {
+		return keymem.Key{}, nil, err
+	}
+	sealed, err := encryptShares()
+	if err != nil {
+		root.Destroy()
+		return keymem.Key{}, nil, err
+	}
+	return root, sealed, nil
+}
+
+// GenerateUnsealedRoot is GenerateRoot without the encryption, which takes most of the time and may run while
+// root is in use. The caller must call encryptShares exactly once, which destroys the shares.
+func GenerateUnsealedRoot(cluster wire.ClusterID, recipients []Recipient) (root keymem.Key, encryptShares func() (*SealedRoot, error), _ error) {
 	sealed := &SealedRoot{Cluster: cluster, Shares: make([]SealedShare, len(recipients))}
 	for index, recipient := range recipients {
 		sealed.Shares[index] = SealedShare{Member: recipient.Member, KeyID: recipient.PublicKey.ID()}
@@ -71,11 +86,8 @@ func GenerateRoot(cluster wire.ClusterID, recipients []Recipient) (keymem.Key, *
 		return keymem.Key{}, nil, err
 	}
 	shares := sealed.generateShares()
-	defer DestroyShares(shares)
 	for index, share := range shares {
-		if err := sealed.encryptShare(&sealed.Shares[index], share, recipients[index].PublicKey); err != nil {
-			return keymem.Key{}, nil, fmt.Errorf("encrypt share of member %s: %w", share.Member, err)
-		}
+		sealed.Shares[index].Digest = sealed.computeDigest(share)
 	}
 	root, err := sealed.Combine(shares[:sealed.Threshold()])
 	otherRoot, otherErr := sealed.Combine(shares[len(shares)-sealed.Threshold():])
@@ -83,7 +95,15 @@ func GenerateRoot(cluster wire.ClusterID, recipients []Recipient) (keymem.Key, *
 		panic(fmt.Sprintf("fresh shares do not recombine to one root: errors %v and %v", err, otherErr))
 	}
 	otherRoot.Destroy()
-	return root, sealed, nil
+	return root, func() (*SealedRoot, error) {
+		defer DestroyShares(shares)
+		for index, share := range shares {
+			if err := sealed.encryptShare(&sealed.Shares[index], share, recipients[index].PublicKey); err != nil {
+				return nil, fmt.Errorf("encrypt share of member %s: %w", share.Member, err)
+			}
+		}
+		return sealed, nil
+	}, nil
 }
 
 func (r *SealedRoot) generateShares() []Share {
@@ -118,7 +138,6 @@ func (r *SealedRoot) encryptShare(sealed *SealedShare, share Share, encodedKey P
 	if err != nil {
 		return err
 	}
-	sealed.Digest = r.computeDigest(share)
 	share.Value.Expose(func(material []byte) {
 		sealed.Ciphertext, err = hpke.Seal(publicKey, hpke.HKDFSHA256(), hpke.AES256GCM(), r.bindShare(share.Member), material)
 	})

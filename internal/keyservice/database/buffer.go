@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"github.com/tidwall/btree"
-
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 )
 
@@ -16,29 +14,7 @@ const (
 	// A record starts with the lengths of its key and value, 4 bytes each.
 	recordHeaderBytes = 8
 	deletedLength     = 1<<32 - 1
-	// noLocation marks an entry that precedes all others with the same high and low.
-	noLocation = 1<<32 - 1
-	// inlineKeyBytes is the length of the longest key that an entry holds in full.
-	inlineKeyBytes = 11
 )
-
-// bufferEntry has no pointer, so the garbage collector does not scan the index.
-type bufferEntry struct {
-	// high and low are the first inlineKeyBytes of the key, padded with zeros, and one
-	// byte for its length, at most inlineKeyBytes+1. They decide nearly every comparison
-	// without a read of the record.
-	high uint64
-	low  uint32
-	// location is a chunk index and an offset in that chunk.
-	location uint32
-}
-
-func newBufferEntry(key []byte, location uint32) bufferEntry {
-	var padded [inlineKeyBytes + 1]byte
-	copy(padded[:], key)
-	padded[inlineKeyBytes] = byte(min(len(key), inlineKeyBytes+1))
-	return bufferEntry{high: binary.BigEndian.Uint64(padded[:]), low: binary.BigEndian.Uint32(padded[8:]), location: location}
-}
 
 // writeBuffer is a sorted set of writes. It replaces Pebble's memtable,
 // whose skiplist misses the CPU cache at most steps (journal/removal-cost.md).
@@ -46,35 +22,14 @@ func newBufferEntry(key []byte, location uint32) bufferEntry {
 type writeBuffer struct {
 	chunks    [][]byte
 	sizeBytes int
-	// index has every key that pages does not take.
-	index *btree.BTreeG[bufferEntry]
-	pages pageIndex
-	// lastPaths speed up the insertion of consecutive keys. There is one for each first
-	// key byte, because a command alternates between kinds of record.
-	lastPaths [256]btree.PathHint
+	pages     pageIndex
+	// orders has every key that pages does not take, by its first byte. An element is nil until its first write.
+	orders [256]*keyOrder
 	// stored is closed once the writes are durable in Pebble.
 	stored chan struct{}
 }
 
-func newWriteBuffer() *writeBuffer {
-	b := &writeBuffer{stored: make(chan struct{})}
-	b.index = btree.NewBTreeGOptions(b.isBefore, btree.Options{NoLocks: true})
-	return b
-}
-
-func (b *writeBuffer) isBefore(left, right bufferEntry) bool {
-	switch {
-	case left.high != right.high:
-		return left.high < right.high
-	case left.low != right.low:
-		return left.low < right.low
-	case left.location == noLocation || right.location == noLocation:
-		return right.location != noLocation
-	case byte(left.low) <= inlineKeyBytes:
-		return false // The keys are equal.
-	}
-	return bytes.Compare(b.readRecord(left.location).Key, b.readRecord(right.location).Key) < 0
-}
+func newWriteBuffer() *writeBuffer { return &writeBuffer{stored: make(chan struct{})} }
 
 func (b *writeBuffer) readRecord(location uint32) keytree.Write {
 	record := b.chunks[location>>chunkOffsetBits][location%chunkBytes:]
@@ -103,23 +58,43 @@ func (b *writeBuffer) addRecord(write keytree.Write) (location uint32) {
 	return location
 }
 
-// setWrite copies write, which replaces any earlier one of its key.
-func (b *writeBuffer) setWrite(write keytree.Write) {
-	location := b.addRecord(write)
-	if position, isPage := parsePagePosition(write.Key); isPage {
-		b.pages.setLocation(position, location)
-		return
+// setWrites copies writes, each of which replaces any earlier one of its key.
+//
+// It leaves the keys of users unsorted. They are most of a removal's random writes, and the user
+// table answers their reads, so usually only the flush sorts them, outside the serial apply.
+func (b *writeBuffer) setWrites(writes ...keytree.Write) {
+	var changed []*keyOrder
+	for _, write := range writes {
+		location := b.addRecord(write)
+		if position, isPage := parsePagePosition(write.Key); isPage {
+			b.pages.setLocation(position, location)
+			continue
+		}
+		order := b.orders[write.Key[0]]
+		if order == nil {
+			order = newKeyOrder(b)
+			b.orders[write.Key[0]] = order
+		}
+		if len(order.unsorted) == 0 && !isUserKey(write.Key) {
+			changed = append(changed, order)
+		}
+		order.unsorted = append(order.unsorted, newBufferEntry(write.Key, location))
 	}
-	entry := newBufferEntry(write.Key, location)
-	b.index.SetHint(entry, &b.lastPaths[entry.high>>56])
+	sortOrders(changed)
 }
 
 // findWrite returns the last write of key.
 func (b *writeBuffer) findWrite(key []byte) (write keytree.Write, found bool) {
-	if write, found = b.findFirstWrite(key, nil); !found || !bytes.Equal(write.Key, key) {
+	var location uint32
+	if position, isPage := parsePagePosition(key); isPage {
+		location, found = b.pages.findLocation(position)
+	} else if order := b.orders[key[0]]; order != nil {
+		location, found = order.findLocation(key)
+	}
+	if !found {
 		return keytree.Write{}, false
 	}
-	return write, true
+	return b.readRecord(location), true
 }
 
 func (b *writeBuffer) findFirstWrite(lower, upper []byte) (write keytree.Write, found bool) {
@@ -138,7 +113,7 @@ func (b *writeBuffer) listWrites(lower, upper []byte) iter.Seq[keytree.Write] {
 			nextPosition = end
 			return b.pages.visitLocations(first, end, func(location uint32) bool { return yield(b.readRecord(location)) })
 		}
-		b.index.Ascend(newBufferEntry(lower, noLocation), func(entry bufferEntry) bool {
+		visitEntry := func(entry bufferEntry) bool {
 			write := b.readRecord(entry.location)
 			if upper != nil && bytes.Compare(write.Key, upper) >= 0 {
 				return false
@@ -147,11 +122,30 @@ func (b *writeBuffer) listWrites(lower, upper []byte) iter.Seq[keytree.Write] {
 				isActive = yieldPages(countPagesBefore(write.Key)) && yield(write)
 			}
 			return isActive
-		})
+		}
+		for _, order := range b.selectOrders(lower, upper) {
+			if order != nil && isActive {
+				order.visitEntries(newBufferEntry(lower, noLocation), visitEntry)
+			}
+		}
 		if isActive && upper == nil {
 			yieldPages(indexedPositionCount)
 		} else if isActive {
 			yieldPages(countPagesBefore(upper))
 		}
 	}
+}
+
+// selectOrders returns the orders that may have a key in [lower, upper), so that a scan sorts no others.
+func (b *writeBuffer) selectOrders(lower, upper []byte) []*keyOrder {
+	first, end := 0, len(b.orders)
+	if len(lower) > 0 {
+		first = int(lower[0])
+	}
+	if len(upper) == 1 {
+		end = int(upper[0])
+	} else if len(upper) > 1 {
+		end = int(upper[0]) + 1
+	}
+	return b.orders[first:max(first, end)]
 }

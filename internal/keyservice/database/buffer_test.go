@@ -23,7 +23,7 @@ func TestBufferOrdersKeysAroundTheInlineLength(t *testing.T) {
 	buffer := newWriteBuffer()
 	for version := range byte(2) {
 		for _, index := range rand.Perm(len(keys)) {
-			buffer.setWrite(keytree.Write{Key: keys[index], Value: []byte{version}})
+			buffer.setWrites(keytree.Write{Key: keys[index], Value: []byte{version}})
 		}
 	}
 	for index, lower := range keys {
@@ -43,7 +43,7 @@ func TestBufferMergesPagesWithOtherKeys(t *testing.T) {
 	buffer := newWriteBuffer()
 	for version := range byte(2) {
 		for _, index := range rand.Perm(len(keys)) {
-			buffer.setWrite(keytree.Write{Key: keys[index], Value: []byte{version}})
+			buffer.setWrites(keytree.Write{Key: keys[index], Value: []byte{version}})
 		}
 	}
 	hasKeyAndLastValue := func(write keytree.Write, key []byte) bool { return bytes.Equal(write.Key, key) && write.Value[0] == 1 }
@@ -57,6 +57,28 @@ func TestBufferMergesPagesWithOtherKeys(t *testing.T) {
 		if write, found := buffer.findWrite(lower); !found || !hasKeyAndLastValue(write, lower) {
 			t.Errorf("findWrite(%x) = %x, %t, expected its last write", lower, write, found)
 		}
+	}
+}
+
+func TestBufferKeepsTheLastWriteOfEachKeyInALargeBatch(t *testing.T) {
+	var writes []keytree.Write
+	expected := map[string][]byte{}
+	for index := range uint32(4 * minParallelEntryCount) {
+		// The keys differ only beyond their inline part.
+		key := append(make([]byte, inlineKeyBytes+1), byte(rand.N(100)))
+		key[0] = keytree.UserRecordPrefix + byte(index%2)
+		writes = append(writes, keytree.Write{Key: key, Value: binary.BigEndian.AppendUint32(nil, index)})
+		expected[string(key)] = writes[index].Value
+	}
+	buffer := newWriteBuffer()
+	buffer.setWrites(writes...)
+	for key, value := range expected {
+		if write, found := buffer.findWrite([]byte(key)); !found || !bytes.Equal(write.Value, value) {
+			t.Fatalf("findWrite(%x) = %x, %t, expected the value %x", key, write, found, value)
+		}
+	}
+	if count := len(slices.Collect(buffer.listWrites(nil, nil))); count != len(expected) {
+		t.Errorf("the buffer lists %d writes, expected %d", count, len(expected))
 	}
 }
 

@@ -121,9 +121,7 @@ func (d *Database) bufferWrites(writes []keytree.Write) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	active := d.buffers[0]
-	for _, write := range writes {
-		active.setWrite(write)
-	}
+	active.setWrites(writes...)
 	if active.sizeBytes >= maxBufferBytes {
 		d.freezeBuffer()
 	}

@@ -60,6 +60,14 @@ func (p *pageIndex) setLocation(position, location uint32) {
 	p.blocks[blockIndex][position%positionsPerBlock] = location + 1
 }
 
+func (p *pageIndex) findLocation(position uint32) (location uint32, found bool) {
+	p.visitLocations(position, position+1, func(visited uint32) bool {
+		location, found = visited, true
+		return false
+	})
+	return location, found
+}
+
 // visitLocations visits the positions in [first, end) in order. It returns false once visit does.
 func (p *pageIndex) visitLocations(first, end uint32, visit func(location uint32) bool) bool {
 	end = min(end, uint32(len(p.blocks))*positionsPerBlock)

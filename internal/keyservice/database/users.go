@@ -79,11 +79,15 @@ func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) error
 
 // appendCachedUsers appends a superset of a short range of user records.
 func (d *Database) appendCachedUsers(users []keytree.UserEntry, lower, upper []byte) (_ []keytree.UserEntry, isKnown bool) {
-	if !isUserKey(lower) || !isUserKey(upper) {
+	// The scan of the last leaf must not miss the table either, since it would sort the buffered users.
+	endsAtLastBucket := len(upper) == 1 && upper[0] == keytree.UserRecordPrefix+1
+	if !isUserKey(lower) || (!isUserKey(upper) && !endsAtLastBucket) {
 		return users, false
 	}
 	first, end := locateBucket(lower[1:]), locateBucket(upper[1:])
-	if !bytes.Equal(upper, encodeBucketBound(end)) {
+	if endsAtLastBucket {
+		end = bucketCount
+	} else if !bytes.Equal(upper, encodeBucketBound(end)) {
 		end++
 	}
 	isKnown = end-first <= maxScanBucketCount

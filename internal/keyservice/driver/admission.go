@@ -32,7 +32,7 @@ func (t *Term) proposeTombstones(ctx context.Context, command *state.RequestEras
 	if err := t.replica.waitForAdmission(ctx, reservation, countUnremoved); err != nil {
 		return nil, err
 	}
-	value, err := t.ProposeOnce(ctx, command)
+	value, err := t.proposeMerged(ctx, command)
 	skipped, _ = value.([]wire.Subject)
 	return skipped, err
 }

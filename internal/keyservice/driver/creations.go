@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	creationBatchUserCount = 8192
 	// creationInterval separates commands of fewer than minUnspacedUserCount users, since each costs
 	// a log sync on every member and a file in the key archive and in each mirror.
-	creationInterval     = 20 * time.Millisecond
+	creationInterval     = 10 * time.Millisecond
 	minUnspacedUserCount = 256
 )
 
@@ -28,6 +29,7 @@ type creationRequest struct {
 	subjects []wire.Subject
 	done     chan struct{}
 	states   []keyapi.UserState
+	sequence uint64
 	err      error
 }
 
@@ -90,31 +92,33 @@ func (q *creationQueue) returnBatch(batch *creationBatch) {
 	q.userCount += len(batch.userIDs)
 }
 
-// CreateUsers returns the state of each of userIDs once the new ones are committed.
-func (t *Term) CreateUsers(ctx context.Context, userIDs []string) ([]keyapi.UserState, error) {
+// CreateUsers returns the state of each of userIDs once the new ones are committed. The
+// commands up to the state.HistoryPosition.Sequence that it returns have created all of their keys.
+func (t *Term) CreateUsers(ctx context.Context, userIDs []string) (_ []keyapi.UserState, sequence uint64, _ error) {
 	if len(userIDs) == 0 {
-		return nil, nil
+		return nil, 0, nil
 	}
 	request := &creationRequest{userIDs: userIDs, subjects: t.Unlocked.DeriveSubjects(userIDs), done: make(chan struct{})}
 	if err := t.creations.addRequest(request); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := waitForClose(ctx, t.replica, request.done); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return request.states, request.err
+	return request.states, request.sequence, request.err
 }
 
-// answerRequests takes the value of the applied command, or why there is none.
-func (b *creationBatch) answerRequests(value any, err error) {
+// answerRequests takes the result of the command, or why there is none, and the sequence of the state after it.
+func (b *creationBatch) answerRequests(result state.Result, sequence uint64) {
 	var states []keyapi.UserState
+	err := result.Rejection
 	if err == nil {
-		states = b.creation.ListStates(value)
+		states = b.creation.ListStates(result.Value)
 	} else {
 		err = fmt.Errorf("create %d users: %w: %w", len(b.userIDs), wire.ErrUnavailable, err)
 	}
 	for _, request := range b.requests {
-		if request.err = err; err == nil {
+		if request.sequence, request.err = sequence, err; err == nil {
 			request.states, states = states[:len(request.userIDs)], states[len(request.userIDs):]
 		}
 		close(request.done)

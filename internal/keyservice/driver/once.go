@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/schedule"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -19,14 +20,25 @@ func (t *Term) ProposeOnce(ctx context.Context, command state.Command) (any, err
 	return t.proposeWithTime(ctx, &state.ApplyOnce{Request: identity, Command: command})
 }
 
-func (t *Term) proposeWithTime(ctx context.Context, command *state.ApplyOnce) (_ any, err error) {
-	if command.Now, err = t.agreeOnTime(); err != nil {
+// getOutcomeTime returns the value of state.ApplyOnce.Now.
+func (t *Term) getOutcomeTime() schedule.AgreedTime {
+	now, err := t.agreeOnTime()
+	if err != nil {
 		// PassedMillis stays zero, so that this node's clock alone expires no outcome.
-		command.Now.UpcomingMillis = t.replica.GetWallTime().UnixMilli()
+		now.UpcomingMillis = t.replica.GetWallTime().UnixMilli()
 	}
+	return now
+}
+
+func checkRequestAge(request wire.RequestIdentity, now schedule.AgreedTime) error {
+	return request.CheckAge(cmp.Or(now.PassedMillis, now.UpcomingMillis))
+}
+
+func (t *Term) proposeWithTime(ctx context.Context, command *state.ApplyOnce) (any, error) {
+	command.Now = t.getOutcomeTime()
 	// An event follows its change, which may have taken longer than wire.MaxRequestAge.
 	_, isEvent := command.Command.(*state.RecordEvent)
-	if err := command.Request.CheckAge(cmp.Or(command.Now.PassedMillis, command.Now.UpcomingMillis)); err != nil && !isEvent {
+	if err := checkRequestAge(command.Request, command.Now); err != nil && !isEvent {
 		return nil, err
 	}
 	return t.Propose(ctx, command)

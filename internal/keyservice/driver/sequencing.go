@@ -8,6 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/pacing"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 // sequencerLoop proposes every change to the key tree, each built on those in flight.
@@ -82,13 +83,26 @@ func (l *sequencerLoop) proposeCreations() bool {
 		err = cmp.Or(l.CheckHistory(), l.Members.CheckStoredShares(l.State.View()))
 	}
 	if err != nil || batch.creation.Command == nil {
-		batch.answerRequests(nil, err)
+		batch.answerRequests(state.Result{Rejection: err}, l.State.View().Mark.Sequence)
 		return true
 	}
 	l.nextCreationAt = l.replica.GetMonotonicTime() + creationInterval
 	l.sequencer.AddCreation(batch.creation.Command)
-	l.inFlight = append(l.inFlight, treeProposal{proposal: l.startProposal(batch.creation.Command), batch: batch})
+	started := newProposal()
+	l.inFlight = append(l.inFlight, treeProposal{proposal: started, batch: batch})
+	// The callback answers, because this task may be building an epoch by then.
+	l.replica.Group.Propose(l.Number, batch.creation.Command, func(result state.Result) {
+		if !mustRebuildCreation(result.Rejection) {
+			batch.answerRequests(result, l.State.View().Mark.Sequence)
+		}
+		started.recordResult(result)
+	})
 	return true
+}
+
+// mustRebuildCreation reports whether a creation was rejected together with a predecessor, or because the group had no room.
+func mustRebuildCreation(rejection error) bool {
+	return errors.Is(rejection, wire.ErrStale) || errors.Is(rejection, wire.ErrOverloaded)
 }
 
 // proposeDueEpoch returns the time until the next epoch, or zero if it proposed one.
@@ -115,8 +129,7 @@ func (l *sequencerLoop) proposeDueEpoch() time.Duration {
 	return 0
 }
 
-// finishOldest handles the outcome of the oldest proposal. A creation that was rejected
-// together with a predecessor, or that the group had no room for, is built again.
+// finishOldest handles the outcome of the oldest proposal.
 func (l *sequencerLoop) finishOldest() {
 	oldest := l.inFlight[0]
 	l.inFlight[0], l.inFlight = treeProposal{}, l.inFlight[1:]
@@ -126,10 +139,8 @@ func (l *sequencerLoop) finishOldest() {
 	case oldest.batch == nil:
 		l.schedule.RecordCommit(l.replica.GetMonotonicTime() - oldest.proposedAt)
 		l.reportProblem("commit epoch", err)
-	case errors.Is(err, wire.ErrStale) || errors.Is(err, wire.ErrOverloaded):
+	case mustRebuildCreation(err):
 		l.creations.returnBatch(oldest.batch)
-	default:
-		oldest.batch.answerRequests(oldest.result.Value, err)
 	}
 	if err != nil && len(l.inFlight) == 0 {
 		l.replica.Wait(l.Context, retryDelay)

@@ -44,6 +44,7 @@ type Term struct {
 	schedule  EpochSchedule
 	creations creationQueue
 	backlog   pacing.RemovalBacklog
+	merger    erasureMerger
 
 	// retriedHoldPosition is the maxPosition of the last confirmHolds.
 	retriedHoldPosition uint64
@@ -139,12 +140,16 @@ type proposal struct {
 	result state.Result
 }
 
+func newProposal() *proposal { return &proposal{done: make(chan struct{})} }
+
+func (p *proposal) recordResult(result state.Result) {
+	p.result = result
+	close(p.done)
+}
+
 func (t *Term) startProposal(command state.Command) *proposal {
-	started := &proposal{done: make(chan struct{})}
-	t.replica.Group.Propose(t.Number, command, func(result state.Result) {
-		started.result = result
-		close(started.done)
-	})
+	started := newProposal()
+	t.replica.Group.Propose(t.Number, command, started.recordResult)
 	return started
 }
 

@@ -1,7 +1,9 @@
 package erasure
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -10,8 +12,12 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-// maxInFlightCreationCount makes the requests of a burst share their commands.
-const maxInFlightCreationCount = 8
+const (
+	// maxInFlightCreationCount makes the requests of a burst share their commands.
+	maxInFlightCreationCount = 8
+	// The rotation of minParallelRemovalCount users takes as long as the encryption of the shares.
+	minParallelRemovalCount = 64
+)
 
 // Sequencer orders the changes to the key tree in one leadership term. Each epoch or
 // creation is built on those in flight. It is not safe for concurrent use.
@@ -96,14 +102,14 @@ func (s *Sequencer) BuildEpoch(view *state.View, removalLimit uint64) (*state.Co
 	if err != nil {
 		return nil, err
 	}
-	return s.buildEpoch(view, func(root keymem.Key) (*keytree.Update, error) {
+	return s.buildEpoch(view, len(subjects), func(root keymem.Key) (*keytree.Update, error) {
 		return s.keyring.BuildRemoval(subjects, root, s.updates...)
 	})
 }
 
 // BuildDeepening is BuildEpoch for an epoch that removes nobody, and splits at most leafLimit leaves.
 func (s *Sequencer) BuildDeepening(view *state.View, leafLimit int) (*state.CommitEpoch, error) {
-	return s.buildEpoch(view, func(root keymem.Key) (*keytree.Update, error) {
+	return s.buildEpoch(view, 0, func(root keymem.Key) (*keytree.Update, error) {
 		return s.keyring.BuildDeepening(leafLimit, root, s.updates...)
 	})
 }
@@ -114,14 +120,24 @@ func (s *Sequencer) CanDeepen() bool {
 	return !s.hasFailed && !slices.ContainsFunc(s.updates, (*keytree.Update).IsDeepening)
 }
 
-func (s *Sequencer) buildEpoch(view *state.View, buildRotation func(root keymem.Key) (*keytree.Update, error)) (*state.CommitEpoch, error) {
-	root, sealedRoot, err := GenerateRoot(s.state.Cluster(), view.Members)
+func (s *Sequencer) buildEpoch(view *state.View, removalCount int, buildRotation func(root keymem.Key) (*keytree.Update, error),
+) (*state.CommitEpoch, error) {
+	root, encryptShares, err := seal.GenerateUnsealedRoot(s.state.Cluster(), listRecipients(view.Members))
 	if err != nil {
 		return nil, err
 	}
 	defer root.Destroy()
+	var sealedRoot *seal.SealedRoot
+	var encryptionErr error
+	var encryption sync.WaitGroup
+	if removalCount < minParallelRemovalCount {
+		sealedRoot, encryptionErr = encryptShares()
+	} else {
+		encryption.Go(func() { sealedRoot, encryptionErr = encryptShares() })
+	}
 	update, err := buildRotation(root)
-	if err != nil {
+	encryption.Wait()
+	if err = cmp.Or(err, encryptionErr); err != nil {
 		return nil, err
 	}
 	base := s.getBase(view)
@@ -167,9 +183,13 @@ func (s *Sequencer) listSubjects(firstSequence, count uint64) ([]wire.Subject, e
 
 // GenerateRoot gives every member a share, whether or not it is reachable.
 func GenerateRoot(cluster wire.ClusterID, members []state.Member) (keymem.Key, *seal.SealedRoot, error) {
+	return seal.GenerateRoot(cluster, listRecipients(members))
+}
+
+func listRecipients(members []state.Member) []seal.Recipient {
 	recipients := make([]seal.Recipient, len(members))
 	for index, member := range members {
 		recipients[index] = seal.Recipient{Member: member.Node, PublicKey: member.SealKey}
 	}
-	return seal.GenerateRoot(cluster, recipients)
+	return recipients
 }

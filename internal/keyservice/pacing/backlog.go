@@ -12,7 +12,8 @@ const (
 	// A request of any size is admitted while fewer than lowBacklogCount erasures await
 	// their epoch. That keeps epochs full, and the receipt of a later request near.
 	lowBacklogCount = 4096
-	// maxPassingCount requests for one user may pass each request that waits.
+	// maxPassingCount requests for one user are admitted beyond that, until another request is admitted
+	// in order. So they neither starve a batch nor, if they keep coming, lengthen the backlog without bound.
 	maxPassingCount = 1024
 	// MaxUnremovedCount bounds the accepted erasures that await their epoch, each of
 	// which every key node holds in memory.
@@ -27,13 +28,14 @@ type RemovalBacklog struct {
 	waiting []*Reservation
 	// reservedCount counts the erasures that are admitted and being proposed.
 	reservedCount int
+	// passedCount counts the requests that were admitted since the last one in order.
+	passedCount int
 }
 
 // Reservation is a request's position in the queue, and then its share of the backlog.
 type Reservation struct {
 	backlog      *RemovalBacklog
 	erasureCount int
-	passedCount  int
 	isAdmitted   bool
 	// becameNext is closed when isNext is set.
 	becameNext chan struct{}
@@ -73,7 +75,7 @@ func (r *Reservation) TryAdmit(unremovedCount int) error {
 	b := r.backlog
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	first, backlogCount := b.waiting[0], unremovedCount+b.reservedCount
+	backlogCount := unremovedCount + b.reservedCount
 	// The earlier requests that fit are about to be admitted too.
 	queuedCount := backlogCount
 	for index := 0; queuedCount < lowBacklogCount && b.waiting[index] != r; index++ {
@@ -81,8 +83,9 @@ func (r *Reservation) TryAdmit(unremovedCount int) error {
 	}
 	switch {
 	case queuedCount < lowBacklogCount:
-	case r.erasureCount == 1 && first.passedCount < maxPassingCount && backlogCount < MaxUnremovedCount:
-		first.passedCount++
+		b.passedCount = 0
+	case r.erasureCount == 1 && b.passedCount < maxPassingCount && backlogCount < MaxUnremovedCount:
+		b.passedCount++
 	default:
 		return fmt.Errorf("%d erasures await their removal, and %d requests their admission: %w", backlogCount, len(b.waiting), wire.ErrOverloaded)
 	}

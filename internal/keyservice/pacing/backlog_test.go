@@ -39,6 +39,21 @@ func TestSingleErasurePassesBatches(t *testing.T) {
 	}
 }
 
+func TestFloodOfSingleErasuresKeepsTheBacklogShort(t *testing.T) {
+	var backlog RemovalBacklog
+	unremovedCount, waiting := 0, backlog.Enqueue(1)
+	for range 100 {
+		for waiting.TryAdmit(unremovedCount) == nil {
+			waiting.Release()
+			waiting, unremovedCount = backlog.Enqueue(1), unremovedCount+1
+		}
+		if expected := lowBacklogCount + maxPassingCount; unremovedCount > expected {
+			t.Fatalf("unremovedCount = %d, expected at most %d", unremovedCount, expected)
+		}
+		unremovedCount -= 200
+	}
+}
+
 func TestBacklogCountsReservationsUntilTheirRelease(t *testing.T) {
 	var backlog RemovalBacklog
 	admitted, abandoned, last := backlog.Enqueue(lowBacklogCount), backlog.Enqueue(lowBacklogCount), backlog.Enqueue(2)

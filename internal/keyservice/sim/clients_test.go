@@ -80,7 +80,7 @@ func (g *gateway) callForUser(u *user, requirement driver.Requirement, change fu
 
 func (g *gateway) createUser(u *user) {
 	g.callForUser(u, driver.WithRootUnderLease, func(ctx context.Context, t *term) error {
-		_, err := t.logic.CreateUsers(ctx, []string{u.id})
+		_, _, err := t.logic.CreateUsers(ctx, []string{u.id})
 		return err
 	}, func(reply acknowledgement) {
 		if reply.recoveryCount != g.faults.recoveryCount {

@@ -14,10 +14,13 @@ type pipelineCounts struct {
 	creationOnEpochCount, epochOnCreationCount, rejectedCreationCount int
 	// updateOnDeepeningCount counts the creations and removals that are built on a deepening in flight.
 	updateOnDeepeningCount int
+	mergedCount            int
 }
 
 func (c *pipelineCounts) countProposal(applied *state.State, command state.Command) {
 	switch command := command.(type) {
+	case *state.MergedErasures:
+		c.mergedCount++
 	case *state.CreateUsers:
 		if command.Update.BaseRoot != applied.Tree().RootVersion() {
 			c.creationOnEpochCount++

@@ -73,6 +73,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RaiseLeasePeak](),
 	reflect.TypeFor[LowerLeaseBound](),
 	reflect.TypeFor[IndexUsers](),
+	reflect.TypeFor[MergedErasures](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

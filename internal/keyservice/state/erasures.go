@@ -32,8 +32,8 @@ func (tx *transaction) acceptErasure(target ErasureTarget, requestedAtMillis int
 	tx.unremoved.addErasure(erasure)
 	tx.requested = append(tx.requested, target.Subject)
 	if erasure.Existed() {
-		tx.setRecord(encodeIndexKey(revocationPrefix, tx.next.RevocationCount), target.StorageID[:])
-		tx.setRecord(encodeKey(erasedPrefix, target.StorageID[:]), []byte{})
+		tx.copyIndexedRecord(revocationPrefix, tx.next.RevocationCount, target.StorageID[:])
+		tx.copyRecord(erasedPrefix, target.StorageID[:], nil)
 		tx.next.RevocationCount++
 		tx.removeIndexedUser(target.StorageID)
 		tx.next.UserCount--

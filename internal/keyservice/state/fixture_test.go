@@ -33,9 +33,12 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, stores: map[string]*seal.Store{}}
 	// Two leaves, so that users share them.
-	f.config = state.Config{Store: kvtest.NewStore(t), Tree: keytree.Config{Shape: keytree.Shape{FanoutBits: 1, Depth: 1}}}
+	return newFixtureWithConfig(t, state.Config{Store: kvtest.NewStore(t), Tree: keytree.Config{Shape: keytree.Shape{FanoutBits: 1, Depth: 1}}})
+}
+
+func newFixtureWithConfig(t testing.TB, config state.Config) *fixture {
+	f := &fixture{t: t, config: config, stores: map[string]*seal.Store{}}
 	f.State = testutil.RequireValue(state.Open(f.config))
 	var bootstrap membership.Bootstrap
 	for _, name := range []string{"a", "b", "c", "d", "e"} {

@@ -48,6 +48,9 @@ func (o *RequestOutcome) encode() []byte {
 
 // GetRequestOutcome returns the outcome of the request called id, unless it has expired.
 func (s *State) GetRequestOutcome(id wire.RequestID) (outcome RequestOutcome, found bool, err error) {
+	if !s.outcomes.mayContain(id[:]) {
+		return outcome, false, nil
+	}
 	value, found, err := s.store.Get(nil, encodeKey(outcomePrefix, id[:]))
 	if err != nil || !found {
 		return outcome, false, err
@@ -84,10 +87,13 @@ type repeatableCommand interface {
 // committedRejection is the value of a command that is rejected, but whose writes must commit.
 type committedRejection struct{ err error }
 
-// Unwrap returns the command inside an ApplyOnce, which may be nil, or else command.
+// Unwrap returns the command inside an ApplyOnce, which may be nil, or inside a MergedErasures, or else command.
 func Unwrap(command Command) Command {
-	if wrapper, isWrapper := command.(*ApplyOnce); isWrapper {
+	switch wrapper := command.(type) {
+	case *ApplyOnce:
 		return wrapper.Command
+	case *MergedErasures:
+		return &wrapper.Erasures
 	}
 	return command
 }
@@ -133,14 +139,23 @@ func (c *ApplyOnce) apply(tx *transaction) (value any, _ error) {
 	} else if err != nil {
 		value = committedRejection{err}
 	}
+	c.addOutcome(outcomes, outcome, content)
+	return value, c.storeOutcomes(tx, outcomes)
+}
+
+// addOutcome takes the request's outcome, and the stored one of its ContentID.
+func (c *ApplyOnce) addOutcome(outcomes outcomeSet, outcome, content RequestOutcome) {
 	if outcomes[c.Request.ID] = outcome; c.Request.HasContentID() {
 		content.Latest.SignedAtMillis = max(content.Latest.SignedAtMillis, c.Request.SignedAtMillis)
 		outcomes[c.Request.ContentID] = content
 	}
+}
+
+func (c *ApplyOnce) storeOutcomes(tx *transaction, outcomes outcomeSet) error {
 	for _, id := range slices.SortedFunc(maps.Keys(outcomes), func(a, b wire.RequestID) int { return bytes.Compare(a[:], b[:]) }) {
 		c.storeOutcome(tx, id, outcomes[id])
 	}
-	return value, c.advanceCursor(tx, outcomes)
+	return c.advanceCursor(tx, outcomes)
 }
 
 func (c *ApplyOnce) repeatOutcome(tx *transaction, first RequestOutcome) (any, error) {

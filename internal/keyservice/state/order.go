@@ -53,6 +53,7 @@ func (k changeKind) preventsErasure() bool {
 func listChangeIDs(command Command, version wire.ClusterVersion) (requested, conflicting []wire.RequestID) {
 	switch c := command.(type) {
 	case *RequestErasures:
+		conflicting = make([]wire.RequestID, 0, len(c.Targets)+1)
 		for index := range c.Targets {
 			target := &c.Targets[index]
 			conflicting = append(conflicting, encodeChangeID(changeCancellation, target.Subject[:]))

@@ -195,6 +195,7 @@ func (c *RequestErasures) buildPlan(tx *transaction) (plan requestPlan, err erro
 	if plan.Origin == OriginCaller {
 		plan.request.DueAtMillis, err = tx.next.Schedules.GetDueMillis(plan.Timing, plan.Now)
 	}
+	plan.erasures = make([]plannedErasure, 0, len(c.Targets))
 	seen := make(map[wire.Subject]bool, len(c.Targets))
 	for index := 0; index < len(c.Targets) && err == nil; index++ {
 		if target := &c.Targets[index]; !seen[target.Subject] {

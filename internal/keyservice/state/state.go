@@ -39,7 +39,8 @@ type State struct {
 	log           *receiptlog.Log
 	view          atomic.Pointer[View]
 	unremoved     unremovedSet
-	tombstones    tombstoneFilter
+	tombstones    keyFilter
+	outcomes      keyFilter
 	cancellations cancellationIndex
 }
 
@@ -119,6 +120,8 @@ type transaction struct {
 	treeChange *keytree.Change
 	// requested receive a tombstone, and removed leave the key tree.
 	requested, removed []wire.Subject
+	// arena is the unused part of the memory that the keys and values of a large command share.
+	arena []byte
 }
 
 func (tx *transaction) setRecord(key, value []byte) {
@@ -129,6 +132,36 @@ func (tx *transaction) setRecord(key, value []byte) {
 func (tx *transaction) reserveRecords(count int) {
 	const commitRecordCount = 8
 	tx.writes = slices.Grow(tx.writes, count+commitRecordCount)
+}
+
+// copyBytes returns the concatenation of parts, with far fewer allocations than records.
+func (tx *transaction) copyBytes(parts ...[]byte) []byte {
+	const arenaBytesPerRecord, maxArenaBytes = 64, 32 << 10
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	if length > cap(tx.arena) {
+		tx.arena = make([]byte, 0, max(length, min(cap(tx.writes)*arenaBytesPerRecord, maxArenaBytes)))
+	}
+	copied := tx.arena
+	for _, part := range parts {
+		copied = append(copied, part...)
+	}
+	tx.arena = copied[length:]
+	return slices.Clip(copied)
+}
+
+// copyRecord is setRecord for a key suffix and a value that may be on the caller's stack.
+func (tx *transaction) copyRecord(prefix byte, suffix, value []byte) {
+	record := tx.copyBytes([]byte{prefix}, suffix, value)
+	keyBytes := 1 + len(suffix)
+	tx.setRecord(record[:keyBytes:keyBytes], record[keyBytes:])
+}
+
+// copyIndexedRecord is copyRecord for the key of encodeIndexKey.
+func (tx *transaction) copyIndexedRecord(prefix byte, index uint64, value []byte) {
+	tx.copyRecord(prefix, wire.AppendUint64(make([]byte, 0, 8), index), value)
 }
 
 func (tx *transaction) deleteRecord(key []byte) { tx.setRecord(key, nil) }
@@ -171,9 +204,12 @@ func (tx *transaction) commit() error {
 	}
 	for _, write := range tx.writes {
 		tx.cancellations.followWrite(write.Key, write.Value)
+		if write.Key[0] == outcomePrefix && write.Value != nil {
+			tx.outcomes.addKey(write.Key)
+		}
 	}
 	for _, subject := range tx.requested {
-		tx.tombstones.addSubject(subject)
+		tx.tombstones.addKey(subject[:])
 	}
 	for _, subject := range tx.removed {
 		tx.unremoved.deleteSubject(subject)

@@ -5,6 +5,9 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
+// maxErasureRecordBytes exceeds the encoding of a Tombstone and of a PendingErasure.
+const maxErasureRecordBytes = 128
+
 // Tombstone is the permanent record of an erased subject.
 type Tombstone struct {
 	// StorageID is zero if the user never had a key.
@@ -39,7 +42,7 @@ func decodeTombstone(value []byte) (tombstone Tombstone, err error) {
 
 // GetTombstone returns the tombstone of subject, if it has one.
 func (s *State) GetTombstone(subject wire.Subject) (tombstone Tombstone, found bool, err error) {
-	if s.View().RequestCount == 0 || !s.tombstones.mayContain(subject) {
+	if s.View().RequestCount == 0 || !s.tombstones.mayContain(subject[:]) {
 		return Tombstone{}, false, nil
 	}
 	value, found, err := s.store.Get(nil, encodeKey(tombstonePrefix, subject[:]))
@@ -51,7 +54,7 @@ func (s *State) GetTombstone(subject wire.Subject) (tombstone Tombstone, found b
 }
 
 func (tx *transaction) setTombstone(subject wire.Subject, tombstone Tombstone) {
-	tx.setRecord(encodeKey(tombstonePrefix, subject[:]), tombstone.appendTo(nil))
+	tx.copyRecord(tombstonePrefix, subject[:], tombstone.appendTo(make([]byte, 0, maxErasureRecordBytes)))
 }
 
 // PendingErasure is a request whose removal is not logged, or whose fence has
@@ -68,9 +71,10 @@ type PendingErasure struct {
 }
 
 func (tx *transaction) setPending(erasure PendingErasure) {
-	value := wire.AppendUvarint(erasure.Subject[:], uint64(erasure.RequestedAtMillis))
+	value := append(make([]byte, 0, maxErasureRecordBytes), erasure.Subject[:]...)
+	value = wire.AppendUvarint(value, uint64(erasure.RequestedAtMillis))
 	value = wire.AppendUvarint(wire.AppendUvarint(value, erasure.RevocationCount), erasure.RemovalEpoch)
-	tx.setRecord(encodeIndexKey(pendingPrefix, erasure.Sequence), erasure.appendTo(value))
+	tx.copyIndexedRecord(pendingPrefix, erasure.Sequence, erasure.appendTo(value))
 }
 
 func decodePending(sequence uint64, value []byte) (erasure PendingErasure, err error) {
