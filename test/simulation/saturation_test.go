@@ -13,6 +13,9 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
+// saturatedReactionTime replaces reactionTime on saturated hosts, for a key or storage node. A gateway gets twice as long.
+const saturatedReactionTime = 3 * time.Second
+
 // saturateHosts pauses every node briefly and often, as an oversubscribed host does, until ctx ends.
 func (c *cluster) saturateHosts(ctx context.Context, goroutines *sync.WaitGroup) {
 	const meanPause, maxPause, meanRunDuration = 30 * time.Millisecond, 120 * time.Millisecond, 40 * time.Millisecond
@@ -40,9 +43,15 @@ func TestSaturatedHostsBlameNoNodeButADelayedOne(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.requireNoBlame(logOffset)
 		c.degradeAllLinks(leader, newDelayedLink(300*time.Millisecond))
-		time.Sleep(meteredDuration)
+		time.Sleep(saturatedReactionTime)
 		if c.findKeyLeader() == leader {
-			c.t.Errorf("%s leads the key service after a delay of %s, expected another node", leader, meteredDuration)
+			c.t.Errorf("%s leads the key service after a delay of %s, expected another node", leader, saturatedReactionTime)
+		}
+		gateway := c.findFirstGateway()
+		c.degradeAllLinks(gateway, newDelayedLink(500*time.Millisecond))
+		time.Sleep(2 * saturatedReactionTime)
+		if c.checkReadiness(gateway.config.Gateway.S3Address) == nil {
+			c.t.Errorf("%s is ready after a delay of %s, expected it to be unready", gateway, 2*saturatedReactionTime)
 		}
 	})
 }

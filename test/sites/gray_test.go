@@ -37,8 +37,7 @@ const (
 	cachedUserCount, uncachedUserCount = 600, 10_000
 )
 
-// grayCluster is a cluster behind HAProxy, whose clients do not retry. It serves plain HTTP, because
-// each waiting request opens a connection, and those handshakes would overload the two threads of HAProxy.
+// grayCluster is a cluster behind HAProxy, with TLS on both sides. Its clients do not retry.
 type grayCluster struct {
 	balancer
 	client       harness.S3Client
@@ -54,7 +53,7 @@ type requestSample struct {
 
 func startGrayCluster(b *testing.B) *grayCluster {
 	cluster := harness.Start(b, harness.Options{
-		StorageNodeCount: 6, GatewayCount: 3, PartitionCount: 12, Partitionable: true, Executable: os.Getenv(executableVariable),
+		StorageNodeCount: 6, GatewayCount: 3, PartitionCount: 12, Partitionable: true, HTTPS: true, Executable: os.Getenv(executableVariable),
 		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--domain=" + gatewayDomain}},
 	})
 	c := &grayCluster{balancer: startBalancer(b, cluster)}

@@ -212,7 +212,7 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	if q.window.addSample(sample) {
 		q.trialStart.Store(int64(now))
 	} else if hasTrial && q.window.limit == unlimitedWindow {
-		q.shedder.restartBacklog(runningTrial.getDemand(), float64(waitingCost))
+		q.shedder.restartBacklog(float64(waitingCost)/float64(runningTrial.sampleCount), float64(waitingCost))
 	}
 	q.updateOutageLocked(isContended && activeCost+waitingCost > minActiveCost)
 	q.updateWaitLimitsLocked(now)
@@ -238,14 +238,14 @@ func (q *Queue) updateOutageLocked(mayStart bool) {
 	q.isStalled.Store(stallDuration >= time.Second)
 	if q.hasOutage {
 		q.hasOutage = q.hasRefused || stallDuration > 0
-	} else if mayStart && stallDuration >= failoverTimeout+q.window.baseLatency {
+	} else if mayStart && stallDuration >= failoverTimeout+q.window.getExpectedLatency() {
 		q.hasOutage = stallDuration >= maxWait || q.config.IsStallShared == nil || !q.config.IsStallShared()
 	}
 }
 
 func (q *Queue) refuseOverdueLocked(now time.Duration) {
 	for _, list := range [...]*waitList{&q.ordinary, &q.dominant} {
-		timeout := maxWait + q.window.baseLatency
+		timeout := maxWait + q.window.getExpectedLatency()
 		if q.hasOutage {
 			timeout = 0
 		} else if list.maxCost > 0 {

@@ -205,7 +205,7 @@ func TestLastingDelayOfALinkRefusesNothing(t *testing.T) {
 		if _, refused := model.runLoad(2*maxCatchUpTime, offeredRate, capacity); refused > 0 {
 			t.Errorf("latency %s: refused %d requests, expected none", latency, refused)
 		}
-		if _, refused := model.runLoad(4*time.Second+12*latency, 2*capacity, capacity); refused == 0 {
+		if _, refused := model.runLoad(4*time.Second+16*latency, 2*capacity, capacity); refused == 0 {
 			t.Errorf("latency %s: refused nothing at twice the capacity", latency)
 		}
 	}

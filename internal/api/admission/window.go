@@ -14,8 +14,8 @@ const (
 	// A trial starts once the latency has been high for trialDelay, and ends once it has not fallen for trialTimeout.
 	trialDelay   = 600 * time.Millisecond
 	trialTimeout = 500 * time.Millisecond
-	// Trials are repeated every minTrialPeriod, or every trialPeriodFactor base latencies. A confirmed base latency
-	// multiplies the latter by confirmedPeriodFactor.
+	// Trials are repeated every minTrialPeriod, or every trialPeriodFactor base latencies. An open window or
+	// a confirmed base latency multiplies the latter by confirmedPeriodFactor.
 	confirmedPeriodFactor = 4
 	minTrialPeriod        = 4 * time.Second
 	trialPeriodFactor     = 8
@@ -68,21 +68,27 @@ type window struct {
 
 type trial struct {
 	// These preceded the trial.
-	initialCost                        int64
 	wasOpen                            bool
 	initialLatency, initialBaseLatency time.Duration
 	// lowestLatency is zero until one of the trial's own requests has completed.
 	lowestLatency time.Duration
 	// sinceFall is the time since lowestLatency last fell by a tenth.
-	sinceFall time.Duration
+	sinceFall   time.Duration
+	sampleCount int
 }
 
-// getDemand returns the cost that arrived in an interval before the trial, provided that there was no queue.
-func (t *trial) getDemand() float64 {
-	return float64(t.initialCost) * float64(sampleInterval) / float64(max(t.lowestLatency, 1))
+// getTargetLatency leaves room for group commit. A lone request takes one sync, and one under a steady load also waits
+// for the previous sync and for its batch to be sent.
+func getTargetLatency(baseLatency time.Duration) time.Duration {
+	return max(minTargetLatency, baseLatency*5/2-minTargetLatency*2/3)
 }
 
 func newWindow() window { return window{limit: unlimitedWindow, targetLatency: minTargetLatency} }
+
+// getExpectedLatency is how long the resource may take without having stalled.
+func (w *window) getExpectedLatency() time.Duration {
+	return min(max(w.baseLatency, w.latency), failoverTimeout)
+}
 
 // isSaturated reports that the window keeps a queue inside the resource, so that a larger one would only add latency.
 func (w *window) isSaturated() bool {
@@ -113,12 +119,12 @@ func (w *window) addSample(latest windowSample) (hasTrialStarted bool) {
 			if w.limit == unlimitedWindow && latest.stallDuration > 0 {
 				w.throughput = max(w.throughput, latest.usualCost)
 			}
-			w.trial = &trial{initialLatency: w.latency, initialBaseLatency: w.baseLatency, initialCost: latest.activeCost, wasOpen: isOpen}
+			w.trial = &trial{initialLatency: w.latency, initialBaseLatency: w.baseLatency, wasOpen: isOpen}
 			isOpen = false
 		}
 	}
 
-	w.targetLatency = max(minTargetLatency, max(w.baseLatency, latest.roundTripTime)*3/2)
+	w.targetLatency = getTargetLatency(max(w.baseLatency, latest.roundTripTime))
 	switch {
 	case isOpen:
 		w.limit = unlimitedWindow
@@ -142,14 +148,13 @@ func (w *window) isTrialDue(latest windowSample, isOpen bool) bool {
 	if w.highDuration >= trialDelay && w.latency > w.targetLatency && (!isOpen || latest.load >= loadSuspect) {
 		return true
 	}
-	isExplained := w.baseLatency <= 2*latest.roundTripTime+minTargetLatency || w.isBaseConfirmed && w.latency <= w.baseLatency*5/4
-	if isOpen && (isExplained || latest.load != loadCalm) {
+	if isOpen && w.baseLatency <= 2*latest.roundTripTime+minTargetLatency {
 		return false
 	}
 	// A trial may mistake the queues of other gateways for the base latency, so they all repeat it at the
 	// same time of the wall clock. Each period is a multiple of the shorter ones.
 	period, minPeriod := minTrialPeriod, trialPeriodFactor*w.baseLatency
-	if !isOpen && w.isBaseConfirmed {
+	if isOpen || w.isBaseConfirmed {
 		minPeriod *= confirmedPeriodFactor
 	}
 	for period < minPeriod {
@@ -161,6 +166,7 @@ func (w *window) isTrialDue(latest windowSample, isOpen bool) bool {
 // continueTrial reports whether the trial has ended without finding a queue.
 func (w *window) continueTrial(latest windowSample) (opensWindow bool) {
 	t := w.trial
+	t.sampleCount++
 	t.sinceFall = extendWhile(t.sinceFall, t.lowestLatency > 0 || latest.activeCost == 0)
 	if latency := max(latest.fresh.getMeanLatency(), 1); latest.fresh.cost > 0 && (t.lowestLatency == 0 || latency < t.lowestLatency) {
 		if t.lowestLatency == 0 || latency < t.lowestLatency*9/10 {
@@ -175,6 +181,6 @@ func (w *window) continueTrial(latest windowSample) (opensWindow bool) {
 	}
 	w.isBaseConfirmed = isConfirmed
 	w.baseLatency, w.meanLatency, w.trial = min(t.lowestLatency, failoverTimeout), t.lowestLatency, nil
-	foundQueue := isNegligible || t.lowestLatency < t.initialLatency*3/4
+	foundQueue := isNegligible || t.initialLatency > getTargetLatency(t.lowestLatency)
 	return !foundQueue && (t.wasOpen || !isConfirmed && latest.load != loadOverloaded)
 }

@@ -69,7 +69,7 @@ func TestOverloadAfterAHighLatencyIsControlled(t *testing.T) {
 		model.minLatency = 200 * time.Millisecond
 		model.runLoad(10*time.Second, capacity/2, capacity)
 		model.minLatency = time.Millisecond
-		model.runLoad(20*time.Second, 2*capacity, capacity)
+		model.runLoad(time.Minute, 2*capacity, capacity)
 		requireControlledOverload(t, model, capacity)
 	})
 }
@@ -129,7 +129,7 @@ func TestRisingRoundTripTimeDelaysNothing(t *testing.T) {
 			t.Fatalf("refused %d requests at a p99 of %s, expected none at %s", refusedCount, model.getP99(), model.minLatency)
 		}
 	}
-	if _, refusedCount := model.runLoad(10*time.Second, 4*capacity, capacity); refusedCount == 0 {
+	if _, refusedCount := model.runLoad(15*time.Second, 4*capacity, capacity); refusedCount == 0 {
 		t.Error("refused nothing at four times the capacity")
 	}
 }

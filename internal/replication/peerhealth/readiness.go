@@ -26,8 +26,9 @@ const (
 	// because TCP's retransmissions make them reconnect at different times.
 	reconnectionDelay = 3 * time.Second
 	// saturatedImpairmentDelay replaces impairmentDelay while most gateways are saturated. Each of
-	// them then stalls now and then, and removing one takes capacity from a cluster that lacks it.
-	saturatedImpairmentDelay = 10 * time.Second
+	// them then stalls now and then, and removing one takes capacity from a cluster that lacks it. The delay outlasts
+	// one series of stalls, and the time that admission needs to shorten the queue of an overloaded gateway.
+	saturatedImpairmentDelay = stallWindow + 500*time.Millisecond
 	// For returnDuration after it is ready again, a gateway has too little load to show what a typical one sees.
 	returnDuration = 15 * time.Second
 	// maxUnreadyHoldDuration is short, because an unready gateway's capacity is missing.

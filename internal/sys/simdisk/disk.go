@@ -28,6 +28,8 @@ const (
 // Condition is the state of a disk. The zero value is healthy.
 type Condition struct {
 	SyncDelay time.Duration
+	// BytesPerSecond, unless it is zero, makes each sync wait until the disk has had time for all earlier writes.
+	BytesPerSecond int64
 	// WriteError, unless it is nil, fails every write and sync.
 	WriteError error
 	// ObserveSync, unless it is nil, is called twice by each sync: before and after it takes effect.
@@ -43,6 +45,8 @@ type Disk struct {
 	unsynced map[uint64]*unsyncedFile
 	// trackedCount is the number of entries ever added to unsynced.
 	trackedCount int
+	// busyUntil is when the writes so far will have passed Condition.BytesPerSecond.
+	busyUntil time.Time
 }
 
 // New returns a healthy disk.
@@ -183,4 +187,11 @@ func (f *unsyncedFile) undoChanges(drawLoss func() bool) error {
 		return f.handle.Truncate(f.records[0].previousSize)
 	}
 	return nil
+}
+
+func (d *Disk) consumeBandwidthLocked(sizeBytes int) {
+	if d.condition.BytesPerSecond > 0 {
+		transferTime := time.Duration(sizeBytes) * time.Second / time.Duration(d.condition.BytesPerSecond)
+		d.busyUntil = time.Now().Add(max(time.Until(d.busyUntil), 0) + transferTime)
+	}
 }

@@ -72,6 +72,7 @@ func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
 		if err := f.process.disk.condition.WriteError; err != nil {
 			return &fs.PathError{Op: "write", Path: f.Name(), Err: err}
 		}
+		f.process.disk.consumeBandwidthLocked(len(data))
 		tracked, err := f.process.disk.trackFileLocked(f)
 		if err == nil {
 			err = tracked.recordWrite(offset, int64(len(data)))
@@ -95,10 +96,13 @@ func (f *file) Sync() error {
 	disk, startedAt := f.process.disk, time.Now()
 	var records []*undoRecord
 	var children []*unsyncedFile
+	var busyUntil time.Time
 	_ = f.process.runLocked(func() error {
 		records, children = disk.listUnsyncedLocked(f.inode)
+		busyUntil = disk.busyUntil
 		return nil
 	})
+	time.Sleep(time.Until(busyUntil))
 	time.Sleep(minSyncDuration + rand.N(minSyncDuration))
 	for !f.process.isKilled.Load() && time.Since(startedAt) < disk.getCondition().SyncDelay {
 		time.Sleep(min(conditionPollInterval, disk.getCondition().SyncDelay-time.Since(startedAt)))
