@@ -13,8 +13,8 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-// saturatedReactionTime replaces reactionTime on saturated hosts, for a key or storage node. A gateway gets twice as long.
-const saturatedReactionTime = 3 * time.Second
+// saturatedReactionTime replaces reactionTime on saturated hosts.
+const saturatedReactionTime = 4 * time.Second
 
 // saturateHosts pauses every node briefly and often, as an oversubscribed host does, until ctx ends.
 func (c *cluster) saturateHosts(ctx context.Context, goroutines *sync.WaitGroup) {
@@ -49,9 +49,9 @@ func TestSaturatedHostsBlameNoNodeButADelayedOne(t *testing.T) {
 		}
 		gateway := c.findFirstGateway()
 		c.degradeAllLinks(gateway, newDelayedLink(500*time.Millisecond))
-		time.Sleep(2 * saturatedReactionTime)
+		time.Sleep(saturatedReactionTime + time.Second)
 		if c.checkReadiness(gateway.config.Gateway.S3Address) == nil {
-			c.t.Errorf("%s is ready after a delay of %s, expected it to be unready", gateway, 2*saturatedReactionTime)
+			c.t.Errorf("%s is ready after a delay of %s, expected it to be unready", gateway, saturatedReactionTime+time.Second)
 		}
 	})
 }

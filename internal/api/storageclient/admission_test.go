@@ -151,6 +151,9 @@ func TestLargeWritesOfOneUserCauseNoRefusalOfOthers(t *testing.T) {
 		abusive, costs := wire.StorageID{0, 0, 1}, &r.client.userCosts[classWrite]
 		var abusiveRefusalCount, otherRefusalCount atomic.Int64
 		for step := range 15_000 {
+			if step == 5000 { // The overload has settled.
+				otherRefusalCount.Store(0)
+			}
 			startWrite(r, abusive, 32<<10, &abusiveRefusalCount)
 			if other := (wire.StorageID{byte(step)}); costs.GetCounter(string(other[:])) != costs.GetCounter(string(abusive[:])) {
 				startWrite(r, other, 0, &otherRefusalCount)

@@ -324,7 +324,10 @@ func (m *Monitor) compareGatewaysLocked(own connectivity) comparison {
 		result.reason, result.delay = lostPartitions, impairmentDelay+m.groups[wire.RoleStorage].getRotationDuration()
 	}
 	if isSaturated && !result.lacksMajority {
-		result.delay = max(result.delay, saturatedImpairmentDelay)
+		result.delay, result.maxGap = max(result.delay, saturatedImpairmentDelay), saturatedGap
+		if result.reason == stalls {
+			result.delay = saturatedStallDelay
+		}
 	}
 	return result
 }

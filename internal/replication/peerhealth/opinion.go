@@ -45,8 +45,8 @@ var (
 	verySlowRule = opinionRule{verySlowExcess, 9, 10}
 	// The smaller the excess, the longer it must last.
 	slowRules = []opinionRule{{lateExcess, 4, 6}, {10 * time.Millisecond, historyLength - 2, historyLength}}
-	// saturatedRules replace all others while the prober's jitterLog shows saturation.
-	saturatedRules = []opinionRule{verySlowRule, {lateExcess, 12, 16}}
+	// saturatedRule replaces all others while the prober's jitterLog shows saturation. It outlasts a stall of 2 s.
+	saturatedRule = opinionRule{lateExcess, 24, historyLength}
 )
 
 // computeExcess returns how much of latency is due to the probed node. baseline is the latency of a typical
@@ -103,7 +103,7 @@ func (h *history) formOpinion(typicalStallCount int, isSaturated bool) opinion {
 	stallCount := h.countStalls()
 	hasStalls := stallCount >= minStallCount || min(stallCount, h.countRuns(verySlowExcess)) >= minStallCount-1
 	switch {
-	case isSaturated && slices.ContainsFunc(saturatedRules, h.matchesRule):
+	case isSaturated && h.matchesRule(saturatedRule):
 		return opinionSlow
 	case isSaturated:
 		return opinionNormal

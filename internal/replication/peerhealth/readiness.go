@@ -27,8 +27,11 @@ const (
 	reconnectionDelay = 3 * time.Second
 	// saturatedImpairmentDelay replaces impairmentDelay while most gateways are saturated. Each of
 	// them then stalls now and then, and removing one takes capacity from a cluster that lacks it. The delay outlasts
-	// one series of stalls, and the time that admission needs to shorten the queue of an overloaded gateway.
-	saturatedImpairmentDelay = stallWindow + 500*time.Millisecond
+	// the time that admission needs to shorten the queue of an overloaded gateway, and saturatedStallDelay the
+	// time for which one series of stalls is counted. The comparison may then fail for saturatedGap at a time.
+	saturatedImpairmentDelay = 3 * time.Second
+	saturatedStallDelay      = 2 * stallWindow
+	saturatedGap             = 500 * time.Millisecond
 	// For returnDuration after it is ready again, a gateway has too little load to show what a typical one sees.
 	returnDuration = 15 * time.Second
 	// maxUnreadyHoldDuration is short, because an unready gateway's capacity is missing.
@@ -188,8 +191,8 @@ func describeImpairment(own connectivity, summaries []connectivity) string {
 
 // impairmentTimer turns the results of describeImpairment into a gateway's readiness.
 type impairmentTimer struct {
-	// since is zero unless every result since then was an impairment.
-	since time.Time
+	// since is zero unless the results from then until impairedAt were impairments.
+	since, impairedAt time.Time
 	// outageSince is zero unless the gateway has lacked a partition, or a majority of one role, since then.
 	outageSince time.Time
 	reason      string
@@ -198,9 +201,9 @@ type impairmentTimer struct {
 
 // comparison is the result of one comparison of a gateway with the others.
 type comparison struct {
-	// reason is empty unless the gateway is impaired. It must hold for delay.
-	reason string
-	delay  time.Duration
+	// reason is empty unless the gateway is impaired. It must hold for delay, with interruptions of under maxGap.
+	reason        string
+	delay, maxGap time.Duration
 	// A gateway that lacksMajority of one role cannot serve, so it is unready however many others are.
 	lacksMajority, lacksPartition bool
 }
@@ -216,7 +219,11 @@ func (t *impairmentTimer) update(result comparison, counts gatewayCounts, now ti
 	case t.since.Sub(t.outageSince) > impairmentDelay:
 		delay = max(delay, reconnectionDelay)
 	}
+	if reason != "" {
+		t.impairedAt = now
+	}
 	switch {
+	case reason == "" && now.Sub(t.impairedAt) < result.maxGap:
 	case reason == "":
 		t.since = time.Time{}
 	case t.since.IsZero():

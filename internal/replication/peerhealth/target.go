@@ -60,7 +60,9 @@ func (t *target) isUnsettled(now time.Time) bool {
 		return t.failedRoundCount <= minFailedRoundCount
 	}
 	report := t.peer.GetReport(now)
-	return report.Slowness == NotSlow && (t.isLost(now) || t.history.isUnsettled() || report.isDoubted)
+	// On saturated hosts, an opinion needs more late samples than history.isUnsettled covers.
+	isUndecided := t.opinion == opinionNormal && t.history.countSamples(lateExcess, unsettledLength) > 0
+	return report.Slowness == NotSlow && (t.isLost(now) || isUndecided || t.history.isUnsettled() || report.isDoubted)
 }
 
 func (t *target) needsFocus(now time.Time) bool {
@@ -68,7 +70,7 @@ func (t *target) needsFocus(now time.Time) bool {
 		return true
 	}
 	if t.opinion == opinionNormal {
-		return false
+		return t.history.countSamples(lateExcess, 2) == 2
 	}
 	report := t.peer.GetReport(now)
 	return report.Slowness == NotSlow || report.proberCount < sufficientProberCount
