@@ -9,11 +9,12 @@ import (
 	"github.com/harbornote/shredstore/internal/bench/httpconn"
 )
 
-// The settings of deploy/haproxy: inter, fastinter, both values of timeout check, fall and rise.
+// The settings of deploy/haproxy: inter, fastinter, both values of timeout check, fall, rise and slowstart.
 const (
 	checkInterval, fastCheckInterval   = 500 * time.Millisecond, 10 * time.Millisecond
 	plainCheckTimeout, tlsCheckTimeout = 500 * time.Millisecond, 2 * time.Second
 	fallCheckCount, riseCheckCount     = 3, 2
+	slowStartDuration                  = 20 * time.Second
 )
 
 // endpointHealth is HAProxy's state of one server.
@@ -22,10 +23,12 @@ type endpointHealth struct {
 	isDown, isDraining bool
 	// opposingCount is the number of checks in a row that contradict isDown.
 	opposingCount int
+	// unreadyAt is the time of the last check after which the server was not ready.
+	unreadyAt time.Time
 }
 
 // recordCheck takes zero for a check without an answer.
-func (h *endpointHealth) recordCheck(statusCode int) (isReady bool, nextDelay time.Duration) {
+func (h *endpointHealth) recordCheck(statusCode int, now time.Time) (weight int64, nextDelay time.Duration) {
 	// Status 404 keeps a server from going down, but does not bring one up.
 	isPassed := statusCode == http.StatusOK || statusCode == http.StatusNotFound && !h.isDown
 	if isPassed {
@@ -41,10 +44,14 @@ func (h *endpointHealth) recordCheck(statusCode int) (isReady bool, nextDelay ti
 	if h.opposingCount > 0 {
 		nextDelay = fastCheckInterval
 	}
-	return !h.isDown && !h.isDraining, nextDelay
+	if h.isDown || h.isDraining {
+		h.unreadyAt = now
+		return 0, nextDelay
+	}
+	return min(1+int64(now.Sub(h.unreadyAt)/(slowStartDuration/fullWeight)), fullWeight), nextDelay
 }
 
-// runHealthChecks tells the router whether the endpoint at index is ready, until ctx ends.
+// runHealthChecks sets the weight of the endpoint at index until ctx ends.
 func (r *run) runHealthChecks(ctx context.Context, index int) {
 	endpoint, timeout := &r.endpoints[index], plainCheckTimeout
 	if endpoint.UsesTLS() {
@@ -56,8 +63,8 @@ func (r *run) runHealthChecks(ctx context.Context, index int) {
 	for delay := time.Duration(0); sleepUntil(ctx, time.Now().Add(delay)); {
 		response, _ := connection.Exchange(endpoint, request, time.Now().Add(timeout)) // An error leaves StatusCode zero.
 		connection.Close()
-		var isReady bool
-		isReady, delay = health.recordCheck(response.StatusCode)
-		r.router.setReady(index, isReady)
+		var weight int64
+		weight, delay = health.recordCheck(response.StatusCode, time.Now())
+		r.router.setWeight(index, weight)
 	}
 }

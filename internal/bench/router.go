@@ -5,51 +5,59 @@ import (
 	"sync/atomic"
 )
 
-// balanceFactorPercent is hash-balance-factor of deploy/haproxy.
-const balanceFactorPercent = 150
+const (
+	// balanceFactorPercent is hash-balance-factor of deploy/haproxy.
+	balanceFactorPercent = 150
+	// fullWeight is the number of steps in which HAProxy gives a recovered server its load.
+	fullWeight = 16
+)
 
-// router chooses endpoints as deploy/haproxy does. Each user has a pseudorandom order of the endpoints, and a
-// request goes to the first that is ready and has less than balanceFactorPercent of the mean requests in flight.
-// If no endpoint is ready, all count as ready. A router is safe for concurrent use.
+// router chooses endpoints as deploy/haproxy does. Each user has a pseudorandom order of the endpoints, in which
+// each appears in proportion to its weight. A request goes to the first that has less than balanceFactorPercent of its
+// share of the requests in flight. If all weights are zero, they count as full. A router is safe for concurrent use.
 type router struct {
-	endpoints  []routedEndpoint
-	totalCount atomic.Int32
-	// unreadyCount counts the endpoints with isUnready.
-	unreadyCount atomic.Int32
+	endpoints               []routedEndpoint
+	totalCount, totalWeight atomic.Int64
 }
 
 type routedEndpoint struct {
-	inFlightCount atomic.Int32
-	isUnready     atomic.Bool
+	inFlightCount, weight atomic.Int64
 }
 
 func newRouter(endpointCount int) *router {
-	return &router{endpoints: make([]routedEndpoint, max(endpointCount, 1))}
+	r := &router{endpoints: make([]routedEndpoint, max(endpointCount, 1))}
+	for index := range r.endpoints {
+		r.setWeight(index, fullWeight)
+	}
+	return r
 }
 
-// chooseEndpoint ends because some ready endpoint is at or below the mean.
+// chooseEndpoint ends because some endpoint has no more than its share.
 func (r *router) chooseEndpoint(userNumber uint64) int {
 	for order := *rand.NewPCG(userNumber, userNumber); ; {
-		index, readyCount := r.drawEndpoint(&order), len(r.endpoints)-int(r.unreadyCount.Load())
+		index, minWeight := r.drawEndpoint(&order)
 		endpoint := &r.endpoints[index]
-		if readyCount == 0 {
-			readyCount = len(r.endpoints)
-		} else if endpoint.isUnready.Load() {
-			continue
+		weight, totalWeight := endpoint.weight.Load(), r.totalWeight.Load()
+		if totalWeight == 0 {
+			weight, totalWeight = fullWeight, int64(fullWeight*len(r.endpoints))
 		}
-		if 100*int(endpoint.inFlightCount.Load())*readyCount < balanceFactorPercent*int(r.totalCount.Load()+1) {
+		hasCapacity := 100*endpoint.inFlightCount.Load()*totalWeight < balanceFactorPercent*(r.totalCount.Load()+1)*weight
+		if weight >= minWeight && hasCapacity {
 			return index
 		}
 	}
 }
 
-// getHomeEndpoint returns the first endpoint in the user's order.
+// getHomeEndpoint returns the first endpoint in the user's order at full weights.
 func (r *router) getHomeEndpoint(userNumber uint64) int {
-	return r.drawEndpoint(rand.NewPCG(userNumber, userNumber))
+	index, _ := r.drawEndpoint(rand.NewPCG(userNumber, userNumber))
+	return index
 }
 
-func (r *router) drawEndpoint(order *rand.PCG) int {
-	return int(order.Uint64() % uint64(len(r.endpoints)))
+// drawEndpoint returns the next endpoint of order, and the weight that it needs to appear there.
+func (r *router) drawEndpoint(order *rand.PCG) (index int, minWeight int64) {
+	value := order.Uint64()
+	return int(value / fullWeight % uint64(len(r.endpoints))), 1 + int64(value%fullWeight)
 }
 
 // addRequest counts a request, and returns the argument of removeRequest.
@@ -65,11 +73,7 @@ func (r *router) removeRequest(index int) {
 	r.totalCount.Add(-1)
 }
 
-func (r *router) setReady(index int, isReady bool) {
-	wasUnready := r.endpoints[index].isUnready.Swap(!isReady)
-	if isReady && wasUnready {
-		r.unreadyCount.Add(-1)
-	} else if !isReady && !wasUnready {
-		r.unreadyCount.Add(1)
-	}
+// setWeight takes 0 to fullWeight.
+func (r *router) setWeight(index int, weight int64) {
+	r.totalWeight.Add(weight - r.endpoints[index].weight.Swap(weight))
 }

@@ -29,7 +29,7 @@ func TestRouterBoundsTheLoadOfOneEndpoint(t *testing.T) {
 func TestUsersOfAnUnreadyEndpointSpreadOverTheOthers(t *testing.T) {
 	const endpointCount, userCount, shardCount = 4, 24_000, 48
 	r := newRouter(endpointCount)
-	r.setReady(0, false)
+	r.setWeight(0, 0)
 	var movedCounts [endpointCount]int
 	for user := range uint64(userCount) {
 		home, chosen := r.getHomeEndpoint(user*shardCount), r.chooseEndpoint(user*shardCount)
@@ -45,7 +45,7 @@ func TestUsersOfAnUnreadyEndpointSpreadOverTheOthers(t *testing.T) {
 		}
 	}
 	for index := range endpointCount {
-		r.setReady(index, false)
+		r.setWeight(index, 0)
 	}
 	if chosen := r.chooseEndpoint(7); chosen != r.getHomeEndpoint(7) {
 		t.Errorf("without a ready endpoint, the user was sent to endpoint %d instead of %d", chosen, r.getHomeEndpoint(7))
@@ -58,7 +58,7 @@ func TestRouterHasTheSettingsOfHAProxy(t *testing.T) {
 	for _, setting := range []string{
 		"hash-balance-factor " + strconv.Itoa(balanceFactorPercent), "timeout check " + tlsCheckTimeout.String(),
 		"inter " + checkInterval.String(), "fastinter " + fastCheckInterval.String(),
-		"fall " + strconv.Itoa(fallCheckCount), "rise " + strconv.Itoa(riseCheckCount),
+		"slowstart " + slowStartDuration.String(), "fall " + strconv.Itoa(fallCheckCount), "rise " + strconv.Itoa(riseCheckCount),
 	} {
 		if !strings.Contains(string(config), setting) {
 			t.Errorf("haproxy.cfg lacks %q", setting)
@@ -72,8 +72,27 @@ func TestHealthFollowsFallAndRise(t *testing.T) {
 		statusCode int
 		isReady    bool
 	}{{404, false}, {200, true}, {0, true}, {0, true}, {200, true}, {0, true}, {503, true}, {0, false}, {404, false}, {200, false}, {200, true}} {
-		if isReady, _ := health.recordCheck(check.statusCode); isReady != check.isReady {
-			t.Errorf("check %d with status %d: isReady = %t, expected %t", index, check.statusCode, isReady, check.isReady)
+		if weight, _ := health.recordCheck(check.statusCode, time.Now()); weight > 0 != check.isReady {
+			t.Errorf("check %d with status %d: weight = %d, expected isReady %t", index, check.statusCode, weight, check.isReady)
+		}
+	}
+}
+
+func TestRecoveredEndpointGetsItsUsersGradually(t *testing.T) {
+	const endpointCount, userCount = 4, 8000
+	r, health, start := newRouter(endpointCount), endpointHealth{}, time.Now()
+	health.recordCheck(http.StatusNotFound, start)
+	for elapsed, expectedPercent := range map[time.Duration]int{checkInterval: 2, slowStartDuration / 2: 16, slowStartDuration: 25} {
+		weight, _ := health.recordCheck(http.StatusOK, start.Add(elapsed))
+		r.setWeight(0, weight)
+		routedCount := 0
+		for user := range uint64(userCount) {
+			if r.chooseEndpoint(user) == 0 {
+				routedCount++
+			}
+		}
+		if percent := 100 * routedCount / userCount; percent < expectedPercent-2 || percent > expectedPercent+2 {
+			t.Errorf("after %s the endpoint has %d%% of the users, expected %d%%", elapsed, percent, expectedPercent)
 		}
 	}
 }

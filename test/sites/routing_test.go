@@ -86,6 +86,32 @@ func TestHAProxyRoutesEachBucketToOneGateway(t *testing.T) {
 	}
 }
 
+func TestHAProxyReturnsBucketsGradually(t *testing.T) {
+	t.Parallel()
+	// The long ramp makes the test independent of the machine's speed.
+	b := startBalancer(t, startRoutedCluster(t, 2, "--drain-delay=2s"), "slowstart 20s", "slowstart 1h")
+	client, userIDs, gateway := b.newClient(true), createUsers(b.Cluster, 200), b.ListNodes(wire.RoleGateway)[1]
+	gateway.Stop()
+	b.StartNodes(gateway)
+	readAll := func() (keyCount float64) {
+		for _, userID := range userIDs {
+			if _, err := client.Get(t.Context(), userID, "absent"); harness.GetErrorCode(err) != "NoSuchKey" {
+				t.Fatalf("%s: error = %v, expected NoSuchKey", userID, err)
+			}
+		}
+		return gateway.ReadMetric(cachedKeysMetric)
+	}
+	harness.WaitUntil(t, "the restarted gateway serves buckets", func() error {
+		if readAll() == 0 {
+			return errors.New("it caches no key")
+		}
+		return nil
+	})
+	if keyCount := readAll(); keyCount > float64(len(userIDs)/4) {
+		t.Errorf("the restarted gateway has %v of %d buckets, expected about a sixteenth", keyCount, len(userIDs))
+	}
+}
+
 func TestHAProxySpreadsBusyBucket(t *testing.T) {
 	t.Parallel()
 	b := startBalancer(t, startRoutedCluster(t, 6))
