@@ -148,7 +148,11 @@ func testFeedRefusesBadParameters(t *bucketTest) {
 // assumePolicy returns temporary credentials that allow actions on the prefix notes/.
 func (t *bucketTest) assumePolicy(actions string) aws.Credentials {
 	arn := temporary.ResourcePrefix + *t.bucket
-	policy := fmt.Sprintf(`{"Statement": {"Effect": "Allow", "Action": [%s], "Resource": ["%s", "%s/notes/*"]}}`, actions, arn, arn)
+	return t.assumeStatements(fmt.Sprintf(`{"Effect": "Allow", "Action": [%s], "Resource": ["%s", "%s/notes/*"]}`, actions, arn, arn))
+}
+
+func (t *bucketTest) assumeStatements(statements ...string) aws.Credentials {
+	policy := `{"Statement": [` + strings.Join(statements, ",") + `]}`
 	_, body := t.sendPresigned(t.getAdminKey(), http.MethodPost, "/?Action=AssumeRole&Policy="+url.QueryEscape(policy))
 	getElement := func(name string) string {
 		_, rest, _ := strings.Cut(body, "<"+name+">")
@@ -156,6 +160,33 @@ func (t *bucketTest) assumePolicy(actions string) aws.Credentials {
 		return text
 	}
 	return aws.Credentials{AccessKeyID: getElement("AccessKeyId"), SecretAccessKey: getElement("SecretAccessKey"), SessionToken: getElement("SessionToken")}
+}
+
+// The key "notes/a" is readable, and is also a prefix of a key that may only be listed.
+func testEachPrefixHasItsOwnActions(t *bucketTest) {
+	for _, name := range []string{"notes/a", "notes/ab", "photos/b"} {
+		t.requireSuccess(t.gateways[0].PutObject(t.Context(), &s3.PutObjectInput{Bucket: t.bucket, Key: &name, Metadata: map[string]string{"title": "sea"}}))
+	}
+	allow := func(action, resource string) string {
+		return fmt.Sprintf(`{"Effect": "Allow", "Action": "s3:%s", "Resource": "%s%s%s"}`, action, temporary.ResourcePrefix, *t.bucket, resource)
+	}
+	key := t.assumeStatements(allow("GetObject", "/photos/*"), allow("GetObject", "/notes/a"), allow("PutObject", "/notes/*"), allow("ListBucket", ""))
+	for request, expected := range map[string]int{
+		"GET /photos/b": 200, "PUT /photos/c": 403, "PUT /notes/c": 200, "GET /notes/ab": 403, "DELETE /notes/a": 403,
+		"GET ?prefix=photos/": 200, "GET ?prefix=notes/": 200, "GET ?prefix=": 403,
+	} {
+		method, target, _ := strings.Cut(request, " ")
+		if !strings.Contains(target, "?") {
+			target += "?"
+		}
+		if response, _ := t.sendPresigned(key, method, "/"+*t.bucket+target); response.StatusCode != expected {
+			t.Errorf("%s: status = %d, expected %d", request, response.StatusCode, expected)
+		}
+	}
+	_, body := t.sendPresigned(key, http.MethodGet, "/"+*t.bucket+"?changes=&prefix=notes/a")
+	if strings.Count(body, `"key"`) != 2 || strings.Count(body, "sea") != 1 {
+		t.Errorf("changes = %s, expected two keys and the title of one", body)
+	}
 }
 
 func testFeedStaysWithinTemporaryCredentials(t *bucketTest) {

@@ -81,6 +81,7 @@ func TestTwoGateways(t *testing.T) {
 		"feed describes objects":         testFeedDescribesObjectsAsHeadDoes,
 		"feed skips no change":           testFeedSkipsNoChangeBetweenPages,
 		"feed refuses bad parameters":    testFeedRefusesBadParameters,
+		"several prefixes":               testEachPrefixHasItsOwnActions,
 		"feed with temporary keys":       testFeedStaysWithinTemporaryCredentials,
 		"batch is atomic":                testBatchAppliesAllOrNothing,
 		"batch gets multipart object":    testBatchGetsSmallMultipartObject,

@@ -23,6 +23,8 @@ const (
 
 	minSessionSeconds, defaultSessionSeconds, maxSessionSeconds = 15 * 60, 60 * 60, 12 * 60 * 60
 	maxSTSRequestBytes                                          = 16 << 10
+	// maxSessionTokenBytes leaves a request room within the limit on its head. Any one prefix fits.
+	maxSessionTokenBytes = 9 << 10
 )
 
 var (
@@ -73,10 +75,13 @@ func (x *exchange) serveAssumeRole() error {
 		}
 	}
 	session, token, err := temporary.NewSession(x.AccessKey.ID, scope, x.ReceivedAt.Add(time.Duration(seconds)*time.Second))
-	if err == nil {
-		x.writeSession(&session, token, parameters["RoleSessionName"])
+	if err != nil {
+		return err
+	} else if len(token) > maxSessionTokenBytes {
+		return errMalformedPolicy.WithMessage("Policy: its prefixes make a session token of %d bytes, and the limit is %d.", len(token), maxSessionTokenBytes)
 	}
-	return err
+	x.writeSession(&session, token, parameters["RoleSessionName"])
+	return nil
 }
 
 func (x *exchange) readSTSParameters() (map[string]string, error) {
@@ -134,8 +139,10 @@ func parseRequestedScope(role, policy string) (scope temporary.Scope, err error)
 			return scope, errMalformedPolicy.WithMessage("Policy: %v.", err)
 		}
 	}
-	if err := validation.CheckNames(scope.Bucket, scope.Prefix); err != nil {
-		return scope, errValidation.WithMessage("%s", model.ClassifyError(err).Message)
+	for _, grant := range scope.ListGrants() {
+		if err := validation.CheckNames(scope.Bucket, grant.Prefix); err != nil {
+			return scope, errValidation.WithMessage("%s", model.ClassifyError(err).Message)
+		}
 	}
 	return scope, nil
 }

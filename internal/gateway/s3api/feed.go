@@ -30,10 +30,11 @@ func (x *exchange) readChanges() error {
 	if err != nil {
 		return err
 	}
-	// A listing shows no headers, so temporary credentials get them only if they could read the objects.
-	mayReadObjects := x.CheckScope(temporary.GetObject, model.ObjectRef{Bucket: x.Bucket, Key: query.Prefix}) == nil
-	document := changeDocument{response: x.response, includesHeaders: mayReadObjects}
-	query.AddChange = document.addChange
+	document := changeDocument{response: x.response}
+	query.AddChange = func(object *model.ObjectInfo, hasHeaders bool) bool {
+		// A listing shows no headers, so temporary credentials get them only for an object that they could read.
+		return document.addChange(object, hasHeaders && x.CheckScope(temporary.GetObject, model.ObjectRef{Bucket: x.Bucket, Key: object.Key}) == nil)
+	}
 	document.start()
 	page, err := x.backend.ReadChanges(x.Context, query)
 	if err == nil && document.changeCount == 0 && !page.HasMore && waitDuration > 0 {

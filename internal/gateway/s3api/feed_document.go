@@ -19,9 +19,8 @@ const (
 // changeDocument writes the JSON of a page of changes, or of the results of a batch. Package encoding/json
 // would leave copies of the names in buffers that nobody zeroes.
 type changeDocument struct {
-	response        *httpserver.Response
-	includesHeaders bool
-	changeCount     int
+	response    *httpserver.Response
+	changeCount int
 }
 
 // start discards what has been written.
@@ -49,7 +48,7 @@ func (d *changeDocument) addChange(object *model.ObjectInfo, hasHeaders bool) (h
 	} else {
 		d.addSyntax(`,"type":"put","etag":"\"`, object.ETag, `\"","size":`, strconv.FormatInt(object.Size, 10))
 		d.addString(`,"last_modified":`, object.LastModified.UTC().Format(changeTimeLayout))
-		if hasHeaders && d.includesHeaders {
+		if hasHeaders {
 			d.addHeaders(object.Headers)
 		}
 	}

@@ -13,6 +13,11 @@ import (
 // ResourcePrefix starts the ARN of a bucket or of its objects.
 const ResourcePrefix = "arn:aws:s3:::"
 
+// maxGrantCount bounds the time that each request spends on its scope.
+const maxGrantCount = 32
+
+var errTooManyGrants = fmt.Errorf("the policy names more than %d prefixes and keys", maxGrantCount)
+
 // oneOrMany is a JSON array, or a single value that stands for an array of one.
 type oneOrMany[Element any] []Element
 
@@ -39,24 +44,28 @@ func ParseRole(arn string) (Scope, error) {
 	if bucket, prefix, _ := strings.Cut(arn, "/"); !strings.HasSuffix(prefix, "*") {
 		arn = bucket + "/" + prefix + "*"
 	}
-	scope, _, err := parseResource(arn)
-	scope.Actions = allActions
-	return scope, err
+	parsed, err := parseResource(arn)
+	return Scope{Bucket: parsed.bucket, Prefix: parsed.Prefix, Actions: allActions}, err
 }
 
-func parseResource(arn string) (scope Scope, namesObjects bool, _ error) {
-	resource, isS3 := strings.CutPrefix(arn, ResourcePrefix)
-	bucket, pattern, namesObjects := strings.Cut(resource, "/")
+// resource is the ARN of a bucket, or of objects. Its Grant has no actions.
+type resource struct {
+	bucket       string
+	namesObjects bool
+	Grant
+}
+
+func parseResource(arn string) (resource, error) {
+	name, isS3 := strings.CutPrefix(arn, ResourcePrefix)
+	bucket, pattern, namesObjects := strings.Cut(name, "/")
 	prefix, hasWildcard := strings.CutSuffix(pattern, "*")
 	if !isS3 || strings.ContainsAny(bucket+prefix, "*?") || strings.Contains(prefix, "${") {
-		return scope, false, fmt.Errorf("the resource %q is not %sBUCKET, BUCKET/KEY or BUCKET/PREFIX*", arn, ResourcePrefix)
+		return resource{}, fmt.Errorf("the resource %q is not %sBUCKET, BUCKET/KEY or BUCKET/PREFIX*", arn, ResourcePrefix)
 	}
-	return Scope{Bucket: bucket, Prefix: prefix, IsSingleKey: namesObjects && !hasWildcard}, namesObjects, nil
+	return resource{bucket, namesObjects, Grant{Prefix: prefix, IsSingleKey: namesObjects && !hasWildcard}}, nil
 }
 
-// ParsePolicy returns the scope of an IAM policy whose statements allow actions on one
-// bucket and one prefix or key. Listings are limited to that prefix, whatever the
-// policy says about them.
+// ParsePolicy returns the scope of an IAM policy whose statements allow actions on prefixes and keys of one bucket.
 func ParsePolicy(document string) (Scope, error) {
 	var policy struct {
 		Version, ID string
@@ -65,39 +74,57 @@ func ParsePolicy(document string) (Scope, error) {
 	if err := decodeStrictly(document, &policy); err != nil {
 		return Scope{}, fmt.Errorf("the policy is not JSON with only Effect, Action, Resource and Condition in each statement: %w", err)
 	}
-	scope, err := findCommonResource(policy.Statement)
-	for index := 0; index < len(policy.Statement) && err == nil; index++ {
-		var actions Action
-		actions, err = policy.Statement[index].findActions(scope.Prefix)
-		scope.Actions |= actions
+	bucket, named, err := findResources(policy.Statement)
+	if err != nil {
+		return Scope{}, err
 	}
-	if err == nil && scope.Actions == 0 {
-		err = errors.New("the policy allows no action on objects and no listing")
+	var grants []Grant
+	for index := range policy.Statement {
+		added, err := policy.Statement[index].listGrants(named)
+		if err != nil {
+			return Scope{}, err
+		}
+		grants = append(grants, added...)
 	}
-	return scope, err
+	scope, exists := newScope(bucket, grants)
+	if !exists {
+		return Scope{}, errors.New("the policy allows no action on objects and no listing")
+	} else if len(scope.OtherGrants) >= maxGrantCount {
+		return Scope{}, errTooManyGrants
+	}
+	return scope, nil
 }
 
-func findCommonResource(statements []statement) (common Scope, _ error) {
-	hasObjects := false
+// findResources returns the bucket of statements, and the prefixes and keys that their object ARNs name. If there is no
+// such ARN, it returns the first pattern of each s3:prefix condition, or else the whole bucket.
+func findResources(statements []statement) (bucket string, named []Grant, _ error) {
+	var conditioned []Grant
 	for _, current := range statements {
 		for _, arn := range current.Resource {
-			scope, namesObjects, err := parseResource(arn)
+			parsed, err := parseResource(arn)
 			switch {
 			case err != nil:
-				return common, err
-			case common.Bucket != "" && scope.Bucket != common.Bucket, namesObjects && hasObjects && scope != common:
-				return common, fmt.Errorf("the resource %q is a second bucket or prefix, and the limit is one", arn)
-			case !hasObjects:
-				common, hasObjects = scope, namesObjects
+				return "", nil, err
+			case bucket != "" && parsed.bucket != bucket:
+				return "", nil, fmt.Errorf("the resource %q is a second bucket, and the limit is one", arn)
+			case parsed.namesObjects && !slices.Contains(named, parsed.Grant):
+				named = append(named, parsed.Grant)
+			}
+			if bucket = parsed.bucket; len(named) > maxGrantCount {
+				return "", nil, errTooManyGrants
 			}
 		}
-	}
-	for _, current := range statements {
-		if prefixes, _ := current.getListPrefixes(); !hasObjects && len(prefixes) > 0 {
-			common.Prefix = strings.TrimSuffix(prefixes[0], "*")
+		if patterns, _ := current.getListPrefixes(); len(patterns) > 0 {
+			conditioned = append(conditioned, Grant{Prefix: strings.TrimSuffix(patterns[0], "*")})
 		}
 	}
-	return common, nil
+	switch {
+	case len(named) > 0:
+		return bucket, named, nil
+	case len(conditioned) > 0:
+		return bucket, conditioned, nil
+	}
+	return bucket, []Grant{{}}, nil
 }
 
 // getListPrefixes returns the values of the statement's s3:prefix condition, if any.
@@ -114,11 +141,54 @@ func (s *statement) getListPrefixes() (patterns []string, _ error) {
 	return patterns, nil
 }
 
-// findActions returns what the statement allows within prefix.
-func (s *statement) findActions(prefix string) (actions Action, _ error) {
+// listGrants returns what the statement allows. named is the result of findResources. As in IAM, a listing
+// action counts only on a bucket's ARN, and any other only on an object's and without a condition.
+func (s *statement) listGrants(named []Grant) (grants []Grant, _ error) {
 	if s.Effect != "Allow" {
-		return 0, fmt.Errorf("the effect is %q, and only Allow is supported", s.Effect)
+		return nil, fmt.Errorf("the effect is %q, and only Allow is supported", s.Effect)
 	}
+	patterns, err := s.getListPrefixes()
+	if err != nil {
+		return nil, err
+	}
+	listed, actions := selectListedPrefixes(patterns, named), s.matchActions()
+	if len(listed) == 0 && len(s.Resource) > 0 {
+		return nil, fmt.Errorf("the s3:prefix condition %q has no PREFIX*, and names no prefix of the objects", patterns)
+	}
+	namesBucket := false
+	for _, arn := range s.Resource {
+		if parsed, _ := parseResource(arn); !parsed.namesObjects { // findResources has reported any error.
+			namesBucket = true
+		} else if patterns == nil {
+			grants = append(grants, Grant{parsed.Prefix, parsed.IsSingleKey, actions & objectActions})
+		}
+	}
+	for index := 0; namesBucket && index < len(listed); index++ {
+		grants = append(grants, Grant{listed[index].Prefix, listed[index].IsSingleKey, actions & listActions})
+	}
+	return grants, nil
+}
+
+// selectListedPrefixes returns what a statement with the s3:prefix patterns may list. A pattern that covers some of
+// named, or the absence of a condition, is limited to those, so a broad listing action shows no name outside them.
+func selectListedPrefixes(patterns []string, named []Grant) (listed []Grant) {
+	if patterns == nil {
+		return named
+	}
+	for _, pattern := range patterns {
+		start, hasWildcard := strings.CutSuffix(pattern, "*")
+		covered := slices.DeleteFunc(slices.Clone(named), func(grant Grant) bool {
+			return start != grant.Prefix && (!hasWildcard || !strings.HasPrefix(grant.Prefix, start))
+		})
+		if len(covered) == 0 && hasWildcard {
+			covered = []Grant{{Prefix: start}}
+		}
+		listed = append(listed, covered...)
+	}
+	return listed
+}
+
+func (s *statement) matchActions() (actions Action) {
 	for _, pattern := range s.Action {
 		for index, name := range actionNames {
 			if isMatch, _ := path.Match(strings.ToLower(pattern), name); isMatch {
@@ -126,41 +196,5 @@ func (s *statement) findActions(prefix string) (actions Action, _ error) {
 			}
 		}
 	}
-	listPatterns, err := s.getListPrefixes()
-	coversPrefix := func(pattern string) bool {
-		start, hasWildcard := strings.CutSuffix(pattern, "*")
-		return start == prefix || hasWildcard && strings.HasPrefix(prefix, start)
-	}
-	switch {
-	case err != nil || len(s.Resource) == 0:
-		return 0, err
-	case listPatterns != nil && !slices.ContainsFunc(listPatterns, coversPrefix):
-		return 0, fmt.Errorf("the s3:prefix condition %q does not cover the prefix %q of the objects", listPatterns, prefix)
-	case listPatterns != nil:
-		actions &= listActions
-	}
-	return actions & s.findApplicableActions(), nil
-}
-
-// findApplicableActions returns the actions that IAM evaluates against the statement's
-// resources: listings against a bucket's ARN, and all others against an object's.
-func (s *statement) findApplicableActions() (actions Action) {
-	for _, arn := range s.Resource {
-		if strings.Contains(arn, "/") {
-			actions |= objectActions
-		} else {
-			actions |= listActions
-		}
-	}
 	return actions
-}
-
-// Intersect returns what both scopes allow, and false if that is nothing.
-func Intersect(first, second Scope) (Scope, bool) {
-	if len(first.Prefix) > len(second.Prefix) || first.Prefix == second.Prefix && first.IsSingleKey {
-		first, second = second, first
-	}
-	second.Actions &= first.Actions
-	isNested := first.Prefix == second.Prefix || !first.IsSingleKey && strings.HasPrefix(second.Prefix, first.Prefix)
-	return second, first.Bucket == second.Bucket && isNested && second.Actions != 0
 }

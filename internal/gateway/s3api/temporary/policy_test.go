@@ -1,6 +1,9 @@
 package temporary
 
 import (
+	"fmt"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -24,14 +27,44 @@ func TestPolicyGivesScope(t *testing.T) {
 			Bucket: "u", Prefix: "photos/", Actions: GetObject,
 		},
 	} {
-		if actual, err := ParsePolicy(policy); err != nil || actual != expected {
+		if actual, err := ParsePolicy(policy); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("ParsePolicy(%s) = %+v, %v, expected %+v", policy, actual, err, expected)
+		}
+	}
+}
+
+func TestEachPrefixKeepsItsOwnActions(t *testing.T) {
+	const objects = `"Action": "s3:GetObject", "Resource": ["ARN:u/photos/*", "ARN:u/notes/*"]}, {"Effect": "Allow", ` +
+		`"Action": "s3:PutObject", "Resource": ["ARN:u/notes/*", "ARN:u/avatar"]`
+	const listBucket = `"Action": "s3:ListBucket", "Resource": "ARN:u"`
+	for listing, expected := range map[string]string{
+		`"Action": "s3:PutObject", "Resource": "ARN:u"`: "",
+		listBucket: "photos/ notes/a",
+		listBucket + `, "Condition": {"StringLike": {"s3:prefix": "*"}}`:                         "photos/ notes/a",
+		listBucket + `, "Condition": {"StringLike": {"s3:prefix": ["", "notes/*", "shared/*"]}}`: "notes/a shared/",
+		listBucket + `, "Condition": {"StringEquals": {"s3:prefix": "photos/"}}`:                 "photos/",
+	} {
+		scope, err := ParsePolicy(formatPolicy(objects, listing))
+		for action, expected := range map[Action]string{ListBucket: expected, GetObject: "photos/ notes/a", PutObject: "notes/a avatar", DeleteObject: ""} {
+			var allowed []string
+			for _, name := range []string{"", "photos/", "notes/a", "avatar", "avatar2", "shared/"} {
+				if scope.Allows(action, "u", name, false) {
+					allowed = append(allowed, name)
+				}
+			}
+			if err != nil || !slices.Equal(allowed, strings.Fields(expected)) {
+				t.Errorf("with %s, action %d is allowed on %q with error %v, expected %q", listing, action, allowed, err, expected)
+			}
 		}
 	}
 }
 
 func TestPolicyThatScopeCannotExpressIsRefused(t *testing.T) {
 	const readAll = `"Action": "s3:GetObject", "Resource": "ARN:u/*"`
+	var manyPrefixes []string
+	for index := range maxGrantCount + 1 {
+		manyPrefixes = append(manyPrefixes, fmt.Sprintf(`"Action": "s3:GetObject", "Resource": "ARN:u/%d/*"`, index))
+	}
 	for _, policy := range []string{
 		"", "{}", "null", formatPolicy(readAll) + "{}",
 		strings.Replace(formatPolicy(readAll, readAll), "Allow", "Deny", 1),
@@ -42,11 +75,11 @@ func TestPolicyThatScopeCannotExpressIsRefused(t *testing.T) {
 		formatPolicy(`"Action": "s3:*"`),
 		formatPolicy(`"Action": "s3:ListBucket", "Resource": "ARN:u/*"`),
 		formatPolicy(`"Action": "s3:PutBucketCors", "Resource": "ARN:u"`),
-		formatPolicy(readAll, `"Action": "s3:PutObject", "Resource": "ARN:u/uploads/*"`),
+		formatPolicy(manyPrefixes...),
 		formatPolicy(readAll, `"Action": "s3:ListBucket", "Resource": "ARN:other"`),
 		formatPolicy(readAll + `, "NotResource": "ARN:u/private/*"`),
 		formatPolicy(readAll + `, "Condition": {"IpAddress": {"aws:SourceIp": "192.0.2.0/24"}}`),
-		formatPolicy(readAll, `"Action": "s3:ListBucket", "Resource": "ARN:u", "Condition": {"StringLike": {"s3:prefix": "a/*"}}`),
+		formatPolicy(readAll, `"Action": "s3:ListBucket", "Resource": "ARN:u", "Condition": {"StringLike": {"s3:prefix": "a/"}}`),
 	} {
 		if scope, err := ParsePolicy(policy); err == nil {
 			t.Errorf("ParsePolicy(%s) = %+v, expected an error", policy, scope)
@@ -58,7 +91,8 @@ func TestIntersectionAllowsOnlyWhatBothAllow(t *testing.T) {
 	var scopes []Scope
 	names := []string{"", "a", "a/", "a/b", "b"}
 	for _, name := range names {
-		scopes = append(scopes, Scope{"u", name, false, allActions}, Scope{"u", name, true, GetObject}, Scope{"v", name, false, ListBucket})
+		scopes = append(scopes, Scope{"u", name, false, allActions, nil}, Scope{"u", name, true, GetObject, nil}, Scope{"v", name, false, ListBucket, nil},
+			Scope{"u", name, false, ListBucket, []Grant{{"a/", false, GetObject}, {"b", true, GetObject}}})
 	}
 	for _, first := range scopes {
 		for _, second := range scopes {

@@ -4,7 +4,10 @@
 // stops working when the parent key is revoked.
 package temporary
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // Action is a mask of the IAM actions that a scope can allow.
 type Action uint32
@@ -48,13 +51,52 @@ var actionNames = []string{
 // IsListing reports whether the action applies to a prefix and not to a key.
 func (a Action) IsListing() bool { return a&listActions != 0 }
 
-// Scope is what temporary credentials may do.
-type Scope struct {
-	Bucket string `json:"bucket"`
+// Grant allows actions on the keys with a prefix, or on one key.
+type Grant struct {
 	Prefix string `json:"prefix,omitempty"`
 	// IsSingleKey means that Prefix is a whole key.
 	IsSingleKey bool   `json:"single_key,omitempty"`
 	Actions     Action `json:"actions"`
+}
+
+func (g Grant) allows(action Action, name string) bool {
+	if g.IsSingleKey {
+		return g.Actions&action&objectActions != 0 && name == g.Prefix
+	}
+	return g.Actions&action != 0 && strings.HasPrefix(name, g.Prefix)
+}
+
+// Scope is what temporary credentials may do: whatever one of its grants allows.
+type Scope struct {
+	Bucket string `json:"bucket"`
+	// The next three fields are the first Grant. Release 0.5.0 reads only those, so it never allows more than this release.
+	Prefix      string  `json:"prefix,omitempty"`
+	IsSingleKey bool    `json:"single_key,omitempty"`
+	Actions     Action  `json:"actions"`
+	OtherGrants []Grant `json:"other_grants,omitempty"`
+}
+
+func (s *Scope) getFirstGrant() Grant { return Grant{s.Prefix, s.IsSingleKey, s.Actions} }
+
+// ListGrants returns all grants of the scope.
+func (s *Scope) ListGrants() []Grant { return append([]Grant{s.getFirstGrant()}, s.OtherGrants...) }
+
+// newScope joins the grants with the same keys, and drops those without an action. It returns false if none remains.
+func newScope(bucket string, grants []Grant) (Scope, bool) {
+	var joined []Grant
+	for _, grant := range grants {
+		index := slices.IndexFunc(joined, func(other Grant) bool { return other.Prefix == grant.Prefix && other.IsSingleKey == grant.IsSingleKey })
+		if index >= 0 {
+			joined[index].Actions |= grant.Actions
+		} else if grant.Actions != 0 {
+			joined = append(joined, grant)
+		}
+	}
+	if len(joined) == 0 {
+		return Scope{}, false
+	}
+	first := joined[0]
+	return Scope{bucket, first.Prefix, first.IsSingleKey, first.Actions, append([]Grant(nil), joined[1:]...)}, true
 }
 
 // Allows reports whether the scope includes action on name, which is a key or the
@@ -63,13 +105,32 @@ func (s *Scope) Allows(action Action, bucket, name string, namesVersion bool) bo
 	if namesVersion && action&versionedActions != 0 {
 		action <<= 1
 	}
-	switch {
-	case bucket != s.Bucket:
+	if bucket != s.Bucket {
 		return false
-	case action == LocateBucket:
-		return true
-	case s.IsSingleKey:
-		return s.Actions&action&objectActions != 0 && name == s.Prefix
 	}
-	return s.Actions&action != 0 && strings.HasPrefix(name, s.Prefix)
+	return action == LocateBucket || s.getFirstGrant().allows(action, name) ||
+		slices.ContainsFunc(s.OtherGrants, func(grant Grant) bool { return grant.allows(action, name) })
+}
+
+// Intersect returns what both scopes allow, and false if that is nothing.
+func Intersect(first, second Scope) (Scope, bool) {
+	var common []Grant
+	for _, left := range first.ListGrants() {
+		for _, right := range second.ListGrants() {
+			common = append(common, intersectGrants(left, right))
+		}
+	}
+	scope, exists := newScope(first.Bucket, common)
+	return scope, exists && first.Bucket == second.Bucket
+}
+
+func intersectGrants(outer, inner Grant) Grant {
+	if len(outer.Prefix) > len(inner.Prefix) || outer.Prefix == inner.Prefix && outer.IsSingleKey {
+		outer, inner = inner, outer
+	}
+	if isNested := outer.Prefix == inner.Prefix || !outer.IsSingleKey && strings.HasPrefix(inner.Prefix, outer.Prefix); !isNested {
+		return Grant{}
+	}
+	inner.Actions &= outer.Actions
+	return inner
 }
