@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 )
 
 // usageTimeout allows for the first request about a user with millions of objects.
@@ -16,6 +19,18 @@ func (c *Client) GetUsage(ctx context.Context, userID string) (usage Usage, err 
 		err = c.Call(ctx, Request{Method: http.MethodGet, Path: "usage/" + userID, Wait: usageTimeout}, &usage)
 	}
 	return usage, err
+}
+
+// Quota limits what a user stores. A nil field takes the limit of the bucket defaults, and zero sets none.
+type Quota = adminapi.Quota
+
+// SetQuota replaces the quota of one user. Writes beyond it fail with ErrQuota. It needs the permission admin.
+func (c *Client) SetQuota(ctx context.Context, userID string, quota Quota) error {
+	if err := cmp.Or(ValidateUserID(userID), quota.Validate()); err != nil {
+		return err
+	}
+	_, err := postJSON[Quota](ctx, c, "quotas/"+userID, quota)
+	return err
 }
 
 // GetBucketDefaults needs the permission admin or audit.

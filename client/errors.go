@@ -27,7 +27,7 @@ var (
 	ErrConflict = errors.New("conflict")
 	// ErrErased means that the user's erasure has been requested.
 	ErrErased = errors.New("user erased")
-	// ErrQuota means that the access key's daily erasure quota is exhausted.
+	// ErrQuota means that the access key's daily erasure quota, or the user's Quota, is exhausted.
 	ErrQuota = errors.New("quota exceeded")
 )
 

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newCommandGroup("bucket-defaults", "Manage the CORS and lifecycle rules of buckets that have none of their own",
+		return newCommandGroup("bucket-defaults", "Manage the CORS rules, lifecycle rules and quota of buckets that have none of their own",
 			newBucketDefaultsSetCommand(), newBucketDefaultsShowCommand())
 	})
 }
@@ -35,6 +35,7 @@ func newBucketDefaultsSetCommand() *cobra.Command {
 		Short: "Replace the default rules",
 		Long: "Replace the default rules with those of a JSON file. Its optional members \"CORSRules\" and \"Rules\" are as for\n" +
 			"'aws s3api put-bucket-cors' and 'put-bucket-lifecycle-configuration'. The file {} removes all defaults.\n" +
+			"Its member \"Quota\", such as {\"bytes\": 5368709120, \"objects\": 100000}, limits each user.\n" +
 			"The gateways apply changed lifecycle rules to existing objects in the background.",
 		Example: "  shredstore bucket-defaults set defaults.json",
 		Args:    cobra.ExactArgs(1),

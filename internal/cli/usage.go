@@ -24,6 +24,13 @@ func newUserUsageCommand() *cobra.Command {
 			fmt.Fprintf(output, "objects\t%d\t%s\n", usage.Objects, formatByteCount(usage.Bytes))
 			fmt.Fprintf(output, "noncurrent versions\t%d\t%s\n", usage.NoncurrentVersions, formatByteCount(usage.NoncurrentBytes))
 			fmt.Fprintf(output, "delete markers\t%d\n", usage.DeleteMarkers)
+			fmt.Fprintf(output, "open uploads\t%d\t%s\n", usage.OpenUploads, formatByteCount(usage.PartBytes))
+			if usage.QuotaObjects > 0 {
+				fmt.Fprintf(output, "quota of objects\t%d\n", usage.QuotaObjects)
+			}
+			if usage.QuotaBytes > 0 {
+				fmt.Fprintf(output, "quota of bytes\t\t%s\n", formatByteCount(usage.QuotaBytes))
+			}
 		},
 	}.attachTo(command)
 }

@@ -120,7 +120,7 @@ var methodGroups = []methodGroup{
 		storageapi.MethodWrite, storageapi.MethodWriteDeletions, storageapi.MethodGet, storageapi.MethodScan, storageapi.MethodFindDamaged,
 		storageapi.MethodRetainUploads, storageapi.MethodGetChunk, blobapi.MethodFindChunks,
 	}},
-	{"change feeds", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodScanChanges, storageapi.MethodScanChangedUsers, storageapi.MethodWatchUser}},
+	{"change feeds", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodScanChanges, storageapi.MethodScanChangedUsers, storageapi.MethodGetUsage, storageapi.MethodWatchUser}},
 	{"relayed reads", wire.RoleStorage, wire.RoleGateway, []wire.Method{storageapi.MethodGetWithToken, storageapi.MethodRelayConfirmation}},
 	{"chunks in volumes", wire.RoleStorage, wire.RoleGateway | wire.RoleStorage, []wire.Method{blobapi.MethodWriteChunk, blobapi.MethodReadChunk}},
 	{"Raft of partitions", wire.RoleStorage, wire.RoleStorage, raftMethods},

@@ -21,6 +21,7 @@ func TestFeedAndKMSStartAfterTheUpgrade(t *testing.T) {
 	for _, name := range []string{"kept", "deleted"} {
 		harness.RequireNoError(t, test.gateways[0].Put(ctx, *test.bucket, name, nil))
 	}
+	writeEarlierUser(t, test)
 	upgradeNodes := func(roles wire.Role) {
 		nodes := cluster.ListNodes(roles)
 		harness.ApplyToNodes(nodes, (*harness.Node).Stop)
@@ -35,6 +36,7 @@ func TestFeedAndKMSStartAfterTheUpgrade(t *testing.T) {
 	if err := getError(cluster.Client.CreateAccessKey(ctx, keyRequest)); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("creating a key with crypto during the upgrade = %v, expected ErrConflict", err)
 	}
+	expectNoQuotaDuringTheUpgrade(t, cluster.Client)
 	upgradeNodes(wire.RoleKey | wire.RoleStorage)
 	for _, endpoint := range cluster.ListEndpoints() {
 		api := testutil.RequireValue(client.New(client.Config{Endpoints: []string{endpoint}, AccessKeyID: cluster.AccessKey.ID, SecretAccessKey: cluster.AccessKey.Secret}))
@@ -46,4 +48,5 @@ func TestFeedAndKMSStartAfterTheUpgrade(t *testing.T) {
 		t.Errorf("changes = %+v and device = %+v, expected one deletion and one remaining object", changes, device)
 	}
 	test.requireSuccess(cluster.Client.CreateAccessKey(ctx, keyRequest))
+	expectEarlierUserIsCounted(t, cluster)
 }

@@ -91,6 +91,7 @@ func (r *run) compareWithModel() {
 		}
 		return nil
 	}))
+	r.compareChangedUsers(gateway)
 	r.waitForStatus("status shows the losses of the model", r.compareStorageStatus)
 }
 
@@ -186,7 +187,7 @@ func (r *run) compareUser(gateway harness.S3Client, u *user) error {
 	expected := []string{"503"}
 	for _, candidate := range candidates {
 		if expected = r.describeBucket(candidate); slices.Equal(actual, expected) {
-			return errors.Join(r.compareFeed(gateway, u.id, candidate), r.compareContents(gateway, u.id, candidate))
+			return errors.Join(r.compareFeed(gateway, u.id, candidate), r.compareCounters(gateway, u.id, candidate), r.compareContents(gateway, u.id, candidate))
 		}
 	}
 	return fmt.Errorf("the bucket has\n  %s\nexpected\n  %s", strings.Join(actual, "\n  "), strings.Join(expected, "\n  "))

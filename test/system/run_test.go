@@ -66,6 +66,7 @@ type run struct {
 	clock                  harness.WallClock
 	server                 *s3Server
 	directory              string
+	worker                 modelWorker
 	// adminKey has every permission, and supportKey only erase.
 	adminKey, supportKey accessKey
 

@@ -358,7 +358,11 @@ func setDefaults(r *run) {
 	r.defaults.corsOrigin = r.generateName("https://default")
 	r.logf("%+v", r.defaults)
 	corsRules := []jsonObject{{"AllowedOrigins": []string{r.defaults.corsOrigin}, "AllowedMethods": []string{"GET"}}}
-	r.runCLI(0, "bucket-defaults set --yes", r.writeFile(r.formatJSON(jsonObject{"Rules": rules, "CORSRules": corsRules})))
+	defaults := jsonObject{"Rules": rules, "CORSRules": corsRules}
+	if *sourceDirectory == "../.." { // Release 0.5.0 has no quotas.
+		defaults["Quota"] = defaultQuota
+	}
+	r.runCLI(0, "bucket-defaults set --yes", r.writeFile(r.formatJSON(defaults)))
 	r.eventCounts["bucket_defaults_changed"]++
 	for _, u := range r.listUsers(func(u *user) bool { return u.isServed() }) {
 		expected := r.getEffectiveSettings(u.bucket)
@@ -379,21 +383,7 @@ func setDefaults(r *run) {
 
 func compareUsage(r *run) {
 	u := r.chooseUser((*user).isServed)
-	expected := client.Usage{User: u.id}
-	for _, v := range u.listVersions() {
-		sizeBytes := int64(len(generateBody(v.content)))
-		switch {
-		case v.isMarker():
-			expected.DeleteMarkers++
-		case v == u.getCurrentVersion(v.key):
-			expected.Objects, expected.Bytes = expected.Objects+1, expected.Bytes+sizeBytes
-		default:
-			expected.NoncurrentVersions, expected.NoncurrentBytes = expected.NoncurrentVersions+1, expected.NoncurrentBytes+sizeBytes
-		}
-	}
-	if actual := parseJSON[client.Usage](r, r.runCLI(0, "user usage --json", u.id)); actual != expected {
-		r.t.Fatalf("usage = %+v, expected %+v", actual, expected)
-	}
+	harness.RequireNoError(r.t, checkUsage(parseJSON[client.Usage](r, r.runCLI(0, "user usage --json", u.id)), u.bucket))
 }
 
 // migrateUser copies two new users, one of whom then deletes the only object at the source.

@@ -2,9 +2,10 @@ package adminapi
 
 import (
 	"encoding/json"
+	"fmt"
 )
 
-// Usage is what a user stores, in bytes of content. Open multipart uploads do not count.
+// Usage is what a user stores, in bytes of content.
 type Usage struct {
 	User string `json:"user"`
 	// Objects and Bytes count current versions.
@@ -13,12 +14,36 @@ type Usage struct {
 	NoncurrentVersions int64 `json:"noncurrent_versions"`
 	NoncurrentBytes    int64 `json:"noncurrent_bytes"`
 	DeleteMarkers      int64 `json:"delete_markers"`
+	// OpenUploads counts unfinished multipart uploads, and PartBytes their parts.
+	OpenUploads int64 `json:"open_uploads"`
+	PartBytes   int64 `json:"part_bytes"`
+	// QuotaBytes and QuotaObjects are the limits in effect. Zero means none.
+	QuotaBytes   int64 `json:"quota_bytes,omitempty"`
+	QuotaObjects int64 `json:"quota_objects,omitempty"`
+}
+
+// Quota limits what a user stores. A nil field takes the limit of the bucket defaults, and zero sets none.
+type Quota struct {
+	// Bytes limits the sum of Usage.Bytes, NoncurrentBytes and PartBytes.
+	Bytes *int64 `json:"bytes,omitempty"`
+	// Objects limits the sum of Usage.Objects, NoncurrentVersions and OpenUploads.
+	Objects *int64 `json:"objects,omitempty"`
+}
+
+// Validate refuses a negative limit with ErrInvalid.
+func (q *Quota) Validate() error {
+	for _, limit := range []*int64{q.Bytes, q.Objects} {
+		if limit != nil && *limit < 0 {
+			return fmt.Errorf("the quota has the negative limit %d: %w", *limit, ErrInvalid)
+		}
+	}
+	return nil
 }
 
 // BucketDefaults reports the CORS and lifecycle rules of buckets that have none of their own.
 type BucketDefaults struct {
 	// Document is a JSON object with the optional members "CORSRules" and "Rules", each as
-	// the AWS CLI takes it for one bucket.
+	// the AWS CLI takes it for one bucket, and "Quota", which is a Quota.
 	Document json.RawMessage `json:"document"`
 	// IsApplying reports that the sweep has not visited every user yet. Requests apply the rules meanwhile.
 	IsApplying bool `json:"applying"`

@@ -18,6 +18,8 @@ type WriteAttributes struct {
 	// ReplacedMillis, only in a Mutation, is a future date that the object had in an encrypted summary. The object's
 	// next version gets a later one.
 	ReplacedMillis int64
+	// ContentSize lets a partition count a user's usage. The length of the ciphertext shows about as much.
+	ContentSize ContentSize
 	// Stamps order the record among the copies in other logs. Reads do not return them.
 	Stamps Stamps
 }
@@ -28,6 +30,7 @@ const (
 	attributesStampsFlag
 	attributesEarlierDatesFlag
 	attributesReplacedFlag
+	attributesSizeFlag
 	// attributesFlagLimit exceeds every valid set of flags.
 	attributesFlagLimit
 )
@@ -66,6 +69,10 @@ func (a *WriteAttributes) Append(buffer []byte) []byte {
 		buffer[flagsOffset] |= attributesReplacedFlag
 		buffer = wire.AppendUvarint(buffer, uint64(a.ReplacedMillis))
 	}
+	if a.ContentSize != 0 {
+		buffer[flagsOffset] |= attributesSizeFlag
+		buffer = wire.AppendUvarint(buffer, uint64(a.ContentSize))
+	}
 	return buffer
 }
 
@@ -86,6 +93,9 @@ func DecodeWriteAttributes(decoder *wire.Decoder, isPresent bool) (attributes Wr
 	}
 	if flags&attributesReplacedFlag != 0 {
 		attributes.ReplacedMillis = int64(decoder.Uvarint())
+	}
+	if flags&attributesSizeFlag != 0 {
+		attributes.ContentSize = ContentSize(decoder.Uvarint())
 	}
 	return attributes
 }

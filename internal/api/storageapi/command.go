@@ -99,6 +99,7 @@ const (
 	commitDeadlineFlag
 	// commitExpiryFlag announces IsExpiry, ChecksDefaults and DefaultsGeneration.
 	commitExpiryFlag
+	commitQuotaFlag
 	// commitFlagLimit exceeds every valid set of flags.
 	commitFlagLimit
 )
@@ -116,6 +117,9 @@ func (c *Commit) encodeFlags() (flags byte) {
 	if c.IsExpiry || c.ChecksDefaults {
 		flags |= commitExpiryFlag
 	}
+	if c.Quota != (Quota{}) {
+		flags |= commitQuotaFlag
+	}
 	return flags
 }
 
@@ -125,6 +129,9 @@ func (c *Command) appendCommit(buffer []byte) []byte {
 	}
 	if c.IsExpiry || c.ChecksDefaults {
 		buffer = wire.AppendUvarint(wire.AppendBool(wire.AppendBool(buffer, c.IsExpiry), c.ChecksDefaults), uint64(c.DefaultsGeneration))
+	}
+	if c.Quota != (Quota{}) {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(c.Quota.Bytes)), uint64(c.Quota.ObjectCount))
 	}
 	buffer = wire.AppendUvarint(buffer, c.ConfigRevision)
 	buffer = wire.AppendUvarint(wire.AppendBytes(buffer, c.NewConfig), uint64(len(c.Conditions)))
@@ -246,6 +253,9 @@ func (c *Command) decodeCommit(decoder *wire.Decoder, flags byte) {
 	}
 	if flags&commitExpiryFlag != 0 {
 		c.IsExpiry, c.ChecksDefaults, c.DefaultsGeneration = decoder.Bool(), decoder.Bool(), int64(decoder.Uvarint())
+	}
+	if flags&commitQuotaFlag != 0 {
+		c.Quota = Quota{Bytes: int64(decoder.Uvarint()), ObjectCount: int64(decoder.Uvarint())}
 	}
 	c.ConfigRevision, c.NewConfig = decoder.Uvarint(), decoder.Bytes()
 	for range decoder.Count(minConditionBytes) {

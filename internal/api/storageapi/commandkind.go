@@ -68,7 +68,8 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 // GetPermittedRoles returns who may send the command.
 func (c *Command) GetPermittedRoles() wire.Role {
 	for index := range c.Mutations {
-		if operation := c.Mutations[index].Operation; operation >= OperationRelocate && operation <= OperationDeleteRetained || operation >= OperationStage {
+		operation := c.Mutations[index].Operation
+		if operation >= OperationRelocate && operation <= OperationDeleteRetained || operation >= OperationStage && operation <= OperationStampConfig {
 			return wire.RoleStorage | wire.RoleKey
 		}
 	}

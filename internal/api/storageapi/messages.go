@@ -83,6 +83,9 @@ const (
 	StatusAwaitingRestore
 	// StatusDefaultsDiffer stands for ErrDefaultsDiffer.
 	StatusDefaultsDiffer
+	// StatusQuotaExceeded and StatusSizesUnknown stand for the errors with those names.
+	StatusQuotaExceeded
+	StatusSizesUnknown
 )
 
 // AppendPartition encodes the start of a request.

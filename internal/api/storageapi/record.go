@@ -118,6 +118,9 @@ const (
 	// OperationStampConfig gives its Attributes.Stamps to Commit.NewConfig, and ignores its Key. It needs
 	// wire.ClusterVersion5, and gateways may not use it.
 	OperationStampConfig
+	// OperationSetSize changes only the Attributes.ContentSize and the revision of the record at Key, if that is at
+	// the revision whose uvarint is Value. It needs wire.ClusterVersion5 and Commit.IsInternal.
+	OperationSetSize
 )
 
 // Mutation is one change in a Commit.
@@ -166,6 +169,9 @@ type Commit struct {
 	// Deadline, unless zero, is the Unix time at which a record that the caller has read expires. From that cluster
 	// time on, the leader makes a condition of a gateway's commit fail. It is used only at wire.ClusterVersion4.
 	Deadline int64
+	// Quota, unless zero, refuses the commit with ErrQuotaExceeded or ErrSizesUnknown, and makes the partition keep
+	// a counter of the user's Usage from now on. It needs wire.ClusterVersion5.
+	Quota Quota
 	// NewConfig replaces the user's config unless it is empty.
 	NewConfig  []byte
 	Conditions []Condition

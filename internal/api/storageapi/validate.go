@@ -41,8 +41,8 @@ func (c *Commit) Validate() (int, error) {
 
 func (m *Mutation) validate() error {
 	switch {
-	case m.Operation > OperationStampConfig:
-		return NewLimitError("operation", int(m.Operation), int(OperationStampConfig))
+	case m.Operation > OperationSetSize:
+		return NewLimitError("operation", int(m.Operation), int(OperationSetSize))
 	case len(m.Meta) > MaxMetaBytes:
 		return NewLimitError("meta size", len(m.Meta), MaxMetaBytes)
 	case len(m.Value) > MaxValueBytes:

@@ -109,6 +109,10 @@ func convertStatus(status storageapi.Status) error {
 		return storageapi.ErrAwaitingRestore
 	case storageapi.StatusDefaultsDiffer:
 		return storageapi.ErrDefaultsDiffer
+	case storageapi.StatusQuotaExceeded:
+		return storageapi.ErrQuotaExceeded
+	case storageapi.StatusSizesUnknown:
+		return storageapi.ErrSizesUnknown
 	case storageapi.StatusNotFound:
 		return wire.ErrNotFound
 	case storageapi.StatusTooManyUploads:

@@ -25,6 +25,7 @@ func (h *handlers) listBucketRoutes() []model.AdminRoute {
 	return []model.AdminRoute{
 		newAdminRoute(http.MethodGet, "bucket-defaults", wire.PermissionAdmin|wire.PermissionAudit, h.handleGetDefaults),
 		newAdminRoute(http.MethodPost, "bucket-defaults", wire.PermissionAdmin, h.handleSetDefaults),
+		newAdminRoute(http.MethodPost, "quotas/{user}", wire.PermissionAdmin, h.handleSetQuota),
 		{Method: http.MethodGet, Path: "usage/{user}", Permission: wire.PermissionRead, Handle: h.handleGetUsage},
 		{Method: http.MethodGet, Path: "changed-users", Parameters: []string{"after", "wait"}, Permission: wire.PermissionRead, Handle: h.handleListChangedUsers},
 		{Method: http.MethodPost, Path: "migrations/{user}", Permission: wire.PermissionWrite, Handle: h.handleStartMigration},
@@ -43,6 +44,9 @@ func (h *handlers) handleSetDefaults(ctx context.Context, request *model.AdminRe
 	}
 	document := bytes.TrimPrefix(request.Body, []byte("\uFEFF"))
 	defaults, err := validation.ParseBucketDefaults(document)
+	if err == nil && hasQuotaMember(members) {
+		err = h.requireUpgrade("A quota")
+	}
 	if err != nil {
 		return 0, nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"net/http"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/cluster"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/objects"
@@ -13,11 +15,13 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
-// usagePageEntryCount makes the totals of a smaller user a snapshot of one moment.
-const usagePageEntryCount = 1 << 17
+const (
+	// usagePageEntryCount makes the totals of a smaller user's listing a snapshot of one moment.
+	usagePageEntryCount = 1 << 17
+	// minCountedRecords is the size from which a usage request gives a user a counter. Summing fewer records takes under a millisecond.
+	minCountedRecords = 1000
+)
 
-// handleGetUsage sums the listing index, so writes maintain no counter. After the first
-// request for a user, storage sends only the records that have changed.
 func (h *handlers) handleGetUsage(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	usage := adminapi.Usage{User: request.PathValues["user"]}
 	if err := adminapi.ValidateUserID(usage.User); err != nil {
@@ -28,24 +32,61 @@ func (h *handlers) handleGetUsage(ctx context.Context, request *model.AdminReque
 	ctx, stopStallTimer := progress.WithStallTimeout(ctx, cluster.AdminTimeout)
 	defer stopStallTimer()
 	err := h.RunForUser(ctx, usage.User, func(r *userdata.Request) error {
-		query := listing.Query{MaxCount: usagePageEntryCount}
-		for {
-			var page listing.Page
-			if err := objects.ListPage(r, listing.ViewVersions, &query, &page); err != nil {
-				return err
-			}
-			var entry listing.Entry
-			for index := range page.GetEntryCount() {
-				page.ReadEntry(index, &entry)
-				addToUsage(&usage, &entry)
-			}
-			if !page.Truncated {
-				return nil
-			}
-			query.AfterName, query.AfterOrder = entry.Name, new(entry.Order)
+		if r.GetClusterVersion() < wire.ClusterVersion5 {
+			return visitVersions(r, func(entry *listing.Entry) { addToUsage(&usage, entry) })
 		}
+		return readCounters(r, &usage)
 	})
 	return http.StatusOK, usage, err
+}
+
+// readCounters fills in usage. A partition counts a version until its expiry is committed, so the due ones are expired first.
+func readCounters(r *userdata.Request, usage *adminapi.Usage) error {
+	counted, err := r.LoadUsage()
+	if err != nil {
+		return err
+	}
+	rules, err := r.LoadExpiryRules()
+	if err == nil && (len(rules.Lifecycle) > 0 || !rules.AreApplied || r.GetBucketFlags().IsVersioned() && rules.NoncurrentDays > 0) {
+		if err = visitVersions(r, nil); err == nil {
+			counted, err = r.LoadUsage()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if !counted.HasCounter && counted.GetChargedCount()+counted.DeleteMarkerCount >= minCountedRecords {
+		// After a failure, the next request sums the records again.
+		_, _ = r.Storage.Commit(r.Context, &storageapi.Commit{User: r.KeyHandle.StorageID(), IgnoreConfig: true, IsInternal: true, Quota: storageapi.CountingQuota})
+	}
+	quota, err := r.LoadQuota()
+	*usage = adminapi.Usage{
+		User: usage.User, Objects: counted.ObjectCount, Bytes: counted.ObjectBytes,
+		NoncurrentVersions: counted.NoncurrentCount, NoncurrentBytes: counted.NoncurrentBytes, DeleteMarkers: counted.DeleteMarkerCount,
+		OpenUploads: counted.UploadCount, PartBytes: counted.PartBytes, QuotaBytes: quota.Bytes, QuotaObjects: quota.ObjectCount,
+	}
+	return err
+}
+
+// visitVersions expires the user's due versions, and passes the others to visit unless that is nil.
+func visitVersions(r *userdata.Request, visit func(*listing.Entry)) error {
+	query := listing.Query{MaxCount: usagePageEntryCount}
+	for {
+		var page listing.Page
+		if err := objects.ListPage(r, listing.ViewVersions, &query, &page); err != nil {
+			return err
+		}
+		var entry listing.Entry
+		for index := 0; visit != nil && index < page.GetEntryCount(); index++ {
+			page.ReadEntry(index, &entry)
+			visit(&entry)
+		}
+		if !page.Truncated {
+			return nil
+		}
+		page.ReadEntry(page.GetEntryCount()-1, &entry)
+		query.AfterName, query.AfterOrder = entry.Name, new(entry.Order)
+	}
 }
 
 func addToUsage(usage *adminapi.Usage, entry *listing.Entry) {

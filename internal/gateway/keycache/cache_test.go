@@ -3,6 +3,7 @@ package keycache
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -32,13 +33,13 @@ func isDestroyed(key keymem.UserKey) (destroyed bool) {
 func TestKeyStaysCachedAcrossRenewals(t *testing.T) {
 	runWithCache(t, testCapacity, func(f *fixture) {
 		first := f.openHandle("halina", nil)
-		first.SetHint(7)
+		first.SetHint(Hint{math.MaxUint64, 7})
 		first.Close()
 		time.Sleep(10 * keyapi.DefaultLeaseDuration)
 		second := f.openHandle("halina", nil)
 		f.expectError("Check", second.Check(), nil)
-		if lookupCount := f.getState().lookupCount; lookupCount != 1 || second.GetHint() != 7 {
-			f.t.Errorf("lookupCount = %d and hint = %d, expected 1 and 7", lookupCount, second.GetHint())
+		if lookupCount := f.getState().lookupCount; lookupCount != 1 || second.GetHint() != (Hint{math.MaxUint64, 7}) {
+			f.t.Errorf("lookupCount = %d and hint = %d, expected 1 and the first handle's", lookupCount, second.GetHint())
 		}
 		for id, expected := range map[string]error{"valid": nil, "unknown": wire.ErrNotFound} {
 			_, err := f.cache.GetAccessKey(id)

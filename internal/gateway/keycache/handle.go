@@ -24,7 +24,7 @@ type Handle struct {
 	slotIndex    uint32
 	key          keymem.UserKey
 	storageID    wire.StorageID
-	hint         uint64
+	hint         Hint
 	isRestricted bool
 
 	// previous and next link the shard's open handles, under the shard's lock.
@@ -80,17 +80,24 @@ func (h *Handle) interruptTransfer() {
 	}
 }
 
+// Hint is what the cache's user stores beside a key.
+type Hint struct {
+	Revision uint64
+	Flags    uint8
+}
+
 // GetHint returns a value that was given to SetHint for this user, or zero if
 // the key has been evicted since.
-func (h *Handle) GetHint() uint64 { return h.hint }
+func (h *Handle) GetHint() Hint { return h.hint }
 
 // SetHint stores a value beside the cached key, for later handles.
-func (h *Handle) SetHint(hint uint64) {
+func (h *Handle) SetHint(hint Hint) {
 	h.hint = hint
 	h.shard.mutex.Lock()
 	defer h.shard.mutex.Unlock()
 	if h.err == nil {
-		h.shard.slots[h.slotIndex].hint = hint
+		cached := &h.shard.slots[h.slotIndex]
+		cached.hintRevision, cached.hintFlags = hint.Revision, hint.Flags
 	}
 }
 

@@ -20,16 +20,17 @@ type hashedUserID struct {
 
 // slot is one cached key. It holds no pointer.
 type slot struct {
-	key         keymem.UserKey
-	storageID   wire.StorageID
-	hint        uint64
-	userHash    uint64
-	handleCount uint32
+	key          keymem.UserKey
+	storageID    wire.StorageID
+	hintRevision uint64
+	userHash     uint64
+	handleCount  uint32
 	// referenced is the second-chance bit of the CLOCK eviction policy.
 	referenced   bool
 	isRestricted bool
 	// isBackground means that only contexts of MarkBackground have looked up the key.
 	isBackground bool
+	hintFlags    uint8
 	userIDLength uint8
 	userID       [keyapi.MaxUserIDBytes]byte
 }
@@ -201,7 +202,7 @@ func (s *shard) wipeAll() {
 func (s *shard) attachLocked(index uint32, handle *Handle) {
 	cached := &s.slots[index]
 	cached.handleCount++
-	handle.key, handle.storageID, handle.hint = cached.key, cached.storageID, cached.hint
+	handle.key, handle.storageID, handle.hint = cached.key, cached.storageID, Hint{cached.hintRevision, cached.hintFlags}
 	handle.isRestricted = cached.isRestricted
 	handle.slotIndex, handle.next = index, s.handles
 	if s.handles != nil {

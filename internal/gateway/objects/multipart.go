@@ -56,6 +56,9 @@ func (s *Service) PutPart(ctx context.Context, ref model.UploadRef, partNumber i
 			return err
 		}
 		part := userdata.Record{Key: userdata.GetPartKey(&upload, partNumber), Expiry: upload.Expiry}
+		if err := r.CheckQuotaBeforeUpload(part.Key, body.Size()); err != nil {
+			return err
+		}
 		if part.Blobs, part.BlobRefs, err = transfer.UploadBlob(r, body); err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ func putObject(r *userdata.Request, input *model.PutInput) (result model.WriteRe
 	}
 	if input.Body.Size() <= envelope.MaxInlineBytes {
 		version.Inline, err = r.ReadInlineBody(input.Body)
-	} else {
+	} else if err = r.CheckQuotaBeforeUpload(version.Key, input.Body.Size()); err == nil {
 		version.Blobs, version.BlobRefs, err = transfer.UploadBlob(r, input.Body)
 	}
 	if err != nil {

@@ -1,8 +1,10 @@
 package userdata
 
 import (
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/expiry"
+	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
@@ -11,7 +13,7 @@ import (
 // ConfigRevision is not current.
 type CachedBucketFlags struct {
 	ConfigRevision storageapi.Revision
-	Bits           uint64
+	Bits           uint8
 }
 
 // The bits of CachedBucketFlags.
@@ -25,11 +27,10 @@ const (
 	flagMigrating
 	// FlagApplyingRules mirrors RuleChange.IsApplyingRules.
 	FlagApplyingRules
-
-	bucketFlagCount = iota
+	flagHasQuota
 )
 
-func getVersioningFlag(status model.VersioningStatus) uint64 {
+func getVersioningFlag(status model.VersioningStatus) uint8 {
 	switch status {
 	case model.VersioningEnabled:
 		return FlagVersioningEnabled
@@ -50,6 +51,9 @@ func newBucketFlags(revision storageapi.Revision, config *BucketConfig) CachedBu
 	if len(config.RuleHistory) > 0 {
 		bucketFlags.Bits |= FlagHasRuleHistory
 	}
+	if config.Quota != (adminapi.Quota{}) {
+		bucketFlags.Bits |= flagHasQuota
+	}
 	if config.isClosed() {
 		bucketFlags.Bits |= flagClosed
 	}
@@ -60,7 +64,7 @@ func newBucketFlags(revision storageapi.Revision, config *BucketConfig) CachedBu
 }
 
 // HasFlag reports whether any bit of mask is set.
-func (f CachedBucketFlags) HasFlag(mask uint64) bool { return f.Bits&mask != 0 }
+func (f CachedBucketFlags) HasFlag(mask uint8) bool { return f.Bits&mask != 0 }
 
 // IsVersioned reports whether versioning has ever been enabled.
 func (f CachedBucketFlags) IsVersioned() bool {
@@ -81,15 +85,15 @@ func (f CachedBucketFlags) getVersioning() expiry.Versioning {
 // no config record.
 func (r *Request) GetBucketFlags() CachedBucketFlags {
 	hint := r.KeyHandle.GetHint()
-	if hint == 0 && r.Settings.Versioning {
-		hint = FlagVersioningEnabled
+	if hint == (keycache.Hint{}) && r.Settings.Versioning {
+		hint.Flags = FlagVersioningEnabled
 	}
-	return CachedBucketFlags{ConfigRevision: hint >> bucketFlagCount, Bits: hint & (1<<bucketFlagCount - 1)}
+	return CachedBucketFlags{ConfigRevision: hint.Revision, Bits: hint.Flags}
 }
 
 // CacheBucketFlags stores bucketFlags beside the user's cached key.
 func (r *Request) CacheBucketFlags(bucketFlags CachedBucketFlags) {
-	r.KeyHandle.SetHint(bucketFlags.ConfigRevision<<bucketFlagCount | bucketFlags.Bits)
+	r.KeyHandle.SetHint(keycache.Hint{Revision: bucketFlags.ConfigRevision, Flags: bucketFlags.Bits})
 }
 
 // getFlagsForWrite returns the cached flags, or an error if a DeleteBucket or a migration forbids the request's

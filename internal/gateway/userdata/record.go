@@ -92,9 +92,11 @@ func (r *Request) PutRecord(written *Record) error {
 		}
 		ciphertext, valueLength := envelope.EncryptRecord(t.buffer, userKey, key, &written.Record)
 		valueStart := len(ciphertext) - valueLength
+		attributes := written.Attributes
+		attributes.ContentSize = written.getContentSize()
 		t.AddMutation(storageapi.Mutation{
 			Key: key, Meta: ciphertext[metaStart:valueStart], Value: ciphertext[valueStart:],
-			Blobs: written.BlobRefs, Expiry: written.Expiry, Attributes: written.Attributes,
+			Blobs: written.BlobRefs, Expiry: written.Expiry, Attributes: attributes,
 		})
 		t.buffer = ciphertext
 		return nil

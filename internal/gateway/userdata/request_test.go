@@ -26,7 +26,7 @@ func TestResultIsWithheldIfTheKeyIsRevokedAfterItsLastUse(t *testing.T) {
 
 func TestReadIsRepeatedOnceIfTheRulesAreNewerThanItsRecords(t *testing.T) {
 	for name, test := range map[string]struct {
-		bits              uint64
+		bits              uint8
 		expectedReadCount int
 	}{"rules": {userdata.FlagHasRuleHistory, 2}, "no rules": {0, 1}} {
 		request, readCount := userdatatest.OpenRuleRequest(t.Context(), t, placement.NewStaticWatcher(1)), 0

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -16,7 +17,7 @@ import (
 // maxCachedRuleCount bounds the memory of one slot of the rule cache.
 const maxCachedRuleCount = 8
 
-// ruleCache holds the lifecycle rules of buckets that have rules of their own, so that their requests need not read
+// ruleCache holds the lifecycle rules and quotas of buckets that have their own, so that their requests need not read
 // the config. It is direct-mapped by the first two bytes of the storage ID.
 type ruleCache [1 << 16]atomic.Pointer[bucketRules]
 
@@ -26,6 +27,7 @@ type bucketRules struct {
 	lifecycle   []expiry.Rule
 	history     legacy.History
 	graceEnd    int64
+	quota       adminapi.Quota
 }
 
 // ExpiryRules are the rules in effect for one bucket.
@@ -87,7 +89,7 @@ func (r *Request) loadBucketRules(bucketFlags CachedBucketFlags) (*bucketRules, 
 		if err != nil {
 			return nil, err
 		}
-		own = &bucketRules{user, config.CachedFlags, config.Lifecycle, config.GetRuleHistory(), config.stored.GraceEnd}
+		own = &bucketRules{user, config.CachedFlags, config.Lifecycle, config.GetRuleHistory(), config.stored.GraceEnd, config.Quota}
 		if len(own.lifecycle) <= maxCachedRuleCount && !own.history.Replaced.HasRules() {
 			slot.Store(own)
 		}

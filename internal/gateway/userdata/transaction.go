@@ -102,6 +102,9 @@ func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 		if err := plan(t); err != nil || len(t.Commit.Mutations) == 0 {
 			return err
 		}
+		if err := r.addQuota(); err != nil {
+			return err
+		}
 		if _, err = r.Storage.CommitWithStages(r.Context, &t.Commit, r.Stages); err == nil {
 			t.Upload = nil
 			return nil
@@ -109,14 +112,24 @@ func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 		if t.Upload != nil && errors.Is(err, storageapi.ErrBlobUnavailable) {
 			return errUploadLost
 		}
-		changed, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](err)
-		if !isConfigChange {
-			return err
-		}
-		if _, err := r.DecryptConfig(changed.Current); err != nil {
+		if err := r.prepareNextAttempt(err); err != nil {
 			return err
 		}
 	}
+}
+
+// prepareNextAttempt removes the cause of refusal, which is the error of the request's commit, or returns the request's error.
+func (r *Request) prepareNextAttempt(refusal error) error {
+	switch changed, isConfigChange := errors.AsType[*storageapi.ConfigChangedError](refusal); {
+	case isConfigChange:
+		_, err := r.DecryptConfig(changed.Current)
+		return err
+	case errors.Is(refusal, storageapi.ErrSizesUnknown):
+		return r.storeMissingSizes()
+	case errors.Is(refusal, storageapi.ErrQuotaExceeded):
+		return newQuotaError(r.Transaction.Commit.Quota)
+	}
+	return refusal
 }
 
 // DeleteUpload adds the deletion of a multipart upload and all its parts.

@@ -29,8 +29,8 @@ const (
 	KindRetained
 	// KindUpload is an Upload.
 	KindUpload
-	// KindHold is a Hold under the empty key, and the entries at firstWriteKey, configStampsKey, newLastDeletionKey
-	// and newReplacedDateKey.
+	// KindHold is a Hold under the empty key, and the entries at firstWriteKey, configStampsKey, newLastDeletionKey,
+	// newReplacedDateKey, nameHorizonKey and usageCounterKey.
 	KindHold
 )
 

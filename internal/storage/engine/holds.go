@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -40,15 +42,18 @@ func (t Transaction) SetHold(user wire.StorageID, revision uint64, hold Hold) er
 	return nil
 }
 
-// visitHeldUsers passes visit each user that is held and not fenced.
-func (v *View) visitHeldUsers(visit func(wire.StorageID)) error {
+// visitUserBits passes visit each userHeldBit and userCountedBit of the users who are not fenced.
+func (v *View) visitUserBits(visit func(wire.StorageID, UserState)) error {
 	return v.VisitEntries(KindHold, wire.StorageID{}, 0, false, func(item *Item) error {
+		if bytes.Equal(item.Key, usageCounterKey) {
+			visit(item.User, userCountedBit)
+		}
 		if len(item.Key) > 0 {
 			return nil
 		}
 		hold, err := decodeHold(&item.Entry)
 		if hold.IsHeld {
-			visit(item.User)
+			visit(item.User, userHeldBit)
 		}
 		return err
 	})

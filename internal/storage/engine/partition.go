@@ -94,7 +94,7 @@ func (p *Partition) load() error {
 		p.users[user] = state
 		return nil
 	})
-	return errors.Join(err, view.visitHeldUsers(func(user wire.StorageID) { p.users[user] |= userHeldBit }))
+	return errors.Join(err, view.visitUserBits(func(user wire.StorageID, bit UserState) { p.users[user] |= bit }))
 }
 
 func (p *Partition) discardChanges() {

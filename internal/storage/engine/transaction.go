@@ -112,7 +112,7 @@ func (t Transaction) PutEntry(kind EntryKind, user wire.StorageID, key []byte, e
 
 // SetConfig replaces the config of user.
 func (t Transaction) SetConfig(user wire.StorageID, revision uint64, config []byte) {
-	t.setUser(user, UserState(revision)|t.GetUser(user)&userHeldBit, config)
+	t.setUser(user, UserState(revision)|t.GetUser(user)&(userHeldBit|userCountedBit), config)
 }
 
 // Fence marks user as erased for good.

@@ -73,6 +73,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 		storageapi.MethodListReferencedVolumes: {wire.RoleKey, s.limits.scans, true, (*replica).serveListReferencedVolumes},
 		storageapi.MethodScanChanges:           {wire.RoleGateway, s.limits.scans, true, (*replica).serveScanChanges},
 		storageapi.MethodScanChangedUsers:      {wire.RoleGateway, s.limits.scans, true, (*replica).serveScanChangedUsers},
+		storageapi.MethodGetUsage:              {wire.RoleGateway, s.limits.scans, true, (*replica).serveGetUsage},
 		storageapi.MethodCheckObservedEntry:    {wire.RoleGateway, s.limits.gets, false, (*replica).serveCheckObservedEntry},
 		storageapi.MethodListSplitEntries:      {wire.RoleGateway, s.limits.gets, false, (*replica).serveListSplitEntries},
 	}

@@ -3,6 +3,7 @@ package model
 import (
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/expiry"
 )
 
@@ -24,6 +25,7 @@ type BucketConfig struct {
 	Lifecycle  []LifecycleRule  `json:"lifecycle,omitempty"`
 	CORS       []CORSRule       `json:"cors,omitempty"`
 	Tags       []Field          `json:"tags,omitempty"`
+	Quota      adminapi.Quota   `json:"quota,omitzero"`
 }
 
 // SettingChange is one attempt to change a field of a BucketConfig.
@@ -49,8 +51,9 @@ type CORSRule struct {
 	MaxAgeSeconds  *int     `json:"max_age_seconds,omitempty" xml:"MaxAgeSeconds"`
 }
 
-// BucketDefaults are the CORS and lifecycle rules of every bucket that has none of its own.
+// BucketDefaults are the CORS rules, lifecycle rules and quota of every bucket that has none of its own.
 type BucketDefaults struct {
 	CORS      []CORSRule
 	Lifecycle []LifecycleRule
+	Quota     adminapi.Quota
 }

@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"encoding/json"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
 // ParseBucketDefaults validates and decodes a JSON object with the optional members
-// "CORSRules" and "Rules", each as the AWS CLI takes it for one bucket.
+// "CORSRules" and "Rules", each as the AWS CLI takes it for one bucket, and "Quota".
 func ParseBucketDefaults(document []byte) (defaults model.BucketDefaults, err error) {
 	var input struct {
 		CORSRules []struct {
@@ -17,6 +18,7 @@ func ParseBucketDefaults(document []byte) (defaults model.BucketDefaults, err er
 			MaxAgeSeconds                                                 *int
 		}
 		Rules []lifecycleRuleInput
+		Quota adminapi.Quota
 	}
 	decoder := json.NewDecoder(bytes.NewReader(document))
 	decoder.DisallowUnknownFields()
@@ -26,6 +28,10 @@ func ParseBucketDefaults(document []byte) (defaults model.BucketDefaults, err er
 	if len(input.CORSRules) > MaxCORSRuleCount || len(document) > MaxCORSDocumentBytes {
 		return defaults, model.ErrInvalidArgument.WithMessage("The defaults exceed %d CORS rules or %d bytes.", MaxCORSRuleCount, MaxCORSDocumentBytes)
 	}
+	if err := input.Quota.Validate(); err != nil {
+		return defaults, model.ErrInvalidArgument.WithMessage("%v", err)
+	}
+	defaults.Quota = input.Quota
 	for _, sent := range input.CORSRules {
 		rule := model.CORSRule(sent)
 		if err := CheckCORSRule(&rule); err != nil {

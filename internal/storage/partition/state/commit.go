@@ -11,8 +11,8 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine/values"
 )
 
-// applyCommit checks everything before it changes anything. A commit without
-// conditions, blobs or deletions never reads the index, unless its user is held or dates are in the future.
+// applyCommit checks everything before it changes anything. A commit without conditions, blobs
+// or deletions never reads the index, unless its user is held or has a usage counter, or dates are in the future.
 func (a *Applier) applyCommit(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	for _, condition := range command.Conditions {
 		if isMet, err := a.checkCondition(command.User, condition); !isMet || err != nil {
@@ -28,6 +28,9 @@ func (a *Applier) applyCommit(command *storageapi.Command, revision uint64) (sto
 	uploaded, moved := classifyBlobs(command)
 	if areOwned, err := a.checkMovedBlobs(command, moved); !areOwned || err != nil {
 		return storageapi.StatusBlobUnavailable, err
+	}
+	if status, err := a.checkQuota(command, revision); status != storageapi.StatusOK {
+		return status, err
 	}
 
 	if err := errors.Join(a.stampCommit(command, revision), a.closeUploads(command, revision)); err != nil {
@@ -183,6 +186,8 @@ func (a *Applier) applyMutation(command *storageapi.Command, index int, revision
 		return a.relocateBlobs(engine.KindRetained, user, mutation, 0, revision)
 	case storageapi.OperationSetExpiry, storageapi.OperationDropValue:
 		return a.applyExpiryChange(user, mutation, payloadRevision, revision)
+	case storageapi.OperationSetSize:
+		return a.applySetSize(user, mutation, payloadRevision, revision)
 	case storageapi.OperationPublish:
 		return a.publishStaged(command, mutation.Key, payloadRevision, revision)
 	case storageapi.OperationStampConfig:
@@ -224,9 +229,8 @@ func (a *Applier) replaceRecord(user wire.StorageID, key []byte, entry *engine.E
 			return err
 		}
 	}
-	a.transaction.Put(user, key, entry)
-	if len(entry.Blobs) == 0 {
-		return nil
+	if err := a.transaction.PutCounted(user, key, entry); err != nil || len(entry.Blobs) == 0 {
+		return err
 	}
 	return a.assignBlobs(user, key, entry.Blobs, entry.Revision)
 }

@@ -130,7 +130,11 @@ func (a *Applier) deleteLeftover(item *engine.Item, revision uint64) error {
 	if err := a.transaction.AddDeletedName(item.User, item.Key, &tombstone, true); err != nil {
 		return err
 	}
-	a.transaction.PutEntry(item.Kind, item.User, item.Key, &tombstone)
+	if item.Kind != engine.KindRecord {
+		a.transaction.PutEntry(item.Kind, item.User, item.Key, &tombstone)
+	} else if err := a.transaction.PutCounted(item.User, item.Key, &tombstone); err != nil {
+		return err
+	}
 	return a.updateBlobUploads(item.User, item.Blobs, revision, func(upload *engine.Upload) {
 		if upload.IsAdopted {
 			upload.Phase = engine.UploadUnknown
