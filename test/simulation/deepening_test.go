@@ -130,7 +130,6 @@ func TestRecoveryResumesADeepening(t *testing.T) {
 		forEach(keyNodes, (*machine).wipeDataDirectory)
 		for _, m := range keyNodes {
 			c.recoverKeyNode(m)
-			m.config.Key.ExpectedUserCount = 0 // A deepening that has begun needs no reason to finish.
 		}
 		forEach(keyNodes, (*machine).start)
 		c.waitForTreeDepth(initialTreeDepth + 1)
