@@ -25,6 +25,9 @@ var (
 	bytesPerSecond = flag.Int("rate", 500e6, "bytes per second of all logs")
 	duration       = flag.Duration("duration", time.Minute, "length of the run")
 	ringSize       = flag.Int("ring", 1<<20, "segments of each log, after which the oldest is overwritten")
+	isDirect       = flag.Bool("direct", false, "bypass the page cache")
+	isRecreated    = flag.Bool("recreate", false, "remove and create the oldest segment instead of overwriting it")
+	isCacheDropped = flag.Bool("drop-cache", false, "drop each finished segment from the page cache")
 )
 
 type sample struct {
@@ -55,11 +58,25 @@ func (r *recorder) writeBatch(file *os.File, batch []byte, offset int) error {
 }
 
 func (r *recorder) writeLog(prefix string) error {
-	batch := make([]byte, batchBytes)
+	mapping, err := unix.Mmap(-1, 0, 4<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return err
+	}
+	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE)
+	batch := mapping[2<<20:][:batchBytes]
+	openFlags := os.O_CREATE | os.O_RDWR
+	if *isDirect {
+		openFlags |= unix.O_DIRECT
+	}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(batch)
 	ticks := time.Tick(logCount * batchBytes * time.Second / time.Duration(*bytesPerSecond))
 	for segment := 0; time.Since(r.startedAt) < *duration; segment++ {
-		file, err := os.OpenFile(fmt.Sprintf("%s-%d", prefix, segment%*ringSize), os.O_CREATE|os.O_RDWR, 0o600)
+		path := fmt.Sprintf("%s-%d", prefix, segment%*ringSize)
+		if *isRecreated && segment >= *ringSize {
+			_ = os.Rename(path, path+".old")
+			go os.Remove(path + ".old") //nolint:errcheck // The directory is removed at the end.
+		}
+		file, err := os.OpenFile(path, openFlags, 0o600)
 		if err != nil {
 			return err
 		}
@@ -67,6 +84,9 @@ func (r *recorder) writeLog(prefix string) error {
 		for offset := 0; offset < segmentBytes && err == nil; offset += batchBytes {
 			<-ticks
 			err = r.writeBatch(file, batch, offset)
+		}
+		if *isCacheDropped {
+			err = errors.Join(err, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 		}
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
