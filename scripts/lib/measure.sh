@@ -38,6 +38,45 @@ print_resources() {
 		}' "$output_directory/resources.txt"
 }
 
+# sample_counters prints lines of the form "TIME COUNTER VALUE" once a second. Times are in seconds. A counter that
+# starts with a role is the sum over its nodes.
+sample_counters() {
+	local device_path role pid url nodes
+	nodes=$(query_nodes '"\(.role) \(.pid) \(.metrics_url)"')
+	device_path=/sys/dev/block/$(stat --format %Hd:%Ld "$directory")/stat
+	while sleep 1; do
+		{
+			while read -r role pid url; do
+				awk -v role="$role" '{ print role "_cpu", ($14 + $15) / 100; print role "_kernel_cpu", $15 / 100 }' "/proc/$pid/stat"
+				cat "/proc/$pid"/task/*/schedstat | awk -v role="$role" '{ sum += $2 } END { print role "_run_queue", sum / 1e9 }'
+				curl --silent "$url/metrics" | sed -En "s/^shredstore_(wal_|s3_stage_|storage_compaction_)/${role}_\1/p" | grep -v _bucket
+			done <<<"$nodes"
+			awk '$1 == "cpu" { print "idle", ($5 + $6) / 100; print "stolen", $9 / 100 }' /proc/stat
+			awk '/^Tcp: [0-9]/ { print "segments", $12 }' /proc/net/snmp
+			awk '{ print "disk_writes", $5; printf "disk_bytes %.0f\n", $7 * 512; print "disk_busy", $10 / 1e3; print "disk_flushes", $16 }' "$device_path"
+		} 2>/dev/null | awk -v time="$EPOCHREALTIME" '{ sum[$1] += $2 } END { for (name in sum) printf "%s %s %.3f\n", time, name, sum[name] }' || true
+	done
+}
+
+# get_measured_interval REPORT prints the Unix times at which the report's measurement started and ended.
+get_measured_interval() {
+	local start
+	start=$(date --date "$(jq -r .start "$1")" +%s)
+	echo "$start $((start + $(jq '.series | length' "$1")))"
+}
+
+# print_counter_rates REPORT SAMPLES prints the increase per second of each counter during the report's measurement.
+print_counter_rates() {
+	local start end
+	read -r start end < <(get_measured_interval "$1")
+	awk -v start="$start" -v end="$end" '
+		$1 >= start && $1 <= end {
+			if (!($2 in first)) { first[$2] = $3; first_time[$2] = $1 }
+			last[$2] = $3; last_time[$2] = $1
+		}
+		END { for (name in last) if (last_time[name] > first_time[name]) printf "%s %.6f\n", name, (last[name] - first[name]) / (last_time[name] - first_time[name]) }' "$2"
+}
+
 # print_report NAME REPORT prints one line for each kind of request.
 print_report() {
 	jq -r --arg name "$1" '
