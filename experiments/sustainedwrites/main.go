@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -17,12 +18,14 @@ import (
 )
 
 const (
-	logCount, segmentBytes, batchBytes = 3, 64 << 20, 512 << 10
-	period                             = 3 * time.Second
+	logCount, segmentBytes = 3, 64 << 20
+	period                 = 3 * time.Second
 )
 
 var (
 	bytesPerSecond = flag.Int("rate", 500e6, "bytes per second of all logs")
+	newRate        = flag.Int("new-rate", 0, "bytes per second of a fourth writer, which is not measured and always creates files")
+	batchBytes     = flag.Int("batch", 512<<10, "bytes of each write, at most 2 MiB")
 	duration       = flag.Duration("duration", time.Minute, "length of the run")
 	ringSize       = flag.Int("ring", 1<<20, "segments of each log, after which the oldest is overwritten")
 	isDirect       = flag.Bool("direct", false, "bypass the page cache")
@@ -57,22 +60,22 @@ func (r *recorder) writeBatch(file *os.File, batch []byte, offset int) error {
 	return err
 }
 
-func (r *recorder) writeLog(prefix string) error {
+func (r *recorder) writeLog(prefix string, rate, ringSize int) error {
 	mapping, err := unix.Mmap(-1, 0, 4<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return err
 	}
 	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE)
-	batch := mapping[2<<20:][:batchBytes]
+	batch := mapping[2<<20:][:*batchBytes]
 	openFlags := os.O_CREATE | os.O_RDWR
 	if *isDirect {
 		openFlags |= unix.O_DIRECT
 	}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(batch)
-	ticks := time.Tick(logCount * batchBytes * time.Second / time.Duration(*bytesPerSecond))
+	ticks := time.Tick(time.Duration(*batchBytes) * time.Second / time.Duration(rate))
 	for segment := 0; time.Since(r.startedAt) < *duration; segment++ {
-		path := fmt.Sprintf("%s-%d", prefix, segment%*ringSize)
-		if *isRecreated && segment >= *ringSize {
+		path := fmt.Sprintf("%s-%d", prefix, segment%ringSize)
+		if *isRecreated && segment >= ringSize {
 			_ = os.Rename(path, path+".old")
 			go os.Remove(path + ".old") //nolint:errcheck // The directory is removed at the end.
 		}
@@ -81,7 +84,7 @@ func (r *recorder) writeLog(prefix string) error {
 			return err
 		}
 		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, segmentBytes)
-		for offset := 0; offset < segmentBytes && err == nil; offset += batchBytes {
+		for offset := 0; offset < segmentBytes && err == nil; offset += *batchBytes {
 			<-ticks
 			err = r.writeBatch(file, batch, offset)
 		}
@@ -104,18 +107,24 @@ func main() {
 	defer os.RemoveAll(directory)
 	r := &recorder{startedAt: time.Now(), samples: make([]sample, *duration/period+1)}
 	var writers sync.WaitGroup
-	for index := range logCount {
+	startWriter := func(r *recorder, name string, rate, ringSize int) {
 		writers.Go(func() {
-			if err := r.writeLog(filepath.Join(directory, fmt.Sprint(index))); err != nil {
+			if err := r.writeLog(filepath.Join(directory, name), rate, ringSize); err != nil {
 				log.Print(err)
 			}
 		})
+	}
+	for index := range logCount {
+		startWriter(r, fmt.Sprint(index), *bytesPerSecond/logCount, *ringSize)
+	}
+	if *newRate > 0 {
+		startWriter(&recorder{startedAt: r.startedAt, samples: make([]sample, 1)}, "new", *newRate, math.MaxInt)
 	}
 	writers.Wait()
 	fmt.Println("second, MB/s, write µs, sync µs, longest ms")
 	for index, next := range r.samples[:len(r.samples)-1] {
 		count := int64(max(next.batchCount, 1))
-		fmt.Printf("%.0f %.0f %d %d %d\n", float64(index)*period.Seconds(), float64(next.batchCount*batchBytes)/1e6/period.Seconds(),
+		fmt.Printf("%.0f %.0f %d %d %d\n", float64(index)*period.Seconds(), float64(next.batchCount**batchBytes)/1e6/period.Seconds(),
 			next.writeTime.Microseconds()/count, next.syncTime.Microseconds()/count, next.maxTime.Milliseconds())
 	}
 }
