@@ -71,7 +71,7 @@ read -r start end < <(get_measured_interval "$report")
 print_series
 print_rates
 "$binary" trace --summary | sum_stages "requests above 50 ms by longest stage"
-"$binary" trace --slower-than 50ms --limit 10000 | { grep ' PutObject 200 ' || true; } | sum_stages "time of the latest writes above 50 ms"
+"$binary" trace --slower-than 50ms --limit 10000 2>/dev/null | { grep ' PutObject 200 ' || true; } | sum_stages "time of the latest writes above 50 ms"
 print_collections gateway
 print_collections storage
 echo "disk use: $(du --summarize --block-size 1M "$directory" | cut -f 1) MiB"

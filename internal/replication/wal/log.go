@@ -19,6 +19,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/sys/directio"
 	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 var (
@@ -115,7 +116,7 @@ func (l *Log) recoverAndStart() (err error) {
 	l.syncedSequence.Store(sequence)
 	l.queue = batchQueue{segmentBytes: l.config.SegmentBytes, segment: stored.LastSegment + 1, sequence: sequence}
 
-	writer := &segmentWriter{log: l, logID: stored.LogID}
+	writer := &segmentWriter{log: l, logID: stored.LogID, scheduler: iosched.FindScheduler(l.config.FS, l.config.Directory)}
 	if err := writer.switchSegment(l.queue.segment, sequence+1); err != nil {
 		return err
 	}

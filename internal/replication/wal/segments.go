@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/sys/durable"
 )
@@ -66,6 +67,7 @@ func (f *segmentFile) closeReader(readErr error) {
 type segmentSet struct {
 	fs        vfs.FS
 	directory string
+	preloads  sync.WaitGroup
 
 	mutex    sync.RWMutex
 	files    map[SegmentID]*segmentFile
@@ -134,10 +136,11 @@ func (s *segmentSet) getFirstSequence(id SegmentID) uint64 {
 	return s.files[id].firstSequence
 }
 
-// create durably adds a segment and opens it for writing.
-func (s *segmentSet) create(id SegmentID, preallocatedBytes int64) (vfs.File, error) {
+// create durably adds a segment and opens it for writing. isPreloaded applies to a file that is not recycled.
+func (s *segmentSet) create(id SegmentID, preallocatedBytes int64, isPreloaded bool) (vfs.File, error) {
 	path := s.getPath(id, segmentSuffix)
-	if recycledID, exists := s.takeRecycled(0); exists {
+	recycledID, isRecycled := s.takeRecycled(0)
+	if isRecycled {
 		if err := s.fs.Rename(s.getPath(recycledID, recycledSuffix), path); err != nil {
 			return nil, err
 		}
@@ -148,6 +151,9 @@ func (s *segmentSet) create(id SegmentID, preallocatedBytes int64) (vfs.File, er
 	}
 	if preallocatedBytes > 0 {
 		_ = file.Preallocate(0, preallocatedBytes) // A full disk is reported by the write.
+		if isPreloaded && !isRecycled {
+			s.startPreload(file, path, preallocatedBytes)
+		}
 	}
 	info, err := file.Stat()
 	if err := errors.Join(err, durable.SyncDirectory(s.fs, s.directory)); err != nil {
@@ -157,6 +163,26 @@ func (s *segmentSet) create(id SegmentID, preallocatedBytes int64) (vfs.File, er
 	defer s.mutex.Unlock()
 	s.files[id] = &segmentFile{sizeBytes: info.Size()}
 	return file, nil
+}
+
+// startPreload extends a new file with zeros, and loads it into the page cache in the background, which needs no I/O.
+// Appends then allocate no memory, whose first use takes up to 20 times as long as the write on a virtual machine.
+// It ignores errors, because they only make appends slower.
+func (s *segmentSet) startPreload(file vfs.File, path string, sizeBytes int64) {
+	const stepBytes = 128 << 10
+	if file.Fd() == vfs.InvalidFd || unix.Fallocate(int(file.Fd()), 0, 0, sizeBytes) != nil {
+		return
+	}
+	reader, err := s.fs.Open(path)
+	if err != nil {
+		return
+	}
+	s.preloads.Go(func() {
+		defer reader.Close()
+		for buffer := make([]byte, stepBytes); err == nil; {
+			_, err = reader.Read(buffer)
+		}
+	})
 }
 
 // takeRecycled returns a freed file if more than keptCount are waiting.
@@ -266,6 +292,7 @@ func (s *segmentSet) trackReader(file *segmentFile) (evicted *segmentFile) {
 }
 
 func (s *segmentSet) closeReaders() {
+	s.preloads.Wait()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, file := range s.files {

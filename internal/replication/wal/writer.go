@@ -18,10 +18,11 @@ const confirmationDelay = 200 * time.Millisecond
 // segmentWriter is the goroutine that writes and syncs one batch at a time, so
 // only the last batch of the log can ever be torn.
 type segmentWriter struct {
-	log     *Log
-	logID   uint64
-	segment SegmentID
-	file    vfs.File
+	log       *Log
+	scheduler *iosched.Scheduler
+	logID     uint64
+	segment   SegmentID
+	file      vfs.File
 	// prepared delivers the next segment. It is nil until that is requested.
 	prepared          chan preparedSegment
 	needsConfirmation bool
@@ -49,19 +50,20 @@ func (w *segmentWriter) run() {
 func (w *segmentWriter) writeUntilClosed() error {
 	idleTimer := time.NewTimer(confirmationDelay)
 	defer idleTimer.Stop()
-	scheduler := iosched.FindScheduler(w.log.config.FS, w.log.config.Directory)
 	var written *batch
 	for isIdle := false; ; {
 		next, isClosed := w.takeBatch(written, isIdle)
 		written, isIdle = next, false
 		switch {
 		case next != nil:
-			scheduler.RecordLogWrite(next.getPaddedBytes())
+			w.scheduler.RecordLogWrite(next.getPaddedBytes())
 			startTime := time.Now()
 			if err := w.writeBatch(next); err != nil {
 				return err
 			}
-			w.log.config.ObserveSync(next.getPaddedBytes(), time.Since(startTime))
+			duration := time.Since(startTime)
+			w.scheduler.RecordLogSync(duration)
+			w.log.config.ObserveSync(next.getPaddedBytes(), duration)
 			if !next.isFull {
 				w.waitForBatchInterval(startTime, idleTimer)
 			}
@@ -150,7 +152,7 @@ func (w *segmentWriter) startPreparing(id SegmentID, preallocatedBytes int64) {
 	prepared := make(chan preparedSegment, 1)
 	w.prepared = prepared
 	go func() {
-		file, err := w.log.segments.create(id, preallocatedBytes)
+		file, err := w.log.segments.create(id, preallocatedBytes, w.scheduler.IsLogBusy())
 		if err != nil {
 			prepared <- preparedSegment{err: err}
 			return

@@ -6,9 +6,12 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -59,4 +62,45 @@ func TestFailedWriteIsNotReportedAsDamage(t *testing.T) {
 	if expected := []string{"acknowledged"}; !slices.Equal(records, expected) {
 		t.Errorf("records = %q, expected %q", records, expected)
 	}
+}
+
+// scheduledFS gives a log a scheduler that the test controls.
+type scheduledFS struct {
+	vfs.FS
+	scheduler *iosched.Scheduler
+}
+
+func (f scheduledFS) GetScheduler() *iosched.Scheduler { return f.scheduler }
+
+func TestBusyLogReplaysPreloadedSegments(t *testing.T) {
+	directory := t.TempDir()
+	var expected []storedRecord
+	for bootCount := range 4 {
+		// In virtual time the log stays busy however slow the disk is.
+		synctest.Test(t, func(t *testing.T) {
+			filesystem := scheduledFS{FS: vfs.Default, scheduler: new(iosched.Scheduler)}
+			for range 3 {
+				time.Sleep(100 * time.Millisecond)
+				filesystem.scheduler.RecordLogWrite(1 << 30)
+			}
+			log, replayed, err := openTestLog(filesystem, directory)
+			testutil.RequireNoError(t, err)
+			if !slices.Equal(replayed, expected) {
+				t.Errorf("boot %d replayed %d records, expected the %d appended ones", bootCount, len(replayed), len(expected))
+			}
+			// More than half of a segment starts the preparation of the next, which every other boot also writes to.
+			for number := range 1 + bootCount%2 {
+				content := bytes.Repeat([]byte{byte(1 + number)}, testSegmentBytes*5/8)
+				address, _ := log.Append(content, nil)
+				expected = append(expected, storedRecord{address, string(content)})
+				testutil.RequireNoError(t, log.Sync())
+			}
+			testutil.RequireNoError(t, log.Close())
+			segments := log.ListSegments()
+			if prepared := segments[len(segments)-1]; prepared.Bytes != testSegmentBytes {
+				t.Errorf("prepared segment %d has %d bytes, expected %d", prepared.ID, prepared.Bytes, testSegmentBytes)
+			}
+		})
+	}
+	testutil.RequireNoError(t, VerifyDirectory(directory))
 }

@@ -27,6 +27,8 @@ const (
 	// minRequestBytes is the least size that a request counts as in that limit, which bounds the goroutines that
 	// wait.
 	minRequestBytes = 16 << 10
+	// maxYieldingQueuedBytes is a few photos. A longer queue means that small steps cannot keep up with the uploads.
+	maxYieldingQueuedBytes = 24 << 20
 )
 
 var batchBuffers = sync.Pool{New: func() any { return new(directio.AllocateBuffer(maxBatchBytes)) }}
@@ -193,12 +195,24 @@ func writeAndSync(file vfs.File, content []byte, offset int64) error {
 func (d *disk) writeBatch(file vfs.File, batch []byte, entries []protocol.Entry) error {
 	for ; d.freesWholeExtents && len(entries) > 1; entries = entries[1:] {
 		recordBytes := entries[0].GetRange().GetSize()
-		if _, err := file.WriteAt(batch[:recordBytes], entries[0].Offset); err != nil {
+		if err := d.writeRecords(file, batch[:recordBytes], entries[0].Offset); err != nil {
 			return err
 		}
 		batch = batch[recordBytes:]
 	}
-	return writeAndSync(file, batch, entries[0].Offset)
+	if err := d.writeRecords(file, batch, entries[0].Offset); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+// writeRecords yields to a busy log on the same device, unless more than maxYieldingQueuedBytes wait.
+func (d *disk) writeRecords(file vfs.File, records []byte, offset int64) error {
+	if d.queuedBytes.Load() <= maxYieldingQueuedBytes {
+		return d.scheduler.WriteInSteps(file, records, offset)
+	}
+	_, err := file.WriteAt(records, offset)
+	return err
 }
 
 // appendChunks leaves the end offset unchanged if it fails, so the next batch overwrites this one.

@@ -14,6 +14,8 @@ const (
 	minFlushUrgency = 0.5
 	// A compaction of the index no longer pauses at urgentSublevelCount sublevels of level 0, each of which a read must search.
 	urgentSublevelCount = 2 * compactedSublevelCount
+	// Up to this urgency, which is 12 sublevels, it yields the device to a slow log.
+	maxDeferredCompactionUrgency = 2
 	// leaderWorkEntryCount entries may be scanned with pauses in one call of FindWork.
 	leaderWorkEntryCount = 500_000
 )
@@ -53,5 +55,6 @@ func (e *Engine) newReclaimPacer(policy values.Policy) *iosched.Pacer {
 	}
 	scheduler := e.config.Scheduler
 	startBytes, allowedBytes := scheduler.GetLoggedBytes(), max(values.GetPacedGrowthBytes(e.reclaimer.liveBytes, policy.FreeDiskBytes), 1)
-	return scheduler.NewPacer(func() float64 { return float64(scheduler.GetLoggedBytes()-startBytes) / float64(allowedBytes) })
+	getUrgency := func() float64 { return float64(scheduler.GetLoggedBytes()-startBytes) / float64(allowedBytes) }
+	return scheduler.NewDeferringPacer(getUrgency, values.MaxDeferredUrgency)
 }

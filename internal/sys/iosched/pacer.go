@@ -27,7 +27,7 @@ const (
 	minBurstBytes = 512 << 10
 )
 
-// logMeter measures the growth of the log.
+// logMeter measures the growth and the syncs of the log.
 type logMeter struct {
 	totalBytes atomic.Int64
 
@@ -36,6 +36,7 @@ type logMeter struct {
 	windowBytes        int
 	meanBytesPerSecond float64
 	burstEnd           time.Time
+	syncs              syncMeter
 }
 
 // RecordLogWrite is RecordForeground for a write of sizeBytes to a log.
@@ -81,12 +82,22 @@ type Pacer struct {
 	itemCount     int
 	// duePause collects pauses that are too short for a timer.
 	duePause time.Duration
+	// Below maxDeferredUrgency the task's I/O stops while the log is slow or in a burst.
+	maxDeferredUrgency float64
 }
 
 // NewPacer starts a task. getUrgency measures its backlog: at 0 or less the task gets a quarter of
 // a core, and at 1 or more it does not pause. A nil getUrgency means 0.
 func (s *Scheduler) NewPacer(getUrgency func() float64) *Pacer {
 	return &Pacer{scheduler: s, getUrgency: getUrgency, stepStartedAt: time.Now()}
+}
+
+// NewDeferringPacer is NewPacer for a task that nothing waits for. While getUrgency is below maxDeferredUrgency, its I/O
+// also stops whenever the log is slow or in a burst.
+func (s *Scheduler) NewDeferringPacer(getUrgency func() float64, maxDeferredUrgency float64) *Pacer {
+	pacer := s.NewPacer(getUrgency)
+	pacer.maxDeferredUrgency = maxDeferredUrgency
+	return pacer
 }
 
 // CountItem is PauseIfDue for work of about a microsecond.
@@ -122,12 +133,23 @@ func (p *Pacer) PauseIfDue() {
 	p.stepStartedAt = time.Now()
 }
 
-// Exclude calls operation, which waits for I/O, and does not charge its duration to the task.
+func (p *Pacer) waitWhileDeferred() {
+	for p.maxDeferredUrgency > 0 && p.getUrgency() < p.maxDeferredUrgency {
+		deferral := p.scheduler.getDeferral()
+		if deferral == 0 {
+			return
+		}
+		time.Sleep(deferral)
+	}
+}
+
+// Exclude calls operation, which waits for I/O, once that is no longer deferred, and does not charge its duration to the task.
 func (p *Pacer) Exclude(operation func() error) error {
 	if p == nil {
 		return operation()
 	}
 	startedAt := time.Now()
+	p.waitWhileDeferred()
 	err := operation()
 	p.stepStartedAt = p.stepStartedAt.Add(time.Since(startedAt))
 	return err

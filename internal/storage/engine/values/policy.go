@@ -177,6 +177,8 @@ const (
 	// twice that, if it is within smallGrowthBytes.
 	growthDivisor    = 8
 	smallGrowthBytes = 1 << 30
+	// MaxDeferredUrgency is the multiple of GetPacedGrowthBytes up to which a pass yields the device to a slow log.
+	MaxDeferredUrgency = 3
 )
 
 // GetUrgentGrowthBytes returns the growth of a node's files from which a pass is urgent. It is at least half of
