@@ -112,6 +112,7 @@ func Run(ctx context.Context, config Config) error {
 
 	return s3api.Serve(ctx, config.Listener, s3api.Config{
 		Backend:            b,
+		ServesInSteps:      true,
 		Memory:             b.Memory,
 		AdminRoutes:        admin.ListRoutes(&b.Store, collector),
 		Region:             config.Settings.Region,

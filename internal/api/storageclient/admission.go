@@ -94,3 +94,29 @@ func (r *route) getRoundTripTime() time.Duration {
 	health.RequestProbes(now)
 	return health.GetRoundTripTime(now)
 }
+
+// admittedCall is the admission of a commit or a read that has started.
+type admittedCall struct {
+	// client is nil unless the call has started and has not ended.
+	client *Client
+	ticket admission.Ticket
+}
+
+// IsStarted reports whether the call awaits its finishing method or Abandon.
+func (a *admittedCall) IsStarted() bool { return a.client != nil }
+
+// Abandon ends a started call, whose outcome stays unknown. It does nothing otherwise.
+func (a *admittedCall) Abandon() { a.end(wire.ErrUnavailable) }
+
+func (a *admittedCall) begin(c *Client) {
+	a.client = c
+	c.pacer.pendingCount.Add(1)
+}
+
+func (a *admittedCall) end(err error) {
+	if a.client != nil {
+		a.ticket.Release(err)
+		a.client.pacer.pendingCount.Add(-1)
+		a.client = nil
+	}
+}

@@ -34,7 +34,7 @@ func startWrite(r *route, user wire.StorageID, sizeBytes int, refusedCount *atom
 			refusedCount.Add(1)
 			return
 		}
-		pending, _, _ := r.writes.enqueue(0, func(payload []byte) []byte { return payload }) // It has no bytes to refuse.
+		pending, _, _ := r.writes.enqueue(0, func(payload []byte) []byte { return payload }, nil) // It has no bytes to refuse.
 		ticket.Release(pending.wait(context.Background()))
 	}()
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/steps"
 )
 
 const (
@@ -36,6 +38,9 @@ type batch[Reply any] struct {
 	payload      *[]byte
 	requestCount int
 	createdAt    time.Time
+	// resumers are resumed once isDone is set.
+	resumers []steps.Resumer
+	isDone   atomic.Bool
 
 	// doneOrSlow is closed after done, or earlier by slowTimer.
 	done, doneOrSlow chan struct{}
@@ -60,6 +65,8 @@ type pipeline[Reply any] struct {
 	queuedBytes   int
 	idleSenders   []*batchSender[Reply]
 	inFlightCount int
+	// lastRequestCount is the size of the batch that left the queue last.
+	lastRequestCount int
 	// awaitsTick means that the pacer will call sendAtTick.
 	awaitsTick bool
 }
@@ -69,8 +76,8 @@ func (p *pipeline[Reply]) initialize(r *route, limits pipelineLimits, protocol b
 }
 
 // enqueue adds the request that encode appends, of about sizeBytes, and returns
-// its batch and its index there.
-func (p *pipeline[Reply]) enqueue(sizeBytes int, encode func([]byte) []byte) (*batch[Reply], int, error) {
+// its batch and its index there. resumer may be nil.
+func (p *pipeline[Reply]) enqueue(sizeBytes int, encode func([]byte) []byte, resumer steps.Resumer) (*batch[Reply], int, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.queuedBytes >= maxQueuedBytes {
@@ -81,6 +88,12 @@ func (p *pipeline[Reply]) enqueue(sizeBytes int, encode func([]byte) []byte) (*b
 	*open.payload = encode(*open.payload)
 	p.queuedBytes += len(*open.payload)
 	open.requestCount++
+	if resumer != nil {
+		if open.resumers == nil {
+			open.resumers = make([]steps.Resumer, 0, p.lastRequestCount+1)
+		}
+		open.resumers = append(open.resumers, resumer)
+	}
 	return open, open.requestCount - 1, nil
 }
 
@@ -104,6 +117,7 @@ func (p *pipeline[Reply]) removeOldestBatch() *batch[Reply] {
 	oldest := p.queue[0]
 	p.queue = slices.Delete(p.queue, 0, 1)
 	p.queuedBytes -= len(*oldest.payload)
+	p.lastRequestCount = oldest.requestCount
 	return oldest
 }
 
@@ -124,10 +138,17 @@ func (b *batch[Reply]) finish() {
 	if b.slowTimer.Stop() {
 		close(b.doneOrSlow)
 	}
+	b.isDone.Store(true)
+	for _, resumer := range b.resumers {
+		resumer.Resume()
+	}
 }
 
 // wait returns nil once b.reply is set.
 func (b *batch[Reply]) wait(ctx context.Context) error {
+	if b.isDone.Load() {
+		return b.err
+	}
 	if <-b.doneOrSlow; !b.isSlow {
 		return b.err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/steps"
 )
 
 // One goroutine of the leader serves a batch, so read batches are small and many. Together they cover 50 ms
@@ -31,7 +32,10 @@ func (c *Client) GetWithStages(ctx context.Context, user wire.StorageID, key []b
 	if err := storageapi.ValidateKey(key); err != nil {
 		return storageapi.GetResult{}, err
 	}
-	reply, err := c.lookUp(ctx, storageapi.GetRequest{User: user, Key: key}, record)
+	return convertGetReply(c.lookUp(ctx, storageapi.GetRequest{User: user, Key: key}, record))
+}
+
+func convertGetReply(reply *storageapi.GetReply, err error) (storageapi.GetResult, error) {
 	if err != nil {
 		return storageapi.GetResult{}, err
 	}
@@ -53,37 +57,81 @@ func (c *Client) GetConfigWithStages(ctx context.Context, user wire.StorageID, r
 }
 
 // lookUp returns a reply with StatusOK or StatusNotFound.
-func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest, record *stages.Record) (_ *storageapi.GetReply, err error) {
-	r := c.getUserRoute(request.User)
-	c.pacer.pendingCount.Add(1)
-	defer c.pacer.pendingCount.Add(-1)
-	ticket, err := r.admitRequest(ctx, classRead, request.User, 0, record)
-	if err != nil {
+func (c *Client) lookUp(ctx context.Context, request storageapi.GetRequest, record *stages.Record) (*storageapi.GetReply, error) {
+	if err := steps.RequireBlocking(ctx); err != nil {
 		return nil, err
 	}
-	defer func() { ticket.Release(err) }()
+	var call PendingGet
+	if err := c.StartGet(ctx, &call, request, record, nil); err != nil {
+		return nil, err
+	}
+	return call.wait(ctx, request, record)
+}
+
+// PendingGet is a read for which no goroutine needs to wait. The zero value has not started.
+type PendingGet struct {
+	admittedCall
+	route *route
+	reads *batch[readReply]
+	index int
+}
+
+// StartGet is the first half of GetWithStages, for a valid key. It waits only for admission, and only until ctx ends.
+// Unless it fails, it resumes resumer, which may be nil, once the partition has answered.
+func (c *Client) StartGet(ctx context.Context, call *PendingGet, request storageapi.GetRequest, record *stages.Record, resumer steps.Resumer) (err error) {
+	call.begin(c)
+	call.route = c.getUserRoute(request.User)
+	if call.ticket, err = call.route.admitRequest(ctx, classRead, request.User, 0, record); err == nil {
+		call.reads, call.index, err = call.route.reads.enqueue(len(request.Key), request.Append, resumer)
+	}
+	if err != nil {
+		call.end(err)
+	}
+	return err
+}
+
+// IsComplete reports whether FinishGet would return without waiting.
+func (p *PendingGet) IsComplete() bool {
+	if !p.reads.isDone.Load() {
+		return false
+	}
+	return p.reads.err != nil || !needsAnotherRead(p.reads.reply.results[p.index].Status)
+}
+
+func needsAnotherRead(status storageapi.Status) bool {
+	return status == storageapi.StatusDeferred || status == storageapi.StatusWrongRange
+}
+
+// FinishGet is the second half of GetWithStages. request is that of StartGet.
+func (c *Client) FinishGet(ctx context.Context, call *PendingGet, request storageapi.GetRequest, record *stages.Record) (storageapi.GetResult, error) {
+	return convertGetReply(call.wait(ctx, request, record))
+}
+
+func (p *PendingGet) wait(ctx context.Context, request storageapi.GetRequest, record *stages.Record) (_ *storageapi.GetReply, err error) {
+	defer func() {
+		p.end(err)
+		p.reads = nil
+	}()
 	for {
-		reads, index, err := r.reads.enqueue(len(request.Key), request.Append)
-		if err != nil {
+		if err := p.reads.wait(ctx); err != nil {
+			p.route.recordFailedWait(record, err)
 			return nil, err
 		}
-		if err := reads.wait(ctx); err != nil {
-			r.recordFailedWait(record, err)
-			return nil, err
-		}
-		record.EndCall(r.partition, &reads.reply.call)
-		switch reply := &reads.reply.results[index]; reply.Status {
-		case storageapi.StatusOK, storageapi.StatusNotFound:
+		record.EndCall(p.route.partition, &p.reads.reply.call)
+		switch reply := &p.reads.reply.results[p.index]; {
+		case reply.Status == storageapi.StatusOK || reply.Status == storageapi.StatusNotFound:
 			return reply, nil
-		case storageapi.StatusFailed:
+		case reply.Status == storageapi.StatusFailed:
 			return nil, reply.Err
-		case storageapi.StatusDeferred:
-		case storageapi.StatusWrongRange:
-			if r, err = r.findSuccessor(ctx, request.User); err != nil {
+		case !needsAnotherRead(reply.Status):
+			return nil, convertStatus(reply.Status)
+		case reply.Status == storageapi.StatusWrongRange:
+			if p.route, err = p.route.findSuccessor(ctx, request.User); err != nil {
 				return nil, err
 			}
-		default:
-			return nil, convertStatus(reply.Status)
+		}
+		if p.reads, p.index, err = p.route.reads.enqueue(len(request.Key), request.Append, nil); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/steps"
 )
 
 var writeLimits = pipelineLimits{headerBytes: storageapi.DatedBatchHeaderBytes, maxBatchRequests: storageapi.MaxBatchCommands, maxBatchesInFlight: 8}
@@ -37,7 +37,7 @@ type pendingCommand struct {
 
 func (r *route) enqueueCommand(command *storageapi.Command, sizeBytes int) pendingCommand {
 	pending := pendingCommand{route: r}
-	pending.writes, pending.index, pending.err = r.writes.enqueue(sizeBytes, command.Append)
+	pending.writes, pending.index, pending.err = r.writes.enqueue(sizeBytes, command.Append, nil)
 	return pending
 }
 
@@ -66,14 +66,14 @@ func (p pendingCommand) enqueueAtSuccessor(ctx context.Context, command *storage
 	return successor.enqueueCommand(command, sizeBytes)
 }
 
-// applyCommand returns the outcome of command in the partition of its user, and sets its CommittedAtMillis.
-func (c *Client) applyCommand(
-	ctx context.Context, command *storageapi.Command, sizeBytes int, record *stages.Record,
+// completeCommand returns the outcome of the pending command in the partition of its user, and sets its CommittedAtMillis.
+func completeCommand(
+	ctx context.Context, pending pendingCommand, command *storageapi.Command, sizeBytes int, record *stages.Record,
 ) (storageapi.Revision, storageapi.Status, error) {
-	for pending := c.getUserRoute(command.User).enqueueCommand(command, sizeBytes); ; {
+	for {
 		revision, status, err := pending.wait(ctx, record)
 		if errors.Is(err, wire.ErrOverloaded) && command.FreesSpace() {
-			pending.writes, pending.index, pending.err = pending.route.deletions.enqueue(sizeBytes, command.Append)
+			pending.writes, pending.index, pending.err = pending.route.deletions.enqueue(sizeBytes, command.Append, nil)
 			revision, status, err = pending.wait(ctx, record)
 		}
 		if err == nil {
@@ -88,7 +88,8 @@ func (c *Client) applyCommand(
 
 // runCommand returns the revision of a small command once it has been applied.
 func (c *Client) runCommand(ctx context.Context, command *storageapi.Command) (storageapi.Revision, error) {
-	revision, _, err := c.applyCommand(ctx, command, len(command.User), nil)
+	pending := c.getUserRoute(command.User).enqueueCommand(command, len(command.User))
+	revision, _, err := completeCommand(ctx, pending, command, len(command.User), nil)
 	return revision, err
 }
 
@@ -132,32 +133,73 @@ func (c *Client) Commit(ctx context.Context, commit *storageapi.Commit) (storage
 }
 
 // CommitWithStages is Commit, and adds its time to record.
-func (c *Client) CommitWithStages(ctx context.Context, commit *storageapi.Commit, record *stages.Record) (_ storageapi.Revision, err error) {
-	sizeBytes, err := commit.Validate()
-	if err != nil {
+func (c *Client) CommitWithStages(ctx context.Context, commit *storageapi.Commit, record *stages.Record) (storageapi.Revision, error) {
+	if err := steps.RequireBlocking(ctx); err != nil {
 		return 0, err
 	}
-	c.pacer.pendingCount.Add(1)
-	defer c.pacer.pendingCount.Add(-1)
-	// Refusing the commit of an upload would waste its chunks.
-	if len(commit.Uploads) == 0 {
-		var ticket admission.Ticket
-		ticket, err = c.getUserRoute(commit.User).admitRequest(ctx, classWrite, commit.User, sizeBytes, record)
-		if err != nil {
-			return 0, err
-		}
-		defer func() { ticket.Release(err) }()
-	} else {
-		record.EndStage(stages.Gateway)
+	var call PendingCommit
+	if err := c.StartCommit(ctx, &call, commit, record, nil); err != nil {
+		return 0, err
 	}
-	command := storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
+	return c.FinishCommit(ctx, &call, commit, record)
+}
+
+// PendingCommit is a commit for which no goroutine needs to wait. The zero value has not started.
+type PendingCommit struct {
+	admittedCall
+	pending   pendingCommand
+	sizeBytes int
+	command   storageapi.Command
+}
+
+// StartCommit is the first half of CommitWithStages. It waits only for admission, and only until ctx ends.
+// Unless it fails, it resumes resumer, which may be nil, once the partition has answered.
+func (c *Client) StartCommit(ctx context.Context, call *PendingCommit, commit *storageapi.Commit, record *stages.Record, resumer steps.Resumer) (err error) {
+	if call.sizeBytes, err = commit.Validate(); err != nil {
+		return err
+	}
+	r := c.getUserRoute(commit.User)
+	call.begin(c)
+	// Refusing the commit of an upload would waste its chunks.
+	if len(commit.Uploads) > 0 {
+		record.EndStage(stages.Gateway)
+	} else if call.ticket, err = r.admitRequest(ctx, classWrite, commit.User, call.sizeBytes, record); err != nil {
+		call.end(err)
+		return err
+	}
+	command := &call.command
+	*command = storageapi.Command{Kind: storageapi.CommandCommit, Commit: *commit}
 	if !c.storesAttributes() {
 		command.Mutations = removeAttributes(command.Mutations)
 	}
 	for _, upload := range commit.Uploads {
 		command.FinishedUploads = append(command.FinishedUploads, upload.Describe())
 	}
-	revision, status, err := c.applyCommand(ctx, &command, sizeBytes, record)
+	call.pending = pendingCommand{route: r}
+	call.pending.writes, call.pending.index, call.pending.err = r.writes.enqueue(call.sizeBytes, command.Append, resumer)
+	if call.pending.err != nil && resumer != nil {
+		resumer.Resume() // FinishCommit reports the error, or sends a deletion again.
+	}
+	return nil
+}
+
+// HasSucceeded reports whether FinishCommit would succeed without waiting.
+func (p *PendingCommit) HasSucceeded() bool {
+	writes := p.pending.writes
+	if writes == nil || !writes.isDone.Load() || writes.err != nil {
+		return false
+	}
+	return storageapi.Status(writes.reply.statuses[p.pending.index]) == storageapi.StatusOK && writes.reply.timeMillis != storageapi.CommitTime
+}
+
+// FinishCommit is the second half of CommitWithStages. commit must not have changed since StartCommit.
+func (c *Client) FinishCommit(ctx context.Context, call *PendingCommit, commit *storageapi.Commit, record *stages.Record) (_ storageapi.Revision, err error) {
+	defer func() {
+		call.end(err)
+		call.pending = pendingCommand{}
+	}()
+	command := &call.command
+	revision, status, err := completeCommand(ctx, call.pending, command, call.sizeBytes, record)
 	if status == storageapi.StatusConfigChanged {
 		return 0, c.describeConfigChange(ctx, commit.User)
 	} else if err != nil {

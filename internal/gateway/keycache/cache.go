@@ -22,6 +22,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/clock"
+	"github.com/harbornote/shredstore/internal/sys/steps"
 )
 
 const shardCount = 64
@@ -115,6 +116,9 @@ func (c *Cache) OpenHandle(ctx context.Context, userID string, handle *Handle) e
 		return nil
 	}
 	defer handle.shard.finishLoad(handle)
+	if err := steps.RequireBlocking(ctx); err != nil {
+		return err
+	}
 	return c.loadKey(ctx, user, handle)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/transfer"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
 	"github.com/harbornote/shredstore/internal/sys/sliceutil"
+	"github.com/harbornote/shredstore/internal/sys/steps"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -26,49 +27,78 @@ type Service struct {
 }
 
 // PutObject implements model.ObjectBackend.
-func (s *Service) PutObject(ctx context.Context, input model.PutInput) (model.WriteResult, error) {
-	return userdata.ServeWithStages(ctx, &s.Store, input.Bucket, input.Stages, func(r *userdata.Request) (model.WriteResult, error) { return putObject(r, &input) })
+func (s *Service) PutObject(ctx context.Context, input model.PutInput) (result model.WriteResult, _ error) {
+	err := s.RunInSteps(ctx, input.Bucket, input.Stages, func(r *userdata.Request) (err error) {
+		result, err = putObject(r, &input)
+		return err
+	})
+	if err != nil {
+		return model.WriteResult{}, err
+	}
+	return result, nil
 }
 
 // putObject stores the body, and then commits the record that makes it visible.
-func putObject(r *userdata.Request, input *model.PutInput) (result model.WriteResult, err error) {
-	var version userdata.Record
-	if version.Key.Object, err = r.DeriveObjectID(input.Key); err != nil {
-		return result, err
+func putObject(r *userdata.Request, input *model.PutInput) (model.WriteResult, error) {
+	version, longWrite := r.GetWritten(), longwrite.FromContext(r.Context)
+	if hasBody := version.Name != ""; !hasBody {
+		if err := storeBody(r, input, longWrite, version); err != nil {
+			return model.WriteResult{}, err
+		}
 	}
-	longWrite := longwrite.FromContext(r.Context)
-	if version.ReservedID, err = reserveVersionID(r, version.Key.Object, longWrite); err != nil {
-		return result, err
-	}
-	if input.Body.Size() <= envelope.MaxInlineBytes {
-		version.Inline, err = r.ReadInlineBody(input.Body)
-	} else if err = r.CheckQuotaBeforeUpload(version.Key, input.Body.Size()); err == nil {
-		version.Blobs, version.BlobRefs, err = transfer.UploadBlob(r, input.Body)
-	}
-	if err != nil {
-		return result, err
-	}
-	version.Summary = newSummary(input.Key, input.Body.Size(), input.Body.Digest())
-	version.Headers, version.Tags = input.Headers, input.Tags
-	err = r.Transact(version.Key.Object, func(*userdata.Transaction) error {
+	err := r.Transact(version.Key.Object, func(*userdata.Transaction) error {
 		if err := requireNullVersion(r, version.Key.Object, input.NullSource); err != nil {
 			return err
 		}
-		return planSupervisedVersion(r, &version, &input.Condition, longWrite)
+		return planSupervisedVersion(r, version, &input.Condition, longWrite)
 	})
-	return finishWrite(r, &version, err)
+	return finishWrite(r, version, err)
+}
+
+// storeBody reads the body of input, and sets the fields of version that do not depend on the previous version.
+func storeBody(r *userdata.Request, input *model.PutInput, longWrite *longwrite.Supervisor, version *userdata.Record) (err error) {
+	if version.Key.Object, err = r.DeriveTargetID(input.Key); err != nil {
+		return err
+	}
+	if version.ReservedID, err = reserveVersionID(r, version.Key.Object, longWrite); err != nil {
+		return err
+	}
+	if input.Body.Size() <= envelope.MaxInlineBytes {
+		version.Inline, err = r.ReadInlineBody(input.Body)
+	} else {
+		err = uploadBody(r, input.Body, version)
+	}
+	if err != nil {
+		return err
+	}
+	version.Summary = newSummary(input.Key, input.Body.Size(), input.Body.Digest())
+	version.Headers, version.Tags = input.Headers, input.Tags
+	return nil
+}
+
+func uploadBody(r *userdata.Request, body model.Body, version *userdata.Record) (err error) {
+	if err := steps.RequireBlocking(r.Context); err != nil {
+		return err
+	}
+	if err := r.CheckQuotaBeforeUpload(version.Key, body.Size()); err != nil {
+		return err
+	}
+	version.Blobs, version.BlobRefs, err = transfer.UploadBlob(r, body)
+	return err
 }
 
 // GetObject implements model.ObjectBackend.
 func (s *Service) GetObject(ctx context.Context, ref model.ObjectRef, arena *wipe.Arena) (info model.ObjectInfo, _ model.Content, _ error) {
 	var version userdata.Record
-	err := s.RunWithStages(ctx, ref.Bucket, ref.Stages, func(r *userdata.Request) error {
+	err := s.RunInSteps(ctx, ref.Bucket, ref.Stages, func(r *userdata.Request) error {
 		r.Plaintext = arena
-		object, err := r.DeriveObjectID(ref.Key)
+		object, err := r.DeriveTargetID(ref.Key)
 		if err == nil {
 			err = FindVersion(r, object, ref.VersionID, &version)
 		}
-		describeObject(r, &version, &info)
+		if err == nil {
+			describeObject(r, &version, &info)
+		}
 		return err
 	})
 	switch {
@@ -82,18 +112,17 @@ func (s *Service) GetObject(ctx context.Context, ref model.ObjectRef, arena *wip
 
 // DeleteObject implements model.ObjectBackend.
 func (s *Service) DeleteObject(ctx context.Context, ref model.ObjectRef, condition model.Condition) (model.WriteResult, error) {
-	var version userdata.Record
-	return s.modifyObject(ctx, ref, &version, func(r *userdata.Request, object envelope.ObjectID) (err error) {
+	return s.modifyObject(ctx, ref, func(r *userdata.Request, object envelope.ObjectID, version *userdata.Record) (err error) {
 		r.Transaction.Commit.IsDeletion = true
 		switch {
 		case ref.VersionID != "":
-			if version, err = planVersionDeletion(r, object, ref.VersionID, &condition); err == nil {
-				keepDeletedDate(&r.Transaction, &version, r.GetWriteTime(), r.GetClusterVersion())
+			if *version, err = planVersionDeletion(r, object, ref.VersionID, &condition); err == nil {
+				keepDeletedDate(&r.Transaction, version, r.GetWriteTime(), r.GetClusterVersion())
 			}
 			return err
 		case r.Transaction.BucketFlags.IsVersioned():
 			version.Key.Object, version.Name, version.DeleteMarker = object, ref.Key, true
-			return planNewVersion(r, &version, &condition)
+			return planNewVersion(r, version, &condition)
 		}
 		var deleted userdata.Record
 		err = checkCurrentVersion(r, object, &condition, &deleted)
@@ -105,9 +134,8 @@ func (s *Service) DeleteObject(ctx context.Context, ref model.ObjectRef, conditi
 
 // SetObjectTags implements model.ObjectBackend.
 func (s *Service) SetObjectTags(ctx context.Context, ref model.ObjectRef, tags []model.Field) (model.WriteResult, error) {
-	var version userdata.Record
-	return s.modifyObject(ctx, ref, &version, func(r *userdata.Request, object envelope.ObjectID) error {
-		if err := FindVersion(r, object, ref.VersionID, &version); err != nil {
+	return s.modifyObject(ctx, ref, func(r *userdata.Request, object envelope.ObjectID, version *userdata.Record) error {
+		if err := FindVersion(r, object, ref.VersionID, version); err != nil {
 			return err
 		}
 		if version.DeleteMarker {
@@ -115,28 +143,34 @@ func (s *Service) SetObjectTags(ctx context.Context, ref model.ObjectRef, tags [
 		}
 		version.Tags, version.TagChangeCount = tags, version.TagChangeCount+1
 		r.Transaction.RequireRevision(version.Key, version.Revision)
-		if err := lifecycle.PutScheduledRecord(r, &version); err != nil {
+		if err := lifecycle.PutScheduledRecord(r, version); err != nil {
 			return err
 		}
-		return lifecycle.PlanMarkerRetention(r, &version)
+		return lifecycle.PlanMarkerRetention(r, version)
 	})
 }
 
-// modifyObject commits the transaction that plan fills, and describes version, which is zero before each call of plan.
+// modifyObject commits the transaction that plan fills, and describes the version that plan sets, which is zero before each call.
 func (s *Service) modifyObject(
-	ctx context.Context, ref model.ObjectRef, version *userdata.Record, plan func(*userdata.Request, envelope.ObjectID) error,
-) (model.WriteResult, error) {
-	return userdata.ServeWithStages(ctx, &s.Store, ref.Bucket, ref.Stages, func(r *userdata.Request) (model.WriteResult, error) {
-		object, err := r.DeriveObjectID(ref.Key)
+	ctx context.Context, ref model.ObjectRef, plan func(*userdata.Request, envelope.ObjectID, *userdata.Record) error,
+) (result model.WriteResult, _ error) {
+	err := s.RunInSteps(ctx, ref.Bucket, ref.Stages, func(r *userdata.Request) error {
+		object, err := r.DeriveTargetID(ref.Key)
 		if err != nil {
-			return model.WriteResult{}, err
+			return err
 		}
+		version := r.GetWritten()
 		err = r.Transact(object, func(*userdata.Transaction) error {
 			*version = userdata.Record{}
-			return plan(r, object)
+			return plan(r, object, version)
 		})
-		return finishWrite(r, version, err)
+		result, err = finishWrite(r, version, err)
+		return err
 	})
+	if err != nil {
+		return model.WriteResult{}, err
+	}
+	return result, nil
 }
 
 func newSummary(name string, size int64, digest model.Digest) envelope.Summary {

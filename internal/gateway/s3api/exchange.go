@@ -23,12 +23,13 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
+	"github.com/harbornote/shredstore/internal/sys/steps"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const healthCheckOperationName = "HealthCheck"
 
-// exchange is one request and its response. Exchanges are pooled for the sake of
+// exchange is one request and its response. Exchanges are reused for the sake of
 // the fields that follow requestState.
 type exchange struct {
 	requestState
@@ -51,6 +52,17 @@ type requestState struct {
 	// isCORSDecided reports that the bucket's CORS rules have been applied, or that none apply to the request.
 	isCORSDecided bool
 
+	// step is nil unless the server runs the request in steps. nextStep is where the next one begins.
+	step     *steps.Context
+	nextStep func(*exchange) error
+	// selected is the S3 operation. failure is why there is none, or what checkErasure replaces.
+	selected *operation
+	failure  error
+	// mayBeErased is set once the S3 operation is authenticated, until checkErasure runs.
+	mayBeErased bool
+	// write is the argument of commitWrite for a PutObject.
+	write model.PutInput
+
 	// form is set for a browser's POST.
 	form *payload.Form
 
@@ -70,27 +82,42 @@ func (x *exchange) serveWithRecovery() (err error) {
 			err = model.ErrInternal // An admin response has the text of err.
 		}
 	}()
-	x.response.Status, x.requestID = http.StatusOK, x.generateRequestID()
-	x.response.AddHeader("x-amz-request-id", x.requestID)
+	err = x.nextStep(x)
+	if err != nil && x.mayBeErased && !x.step.IsInterrupted() && isInvalidOrUnsupported(err) {
+		x.failure = err
+		return x.continueBlocking((*exchange).checkErasure)
+	}
+	return err
+}
+
+// continueBlocking calls next, in a later step if this one may not block.
+func (x *exchange) continueBlocking(next func(*exchange) error) error {
+	x.nextStep = next
+	if err := x.step.RequireBlocking(); err != nil {
+		return err
+	}
+	return next(x)
+}
+
+func (x *exchange) routeRequest() (err error) {
 	if x.Target, err = incoming.ParseTarget(&x.HTTP.Arena, x.HTTP.Target, x.GetHeader("host"), x.handler.config.Domains); err != nil {
 		return err
 	}
 	switch {
 	case !x.IsVirtualHosted && strings.HasPrefix(x.Path, model.AdminPathPrefix):
 		x.operationName = adminOperationName
-		return x.serveAdmin()
+		return x.continueBlocking((*exchange).serveAdmin)
 	case x.HTTP.Method == http.MethodOptions:
 		x.operationName = "Preflight"
-		return x.servePreflight()
+		return x.continueBlocking((*exchange).servePreflight)
 	case x.isKMSRequest():
-		return x.serveKMS()
+		return x.continueBlocking((*exchange).serveKMS)
 	case x.isSTSRequest():
 		x.operationName = assumeRoleOperationName
-		return x.serveAssumeRole()
+		return x.continueBlocking((*exchange).serveAssumeRole)
 	case x.isHealthCheck():
 		x.operationName = healthCheckOperationName
-		x.serveHealthCheck()
-		return nil
+		return x.continueBlocking((*exchange).serveHealthCheck)
 	}
 	return x.serveOperation()
 }
@@ -109,7 +136,7 @@ func (x *exchange) isHealthCheck() bool {
 		len(x.Query) == 0 && x.GetHeader("authorization") == ""
 }
 
-func (x *exchange) serveHealthCheck() {
+func (x *exchange) serveHealthCheck() error {
 	isReady := x.handler.config.IsReady
 	text := "ok\n"
 	if x.Path == "/readyz" && (x.handler.serverContext.Err() != nil || isReady != nil && !isReady()) {
@@ -121,16 +148,32 @@ func (x *exchange) serveHealthCheck() {
 	}
 	x.response.AddHeader("Content-Type", "text/plain")
 	x.response.Body = append(x.response.Body, text...)
+	return nil
 }
 
 func (x *exchange) serveOperation() error {
 	if x.Key != "" {
 		x.LegacyAuthorization, x.Query = sigv2.ExtractAuthorization(x.Query)
 	}
-	selected, err := x.selectOperation()
-	if err == nil {
-		x.operationName = selected.name
+	if x.selected, x.failure = x.selectOperation(); x.failure == nil {
+		x.operationName = x.selected.name
 	}
+	if !x.canServeInSteps() {
+		return x.continueBlocking((*exchange).serveSelected)
+	}
+	return x.serveSelected()
+}
+
+// canServeInSteps reports whether the request usually waits for nothing but one read or one commit, or both.
+func (x *exchange) canServeInSteps() bool {
+	switch x.operationName {
+	case "PutObject", "GetObject", "HeadObject", "DeleteObject":
+		return x.handler.config.ServesInSteps && !x.isMigration && x.GetHeader("origin") == ""
+	}
+	return false
+}
+
+func (x *exchange) serveSelected() error {
 	if err := x.checkCPUGate(); err != nil {
 		return err
 	}
@@ -138,21 +181,26 @@ func (x *exchange) serveOperation() error {
 		return err
 	}
 	x.addCORSHeaders()
-	if err == nil {
-		err = x.runOperation(selected)
+	x.mayBeErased = true
+	if x.failure != nil {
+		return x.failure
 	}
-	if err != nil && x.isSupersededByErasure(err) {
-		return model.ErrUserErased
-	}
-	return err
+	return x.runOperation(x.selected)
 }
 
-// isSupersededByErasure reports whether a request that was refused as invalid or
-// unsupported is for an erased user, for whom every request gets 410.
-func (x *exchange) isSupersededByErasure(err error) bool {
+func isInvalidOrUnsupported(err error) bool {
 	status := model.ClassifyError(err).Status
-	return (status == http.StatusBadRequest || status == http.StatusNotImplemented) &&
-		validation.IsValidBucketName(x.Bucket) && errors.Is(x.backend.HeadBucket(x.Context, x.Bucket), wire.ErrErased)
+	return status == http.StatusBadRequest || status == http.StatusNotImplemented
+}
+
+// checkErasure returns x.failure, unless the request is for an erased user, for whom every request gets 410.
+func (x *exchange) checkErasure() error {
+	x.mayBeErased = false
+	x.leaveQueue()
+	if validation.IsValidBucketName(x.Bucket) && errors.Is(x.backend.HeadBucket(x.Context, x.Bucket), wire.ErrErased) {
+		return model.ErrUserErased
+	}
+	return x.failure
 }
 
 func (x *exchange) runOperation(selected *operation) error {
@@ -179,12 +227,14 @@ func (x *exchange) runOperation(selected *operation) error {
 		return err
 	}
 	x.Stages.EndStage(stages.Queue)
-	err = selected.serve(x)
-	x.leaveQueue()
-	return err
+	x.nextStep = selected.serve
+	return selected.serve(x)
 }
 
 func (x *exchange) releaseResources() {
+	if saved := x.step.TakeSaved(); saved != nil {
+		saved.Close() // A panic has kept the last step from continuing the request.
+	}
 	x.leaveQueue()
 	x.memory.Release()
 	if x.isTransfer {

@@ -11,16 +11,17 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/auth"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/sys/steps"
 )
 
 // pollShutdownTimeout is how long a long poll may delay a shutdown.
@@ -47,8 +48,7 @@ type Handler struct {
 	// anonymousLookups bounds the preflights that reach the key service.
 	anonymousLookups *rate.Limiter
 
-	exchanges sync.Pool // of *exchange
-	errorLog  rate.Sometimes
+	errorLog rate.Sometimes
 }
 
 // NewHandler returns the handler that Serve runs. ctx is canceled when the
@@ -78,7 +78,6 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 		requests:         admission.NewLimiter(math.MaxInt64),
 		adminRequests:    admission.NewLimiter(maxAdminRequests),
 		anonymousReads:   admission.NewLimiter(maxAnonymousReads),
-		exchanges:        sync.Pool{New: func() any { return new(exchange) }},
 		anonymousLookups: rate.NewLimiter(anonymousLookupsPerSecond, anonymousLookupsPerSecond),
 		errorLog:         rate.Sometimes{First: unthrottledLogCount, Interval: time.Second},
 	}
@@ -97,15 +96,23 @@ func delayCancellation(parent context.Context, delay time.Duration) context.Cont
 
 // ServeRequest implements httpserver.Handler.
 func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request, response *httpserver.Response) {
-	x, _ := h.exchanges.Get().(*exchange)
-	now := time.Now()
-	x.handler, x.backend, x.response, x.operationName = h, h.config.Backend, response, "Unknown" // releaseResources has zeroed the rest.
-	x.Context, x.HTTP, x.Authenticator = ctx, request, &h.authenticator
-	x.StartedAt, x.ReceivedAt = now, h.config.Clock.ToWallTime(now)
-	x.Stages.Start(now)
-	x.Stages.AddSocketWait(request.ArrivedAt)
-	x.markMigration()
+	x, hasExchange := request.HandlerState.(*exchange)
+	if !hasExchange {
+		x = new(exchange)
+		request.HandlerState = x
+	}
+	x.Context, x.step = ctx, steps.FromContext(ctx)
+	if x.nextStep == nil {
+		h.beginExchange(x, request, response)
+	}
+	if x.isMigration {
+		x.markMigration()
+	}
 	err := x.serveWithRecovery()
+	if x.step.IsInterrupted() {
+		return
+	}
+	x.step.Complete()
 	if err == nil && request.Method == http.MethodGet {
 		if err = x.reserveResponse(len(response.Body)); err != nil {
 			response.Headers = slices.DeleteFunc(response.Headers, func(header model.Field) bool { return header.Name == "Content-Type" })
@@ -118,8 +125,20 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	x.retainResponseMemory()
 	x.recordOutcome(err)
 	x.releaseResources()
-	h.exchanges.Put(x)
-	time.Sleep(h.cpuGate.RecordResponse(err != nil && model.ClassifyError(err) == model.ErrSlowDown))
+	response.Delay = h.cpuGate.RecordResponse(err != nil && model.ClassifyError(err) == model.ErrSlowDown)
+}
+
+// beginExchange requires that releaseResources has zeroed x, or that x is new.
+func (h *Handler) beginExchange(x *exchange, request *httpserver.Request, response *httpserver.Response) {
+	now := time.Now()
+	x.handler, x.backend, x.response, x.operationName = h, h.config.Backend, response, "Unknown"
+	x.HTTP, x.Authenticator, x.nextStep = request, &h.authenticator, (*exchange).routeRequest
+	x.StartedAt, x.ReceivedAt = now, h.config.Clock.ToWallTime(now)
+	x.Stages.Start(now)
+	x.Stages.AddSocketWait(request.ArrivedAt)
+	x.isMigration = x.GetHeader(adminapi.MigrationHeader) != ""
+	response.Status, x.requestID = http.StatusOK, x.generateRequestID()
+	response.AddHeader("x-amz-request-id", x.requestID)
 }
 
 // ServeProtocolError implements httpserver.Handler.

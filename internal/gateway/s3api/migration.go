@@ -9,9 +9,6 @@ import (
 
 // markMigration passes adminapi.MigrationHeader to the backend in the request's context.
 func (x *exchange) markMigration() {
-	if value := x.GetHeader(adminapi.MigrationHeader); value != "" {
-		x.isMigration = true
-		run := strings.Clone(x.GetHeader(adminapi.MigrationRunHeader))
-		x.Context = model.WithMigrationWrite(x.Context, model.MigrationWrite{Replaces: value != adminapi.MigrationAdd, Run: run})
-	}
+	replaces := x.GetHeader(adminapi.MigrationHeader) != adminapi.MigrationAdd
+	x.Context = model.WithMigrationWrite(x.Context, model.MigrationWrite{Replaces: replaces, Run: strings.Clone(x.GetHeader(adminapi.MigrationRunHeader))})
 }

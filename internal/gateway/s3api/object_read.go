@@ -30,6 +30,10 @@ func (x *exchange) getObject() error {
 	if err != nil {
 		return err
 	}
+	if _, isBuffered := content.(model.BufferedContent); content != nil && !isBuffered && !x.step.MayBlock() {
+		found := info
+		return x.continueBlocking(func(x *exchange) error { return x.sendObject(&found, content) })
+	}
 	return x.sendObject(&info, content)
 }
 

@@ -34,6 +34,7 @@ func (x *exchange) putObject() error {
 	if input.Body, err = x.openPayload(algorithm); err != nil {
 		return err
 	}
+	x.write, x.nextStep = input, func(x *exchange) error { return x.commitWrite(x.write) }
 	return x.commitWrite(input)
 }
 

@@ -24,8 +24,10 @@ import (
 
 // Config configures Serve.
 type Config struct {
-	Backend     model.Backend
-	AdminRoutes []model.AdminRoute
+	Backend model.Backend
+	// ServesInSteps means that the PutObject, GetObject and DeleteObject of Backend accept a steps.Context.
+	ServesInSteps bool
+	AdminRoutes   []model.AdminRoute
 	// Region is reported to clients. A signature for any region is accepted.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN selects

@@ -35,6 +35,8 @@ func (c *inlineContent) OpenRange(_ context.Context, offset, length int64) (io.R
 	return c, nil
 }
 
+func (*inlineContent) MarkBuffered() {}
+
 func (c *inlineContent) Close() error { return nil }
 
 // blobContent is a body that is stored in blobs.

@@ -11,9 +11,8 @@ import (
 // expire a due record; lifecycle.LoadRecord does.
 func (r *Request) ReadRecord(key envelope.RecordKey, record *Record) error {
 	var result storageapi.GetResult
-	var keyBuffer [envelope.MaxRecordKeyBytes]byte
 	err := r.RepeatForNewerRules(func() (_ storageapi.Revision, err error) {
-		if result, err = r.Storage.GetWithStages(r.Context, r.KeyHandle.StorageID(), key.Append(keyBuffer[:0]), r.Stages); err == nil {
+		if result, err = r.fetchRecord(key); err == nil {
 			err = r.CheckExists(result.ConfigRevision)
 		}
 		return result.ConfigRevision, err

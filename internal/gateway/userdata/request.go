@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/keycache"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/sys/steps"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -34,6 +35,7 @@ type Request struct {
 	// unless the records must outlive the operation.
 	Plaintext    *wipe.Arena
 	ownPlaintext wipe.Arena
+	stepState
 }
 
 var requestPool = sync.Pool{New: func() any { return new(Request) }}
@@ -67,15 +69,36 @@ func (s *Store) RunForUser(ctx context.Context, bucket string, operation func(*R
 // RunWithStages is ServeWithStages for an operation without a result. After an error, the caller must discard
 // whatever operation has produced.
 func (s *Store) RunWithStages(ctx context.Context, bucket string, record *stages.Record, operation func(*Request) error) error {
-	record.EndStage(stages.Gateway)
-	request, err := s.OpenRequest(ctx, bucket)
-	record.EndStage(stages.Key)
-	if err != nil {
-		return err
+	return s.runOperation(ctx, nil, bucket, record, operation)
+}
+
+// runOperation continues the request that step has saved, if there is one. step may be nil.
+func (s *Store) runOperation(ctx context.Context, step *steps.Context, bucket string, record *stages.Record, operation func(*Request) error) (err error) {
+	request, isResumed := step.TakeSaved().(*Request)
+	if !isResumed {
+		record.EndStage(stages.Gateway)
+		request, err = s.OpenRequest(ctx, bucket)
+		record.EndStage(stages.Key)
+		if err != nil {
+			return err
+		}
+		request.canSuspendRead = true
 	}
-	defer request.Close()
-	request.Stages = record
+	isSaved := false
+	defer func() {
+		if !isSaved {
+			request.Close()
+		}
+	}()
+	request.Context, request.Stages, request.step = ctx, record, step
 	err = operation(request)
+	if isSaved = step.IsInterrupted(); isSaved {
+		step.Saved = request
+		return steps.ErrInterrupted
+	}
+	if request.isCommitted {
+		step.Complete()
+	}
 	if err := cmp.Or(request.KeyHandle.Check(), err); err != nil {
 		return err
 	}
@@ -104,6 +127,7 @@ func (s *Store) OpenRequest(ctx context.Context, bucket string) (*Request, error
 
 // Close aborts an uncommitted upload, releases the key and zeroes the request's plaintext. r must not be used again.
 func (r *Request) Close() {
+	r.resetSteps()
 	r.Transaction.abortUpload()
 	r.KeyHandle.Close()
 	r.ownPlaintext.Reset()

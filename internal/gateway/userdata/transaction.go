@@ -70,8 +70,14 @@ func (t *Transaction) DeleteRecord(key envelope.RecordKey) {
 // commit fails or the bucket's config has changed, so plan must be repeatable. A plan without mutations commits
 // nothing. After wire.ErrUnavailable the outcome is unknown.
 func (r *Request) Transact(object envelope.ObjectID, plan func(*Transaction) error) error {
+	if r.isCommitted {
+		return nil
+	}
 	err := r.attemptCommit(plan)
 	if !errors.Is(err, wire.ErrConflict) {
+		return err
+	}
+	if err := r.step.RequireBlocking(); err != nil {
 		return err
 	}
 	// Writers of a contended object take turns, or N of them would make N² attempts.
@@ -94,18 +100,21 @@ func (r *Request) Transact(object envelope.ObjectID, plan func(*Transaction) err
 func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 	t := &r.Transaction
 	for {
-		bucketFlags, err := r.getFlagsForWrite()
-		if err != nil {
-			return err
+		if !r.commit.IsStarted() {
+			bucketFlags, err := r.getFlagsForWrite()
+			if err != nil {
+				return err
+			}
+			t.Begin(r.KeyHandle.StorageID(), bucketFlags)
+			if err := plan(t); err != nil || len(t.Commit.Mutations) == 0 {
+				return err
+			}
+			if err := r.addQuota(); err != nil {
+				return err
+			}
 		}
-		t.Begin(r.KeyHandle.StorageID(), bucketFlags)
-		if err := plan(t); err != nil || len(t.Commit.Mutations) == 0 {
-			return err
-		}
-		if err := r.addQuota(); err != nil {
-			return err
-		}
-		if _, err = r.Storage.CommitWithStages(r.Context, &t.Commit, r.Stages); err == nil {
+		err := r.commitTransaction()
+		if err == nil {
 			t.Upload = nil
 			return nil
 		}

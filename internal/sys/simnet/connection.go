@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/eventloop"
 )
 
 // windowBytes is how much a writer may send that the reader has not read.
@@ -41,6 +43,12 @@ type pipe struct {
 	isReaderRebooted bool
 	// cutTimer runs while a cut link holds back a segment.
 	cutTimer *time.Timer
+
+	// notifyReader and notifyWriter are nil unless a poller watches that side.
+	notifyReader    func(eventloop.Readiness)
+	notifyWriter    func()
+	isWriterWaiting bool
+	nextReportAt    time.Time
 }
 
 func newPipe(direction path) *pipe {
@@ -54,7 +62,12 @@ func (p *pipe) update(change func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change()
+	p.announceChangeLocked()
+}
+
+func (p *pipe) announceChangeLocked() {
 	p.changed.Broadcast()
+	p.reportReadinessLocked()
 }
 
 // waitLocked returns after a change, or at the earliest of the times that are not zero.
@@ -95,7 +108,27 @@ func (p *pipe) sendLocked(sent segment) {
 		p.cutTimer = time.AfterFunc(userTimeout, p.abortAfterCut)
 	}
 	p.segments, p.queuedBytes = append(p.segments, sent), p.queuedBytes+len(sent.data)
+	p.announceChangeLocked()
+}
+
+// sendDataLocked sends as much of data as the window permits.
+func (p *pipe) sendDataLocked(data []byte) (length int) {
+	length = min(len(data), windowBytes-p.queuedBytes)
+	p.sendLocked(segment{data: bytes.Clone(data[:length])})
+	return length
+}
+
+// consumeSegmentLocked moves data from the first segment to buffer.
+func (p *pipe) consumeSegmentLocked(buffer []byte) (length int) {
+	first := &p.segments[0]
+	length = copy(buffer, first.data)
+	if first.data = first.data[length:]; len(first.data) == 0 {
+		p.segments[0], p.segments = segment{}, p.segments[1:]
+	}
+	p.queuedBytes -= length
 	p.changed.Broadcast()
+	p.reportSpaceLocked()
+	return length
 }
 
 // abortAfterCut fails the writer's side at once, and the reader's as its keep-alive probes would.
@@ -136,14 +169,7 @@ func (p *pipe) read(buffer []byte) (length int, _ error) {
 		case p.segments[0].err != nil:
 			return 0, p.segments[0].err
 		default:
-			first := &p.segments[0]
-			length = copy(buffer, first.data)
-			if first.data = first.data[length:]; len(first.data) == 0 {
-				p.segments[0], p.segments = segment{}, p.segments[1:]
-			}
-			p.queuedBytes -= length
-			p.changed.Broadcast()
-			return length, nil
+			return p.consumeSegmentLocked(buffer), nil
 		}
 	}
 }
@@ -160,9 +186,7 @@ func (p *pipe) write(data []byte) (length int, _ error) {
 		case p.queuedBytes >= windowBytes:
 			p.waitLocked(p.writeDeadline)
 		default:
-			end := min(len(data), length+windowBytes-p.queuedBytes)
-			p.sendLocked(segment{data: bytes.Clone(data[length:end])})
-			length = end
+			length += p.sendDataLocked(data[length:])
 		}
 	}
 	return length, nil

@@ -25,8 +25,8 @@ type earlyResponse struct {
 	err       error
 }
 
-func (s *httpConnection) WriteEarly(headers []sigv4.Field, text string) error {
-	buffer := outputBuffers.takeBuffer()
+func (s *requestState) WriteEarly(headers []sigv4.Field, text string) error {
+	buffer := takeOutputBuffer()
 	output := *buffer
 	if !s.early.isStarted {
 		s.early.isStarted = true
@@ -36,24 +36,24 @@ func (s *httpConnection) WriteEarly(headers []sigv4.Field, text string) error {
 			head.AddHeader("Transfer-Encoding", "chunked")
 		}
 		// A shutdown may begin before the response ends, and could then no longer be announced.
-		output = appendResponseHead(output, &head, -1, responseOptions{date: *s.server.date.Load(), closesConnection: true})
+		output = appendResponseHead(output, &head, -1, responseOptions{date: *s.connection.server.date.Load(), closesConnection: true})
 	}
 	output = s.early.appendChunk(output, text)
-	defer outputBuffers.returnBuffer(buffer, output)
+	defer returnOutputBuffer(buffer, output)
 	return s.early.write(s.stream, output)
 }
 
 // finishEarlyResponse sends the remainder of a response that WriteEarly has started.
-func (s *httpConnection) finishEarlyResponse() error {
+func (s *requestState) finishEarlyResponse() error {
 	if s.response.Release != nil {
 		defer s.response.Release()
 	}
-	buffer := outputBuffers.takeBuffer()
+	buffer := takeOutputBuffer()
 	output := s.early.appendChunk(*buffer, wipe.AliasString(s.response.Body))
 	if len(s.response.Body) > 0 {
 		output = s.early.appendChunk(output, "")
 	}
-	defer outputBuffers.returnBuffer(buffer, output)
+	defer returnOutputBuffer(buffer, output)
 	return s.early.write(s.stream, output)
 }
 

@@ -24,7 +24,8 @@ var ErrHeadTooLarge = errors.New("request head too large")
 
 // Handler answers requests. Its methods are called concurrently.
 type Handler interface {
-	// ServeRequest fills in response, which is empty.
+	// ServeRequest fills in response, which is empty. If ctx is a *steps.Context, the whole body has arrived, and after
+	// an interrupted step the call is repeated with request and response as that step has left them.
 	ServeRequest(ctx context.Context, request *Request, response *Response)
 	// ServeProtocolError fills in the response to a request that could not be
 	// read. err matches ErrHeadTooLarge, io.ErrUnexpectedEOF or
@@ -58,6 +59,8 @@ type Request struct {
 	ArrivedAt time.Time
 	// Arena is reset once the response has been sent.
 	Arena wipe.Arena
+	// HandlerState is for the Handler. It stays with the Request, which later requests reuse.
+	HandlerState any
 }
 
 // Control acts on a request in flight, from any goroutine.
@@ -96,6 +99,8 @@ type Response struct {
 	Stream Stream
 	// ContentLength is the length of Stream, or that reported for a HEAD request.
 	ContentLength int64
+	// Delay is how long the server holds the response back.
+	Delay time.Duration
 	// Release, unless nil, is called once the response has been sent or has failed.
 	Release func()
 }

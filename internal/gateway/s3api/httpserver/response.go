@@ -21,18 +21,8 @@ const (
 	maxCopiedBodyBytes = 64 << 10
 )
 
-// bufferPool holds empty byte slices.
-type bufferPool struct {
-	pool         sync.Pool
-	maxKeptBytes int
-}
-
-// bodyBuffers are held for a whole request, and outputBuffers only during a write.
-// Thousands of requests wait at once, so their buffers must stay small.
-var (
-	bodyBuffers   = bufferPool{maxKeptBytes: smallBodyBytes}
-	outputBuffers = bufferPool{maxKeptBytes: maxPooledBytes}
-)
+// outputBuffers holds the empty *[]byte in which responses are encoded.
+var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // smallBodyBytes is the size above which a body takes a buffer from package bufferpool.
 const smallBodyBytes = 16 << 10
@@ -50,22 +40,27 @@ func GrowBody(body []byte, extraBytes int) []byte {
 	return grown
 }
 
-func (p *bufferPool) takeBuffer() *[]byte {
-	if buffer, isPooled := p.pool.Get().(*[]byte); isPooled {
-		return buffer
+// recycleBody zeroes a Response.Body, and returns that of the next response. Thousands of requests wait at once, so
+// their buffers must stay small.
+func recycleBody(body []byte) []byte {
+	if clear(body); cap(body) <= smallBodyBytes {
+		return body[:0]
 	}
-	return new([]byte)
+	bufferpool.Put(body)
+	return nil
 }
 
-// returnBuffer zeroes and keeps grown, which was appended to *buffer.
-func (p *bufferPool) returnBuffer(buffer *[]byte, grown []byte) {
+func takeOutputBuffer() *[]byte { return outputBuffers.Get().(*[]byte) }
+
+// returnOutputBuffer zeroes and keeps grown, which was appended to *buffer.
+func returnOutputBuffer(buffer *[]byte, grown []byte) {
 	clear(grown)
-	if cap(grown) <= p.maxKeptBytes {
+	if cap(grown) <= maxPooledBytes {
 		*buffer = grown[:0]
 	} else {
 		bufferpool.Put(grown)
 	}
-	p.pool.Put(buffer)
+	outputBuffers.Put(buffer)
 }
 
 // responseOptions is what the server, and not the handler, decides about a response.
@@ -91,13 +86,13 @@ func writeResponse(client io.Writer, response *Response, options responseOptions
 	case stream != nil:
 		body, length = nil, response.ContentLength
 	}
-	buffer := outputBuffers.takeBuffer()
+	buffer := takeOutputBuffer()
 	output := appendResponseHead(*buffer, response, length, options)
 	if len(body) <= maxCopiedBodyBytes {
 		output, body = wipe.Append(output, body), nil
 	}
 	_, err := client.Write(output)
-	outputBuffers.returnBuffer(buffer, output)
+	returnOutputBuffer(buffer, output)
 	switch {
 	case err != nil:
 	case stream != nil:

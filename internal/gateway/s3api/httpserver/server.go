@@ -9,12 +9,15 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/sys/clock"
+	"github.com/harbornote/shredstore/internal/sys/eventloop"
+	"github.com/harbornote/shredstore/internal/sys/rawsocket"
 )
 
 const (
@@ -66,8 +69,12 @@ type Server struct {
 	// balancer may be about to send a request on any of them.
 	isPastDrainDelay atomic.Bool
 	// slots holds one element per open connection.
-	slots    chan struct{}
+	slots chan struct{}
+	// handlers counts the open connections and the goroutine that accepts them.
 	handlers sync.WaitGroup
+	loops    *eventloop.Group
+	workers  eventloop.Workers
+	states   sync.Pool // of *requestState
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -97,6 +104,15 @@ func (s *Server) CountConnections() int {
 // each busy connection with "Connection: close" on its next response, closes
 // idle ones after DrainDelay, and returns once no handler is running.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	newPoller := rawsocket.NewPoller
+	if source, hasOwnPoller := listener.(eventloop.PollerSource); hasOwnPoller {
+		newPoller = func() (eventloop.Poller, error) { return source.NewPoller(), nil }
+	}
+	var err error
+	if s.loops, err = eventloop.StartGroup(runtime.GOMAXPROCS(0), newPoller); err != nil {
+		return errors.Join(fmt.Errorf("start the event loops for %s: %w", listener.Addr(), err), listener.Close())
+	}
+	defer s.workers.Stop()
 	stopSampling := make(chan struct{})
 	defer close(stopSampling)
 	go s.sampleConnections(stopSampling)
@@ -104,7 +120,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	stopAccepting := make(chan struct{})
 	acceptResult := make(chan error, 1)
 	s.handlers.Go(func() { acceptResult <- s.acceptConnections(listener, stopAccepting) })
-	var err error
 	select {
 	case err = <-acceptResult:
 	case <-ctx.Done():
@@ -122,7 +137,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	defer abortTimer.Stop()
 	s.handlers.Wait()
-	return err
+	return errors.Join(err, s.loops.Stop())
 }
 
 func (s *Server) acceptConnections(listener net.Listener, stop <-chan struct{}) error {
@@ -133,9 +148,11 @@ func (s *Server) acceptConnections(listener net.Listener, stop <-chan struct{}) 
 			return nil
 		}
 		socket, err := listener.Accept()
+		if err == nil {
+			err = s.startConnection(socket)
+		}
 		switch {
 		case err == nil:
-			s.startConnection(socket)
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
 		default:
@@ -146,19 +163,32 @@ func (s *Server) acceptConnections(listener net.Listener, stop <-chan struct{}) 
 	}
 }
 
-func (s *Server) startConnection(socket net.Conn) {
-	limitUnsentBytes(socket)
-	accepted := s.newHTTPConnection(socket)
+// startConnection gives socket to an event loop, or closes it and fails.
+func (s *Server) startConnection(socket net.Conn) error {
+	accepted := &connection{server: s}
+	if err := s.loops.AddConn(&accepted.Conn, socket, accepted); err != nil {
+		return err
+	}
+	accepted.limitUnsentBytes()
+	accepted.startPhase(false)
+	if s.config.TLS != nil {
+		accepted.secure = &secureStream{input: tlsInput{connection: accepted}}
+		accepted.secure.Conn = tls.Server(&accepted.secure.input, s.config.TLS)
+	}
+	s.handlers.Add(1)
 	s.mutex.Lock()
-	s.connections[&accepted.socket] = struct{}{}
+	s.connections[accepted] = struct{}{}
 	s.mutex.Unlock()
-	s.handlers.Go(func() {
-		accepted.serveRequests()
-		s.mutex.Lock()
-		delete(s.connections, &accepted.socket)
-		s.mutex.Unlock()
-		<-s.slots
-	})
+	accepted.Release()
+	return nil
+}
+
+func (s *Server) removeConnection(closed *connection) {
+	s.mutex.Lock()
+	delete(s.connections, closed)
+	s.mutex.Unlock()
+	<-s.slots
+	s.handlers.Done()
 }
 
 func (s *Server) listConnections() []*connection {
@@ -177,6 +207,7 @@ func (s *Server) sampleConnections(stop <-chan struct{}) {
 		case <-ticker.C:
 		}
 		s.updateDate()
+		s.workers.Trim()
 		connections := s.listConnections()
 		limits := timeouts{idle: idleTimeout, client: s.config.ClientTimeout, stall: s.config.StallTimeout}
 		if len(connections) >= s.config.MaxConnections*9/10 {

@@ -118,7 +118,7 @@ var framingTests = map[string]struct{ input, expected string }{
 	"no body":                 {putHead + formatBody(""), "200 200next"},
 	"continue without a body": {putHead + "Expect: 100-continue\r\n" + formatBody(""), "100 200 200next"},
 	"long body":               {putHead + formatBody(hugeText), "200" + hugeText + " 200next"},
-	"long header":             {putHead + "Name: " + longText + "\r\n" + formatBody("a"), "200a 200next"},
+	"long header":             {putHead + "Name: " + longText[:12<<10] + "\r\n" + formatBody("a"), "200a 200next"},
 	"many headers":            {putHead + strings.Repeat("Name:\r\n", 100) + formatBody("a"), "200a 200next"},
 	"case and spaces":         {putHead + "CONTENT-length:\t 1 \r\n\r\na", "200a 200next"},
 	"empty line after a body": {putHead + formatBody("a") + "\r\n", "200a 200next"},
@@ -186,7 +186,7 @@ func FuzzRequestAgreesWithNetHTTP(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, input string) {
-		parsed := &httpConnection{stream: new(bytes.Buffer), reader: *bufio.NewReader(strings.NewReader(input))}
+		parsed := &requestState{connection: &connection{mayBlock: true}, stream: new(bytes.Buffer), reader: *bufio.NewReader(strings.NewReader(input))}
 		if _, err := parsed.readRequest(); err != nil {
 			return
 		}

@@ -72,7 +72,7 @@ func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 		}
 		c.InterruptRead()
 	case current.stallTime > limits.stall:
-		c.cancelRequest()
+		c.cancelRequestLocked()
 	}
 }
 
@@ -80,7 +80,7 @@ func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 // call, and whether the kernel holds no others for it.
 func (c *connection) sampleSendQueue() (acknowledgedBytes int64, isEmpty bool) {
 	info := &unix.TCPInfo{Bytes_acked: c.acknowledgedBytes}
-	controlSocket(c.Conn, func(descriptor int) {
+	c.controlSocket(func(descriptor int) {
 		if current, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			info = current
 		}

@@ -9,8 +9,8 @@ type tlsInput struct {
 	*connection
 	// memory is the known part of the current buffer, up to its end.
 	memory []byte
-	// staleBytes is how much of its buffer the next Read zeroes first.
-	staleBytes int
+	// receivedBytes counts the input since markStale. staleBytes is how much of its buffer the next Read zeroes first.
+	receivedBytes, staleBytes int
 }
 
 func (t *tlsInput) Read(free []byte) (int, error) {
@@ -25,5 +25,10 @@ func (t *tlsInput) Read(free []byte) (int, error) {
 	}
 	clear(free[:min(len(free), t.staleBytes)])
 	t.staleBytes = 0
-	return t.connection.Read(free)
+	count, err := t.connection.Read(free)
+	t.receivedBytes += count
+	return count, err
 }
+
+// markStale follows a request.
+func (t *tlsInput) markStale() { t.receivedBytes, t.staleBytes = 0, t.staleBytes+t.receivedBytes }

@@ -151,6 +151,12 @@ type Content interface {
 	OpenRange(ctx context.Context, offset, length int64) (io.ReadCloser, error)
 }
 
+// BufferedContent is a Content whose bytes are in memory, so that reading them never waits.
+type BufferedContent interface {
+	Content
+	MarkBuffered()
+}
+
 // Interrupter ends a transfer that may be blocked on a client.
 type Interrupter interface {
 	// Interrupt makes the current and all later network calls of the transfer
