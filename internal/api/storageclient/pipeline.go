@@ -18,9 +18,6 @@ const (
 	maxBatchBytes = 512 << 10
 	// maxQueuedBytes bounds the requests that wait in one pipeline.
 	maxQueuedBytes = 64 << 20
-	// cancellationDelay is the age from which the requests of a batch also watch
-	// their contexts. Waiting on two channels costs three times as much as on one.
-	cancellationDelay = 50 * time.Millisecond
 )
 
 var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -33,21 +30,22 @@ type pipelineLimits struct {
 	maxBatchesInFlight int
 }
 
-// batch is a group of requests that share one call, one timer and one wake-up.
+// batch is a group of requests that share one call.
 type batch[Reply any] struct {
 	payload      *[]byte
 	requestCount int
 	createdAt    time.Time
-	// resumers are resumed once isDone is set.
-	resumers []steps.Resumer
-	isDone   atomic.Bool
+	// resumers are resumed once isDone is set. initialResumers suffices when many partitions share the load.
+	resumers        []steps.Resumer
+	initialResumers [2]steps.Resumer
 
-	// doneOrSlow is closed after done, or earlier by slowTimer.
-	done, doneOrSlow chan struct{}
-	slowTimer        *time.Timer
-	isSlow           bool
-	reply            Reply
-	err              error
+	// isDone is set after reply and err.
+	isDone atomic.Bool
+	reply  Reply
+	err    error
+
+	// done is created by the first goroutine that waits, and is closed after isDone is set.
+	done atomic.Pointer[chan struct{}]
 }
 
 // pipeline batches the requests to one partition. A request is sent at once if
@@ -89,8 +87,8 @@ func (p *pipeline[Reply]) enqueue(sizeBytes int, encode func([]byte) []byte, res
 	p.queuedBytes += len(*open.payload)
 	open.requestCount++
 	if resumer != nil {
-		if open.resumers == nil {
-			open.resumers = make([]steps.Resumer, 0, p.lastRequestCount+1)
+		if len(open.resumers) == len(open.initialResumers) {
+			open.resumers = slices.Grow(open.resumers, p.lastRequestCount)
 		}
 		open.resumers = append(open.resumers, resumer)
 	}
@@ -122,23 +120,16 @@ func (p *pipeline[Reply]) removeOldestBatch() *batch[Reply] {
 }
 
 func newBatch[Reply any]() *batch[Reply] {
-	b := &batch[Reply]{
-		payload: payloadPool.Get().(*[]byte), createdAt: time.Now(),
-		done: make(chan struct{}), doneOrSlow: make(chan struct{}),
-	}
-	b.slowTimer = time.AfterFunc(cancellationDelay, func() {
-		b.isSlow = true
-		close(b.doneOrSlow)
-	})
+	b := &batch[Reply]{payload: payloadPool.Get().(*[]byte), createdAt: time.Now()}
+	b.resumers = b.initialResumers[:0]
 	return b
 }
 
 func (b *batch[Reply]) finish() {
-	close(b.done)
-	if b.slowTimer.Stop() {
-		close(b.doneOrSlow)
-	}
 	b.isDone.Store(true)
+	if done := b.done.Load(); done != nil {
+		close(*done)
+	}
 	for _, resumer := range b.resumers {
 		resumer.Resume()
 	}
@@ -146,21 +137,18 @@ func (b *batch[Reply]) finish() {
 
 // wait returns nil once b.reply is set.
 func (b *batch[Reply]) wait(ctx context.Context) error {
-	if b.isDone.Load() {
-		return b.err
+	if !b.isDone.Load() && b.done.Load() == nil {
+		b.done.CompareAndSwap(nil, new(make(chan struct{})))
 	}
-	if <-b.doneOrSlow; !b.isSlow {
-		return b.err
+	// Either finish sees the channel, or this sees isDone.
+	if !b.isDone.Load() {
+		select {
+		case <-*b.done.Load():
+		case <-ctx.Done():
+		}
 	}
-	select {
-	case <-b.done:
-		return b.err
-	case <-ctx.Done():
-	}
-	select {
-	case <-b.done:
-		return b.err
-	default:
+	if !b.isDone.Load() {
 		return fmt.Errorf("%w: %w", wire.ErrUnavailable, context.Cause(ctx))
 	}
+	return b.err
 }

@@ -76,9 +76,13 @@ func (s *Store) RunWithStages(ctx context.Context, bucket string, record *stages
 func (s *Store) runOperation(ctx context.Context, step *steps.Context, bucket string, record *stages.Record, operation func(*Request) error) (err error) {
 	request, isResumed := step.TakeSaved().(*Request)
 	if !isResumed {
-		record.EndStage(stages.Gateway)
+		keyRecord := record
+		if !step.MayBlock() {
+			keyRecord = nil // The step cannot wait for a key.
+		}
+		keyRecord.EndStage(stages.Gateway)
 		request, err = s.OpenRequest(ctx, bucket)
-		record.EndStage(stages.Key)
+		keyRecord.EndStage(stages.Key)
 		if err != nil {
 			return err
 		}
