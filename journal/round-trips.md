@@ -60,6 +60,6 @@ rounds with the first answer fails 83 of the simulation's 200 seeds. The cost to
 |---|---|
 | Without a preferred zone, a photo takes 4.5 round trips: two to open the upload, beside its chunks, and two to commit | Only a commit that may overtake the opening would save two. A late opening must then never revive a committed upload, whose expiry would delete live chunks. With a preferred zone it takes 2.8 to 3.2. |
 | A gateway has four write batches in flight for each partition, so at 2,000 writes/s some wait for a free one | More would shrink the batches on one machine. On the overloaded machine this median reached 213 ms, and one quieter run had 70; the cause was not isolated. |
-| Without a preferred zone, a read from a remote leader takes 2.2 round trips | A parallel confirmation by the gateway would make it one. It needs a majority of the current voters, none in recovery, and was not built. |
+| Without a preferred zone, a read from a remote leader takes 2.2 round trips | A [relayed confirmation](waits-between-machines.md#reads-across-sites) later made it one. |
 
 The first figures above are higher than those of 0.2.0 in the docs, because they come from another setup. The proxy has no congestion window, so it favours photos.

@@ -15,7 +15,7 @@ import (
 //  3. The leader counts that like an answer to its own query. The token proves that the follower was in that
 //     term after the reads began, so no clock is involved.
 //
-// The leader still sends its own query, so a lost relay costs only time. See journal/round-trips.md.
+// The leader still sends its own query, so a lost relay costs only time. See journal/waits-between-machines.md.
 
 // relaySlotCount bounds the tokens that a host remembers. A token replaces any earlier one in its slot.
 const relaySlotCount = 4096
