@@ -125,3 +125,21 @@ func TestChangedUsersWakeAWorkerAndExpireWithAPartition(t *testing.T) {
 		c.expectChangedUsers(&restartedWorker, "a write", "b")
 	})
 }
+
+// Every user also has a usage counter, which must equal the sum of the user's versions in the end.
+func TestChangedUsersAndCountersUnderFaults(t *testing.T) {
+	simulate(t, layout{}, func(c *cluster) {
+		ctx := c.t.Context()
+		testutil.RequireValue(c.admin.SetBucketDefaults(ctx, []byte(`{"Quota": {"bytes": 1000000000000}}`)))
+		c.load.FollowChangedUsers()
+		faults := slices.Concat(crashFaults, networkFaults)
+		c.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+		c.injectFaults(faults[:4])
+		c.waitForRepair()
+		c.load.StopLoad()
+		time.Sleep(time.Minute) // A write with an unknown outcome has ended by then.
+		for index := range 16 {
+			c.expectUsageOfListing(fmt.Sprint("permanent-", index))
+		}
+	})
+}

@@ -17,7 +17,7 @@ import (
 )
 
 // userDataMarkers are parts of the workload's user IDs and object names.
-var userDataMarkers = []string{"permanent-", "racer-", "probe-", "album-", "/item-"}
+var userDataMarkers = []string{"permanent-", "racer-", "probe-", "album-", "/item-", watchedPrefix}
 
 // outcome is what remains of a cluster once its nodes have been killed.
 type outcome struct {

@@ -150,3 +150,23 @@ func TestDefaultQuotaHoldsForConcurrentWritersAndThroughFaults(t *testing.T) {
 		time.Sleep(5 * time.Second)
 	})
 }
+
+// expectUsageOfListing compares the counters of userID with the sums of its versions.
+func (c *cluster) expectUsageOfListing(userID string) {
+	actual := testutil.RequireValue(c.admin.GetUsage(c.t.Context(), userID))
+	expected := client.Usage{User: userID, OpenUploads: actual.OpenUploads, PartBytes: actual.PartBytes, QuotaBytes: actual.QuotaBytes}
+	for pages := s3.NewListObjectVersionsPaginator(c.newS3Client(0), &s3.ListObjectVersionsInput{Bucket: &userID}); pages.HasMorePages(); {
+		page := testutil.RequireValue(pages.NextPage(c.t.Context()))
+		expected.DeleteMarkers += int64(len(page.DeleteMarkers))
+		for _, version := range page.Versions {
+			if *version.IsLatest {
+				expected.Objects, expected.Bytes = expected.Objects+1, expected.Bytes+*version.Size
+			} else {
+				expected.NoncurrentVersions, expected.NoncurrentBytes = expected.NoncurrentVersions+1, expected.NoncurrentBytes+*version.Size
+			}
+		}
+	}
+	if actual != expected {
+		c.t.Errorf("usage = %+v, but the listing has %+v", actual, expected)
+	}
+}

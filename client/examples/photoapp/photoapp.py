@@ -14,6 +14,7 @@ import urllib.parse
 import urllib.request
 import uuid
 import zipfile
+from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from typing import IO, Any
 
@@ -25,11 +26,11 @@ from botocore.exceptions import ClientError
 
 MAX_PHOTO_BYTES = 25 << 20
 LINK_SECONDS = 300
-MAX_MOVE_ATTEMPTS = 5
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS accounts (email TEXT PRIMARY KEY, user_id TEXT NOT NULL UNIQUE);
 CREATE TABLE IF NOT EXISTS shares (token TEXT PRIMARY KEY, user_id TEXT NOT NULL, photo_id TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS captions (user_id TEXT, photo_id TEXT, ciphertext BLOB NOT NULL, PRIMARY KEY (user_id, photo_id));
+CREATE TABLE IF NOT EXISTS cursors (user_id TEXT PRIMARY KEY, cursor TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS closures (user_id TEXT PRIMARY KEY, receipt TEXT);
 """
 
@@ -63,8 +64,18 @@ class PhotoApp:
         return photo_id, self.s3.generate_presigned_post(user_id, f"photos/{photo_id}", dict(fields), conditions, LINK_SECONDS)
 
     def create_phone_credentials(self, user_id: str) -> Any:
-        """Return credentials that reach only this user's notes, for an hour."""
-        return self.sts.assume_role(RoleArn=f"arn:aws:s3:::{user_id}/notes/", RoleSessionName="phone")["Credentials"]
+        """Return credentials with which a phone changes this user's notes and reads her thumbnails, for an hour."""
+        bucket = f"arn:aws:s3:::{user_id}"
+        statements = [
+            {"Effect": "Allow", "Action": "s3:*", "Resource": f"{bucket}/notes/*"},
+            {"Effect": "Allow", "Action": "s3:GetObject", "Resource": f"{bucket}/thumbnails/*"},
+            {"Effect": "Allow", "Action": "s3:ListBucket", "Resource": bucket},
+        ]
+        return self.sts.assume_role(RoleArn=bucket, RoleSessionName="phone", Policy=json.dumps({"Statement": statements}))["Credentials"]
+
+    def set_plan(self, user_id: str, max_bytes: int) -> None:
+        """Make uploads beyond max_bytes fail with QuotaExceeded, however they are sent. It needs the permission admin."""
+        self.call_shredstore("POST", f"quotas/{user_id}", {"bytes": max_bytes})
 
     def save_caption(self, user_id: str, photo_id: str, caption: str) -> None:
         """Store a caption under the user's key, so that her receipt covers this database and its backups."""
@@ -81,23 +92,11 @@ class PhotoApp:
 
     def move_to_trash(self, user_id: str, photo_id: str) -> None:
         """Move a photo below trash/, where a lifecycle rule expires it."""
-        source = {"Bucket": user_id, "Key": f"photos/{photo_id}"}
-        for _ in range(MAX_MOVE_ATTEMPTS):
-            try:
-                etag = self.s3.head_object(**source)["ETag"]
-                self.s3.copy_object(Bucket=user_id, Key=f"trash/{photo_id}", CopySource=source, CopySourceIfMatch=etag)
-                # The condition keeps an upload that follows the copy from being deleted without one.
-                self.s3.delete_object(**source, IfMatch=etag)
-                return
-            except ClientError as error:
-                code = error.response["Error"]["Code"]
-                if code in ("404", "NoSuchKey"):
-                    # An earlier attempt, whose response was lost, has moved it. This raises for an unknown photo.
-                    self.s3.head_object(Bucket=user_id, Key=f"trash/{photo_id}")
-                    return
-                if code != "PreconditionFailed":
-                    raise
-        raise RuntimeError(f"photo {photo_id} changed during each of {MAX_MOVE_ATTEMPTS} attempts to move it")
+        try:
+            self.s3.rename_object(Bucket=user_id, Key=f"trash/{photo_id}", RenameSource=urllib.parse.quote(f"photos/{photo_id}"))
+        except self.s3.exceptions.NoSuchKey:
+            # An earlier call, whose response was lost, has moved it. This raises for an unknown photo.
+            self.s3.head_object(Bucket=user_id, Key=f"trash/{photo_id}")
 
     def share_photo(self, user_id: str, photo_id: str) -> str:
         """Return a token that refers to the owner's photo. A copy would outlive the owner."""
@@ -139,6 +138,7 @@ class PhotoApp:
             self.database.execute("INSERT OR IGNORE INTO closures VALUES (?, NULL)", (user_id,))
             self.database.execute("DELETE FROM shares WHERE user_id = ?", (user_id,))
             self.database.execute("DELETE FROM captions WHERE user_id = ?", (user_id,))
+            self.database.execute("DELETE FROM cursors WHERE user_id = ?", (user_id,))
             self.database.execute("DELETE FROM accounts WHERE user_id = ?", (user_id,))
 
     def process_closures(self) -> None:
@@ -170,12 +170,84 @@ class PhotoApp:
                         self.database.execute("UPDATE closures SET receipt = ? WHERE user_id = ?", (json.dumps(status["receipt"]), status["user"]))
 
     def get_used_bytes(self, user_id: str) -> int:
-        """Return the size of the user's current objects, for a quota."""
+        """Return the size of the user's current objects."""
         return int(self.call_shredstore("GET", f"usage/{user_id}")["bytes"])
 
     def call_shredstore(self, method: str, path: str, document: object = None) -> Any:
         """Send a signed request to the API beside S3, and return its JSON response."""
         return send_signed_request(self.session, method, f"{self.endpoint}/_shredstore/v1/{path}", document)
+
+
+class ThumbnailWorker:
+    """Keeps thumbnails/ID for each photos/ID, in the same bucket, so that the owner's receipt covers it.
+
+    A cursor is stored after its changes have been applied, and applying them twice is harmless.
+    """
+
+    ALL_USERS = ""  # The row of the table cursors for the feed of changed users.
+
+    def __init__(self, app: PhotoApp, shrink_photo: Callable[[bytes], bytes]) -> None:
+        self.app, self.shrink_photo = app, shrink_photo
+
+    def process_changes(self, wait_seconds: int = 0) -> None:
+        """Handle the users who have changed since the last call. If there is none, wait up to wait_seconds for one."""
+        cursor, has_more = self.load_cursor(self.ALL_USERS), True
+        while has_more:
+            try:
+                page = self.app.call_shredstore("GET", "changed-users?" + urllib.parse.urlencode({"after": cursor, "wait": f"{wait_seconds}s"}))
+            except urllib.error.HTTPError as error:
+                if error.code != HTTPStatus.CONFLICT:
+                    raise
+                cursor = ""
+                continue
+            # A new cursor starts now, so the earlier changes need a visit to every account.
+            for user_id in page["users"] if cursor else [user_id for (user_id,) in self.app.database.execute("SELECT user_id FROM accounts")]:
+                self.process_user(user_id)
+            cursor, has_more, wait_seconds = page["cursor"], page["has_more"], 0
+            self.store_cursor(self.ALL_USERS, cursor)
+
+    def process_user(self, user_id: str) -> None:
+        """Apply the user's changes under photos/, unless her account is closed."""
+        try:
+            for page in read_changes(self.app.session, self.app.endpoint, user_id, "photos/", self.load_cursor(user_id)):
+                if page["is_restart"]:
+                    self.recheck_thumbnails(user_id)
+                for change in page["changes"]:
+                    self.update_thumbnail(user_id, change["key"].removeprefix("photos/"))
+                self.store_cursor(user_id, page["cursor"])
+        except urllib.error.HTTPError as error:
+            if error.code != HTTPStatus.GONE and b"UserSuspended" not in error.read():
+                raise
+        except ClientError as error:
+            if error.response["Error"]["Code"] not in ("UserErased", "UserSuspended"):
+                raise
+
+    def recheck_thumbnails(self, user_id: str) -> None:
+        """Visit every thumbnail, because a feed that starts again reports no deletion."""
+        for page in self.app.s3.get_paginator("list_objects_v2").paginate(Bucket=user_id, Prefix="thumbnails/"):
+            for entry in page.get("Contents", []):
+                self.update_thumbnail(user_id, entry["Key"].removeprefix("thumbnails/"))
+
+    def update_thumbnail(self, user_id: str, photo_id: str) -> None:
+        """Store the thumbnail of the photo as it is now, or delete it if the photo is gone."""
+        try:
+            photo = self.app.s3.get_object(Bucket=user_id, Key=f"photos/{photo_id}")["Body"].read()
+            self.app.s3.put_object(Bucket=user_id, Key=f"thumbnails/{photo_id}", Body=self.shrink_photo(photo))
+        except ClientError as error:
+            # A user whose quota is full gets no thumbnail, and must not stop the others.
+            if error.response["Error"]["Code"] not in ("NoSuchKey", "QuotaExceeded"):
+                raise
+            self.app.s3.delete_object(Bucket=user_id, Key=f"thumbnails/{photo_id}")
+
+    def load_cursor(self, user_id: str) -> str:
+        """Return the stored cursor, or an empty one."""
+        row = self.app.database.execute("SELECT cursor FROM cursors WHERE user_id = ?", (user_id,)).fetchone()
+        return str(row[0]) if row else ""
+
+    def store_cursor(self, user_id: str, cursor: str) -> None:
+        """Replace the stored cursor. It holds no name, so it needs no encryption."""
+        with self.app.database:
+            self.app.database.execute("INSERT OR REPLACE INTO cursors VALUES (?, ?)", (user_id, cursor))
 
 
 class Phone:
@@ -190,23 +262,32 @@ class Phone:
 
     def synchronize(self, wait_seconds: int = 0) -> None:
         """Apply the changes since the last call. If there is none, wait up to wait_seconds for one."""
-        has_more = True
-        while has_more:
-            query = urllib.parse.urlencode({"changes": "", "cursor": self.cursor, "prefix": "notes/", "wait": f"{wait_seconds}s"})
-            try:
-                page = send_signed_request(self.session, "GET", f"{self.endpoint}/{self.user_id}?{query}")
-            except urllib.error.HTTPError as error:
-                if error.code != HTTPStatus.CONFLICT:
-                    raise
-                self.notes, self.cursor = {}, ""  # The cursor has expired, so the feed starts again with every note.
-                continue
+        for page in read_changes(self.session, self.endpoint, self.user_id, "notes/", self.cursor, wait_seconds):
+            if page["is_restart"]:
+                self.notes = {}
             for change in page["changes"]:
                 self.notes.pop(change["key"], None)
                 # A note that has been deleted meanwhile comes again in a later page.
                 with contextlib.suppress(self.s3.exceptions.NoSuchKey):
                     if change["type"] == "put":
                         self.notes[change["key"]] = self.s3.get_object(Bucket=self.user_id, Key=change["key"])["Body"].read()
-            self.cursor, has_more, wait_seconds = page["cursor"], page["has_more"], 0
+            self.cursor = page["cursor"]
+
+
+def read_changes(session: boto3.Session, endpoint: str, user_id: str, prefix: str, cursor: str, wait_seconds: int = 0) -> Iterator[Any]:
+    """Yield the pages of a user's change feed up to its end. With is_restart, the feed starts with every object."""
+    has_more = True
+    while has_more:
+        query = urllib.parse.urlencode({"changes": "", "cursor": cursor, "prefix": prefix, "wait": f"{wait_seconds}s"})
+        try:
+            page = send_signed_request(session, "GET", f"{endpoint}/{user_id}?{query}")
+        except urllib.error.HTTPError as error:
+            if error.code != HTTPStatus.CONFLICT:
+                raise
+            cursor = ""  # It has expired.
+            continue
+        yield page | {"is_restart": not cursor}
+        cursor, has_more, wait_seconds = page["cursor"], page["has_more"], 0
 
 
 def send_signed_request(session: boto3.Session, method: str, url: str, document: object = None) -> Any:

@@ -68,7 +68,11 @@ func (f *Feed) ReadPage(ctx context.Context, cursorText string, maxWait time.Dur
 	if err != nil {
 		return adminapi.ChangedUsersPage{}, err
 	}
-	for deadline := time.Now().Add(maxWait); ; {
+	deadline := time.Now().Add(maxWait)
+	if err := wait.Sleep(ctx, min(f.getPassDelay(position), maxWait)); err != nil {
+		return adminapi.ChangedUsersPage{}, err
+	}
+	for {
 		reader := pageReader{Feed: f, position: position}
 		if err := reader.readUsers(ctx); err != nil {
 			return adminapi.ChangedUsersPage{}, err
@@ -91,6 +95,15 @@ func (f *Feed) ReadPage(ctx context.Context, cursorText string, maxWait time.Dur
 		}
 		position = reader.position
 	}
+}
+
+// getPassDelay spaces the passes of a waiting reader by probeInterval, because each commits to every partition.
+func (f *Feed) getPassDelay(position cursor) time.Duration {
+	age := f.GetTime().Sub(time.UnixMilli(int64(position[0].mark)))
+	if len(position) > 1 || age < 0 {
+		return 0
+	}
+	return max(probeInterval-age, 0)
 }
 
 // startFeed needs every partition, because the cursor must not precede the first mark of any.

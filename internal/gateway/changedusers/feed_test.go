@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -153,6 +154,21 @@ func TestUnavailablePartitionDelaysOnlyItsUsers(t *testing.T) {
 			t.Fatalf("page = %+v, expected user %x and HasMore", page, step.expected)
 		}
 	}
+}
+
+func TestWaitingReaderStartsFivePassesASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed, storage := newFakeFeed(1, time.Now)
+		cursorText, startedAt := testutil.RequireValue(feed.ReadPage(t.Context(), "", 0)).Cursor, time.Now()
+		for range 5 {
+			storage.position++
+			storage.partitions[0].changes[wire.StorageID{1}] = storage.position
+			cursorText = testutil.RequireValue(feed.ReadPage(t.Context(), cursorText, time.Minute)).Cursor
+		}
+		if elapsed := time.Since(startedAt); elapsed != time.Second {
+			t.Errorf("five passes took %s, expected 1s", elapsed)
+		}
+	})
 }
 
 func TestForgedCursorChangesNoMark(t *testing.T) {

@@ -39,6 +39,9 @@ func (w *Workload) CompleteHistory() []*history.Operation {
 		w.readBack()
 	}
 	operations := w.Recorder.ListOperations()
+	for _, violation := range history.CheckChangedUsers(operations, w.changedUsers) {
+		w.t.Error(violation)
+	}
 	counts := map[history.Status]int{}
 	for _, operation := range operations {
 		counts[operation.Reply.Status]++

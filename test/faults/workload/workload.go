@@ -49,6 +49,8 @@ type Workload struct {
 	users    syncList[*user]
 	// devices maps a user ID and a prefix to its *sharedDevice.
 	devices sync.Map
+	// changedUsers belongs to the goroutine of FollowChangedUsers until the load has stopped.
+	changedUsers []history.ChangedUsersPage
 	// probeCount numbers the users and bodies of probes.
 	probeCount atomic.Uint64
 

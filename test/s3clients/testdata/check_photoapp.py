@@ -11,7 +11,7 @@ import zipfile
 
 import boto3
 from helpers import post_form, run_shredstore, send_request
-from photoapp import Phone, PhotoApp
+from photoapp import Phone, PhotoApp, ThumbnailWorker
 
 
 class PhotoAppTest(unittest.TestCase):
@@ -84,21 +84,39 @@ class PhotoAppTest(unittest.TestCase):
         self.assertIsNotNone(app.database.execute("SELECT receipt FROM closures").fetchone()[0])
         self.assertRaises(restored.kms.exceptions.NotFoundException, restored.read_caption, user_id, "a")
 
-    def test_move_to_trash_keeps_a_write_that_follows_the_copy(self):
+    def test_move_to_trash_can_be_repeated(self):
         app = PhotoApp(sqlite3.connect(":memory:"))
         user_id = app.sign_up("editor@example.test")
-        bodies = [b"edited", b"original"]
-
-        def write_next_body(**_):
-            if bodies:
-                app.s3.put_object(Bucket=user_id, Key="photos/a", Body=bodies.pop())
-
-        write_next_body()
-        app.s3.meta.events.register("after-call.s3.CopyObject", write_next_body)
+        app.s3.put_object(Bucket=user_id, Key="photos/a", Body=b"edited")
         for _ in range(2):  # The second call is a retry after a lost response.
             app.move_to_trash(user_id, "a")
         self.assertEqual([entry["Key"] for entry in app.s3.list_objects_v2(Bucket=user_id)["Contents"]], ["trash/a"])
         self.assertEqual(app.s3.get_object(Bucket=user_id, Key="trash/a")["Body"].read(), b"edited")
+        self.assertRaises(app.s3.exceptions.ClientError, app.move_to_trash, user_id, "unknown")
+
+    def test_thumbnails_follow_the_photos(self):
+        app = PhotoApp(sqlite3.connect(":memory:"))
+        user_id, full_user_id, closed_user_id = (app.sign_up(f"photographer-{index}@example.test") for index in range(3))
+        worker, phone = ThumbnailWorker(app, lambda photo: photo[:3]), Phone(app.endpoint, user_id, app.create_phone_credentials(user_id))
+
+        def read_thumbnails():
+            listed = phone.s3.list_objects_v2(Bucket=user_id, Prefix="thumbnails/").get("Contents", [])
+            return {entry["Key"]: phone.s3.get_object(Bucket=user_id, Key=entry["Key"])["Body"].read() for entry in listed}
+
+        app.s3.put_object(Bucket=user_id, Key="photos/a", Body=b"mountain")
+        worker.process_changes()
+        self.assertEqual(read_thumbnails(), {"thumbnails/a": b"mou"})
+        app.set_plan(full_user_id, len("sunset"))
+        for owner in (user_id, full_user_id, closed_user_id):
+            app.s3.put_object(Bucket=owner, Key="photos/b", Body=b"sunset")
+        self.assertEqual(post_form(app.create_upload_form(full_user_id)[1], "x"), 403)
+        app.move_to_trash(user_id, "a")
+        app.call_shredstore("POST", "erasures", {"users": [closed_user_id]})
+        worker.process_changes(wait_seconds=60)
+        worker.process_user(closed_user_id)
+        self.assertEqual(read_thumbnails(), {"thumbnails/b": b"sun"})
+        self.assertEqual(app.get_used_bytes(full_user_id), len("sunset"))
+        self.assertRaisesRegex(phone.s3.exceptions.ClientError, "AccessDenied", phone.s3.put_object, Bucket=user_id, Key="thumbnails/b")
 
     def test_closure_of_an_unknown_id_stays_open(self):
         app = PhotoApp(sqlite3.connect(":memory:"))
