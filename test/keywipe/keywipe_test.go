@@ -77,7 +77,7 @@ func useKey(t *testing.T, client harness.S3Client, userID string) error {
 }
 
 func TestReceiptLeavesNoRetiredKeyInMemory(t *testing.T) {
-	cluster := harness.Start(t, harness.Options{})
+	cluster := harness.Start(t, harness.Options{ExtraArguments: smallCacheArguments})
 	cluster.CreateUsers("live")
 	roundCount := 2
 	if harness.IsLongRun() {

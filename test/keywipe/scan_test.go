@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -19,6 +20,9 @@ const (
 	patternBytes = 16
 	windowBytes  = 1 << 20
 )
+
+// smallCacheArguments keep a scan short. By default a key node reserves address space for half of the machine's memory.
+var smallCacheArguments = map[wire.Role][]string{wire.RoleKey: {"--wrapped-key-cache-users", "100000"}}
 
 // secrets maps the name of a secret to the byte strings that reveal half of it.
 type secrets map[string][][]byte
