@@ -123,6 +123,7 @@ func TestDefaultQuotaHoldsForConcurrentWritersAndThroughFaults(t *testing.T) {
 		// A deletion has no quota, so only the partition's own state tells a replica to count it.
 		checkCounter := func(event string) {
 			c.deleteNote(userID, name)
+			c.expectUsage(event+" and a deletion", client.Usage{User: userID, Objects: objectCount - 1, Bytes: 900, QuotaBytes: usage.QuotaBytes})
 			c.expectPut(userID, name, 150, "")
 			c.expectPut(userID, name, 151, quotaExceeded)
 			c.expectPut(userID, name, 100, "")
