@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 	"github.com/harbornote/shredstore/internal/sys/steps"
 )
 
@@ -96,6 +97,19 @@ func (p *PendingGet) IsComplete() bool {
 		return false
 	}
 	return p.reads.err != nil || !needsAnotherRead(p.reads.reply.results[p.index].Status)
+}
+
+// Prefetch implements prefetch.Target for a started read.
+func (p *PendingGet) Prefetch(depth int) {
+	if !p.reads.isDone.Load() || p.reads.err != nil {
+		return
+	}
+	if reply := &p.reads.reply.results[p.index]; depth == 0 {
+		prefetch.LoadObject(reply)
+	} else {
+		prefetch.LoadBytes(reply.Record.Meta)
+		prefetch.LoadBytes(reply.Record.Value)
+	}
 }
 
 func needsAnotherRead(status storageapi.Status) bool {

@@ -11,6 +11,8 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"runtime"
+
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 )
 
 // KeySize is the length of every key in bytes.
@@ -73,6 +75,13 @@ func (k Key) Expose(use func(material []byte)) {
 	material := k.getMaterial()
 	Protect(func() { use(material[:]) })
 	k.getMaterial() // Detects a concurrent Destroy.
+}
+
+// Prefetch requests the key's memory from the CPU. It is safe on a destroyed key.
+func (k Key) Prefetch() {
+	if !k.IsZero() {
+		prefetch.LoadObject(getSlot(k.index))
+	}
 }
 
 func (k Key) getMaterial() *[KeySize]byte {

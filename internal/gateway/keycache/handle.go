@@ -6,6 +6,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 )
 
 var errHandleClosed = errors.New("key handle is closed")
@@ -39,6 +40,12 @@ type Handle struct {
 
 // StorageID returns the user's name on storage nodes.
 func (h *Handle) StorageID() wire.StorageID { return h.storageID }
+
+// Prefetch requests the memory that UseKey and Close need.
+func (h *Handle) Prefetch() {
+	prefetch.LoadObject(&h.shard.mutex)
+	h.key.Prefetch()
+}
 
 // UseKey calls use with the user key, unless the handle has ended. use must not
 // block, and must wipe whatever it derives from the key before it returns.

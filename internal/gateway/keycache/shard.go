@@ -202,6 +202,7 @@ func (s *shard) wipeAll() {
 func (s *shard) attachLocked(index uint32, handle *Handle) {
 	cached := &s.slots[index]
 	cached.handleCount++
+	cached.key.Prefetch()
 	handle.key, handle.storageID, handle.hint = cached.key, cached.storageID, Hint{cached.hintRevision, cached.hintFlags}
 	handle.isRestricted = cached.isRestricted
 	handle.slotIndex, handle.next = index, s.handles

@@ -23,6 +23,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3xml"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/sigv2"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 	"github.com/harbornote/shredstore/internal/sys/steps"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
@@ -72,6 +73,13 @@ type requestState struct {
 	isTransfer bool
 	body       payload.Buffer
 	payload    payload.Reader
+}
+
+// Prefetch implements prefetch.Target.
+func (x *exchange) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.LoadObject(x)
+	}
 }
 
 // serveWithRecovery confines a panic to the request that caused it.

@@ -2,11 +2,13 @@ package userdata
 
 import (
 	"context"
+	"unsafe"
 
 	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 	"github.com/harbornote/shredstore/internal/sys/steps"
 )
 
@@ -40,6 +42,22 @@ func (s *stepState) resetSteps() {
 // The operation may call Transact once, and must keep in GetWritten what the plan assigns.
 func (s *Store) RunInSteps(ctx context.Context, bucket string, record *stages.Record, operation func(*Request) error) error {
 	return s.runOperation(ctx, steps.FromContext(ctx), bucket, record, operation)
+}
+
+// Prefetch implements prefetch.Target.
+func (r *Request) Prefetch(depth int) {
+	switch {
+	case depth == 0:
+		prefetch.LoadPrefix(r, unsafe.Offsetof(r.commit))
+	case r.read.IsStarted():
+		r.read.Prefetch(depth - 1)
+	case depth == 1:
+		prefetch.LoadObject(&r.commit)
+		prefetch.LoadObject(&r.written)
+	}
+	if depth == 1 {
+		r.KeyHandle.Prefetch()
+	}
 }
 
 // DeriveTargetID is DeriveObjectID for the one object of the request. It computes the ID in the first step only.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 )
 
 // stateOwned is set in Conn.state while the connection is not idle.
@@ -55,6 +57,8 @@ type Handler interface {
 	HandleInput()
 	// HandleResumption is called for the first Resume that follows Suspend, and possibly for an earlier one.
 	HandleResumption()
+	// Prefetch is called with rising depths while the connection is suspended, shortly before HandleResumption.
+	prefetch.Target
 }
 
 // Conn is a net.Conn that a loop watches. Only its owner reads and writes, and on the loop only with ReadIfReady and

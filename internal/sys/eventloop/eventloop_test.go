@@ -23,6 +23,7 @@ type testConn struct {
 	handleInput, handleResumption func()
 }
 
+func (*testConn) Prefetch(int)        {}
 func (c *testConn) HandleInput()      { c.handleInput() }
 func (c *testConn) HandleResumption() { c.handleResumption() }
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	// one for each packet. Under that load, its requests wait longer than that for their batch in any case.
 	minTickedCount = 48
 	tickInterval   = 500 * time.Microsecond
+	// connPrefixBytes covers a Conn and the fields that follow it in a struct that embeds it.
+	connPrefixBytes    = 384
+	prefetchDepthCount = 4
 )
 
 // Group is a set of loops.
@@ -129,7 +134,8 @@ func (l *loop) runTasks() {
 	tasks := l.tasks
 	l.tasks, l.needsWake = l.spareTasks, false
 	l.mutex.Unlock()
-	for _, next := range tasks {
+	for index, next := range tasks {
+		prefetchTasks(tasks[index+1:])
 		switch {
 		case next.conn == nil:
 			l.isStopped = true
@@ -145,9 +151,25 @@ func (l *loop) runTasks() {
 	l.spareTasks = tasks[:0]
 }
 
+// prefetchTasks follows one more pointer for each of the next tasks. A request's memory has left the CPU's cache while
+// it was suspended, and each task takes long enough to hide the latency of one load.
+func prefetchTasks(tasks []task) {
+	if len(tasks) > prefetchDepthCount {
+		prefetch.LoadPrefix(tasks[prefetchDepthCount].conn, connPrefixBytes)
+	}
+	for distance, later := range tasks[:min(len(tasks), prefetchDepthCount)] {
+		if later.conn != nil && later.conn.isSuspended {
+			later.conn.handler.Prefetch(prefetchDepthCount - 1 - distance)
+		}
+	}
+}
+
 func (l *loop) handleEvents() (hasBacklog bool) {
 	events := l.events[:l.poller.Poll(l.events[:])]
-	for _, event := range events {
+	for index, event := range events {
+		if index+1 < len(events) {
+			prefetch.LoadPrefix(events[index+1].Conn, connPrefixBytes)
+		}
 		if event.Conn.recordReadiness(event.Readiness) {
 			event.Conn.handler.HandleInput()
 		}

@@ -15,6 +15,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 )
 
 // ErrInterrupted unwinds a step. It never reaches a client.
@@ -24,7 +26,10 @@ var ErrInterrupted = errors.New("the step is interrupted")
 type Resumer interface{ Resume() }
 
 // Closer is state that lasts from one step to the next.
-type Closer interface{ Close() }
+type Closer interface {
+	Close()
+	prefetch.Target
+}
 
 // Outcome is how a step has ended.
 type Outcome int

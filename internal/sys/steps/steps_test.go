@@ -8,7 +8,8 @@ import (
 
 type savedState struct{}
 
-func (savedState) Close() {}
+func (savedState) Close()       {}
+func (savedState) Prefetch(int) {}
 
 func TestEveryWaitInterruptsTheStep(t *testing.T) {
 	for name, wait := range map[string]func(context.Context){

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -60,7 +61,7 @@ type Request struct {
 	// Arena is reset once the response has been sent.
 	Arena wipe.Arena
 	// HandlerState is for the Handler. It stays with the Request, which later requests reuse.
-	HandlerState any
+	HandlerState prefetch.Target
 }
 
 // Control acts on a request in flight, from any goroutine.

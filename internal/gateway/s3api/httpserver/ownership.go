@@ -3,8 +3,10 @@ package httpserver
 import (
 	"bytes"
 	"errors"
+	"unsafe"
 
 	"github.com/harbornote/shredstore/internal/sys/eventloop"
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 	"github.com/harbornote/shredstore/internal/sys/steps"
 )
 
@@ -34,6 +36,22 @@ func (c *connection) HandleInput() {
 
 // HandleResumption implements eventloop.Handler.
 func (c *connection) HandleResumption() { c.state.runStep() }
+
+// Prefetch implements eventloop.Handler.
+func (c *connection) Prefetch(depth int) {
+	const typicalHeadBytes, typicalHeaderBytes = 448, 6 * 32
+	s := c.state
+	if depth == 0 {
+		prefetch.LoadPrefix(s, unsafe.Offsetof(s.initialRequestHeaders)+typicalHeaderBytes)
+		prefetch.LoadPrefix(&s.initialHead, typicalHeadBytes)
+		return
+	}
+	for _, target := range [...]prefetch.Target{s.request.HandlerState, s.step.Saved} {
+		if target != nil {
+			target.Prefetch(depth - 1)
+		}
+	}
+}
 
 // findRequest reports whether a request has begun to arrive. Otherwise it has released s, and has made the connection
 // idle or has closed it. It does not block.
