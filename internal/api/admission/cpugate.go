@@ -42,10 +42,8 @@ func (g *CPUGate) RefuseRequest(wait time.Duration, ownerCount *atomic.Int32) (i
 	return true
 }
 
-// RecordResponse counts a response, and returns how long the caller must delay it.
-func (g *CPUGate) RecordResponse(isRefusal bool) time.Duration {
-	return g.pacer.recordResponse(isRefusal)
-}
+// RecordResponse counts a response, and returns how long the caller must delay it. refusal is nil unless the response is one.
+func (g *CPUGate) RecordResponse(refusal error) time.Duration { return g.pacer.recordResponse(refusal) }
 
 // Run takes samples until ctx ends. getAdmittedCount returns the number of requests that are being served.
 func (g *CPUGate) Run(ctx context.Context, getAdmittedCount func() int64) {

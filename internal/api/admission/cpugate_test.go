@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
 // A model gateway runs eventsPerStep events in each millisecond. A refusal is one event, and a served request two.
@@ -81,13 +83,13 @@ func (g *modelGateway) runEvent(event modelEvent) {
 	}
 	switch {
 	case event.isAdmitted:
-		g.gate.RecordResponse(false)
+		g.gate.RecordResponse(nil)
 		ownerCount.Add(-1)
 		g.admittedCount, group.idleCount = g.admittedCount-1, group.idleCount+1
 		group.latencySteps = append(group.latencySteps, g.step-event.arrivedStep)
 	case g.gate.RefuseRequest(time.Duration(g.step-event.arrivedStep)*time.Millisecond, ownerCount):
 		group.refusedCount++
-		responseStep := g.step + 1 + int(g.gate.RecordResponse(true).Milliseconds())
+		responseStep := g.step + 1 + int(g.gate.RecordResponse(wire.ErrOverloaded).Milliseconds())
 		g.delayed[responseStep] = append(g.delayed[responseStep], group)
 	default:
 		ownerCount.Add(1)
@@ -143,12 +145,22 @@ func TestCatchUpAfterAStallOfStorageRefusesNothing(t *testing.T) {
 	}
 }
 
-func TestGatewayWithSpareCPURefusesAtOnce(t *testing.T) {
-	var pacer refusalPacer
-	for range 100 {
-		if delay := pacer.recordResponse(true); delay != 0 {
-			t.Fatalf("delay = %s, expected none", delay)
+func TestRefusalsAreDelayedOnlyIfTheCPULimitsTheThroughput(t *testing.T) {
+	for name, test := range map[string]struct {
+		refusal                   error
+		isCPUSaturated, isDelayed bool
+	}{
+		"spare CPU":         {ErrRefused, false, false},
+		"saturated CPU":     {ErrRefused, true, true},
+		"saturated storage": {errSaturated, true, false},
+	} {
+		var pacer refusalPacer
+		for range 100 {
+			pacer.recordResponse(test.refusal)
+			pacer.updateDelay(test.isCPUSaturated)
 		}
-		pacer.updateDelay(false)
+		if delay := pacer.recordResponse(test.refusal); delay > 0 != test.isDelayed {
+			t.Errorf("%s: delay = %s, expected a delay: %t", name, delay, test.isDelayed)
+		}
 	}
 }

@@ -22,6 +22,9 @@ const (
 // ErrRefused is the refusal of a Queue.
 var ErrRefused = fmt.Errorf("the admission queue is at its limit: %w", wire.ErrOverloaded)
 
+// errSaturated is the ErrRefused of a resource that all its owners together keep busy.
+var errSaturated = fmt.Errorf("%w", ErrRefused)
+
 // Config configures a Queue. Its functions may be nil, and must not block.
 type Config struct {
 	// IsContended must return true for the window to close, and for an outage to start.
@@ -57,6 +60,10 @@ type Queue struct {
 	ordinaryLimitedAt time.Duration
 	// During an outage, only one request at a time is admitted.
 	hasOutage bool
+	// ownStallStart is zero unless the resource has been stalled since then, and some other has not.
+	ownStallStart time.Duration
+	// refusedAt is the time of the latest refusal during an outage.
+	refusedAt time.Duration
 	// These describe the current interval.
 	longestWait            time.Duration
 	hasRefused, hasDrained bool
@@ -127,8 +134,15 @@ func (q *Queue) enqueueLocked(ticket Ticket) (*waiter, error) {
 	if ticket.ownerCost != nil && int64(ticket.ownerCost.Load()) >= shareCost {
 		list = &q.dominant
 	}
-	if q.hasOutage || list.maxCost > 0 && list.cost >= list.maxCost {
+	if q.hasOutage {
+		q.refusedAt = ticket.admittedAt
+		return nil, ErrRefused
+	}
+	if list.maxCost > 0 && list.cost >= list.maxCost {
 		q.hasRefused = true
+		if list == &q.ordinary {
+			return nil, errSaturated
+		}
 		return nil, ErrRefused
 	}
 	return list.addWaiter(ticket, list == &q.ordinary), nil
@@ -182,6 +196,7 @@ func (q *Queue) closeIntervals(now time.Duration) {
 		q.takeSampleLocked(end)
 	}
 	q.intervalEnd.Store(int64(end))
+	q.updateOutageLocked(now)
 	q.refuseOverdueLocked(now)
 	q.dispatchLocked(now)
 	q.isOpen.Store(q.getLimitLocked() == unlimitedWindow)
@@ -191,19 +206,18 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	completed, activeCost := q.completed.takeCompletions(), q.activeCost.Load()
 	waitingCost := q.ordinary.cost + q.dominant.cost
 	wait := max(q.longestWait, q.ordinary.getLongestWait(now), q.dominant.getLongestWait(now))
-	isContended := q.config.IsContended == nil || q.config.IsContended()
 	runningTrial := q.window.trial
 	isSaturated, hasTrial := q.window.isSaturated(), runningTrial != nil
 	q.shedder.addSample(loadSample{
 		completedCost: completed.cost, pendingCost: activeCost + waitingCost,
 		isStanding: wait > minAllowedWait || isSaturated || hasTrial || q.window.highDuration > 0,
-		isDrained:  q.hasDrained || activeCost == 0 || q.isOpen.Load() && q.window.highDuration == 0,
+		isDrained:  q.hasDrained || q.isOpen.Load() && q.window.highDuration == 0,
 		isLong:     wait > minAllowedWait && isSaturated && !hasTrial && q.window.highDuration == 0,
 		hasRefused: q.hasRefused && !q.hasOutage,
 	})
 	sample := windowSample{
 		completed: completed, fresh: q.fresh.takeCompletions(), activeCost: activeCost, stallDuration: q.shedder.stallDuration,
-		isContended: isContended && activeCost > minActiveCost, load: q.shedder.getLoadState(), usualCost: q.shedder.usualCost,
+		isContended: q.isContended() && activeCost > minActiveCost, load: q.shedder.getLoadState(), usualCost: q.shedder.usualCost,
 		endedAt: q.createdAt.Add(now),
 	}
 	if q.config.GetRoundTripTime != nil && max(completed.getMeanLatency(), q.window.baseLatency) > minTargetLatency {
@@ -214,7 +228,6 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	} else if hasTrial && q.window.limit == unlimitedWindow {
 		q.shedder.restartBacklog(float64(waitingCost)/float64(runningTrial.sampleCount), float64(waitingCost))
 	}
-	q.updateOutageLocked(isContended && activeCost+waitingCost > minActiveCost)
 	q.updateWaitLimitsLocked(now)
 	q.longestWait, q.hasRefused, q.hasDrained = 0, false, false
 }
@@ -233,15 +246,25 @@ func (q *Queue) updateWaitLimitsLocked(now time.Duration) {
 	}
 }
 
-func (q *Queue) updateOutageLocked(mayStart bool) {
+func (q *Queue) updateOutageLocked(now time.Duration) {
 	stallDuration := q.shedder.stallDuration
 	q.isStalled.Store(stallDuration >= time.Second)
 	if q.hasOutage {
-		q.hasOutage = q.hasRefused || stallDuration > 0
-	} else if mayStart && stallDuration >= failoverTimeout+q.window.getExpectedLatency() {
-		q.hasOutage = stallDuration >= maxWait || q.config.IsStallShared == nil || !q.config.IsStallShared()
+		q.hasOutage = stallDuration > 0 || now-q.refusedAt < 2*sampleInterval
+		return
 	}
+	if stallDuration < time.Second || q.config.IsStallShared != nil && q.config.IsStallShared() {
+		q.ownStallStart = 0
+	} else if q.ownStallStart == 0 {
+		q.ownStallStart = now
+	}
+	// The resources that have shared a stall do not resume at the same moment.
+	isOwnStall := q.ownStallStart > 0 && now-q.ownStallStart >= MaxAllowedWait
+	isLong := stallDuration >= failoverTimeout+q.window.getExpectedLatency()
+	q.hasOutage = isLong && (isOwnStall || stallDuration >= maxWait) && q.shedder.pendingCost > minActiveCost && q.isContended()
 }
+
+func (q *Queue) isContended() bool { return q.config.IsContended == nil || q.config.IsContended() }
 
 func (q *Queue) refuseOverdueLocked(now time.Duration) {
 	for _, list := range [...]*waitList{&q.ordinary, &q.dominant} {
@@ -289,8 +312,8 @@ func (t *Ticket) releaseAt(now time.Duration, err error) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		q.hasOutage = q.hasOutage && !hasSucceeded
-		isIdle := q.ordinary.cost+q.dominant.cost == 0 && q.window.trial == nil && latency < q.window.targetLatency*3/4
-		q.hasDrained = q.hasDrained || isIdle
+		hasRoom := q.ordinary.cost+q.dominant.cost == 0 && q.window.trial == nil && q.activeCost.Load() < q.window.limit/2
+		q.hasDrained = q.hasDrained || hasRoom && latency < q.window.targetLatency/3
 		q.dispatchLocked(now)
 	}
 }

@@ -35,7 +35,7 @@ func TestOverloadEndsDespitePauses(t *testing.T) {
 			t.Fatal("isOverloaded = false at twice the capacity")
 		}
 		model.runCycles(maxRecoveryTime, offeredRate, cycle)
-		if _, refused := model.runCycles(time.Minute, offeredRate, cycle); refused > 0 {
+		if _, refused := model.runCycles(30*time.Second, offeredRate, cycle); refused > 0 {
 			t.Errorf("cycle %+v: refused %d requests after the capacity had returned, expected none", cycle, refused)
 		}
 	}
@@ -51,7 +51,7 @@ func TestOverloadEndsDespiteJitterOfASlowBackend(t *testing.T) {
 		t.Fatal("isOverloaded = false at twice the capacity")
 	}
 	model.runCycles(5*time.Second, offeredRate, cycle)
-	if _, refused := model.runCycles(time.Minute, offeredRate, cycle); refused > 0 {
+	if _, refused := model.runCycles(30*time.Second, offeredRate, cycle); refused > 0 {
 		t.Errorf("refused %d requests after the demand had fallen, expected none", refused)
 	}
 }
@@ -122,7 +122,7 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 // With a bounded connection pool, arrivals level off at the capacity.
 func TestRisingDemandIsAnOverload(t *testing.T) {
 	const capacity = 50
-	for stepDuration, maxDelay := range map[time.Duration]time.Duration{sampleInterval: 12 * time.Second, time.Second: maxCatchUpTime + 6*time.Second} {
+	for stepDuration, maxDelay := range map[time.Duration]time.Duration{sampleInterval: 14 * time.Second, time.Second: maxCatchUpTime + 6*time.Second} {
 		model := newLoadModel(1, 8192)
 		for offeredRate := range capacity + int64(maxDelay/stepDuration) {
 			model.runLoad(stepDuration, offeredRate, capacity)

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -17,14 +18,19 @@ const (
 // starve the admitted requests. A connection that awaits its refusal costs no CPU time.
 type refusalPacer struct {
 	servedCount, refusedCount atomic.Int64
-	delayNanoseconds          atomic.Int64
+	// saturatedCount is the part of refusedCount with errSaturated.
+	saturatedCount   atomic.Int64
+	delayNanoseconds atomic.Int64
 }
 
 // recordResponse counts a response, and returns how long the caller must delay it.
-func (p *refusalPacer) recordResponse(isRefusal bool) time.Duration {
-	if !isRefusal {
+func (p *refusalPacer) recordResponse(refusal error) time.Duration {
+	if refusal == nil {
 		p.servedCount.Add(1)
 		return 0
+	}
+	if errors.Is(refusal, errSaturated) {
+		p.saturatedCount.Add(1)
 	}
 	p.refusedCount.Add(1)
 	// Without jitter, refusals that arrived together would return together.
@@ -34,9 +40,12 @@ func (p *refusalPacer) recordResponse(isRefusal bool) time.Duration {
 
 // updateDelay returns the longest delay of the next interval.
 func (p *refusalPacer) updateDelay(isCPUSaturated bool) time.Duration {
-	hasManyRefusals := p.refusedCount.Swap(0)*responsesPerRefusal > p.servedCount.Swap(0)
+	servedCount := p.servedCount.Swap(0)
+	hasManyRefusals := p.refusedCount.Swap(0)*responsesPerRefusal > servedCount
+	// While the gateway admits more than storage can serve, a delay gains nothing, and only exhausts the clients' connections.
+	isStorageSaturated := p.saturatedCount.Swap(0)*responsesPerRefusal > servedCount
 	delay := time.Duration(p.delayNanoseconds.Load())
-	if isCPUSaturated && hasManyRefusals {
+	if isCPUSaturated && hasManyRefusals && !isStorageSaturated {
 		delay = min(2*delay+time.Millisecond, maxRefusalDelay)
 	} else {
 		delay = delay * 3 / 4

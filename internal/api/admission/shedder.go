@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// Every decision is made at the end of a sampleInterval.
@@ -16,6 +19,8 @@ const (
 	maxCatchUpTime  = 30 * time.Second
 	// burstAllowance is the excess of arrivals, in time at their usual rate, that bursts explain.
 	burstAllowance = 750 * time.Millisecond
+	// deficitAllowance is how far completions may trail that rate, beyond the longest stall.
+	deficitAllowance = 1500 * time.Millisecond
 	// calmDuration without a queue or a stall shows that the clients have no backlog either.
 	calmDuration = 300 * time.Millisecond
 )
@@ -154,24 +159,34 @@ func (s *shedder) getLoadState() loadState {
 // group commit and too little bandwidth stalls for each sync, and each stall is longer than the previous one.
 func (s *shedder) suspectOverload() bool {
 	const margin, maxStallCount = 500 * time.Millisecond, 2
-	b, usualCostPerSecond := &s.backlog, s.usualCost*float64(samplesPerSecond)
-	hasDemandRisen := b.excessCost > max(b.peakDeficitCost, usualCostPerSecond*margin.Seconds())
-	hasCapacityFallen := b.deficitCost > usualCostPerSecond*(b.longestStall+margin).Seconds() || b.longerStallCount > maxStallCount
-	return hasDemandRisen || hasCapacityFallen || b.duration >= maxCatchUpTime
+	return s.hasDemandRisen(margin) || s.hasCapacityFallen(margin) || s.backlog.longerStallCount > maxStallCount || s.backlog.duration >= maxCatchUpTime
 }
 
 // detectOverload reports a standing queue that neither a stall nor a burst explains.
 func (s *shedder) detectOverload() bool {
 	b := &s.backlog
-	if b.standingDuration < failoverTimeout {
-		return false
-	}
-	usualCostPerSecond := s.usualCost * float64(samplesPerSecond)
-	// peakDeficitCost is a margin for the error of usualCost.
-	hasDemandRisen := b.excessCost > max(b.peakDeficitCost, usualCostPerSecond*burstAllowance.Seconds())
-	isFallingBehind := s.sinceStall >= time.Second && float64(s.getThroughput(time.Second)) < usualCostPerSecond*0.9
-	hasCapacityFallen := isFallingBehind && b.deficitCost >= max(b.peakDeficitCost, usualCostPerSecond*failoverTimeout.Seconds())
-	return hasDemandRisen || hasCapacityFallen || b.duration >= maxCatchUpTime
+	isSlow := s.sinceStall >= time.Second && float64(s.getThroughput(time.Second)) < s.getUsualCost(time.Second)*0.9
+	isFallingBehind := isSlow && b.deficitCost >= b.peakDeficitCost
+	isUnexplained := s.hasDemandRisen(burstAllowance) || isFallingBehind && s.hasCapacityFallen(deficitAllowance)
+	return b.standingDuration >= failoverTimeout && (isUnexplained || b.duration >= maxCatchUpTime)
+}
+
+func (s *shedder) getUsualCost(duration time.Duration) float64 {
+	return s.usualCost * float64(duration) / float64(sampleInterval)
+}
+
+// getCountingError returns two standard deviations of the backlog's costs, which random arrivals cause through usualCost.
+func (s *shedder) getCountingError() float64 {
+	return 2 * math.Sqrt(s.usualCost/float64(2*samplesPerSecond)) * float64(s.backlog.duration/sampleInterval)
+}
+
+// hasDemandRisen allows for the requests that clients could not send during a stall.
+func (s *shedder) hasDemandRisen(margin time.Duration) bool {
+	return s.backlog.excessCost > max(s.backlog.peakDeficitCost, s.getUsualCost(margin))+s.getCountingError()
+}
+
+func (s *shedder) hasCapacityFallen(margin time.Duration) bool {
+	return s.backlog.deficitCost > s.getUsualCost(s.backlog.longestStall+margin)+s.getCountingError()
 }
 
 // updateAllowedWait follows CoDel: a queue that drains between refusals leaves its resource idle, so it must be longer.

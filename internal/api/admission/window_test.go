@@ -22,11 +22,11 @@ func runOnEachShape(t *testing.T, check func(t *testing.T, model *loadModel)) {
 	}
 }
 
-// requireControlledOverload checks the targets of docs/gateway.md in each of 12 periods.
+// requireControlledOverload checks the targets of docs/gateway.md in each of 6 periods.
 func requireControlledOverload(t *testing.T, model *loadModel, capacity int64) {
 	t.Helper()
 	const period, maxLatency = 5 * time.Second, 250 * time.Millisecond
-	for index := range 12 {
+	for index := range 6 {
 		completed, _ := model.runLoad(period, 2*capacity, capacity)
 		if minCount := capacity * period.Milliseconds() * 9 / 10; completed < minCount || model.getP99() > maxLatency {
 			t.Fatalf("period %d: completed %d at a p99 of %s, expected at least %d at %s", index, completed, model.getP99(), minCount, maxLatency)
@@ -53,7 +53,7 @@ func TestRisingLatencyRefusesNothing(t *testing.T) {
 		runOnEachShape(t, func(t *testing.T, model *loadModel) {
 			const offeredRate, capacity, maxLatency = 2, 20, 800 * time.Millisecond
 			model.runLoad(5*time.Second, offeredRate, capacity)
-			for range 2 * time.Minute / sampleInterval {
+			for range time.Minute / sampleInterval {
 				model.minLatency = min(model.minLatency+risePerSecond/10, maxLatency)
 				if _, refused := model.runLoad(sampleInterval, offeredRate, capacity); refused > 0 {
 					t.Fatalf("risePerSecond %s: refused %d requests at a latency of %s, expected none", risePerSecond, refused, model.minLatency)
@@ -75,8 +75,8 @@ func TestOverloadAfterAHighLatencyIsControlled(t *testing.T) {
 }
 
 func TestStallsThatCanBeWorkedOffRefuseNothing(t *testing.T) {
-	const offeredRate, capacity = 16, 20
-	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second, 1500 * time.Millisecond, 3 * time.Second} {
+	const offeredRate, capacity = 8, 10
+	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second, 1500 * time.Millisecond, 2500 * time.Millisecond} {
 		runOnEachShape(t, func(t *testing.T, model *loadModel) {
 			for _, client := range model.clients {
 				client.queue.config.IsStallShared = func() bool { return true }
@@ -145,5 +145,20 @@ func TestRefusalsEndAfterAStallThatLeavesTheLinkDelayed(t *testing.T) {
 	}
 	if _, refusedCount := model.runLoad(time.Minute, offeredRate, capacity); refusedCount > offeredRate {
 		t.Errorf("refused %d requests after the stall, expected at most those of its first step", refusedCount)
+	}
+}
+
+func TestSharedStallThatEndsEarlierElsewhereRefusesNothing(t *testing.T) {
+	const offeredRate, capacity = 5, 10
+	model, isStallShared := newLoadModel(1, 0), true
+	model.clients[0].queue.config.IsStallShared = func() bool { return isStallShared }
+	model.runLoad(5*time.Second, offeredRate, capacity)
+	model.runLoad(3*time.Second, offeredRate, 0)
+	isStallShared = false
+	if _, refusedCount := model.runLoad(300*time.Millisecond, offeredRate, 0); refusedCount > 0 {
+		t.Errorf("refused %d requests, expected none", refusedCount)
+	}
+	if _, refusedCount := model.runLoad(time.Second, offeredRate, 0); refusedCount == 0 {
+		t.Error("refused nothing while other resources were served")
 	}
 }

@@ -125,7 +125,10 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 	x.retainResponseMemory()
 	x.recordOutcome(err)
 	x.releaseResources()
-	response.Delay = h.cpuGate.RecordResponse(err != nil && model.ClassifyError(err) == model.ErrSlowDown)
+	if err != nil && model.ClassifyError(err) != model.ErrSlowDown {
+		err = nil
+	}
+	response.Delay = h.cpuGate.RecordResponse(err)
 }
 
 // beginExchange requires that releaseResources has zeroed x, or that x is new.
