@@ -24,6 +24,8 @@ const (
 	minBusyBytesPerSecond = 16 << 20
 	// bulkStepBytes delays a sync by about half a millisecond at 500 MB/s.
 	bulkStepBytes = 256 << 10
+	// On a congested device each such step is followed by a pause of bulkPauseFactor times its duration.
+	bulkPauseFactor = 3
 )
 
 // syncMeter detects congestion. The logMeter's mutex guards it.
@@ -79,7 +81,7 @@ func (s *Scheduler) getDeferral() time.Duration {
 }
 
 // WriteInSteps writes data, which a client waits for, at offset. Beside a busy log it writes bulkStepBytes at a time, so that
-// a sync waits for no more than that. While the log is slow, it also pauses after each step for as long as that took.
+// a sync waits for no more than that. While the log is slow, it also pauses after each step.
 func (s *Scheduler) WriteInSteps(file io.WriterAt, data []byte, offset int64) error {
 	for len(data) > bulkStepBytes && s.IsLogBusy() {
 		startedAt := time.Now()
@@ -87,7 +89,7 @@ func (s *Scheduler) WriteInSteps(file io.WriterAt, data []byte, offset int64) er
 			return err
 		}
 		data, offset = data[bulkStepBytes:], offset+bulkStepBytes
-		time.Sleep(min(time.Since(startedAt), s.getDeferral()))
+		time.Sleep(min(bulkPauseFactor*time.Since(startedAt), s.getDeferral()))
 	}
 	_, err := file.WriteAt(data, offset)
 	return err

@@ -69,6 +69,18 @@ func TestDeferringPacerYieldsToSlowLog(t *testing.T) {
 	}
 }
 
+func TestPacerSpreadsOperationsBesideSlowLog(t *testing.T) {
+	for urgency, expected := range map[float64]time.Duration{0: maxDeferral, 0.5: maxDeferral / 2, 1: 0} {
+		runBesideLog(t, busyLogBatchBytes, 50*time.Millisecond, congestionStart+time.Second, func(scheduler *Scheduler) {
+			startedAt := time.Now()
+			_ = scheduler.NewPacer(func() float64 { return urgency }).Exclude(func() error { return nil })
+			if elapsed := time.Since(startedAt); (elapsed - expected).Abs() > 5*time.Millisecond {
+				t.Errorf("at urgency %.1f the operation waited %v, expected %v", urgency, elapsed, expected)
+			}
+		})
+	}
+}
+
 // timedFile takes 1 ms for each write.
 type timedFile struct {
 	content    []byte
@@ -94,7 +106,7 @@ func TestBulkWriteTakesStepsBesideBusyLog(t *testing.T) {
 	}{
 		{"log with little load", 4 << 10, 10 * time.Millisecond, time.Millisecond, []int{len(data)}},
 		{"busy log", busyLogBatchBytes, time.Millisecond, 3 * time.Millisecond, stepSizes},
-		{"slow log", busyLogBatchBytes, 10 * time.Millisecond, 5 * time.Millisecond, stepSizes},
+		{"slow log", busyLogBatchBytes, 10 * time.Millisecond, 9 * time.Millisecond, stepSizes},
 	} {
 		file := &timedFile{content: make([]byte, offset+len(data))}
 		var duration time.Duration

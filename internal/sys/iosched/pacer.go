@@ -119,11 +119,7 @@ func (p *Pacer) PauseIfDue() {
 	if elapsed < stepDuration {
 		return
 	}
-	urgency := 0.0
-	if p.getUrgency != nil {
-		urgency = max(p.getUrgency(), 0)
-	}
-	if urgency < 1 && p.scheduler.hasForeground() {
+	if urgency := p.measureUrgency(); urgency < 1 && p.scheduler.hasForeground() {
 		p.duePause += p.scheduler.scalePause(time.Duration(cpuPauseFactor * (1 - urgency) * float64(min(elapsed, maxStepDuration))))
 	}
 	if p.duePause >= stepDuration {
@@ -133,13 +129,21 @@ func (p *Pacer) PauseIfDue() {
 	p.stepStartedAt = time.Now()
 }
 
+func (p *Pacer) measureUrgency() float64 {
+	if p.getUrgency == nil {
+		return 0
+	}
+	return max(p.getUrgency(), 0)
+}
+
+// waitWhileDeferred stops a deferring task, and spreads the I/O of any other one by waiting for a part of one deferral.
 func (p *Pacer) waitWhileDeferred() {
-	for p.maxDeferredUrgency > 0 && p.getUrgency() < p.maxDeferredUrgency {
-		deferral := p.scheduler.getDeferral()
-		if deferral == 0 {
-			return
-		}
+	deferral := p.scheduler.getDeferral()
+	for ; deferral > 0 && p.measureUrgency() < p.maxDeferredUrgency; deferral = p.scheduler.getDeferral() {
 		time.Sleep(deferral)
+	}
+	if urgency := p.measureUrgency(); deferral > 0 && urgency < 1 {
+		time.Sleep(time.Duration((1 - urgency) * float64(deferral)))
 	}
 }
 
