@@ -61,7 +61,7 @@ The period suggests that the host writes back its own cache of the virtual disk:
 | New | 294; 266; 347 | 0.6 to 0.9, and 1.5 to 3.7 in an episode | 38; 50; 77 | 36; 30; 30 |
 | A ring of 4 recycled segments for each log | 500; 500; 500 | 0.5 to 0.8 | 3; 5; 4 | 0 |
 
-Each first episode began after 15 s. The ring has only 768 MiB, so this does not tell whether reuse or the small size helps; a ring of many gigabytes is the next experiment.
+Each first episode began after 15 s. The ring has only 768 MiB, so this does not tell whether reuse or the small size helps; [the next experiment](device-congestion.md) found that it is the size.
 
 On a Xeon the control showed no episode at 450 MB/s in 45 s. There, new and recycled files
 took 1.6 and 1.1 ms for a sync of 512 KiB. Photos and the key archive's mirrors were not varied. A mirror takes 2 to 3% of a storage node's CPU.
@@ -81,7 +81,7 @@ took 1.6 and 1.1 ms for a sync of 512 KiB. Photos and the key archive's mirrors 
 On memory that had been used before, the first and the third row took 69 and 60 µs, and `FADV_WILLNEED` 118, probably because it loads small pages. That is why
 [an earlier trial](app-workload.md#stalls-in-040) saw no gain.
 
-Two remedies were built and **not kept**. Their patches are in `experiments/segmentwrites/patches`. One run of 60 s had both, at 24,600 writes/s on 16 cores of a busy Xeon.
+Two remedies were built and **not kept**. The first was [adopted later](device-congestion.md), and the second is in `experiments/segmentwrites/patches`. One run of 60 s had both, at 24,600 writes/s on 16 cores of a busy Xeon.
 
 | Remedy | Result for one node |
 |---|---|

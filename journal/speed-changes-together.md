@@ -18,7 +18,15 @@ All checks of answers passed. CPU seconds cover the whole run, of which creating
 
 A p99 of 10,027 ms means that more than 1% of the requests got 503.
 
+Two of the changes were also compared with their parents, at 41,500 writes/s, in three runs of 30 s each:
+
+| Change | Write p99 before, ms | After, ms | Other figures |
+|---|---|---|---|
+| Paced background work: 1b8fb238, then c7fb58f9 | 326 (the host took CPU); 182; 34 | 41; 140; 51 | |
+| Long rounds: c7fb58f9, then a0e200b8 | 153; 51; 59 | 111; 66; 30 | Total CPU fell from 1,447 to 1,300 s. The write median rose from 7–11 to 11–12 ms. |
+
 The cause of the higher write p99 is not established. Reads do not share it in the quiet pairs and sign-ups do, which points to the disk. The suspects are the larger allowance for garbage,
 which makes the log [write to new blocks](background-pacing.md#the-guess-about-the-stalls-was-wrong) for longer, larger flushes, and long rounds. Longer rounds were only measured on tmpfs.
 
 The mistake was to tune CPU time on a busy machine before the disk's control had run. That control shows that new files on this disk fall below what 60,000 writes/s need, whatever the CPU does.
+[The disk's episodes](device-congestion.md) turned out to depend on the bytes written since the last one, so whether a run of 30 s meets one in a burst is mostly chance.

@@ -1,5 +1,5 @@
 // Command sustainedwrites appends to three logs at a fixed rate, in new or in recycled files. For every few seconds it
-// prints the rate, the mean time of a write and of a sync, and the longest of both. See journal/background-pacing.md.
+// prints the rate, the mean time of a write and of a sync, and the longest of both. See journal/device-congestion.md.
 package main
 
 import (

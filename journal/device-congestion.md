@@ -1,0 +1,68 @@
+# Why the log's syncs stall, and what can yield to them
+
+## Problem
+
+Most slow writes of the app workload [waited for the log's sync](background-pacing.md), in episodes that recur about every 35 s. Without the product, new files showed the episodes and a
+recycled ring of 768 MiB did not. That left open whether reuse or the small size helps. All runs below are single ones, on otherwise idle virtual machines with 32 EPYC cores, and on several hosts.
+
+## Size matters, and reuse does not
+
+`go -C experiments run ./sustainedwrites` writes and syncs three logs, 512 KiB at a time unless stated.
+
+| Flags | Distinct blocks, GB | Offered, MB/s | First episode, s | MB/s in episodes |
+|---|---|---|---|---|
+| `-ring 16` | 3.2 | 500 | None in 54 s | |
+| `-ring 16 -rate 900000000` | 3.2 | 900 | None in 45 s | |
+| `-ring 16 -recreate`, which deletes each file | 3.2 at a time | 500 | None in 54 s, but a stall of 7 to 29 ms in every 3 s | |
+| `-ring 64`, on a machine that had just started | 13 | 500 | 15 | 250 to 300 in the first pass; **370 to 450 in later passes** |
+| `-ring 128 -direct` | 26 | 500 | 15 | 405 to 460 in the first pass; 370 to 485 in the second |
+| `-direct` | All new | 500 | 18 | 440 to 465 |
+| `-ring 128` | 26 | 1,200 | 7 | 430 to 480 |
+| `-ring 128 -direct -batch 2097152` | 26 | 1,200 | 7 | 410 to 460 |
+| `-ring 16`, and `-new-rate` of 150 MB/s | 3.2, and new ones | 370 | 36 | 370, with syncs of 2.3 ms in place of 0.9 |
+| `-ring 16`, and `-new-rate` of 250 MB/s | 3.2, and new ones | 700 | 33 | 545 to 570 |
+| `-ring 4`, and `-new-rate` of 250 MB/s | 0.8, and new ones | 700 | 29 | 515 to 615 |
+
+**An episode starts once about 8.5 GB of distinct blocks have been written, whether they are new or reused.** The two rows with a ring of 16 and a fourth writer reached 8.6 and 11 GB.
+It lasts 12 to 25 s, and limits the bytes, not the requests: direct writes and writes of 2 MiB change nothing. Only a block that was written a few seconds earlier stays cheap.
+That fits a write cache of about 8 GB in the host, which is an inference. The earlier guess of a timer of 30 s was wrong: at 1,200 MB/s the first episode came after 7 s.
+
+So recycling packs, index tables and chunk files would gain nothing, and was not built. The product, which also sends 4,000 small requests a second, got 330 to 390 MB/s in episodes, with stalls of 50 to 90 ms.
+
+The run on a machine that had just started shows a second cause. Writing 512 KiB to new page cache took 2.1 ms instead of 0.1, which alone limits a log to 250 MB/s.
+
+## What was changed
+
+| Change | Its own effect |
+|---|---|
+| A busy log loads each new segment into the page cache in the background | On a machine that had just started, a write with its sync took 1.8 to 2.6 ms between episodes at 50,000 writes/s. Without it, it took 3.2 to 6.7 ms at 60,000; on used memory the two rates take 1.0 to 1.2 and 1.3 to 2.6 ms. The device's bytes did not rise: 383 against 388 MB/s. |
+| Reclamation and compactions of the index stop while the log's syncs are slow, and in bursts | They wrote nothing in most 200 ms of an episode. The disk's load there fell from 320–450 to 320–370 MB/s. **The p99 at 50,000 writes/s did not improve**: 150 and 234 ms on new machines, against 185 on a used one without it. |
+| Chunks are written 256 KiB at a time, with pauses while the log is slow | Not timed by itself |
+| Flushes of the index wait before each step while the log is slow | Not timed by itself. Before, each flush took 30 to 60 MB/s of an episode for about a second. |
+
+[The table](time-on-one-machine.md) has them together. The first of them had been rejected, because the kernel accounts each 2 MiB folio that an append touches as written. The device receives only the changed blocks,
+but `/proc/PID/io` overstates the writes. That was checked on ext4 with Linux 7.3 only, so a log below 16 MiB/s, whose appends are small, is not preloaded.
+
+## A small ring lost
+
+`experiments/sustainedwrites/small-ring.patch` copies the live values out of every retired segment at once, so that the log overwrites blocks that the host may still cache.
+
+| Writes/s | Variant | Copied; disk, MB/s | Disk use, GiB | Seconds above 50 ms | Write p99, ms |
+|---|---|---|---|---|---|
+| 60,000 | Unchanged, new machine | 0; 408 | 29 | 36 of 48 | 1,745 |
+| | Small ring | 81; 515 | 24 | 60 of 72 | 758 |
+| 50,000 | Unchanged | 13; 388 | 33 | 25 of 96 | 185 |
+| | Small ring, with the first three changes | 106; 471 | 23 | 21 of 96 | 137 |
+
+It writes a fifth more on every disk, takes half a core more, and misses the limit too. Its ring still holds about 10 s of writes, since a segment waits for a flush and then for a pass. A ring of 4 s would hit the
+host's cache, but by estimate half of the values are still live at that age, and their copies would fill the episode's bandwidth instead. The unchanged runs are too short for their copying to reach its lasting rate, which is
+at least 19% of the log: a tenth of the writes create a note, and a tenth go to users who do not return.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Let the third replica lag during an episode, which saves a third of the log's bytes | By calculation it would reach about 60,000 writes/s. It would leave up to 25 s of acknowledged writes on two disks for a third of the time, and helps only because three replicas share one disk here. |
+| Pooled frames, and one worker pass for each round | In a storage node's profile at 27,000 writes/s, allocating frames was 2.9% and the scheduler 6.5%. All storage nodes take 5 of the 22 busy cores, and the disk is the limit. |
+| Fewer bytes in the log | It holds 1,847 bytes for a mean note of 1,688. |
+| Pacing the key database | It is paced already, and the five key logs write 7 MB/s. |
