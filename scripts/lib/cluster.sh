@@ -4,7 +4,8 @@
 #   SHREDSTORE_BINARY        the cluster's binary (default: bin/shredstore)
 #   SHREDSTORE_BENCH_BINARY  the load generator's binary (default: the same)
 #   SHREDSTORE_DEV_FLAGS     more flags for `shredstore dev`, such as "--gateways 4"
-#   SHREDSTORE_CONTINUOUS_BACKUP  an interval such as 15s, which enables restore points in the cluster's directory
+#   SHREDSTORE_CONTINUOUS_BACKUP  an interval such as 15s, which enables restore points
+#   SHREDSTORE_BACKUP_REPOSITORY  their location, best on another device (default: the cluster's directory)
 #   SHREDSTORE_KEPT_DIR      a directory that keeps the cluster for the next run (default: a temporary one)
 
 binary=${SHREDSTORE_BINARY:-$(dirname "${BASH_SOURCE[0]}")/../../bin/shredstore}
@@ -50,7 +51,8 @@ start_cluster() {
 	# shellcheck source=/dev/null
 	source "$directory/cluster/env"
 	if [[ -n ${SHREDSTORE_CONTINUOUS_BACKUP:-} ]]; then
-		"$binary" policy --continuous-backup "$SHREDSTORE_CONTINUOUS_BACKUP" >/dev/null
+		"$binary" policy --continuous-backup "$SHREDSTORE_CONTINUOUS_BACKUP" \
+			${SHREDSTORE_BACKUP_REPOSITORY:+--backup-repository "$SHREDSTORE_BACKUP_REPOSITORY"} >/dev/null
 		"$binary" backup create >/dev/null
 	fi
 }

@@ -3,6 +3,7 @@ package layers
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 	"strings"
 	"sync"
 
@@ -13,6 +14,8 @@ import (
 const (
 	bundleSuffix      = ".bundle"
 	targetBundleBytes = 16 << 20
+	// minFullBufferBytes is the content from which a bundle is expected to reach its target.
+	minFullBufferBytes = 1 << 20
 )
 
 // link refers to a part of a bundle.
@@ -59,6 +62,9 @@ func (b *Bundler) addContent(ctx context.Context, user wire.StorageID, parts ...
 		b.name = generateRecordFileName(user, b.roundID, bundleSuffix)
 	}
 	name, offset = b.name, int64(len(b.content))
+	if len(b.content) >= minFullBufferBytes { // Growing in steps would copy the content several times.
+		b.content = slices.Grow(b.content, max(0, targetBundleBytes+targetSegmentBytes+2*targetBlockBytes-len(b.content)))
+	}
 	for _, part := range parts {
 		b.content = append(b.content, part...)
 	}

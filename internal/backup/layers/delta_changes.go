@@ -2,6 +2,7 @@ package layers
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -24,6 +25,7 @@ type changeSet struct {
 	// isRollup means that no user can be deferred.
 	isRollup bool
 
+	ranges []changedRange
 	// blobs holds the copy of each blob that a changed record refers to, unless it is lost.
 	blobs map[userBlob]blobCopy
 	// omittedUsers are deferred, or were erased after the view was opened.
@@ -32,28 +34,40 @@ type changeSet struct {
 	deferredObjectCount int64
 }
 
-// visitRanges calls visit, in order, with a view of the changes of each part of the chain's range.
-func (s *changeSet) visitRanges(visit func(changes export.View, users wire.Range, sinceIndex uint64) error) error {
-	remaining := s.chain.entry.Range
-	if s.isRollup {
-		return visit(s.view.SelectChanges(s.sinceIndex), remaining, s.sinceIndex)
+// changedRange is a view of the changes of users after sinceIndex.
+type changedRange struct {
+	view       export.View
+	users      wire.Range
+	sinceIndex uint64
+}
+
+// divideRange gives each deferred user a range of its own, which begins at an earlier index.
+func (s *changeSet) divideRange() {
+	addRange := func(users wire.Range, sinceIndex uint64) {
+		s.ranges = append(s.ranges, changedRange{s.view.SelectChanges(sinceIndex), users, sinceIndex})
 	}
+	var deferredRanges []wire.Range
 	for _, deferred := range s.chain.listDeferred() {
-		user := GetUserRange(deferred.Position.User, deferred.Position.User)
-		if user.Start != remaining.Start {
-			if err := visit(s.view.SelectChanges(s.sinceIndex), wire.Range{Start: remaining.Start, End: user.Start}, s.sinceIndex); err != nil {
-				return err
-			}
+		if users := GetUserRange(deferred.Position.User, deferred.Position.User); !s.isRollup {
+			deferredRanges = append(deferredRanges, users)
+			addRange(users, deferred.SinceIndex)
 		}
-		if err := visit(s.view.SelectChanges(deferred.SinceIndex), user, deferred.SinceIndex); err != nil || user.End == remaining.End {
-			return err
-		}
-		remaining.Start = user.End
 	}
-	return visit(s.view.SelectChanges(s.sinceIndex), remaining, s.sinceIndex)
+	for _, users := range s.chain.entry.Range.ListGaps(deferredRanges) {
+		addRange(users, s.sinceIndex)
+	}
+	slices.SortFunc(s.ranges, func(a, b changedRange) int { return a.users.Start.Compare(b.users.Start) })
+}
+
+func (s *changeSet) visitRanges(visit func(changes export.View, users wire.Range, sinceIndex uint64) error) (err error) {
+	for index := 0; index < len(s.ranges) && err == nil; index++ {
+		err = visit(s.ranges[index].view, s.ranges[index].users, s.ranges[index].sinceIndex)
+	}
+	return err
 }
 
 func (s *changeSet) writeLayer(ctx context.Context) (*delta, error) {
+	s.divideRange()
 	if err := s.copyBlobs(ctx); err != nil {
 		return nil, err
 	}

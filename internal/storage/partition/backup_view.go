@@ -72,11 +72,22 @@ type backupView struct {
 	sinceIndex                    uint64
 	// pacer may be nil.
 	pacer *iosched.Pacer
+	// changes, unless nil, holds the result of the last visit of a view with a sinceIndex.
+	changes *cachedChanges
+}
+
+// maxCachedChangeCount bounds cachedChanges to about 40 MB.
+const maxCachedChangeCount = 100_000
+
+// cachedChanges saves a second scan of the index, because a delta visits its blobs before its records.
+type cachedChanges struct {
+	users wire.Range
+	items []engine.Item
 }
 
 func (v *backupView) SelectChanges(sinceIndex uint64) export.View {
 	selected := *v
-	selected.sinceIndex = sinceIndex
+	selected.sinceIndex, selected.changes = sinceIndex, nil
 	return &selected
 }
 
@@ -126,8 +137,21 @@ func (v *backupView) listEntries(kind engine.EntryKind, users wire.Range) iter.S
 }
 
 // visitRange passes visit the records and tombstones of users. A user's retained records
-// follow the others, as their keys do.
-func (v *backupView) visitRange(users wire.Range, visit func(*engine.Item) error) error {
+// follow the others, as their keys do. isCloned means that visit may keep the slices of the item.
+func (v *backupView) visitRange(users wire.Range, visit func(item *engine.Item, isCloned bool) error) error {
+	if cached := v.changes; cached != nil && cached.users == users {
+		v.changes = nil
+		for index := range cached.items {
+			if err := visit(&cached.items[index], true); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return v.scanRange(users, func(item *engine.Item) error { return visit(item, false) })
+}
+
+func (v *backupView) scanRange(users wire.Range, visit func(*engine.Item) error) error {
 	nextRetained, stop := iter.Pull2(v.listEntries(engine.KindRetained, users))
 	defer stop()
 	retained, err, _ := nextRetained()
@@ -154,7 +178,7 @@ func (v *backupView) visitRange(users wire.Range, visit func(*engine.Item) error
 }
 
 func (v *backupView) VisitSizes(users wire.Range, visit func(wire.StorageID, storageapi.Revision, int)) error {
-	return v.visitRange(users, func(item *engine.Item) error {
+	return v.scanRange(users, func(item *engine.Item) error {
 		if item.Deleted {
 			visit(item.User, item.Revision, 0)
 		} else {
@@ -188,11 +212,13 @@ func (v *backupView) VisitItems(ctx context.Context, users wire.Range, isSelecte
 		return nil
 	})
 	if err == nil || errors.Is(err, errStopVisit) {
-		err = v.visitRange(users, func(item *engine.Item) error {
+		err = v.visitRange(users, func(item *engine.Item, isCloned bool) error {
 			if !isSelected(item.User, item.Revision) {
 				return nil
+			} else if isCloned {
+				return pages.addRecord(ctx, *item)
 			}
-			return pages.addRecord(ctx, item)
+			return pages.addRecord(ctx, item.Clone())
 		})
 	}
 	if err == nil {
@@ -209,7 +235,16 @@ func (v *backupView) VisitBlobRecords(users wire.Range, visit func(*export.Item)
 	if err != nil {
 		return err
 	}
-	return v.visitRange(users, func(item *engine.Item) error {
+	cached := &cachedChanges{users: users}
+	if v.sinceIndex == 0 {
+		cached = nil
+	}
+	err = v.scanRange(users, func(item *engine.Item) error {
+		if cached != nil && len(cached.items) < maxCachedChangeCount {
+			cached.items = append(cached.items, item.Clone())
+		} else {
+			cached = nil
+		}
 		if len(item.Blobs) == 0 {
 			return nil
 		}
@@ -217,6 +252,10 @@ func (v *backupView) VisitBlobRecords(users wire.Range, visit func(*export.Item)
 		record := storageapi.Record{Key: stored.Key, Revision: stored.Revision, Expiry: stored.Expiry, Attributes: stored.Attributes, Blobs: stored.Blobs}
 		return visitWithStamps(&export.Item{Kind: export.KindRecord, User: stored.User, Record: record}, false)
 	})
+	if err == nil {
+		v.changes = cached
+	}
+	return err
 }
 
 func (v *backupView) AppendChunk(ctx context.Context, buffer []byte, user wire.StorageID, blob storageapi.BlobRef, index uint32) ([]byte, error) {
@@ -235,8 +274,8 @@ type backupPages struct {
 	pageBytes int
 }
 
-func (p *backupPages) addRecord(ctx context.Context, item *engine.Item) error {
-	p.page = append(p.page, item.Clone())
+func (p *backupPages) addRecord(ctx context.Context, item engine.Item) error {
+	p.page = append(p.page, item)
 	if p.pageBytes += item.GetSizeBytes(true); len(p.page) < maxBulkPageRecords && p.pageBytes < maxReplyBytes {
 		return nil
 	}
@@ -245,7 +284,7 @@ func (p *backupPages) addRecord(ctx context.Context, item *engine.Item) error {
 
 func (p *backupPages) flushPage(ctx context.Context) error {
 	page := p.page
-	p.page, p.pageBytes = nil, 0
+	p.page, p.pageBytes = page[:0], 0
 	records, damage, err := p.replica.readInBulk(ctx, iosched.Backup, page)
 	if err != nil {
 		return err
