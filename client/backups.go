@@ -77,6 +77,11 @@ func (c *Client) SetBackupRepository(ctx context.Context, location string) (Poli
 	return postJSON[Policy](ctx, c, "backup-repository", BackupRepositoryRequest{Location: location})
 }
 
+// SetBackupStorageClass sets the class of the blob files that are written from now on. An empty one selects the bucket's default.
+func (c *Client) SetBackupStorageClass(ctx context.Context, storageClass string) (Policy, error) {
+	return postJSON[Policy](ctx, c, "backup-repository", BackupRepositoryRequest{StorageClass: &storageClass})
+}
+
 // ForgetBackupRepository ends the reports about a former repository. It deletes nothing.
 func (c *Client) ForgetBackupRepository(ctx context.Context, location string) (Policy, error) {
 	return postJSON[Policy](ctx, c, "backup-repository", BackupRepositoryRequest{ForgottenLocation: location})

@@ -46,6 +46,7 @@ install_from_conda() {
 install_from_conda npm nodejs
 install_from_conda ruff ruff
 install_from_conda mypy mypy
+install_from_conda mc minio-client
 
 # The package is unpacked, because installing Debian 12's would start a Prometheus server.
 if ! has_programs promtool; then

@@ -42,10 +42,9 @@ type PointLog interface {
 // It holds nothing that a write, the truncation of a log or a receipt waits for.
 type Archiver struct {
 	log PointLog
-	// roundSlot is held during a round, and tasks counts the requests to storage nodes, which may outlast theirs.
+	// roundSlot is held during a round.
 	roundSlot chan struct{}
-	tasks     sync.WaitGroup
-	// lifetime ends the tasks.
+	// lifetime ends the tasks of storage nodes, which may outlast their round.
 	lifetime context.Context
 	// taskNodes maps each partition to the wire.NodeID that wrote its last delta.
 	taskNodes sync.Map
@@ -92,9 +91,6 @@ func NewArchiver(ctx context.Context, log PointLog) *Archiver {
 	return &Archiver{log: log, roundSlot: make(chan struct{}, 1), lifetime: ctx}
 }
 
-// WaitForTasks returns once the tasks have ended. No round may start afterwards.
-func (a *Archiver) WaitForTasks() { a.tasks.Wait() }
-
 // GetStatus returns the zero value before the first round has ended.
 func (a *Archiver) GetStatus() ArchiveStatus {
 	a.mutex.Lock()
@@ -118,13 +114,33 @@ func (a *Archiver) listEntries(location string, users wire.Range) []layers.Entry
 // RunRound returns the newest restore point once that has every write which was acknowledged before the call, except in the
 // entries that are partial. The error then says why those are. It writes none if nothing has changed.
 func (a *Archiver) RunRound(ctx context.Context, coordinator *Coordinator, policy adminapi.Policy) (*Manifest, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*(deltaTimeout+pointTimeout))
+	defer cancel()
+	var point *Manifest
+	finished := make(chan error, 1)
 	select {
 	case a.roundSlot <- struct{}{}:
-		defer func() { <-a.roundSlot }()
+		go func() { // A call of a filesystem that hangs ignores ctx, and must not hold up the controller.
+			defer func() { <-a.roundSlot }()
+			var err error
+			point, err = a.runRound(ctx, coordinator, policy)
+			finished <- a.recordRound(point, err)
+		}()
 	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
-	point, err := a.runRound(ctx, coordinator, policy)
+	select {
+	case err := <-finished:
+		return point, err
+	case <-ctx.Done():
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.status.Err = fmt.Errorf("the round has not ended: %w", ctx.Err())
+		return nil, a.status.Err
+	}
+}
+
+// recordRound sets the status from the results of runRound, and returns its error.
+func (a *Archiver) recordRound(point *Manifest, err error) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if state := a.state; state != nil {
@@ -137,7 +153,7 @@ func (a *Archiver) RunRound(ctx context.Context, coordinator *Coordinator, polic
 		a.status.PointID, a.status.RecoveryPoint = point.ID, point.getRecoveryPoint()
 		point.markLaggingEntries()
 	}
-	return point, err
+	return err
 }
 
 // getRecoveryPoint returns a time before which a restore point has every write of the users of whom it has a copy.

@@ -41,10 +41,10 @@ func (r *round) collectDeltas(ctx context.Context) {
 	r.mutex.Unlock()
 	r.startTasks(idle, 0)
 	finished := make(chan struct{})
-	r.tasks.Go(func() {
+	go func() {
 		r.pending.Wait()
 		close(finished)
-	})
+	}()
 	select {
 	case <-finished:
 	case <-ctx.Done():
@@ -79,11 +79,7 @@ func (r *round) startTasks(ranges []wire.Range, attemptIndex int) {
 	}
 	r.recordFailure(unassigned, fmt.Errorf("no partition holds it: %w", wire.ErrUnavailable))
 	for node, deltas := range byNode {
-		r.pending.Add(1)
-		r.tasks.Go(func() {
-			defer r.pending.Done()
-			r.runTask(node, deltas, attemptIndex)
-		})
+		r.pending.Go(func() { r.runTask(node, deltas, attemptIndex) })
 	}
 }
 
@@ -118,7 +114,7 @@ func (r *round) getInterval() time.Duration {
 func (r *round) runTask(node wire.NodeID, deltas []PartitionDelta, attemptIndex int) {
 	task := &Task{
 		JobID: rand.Text(), Kind: TaskWriteDeltas, Repository: r.state.location, BytesPerSecond: r.run.policy.BackupBytesPerSecond,
-		RoundID: r.id, TimeLimit: r.getInterval(), Deltas: deltas,
+		StorageClass: r.run.policy.BackupStorageClass, RoundID: r.id, TimeLimit: r.getInterval(), Deltas: deltas,
 	}
 	result, taskErr := r.run.pollTask(r.lifetime, node, task)
 	if taskErr == nil {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -94,6 +96,9 @@ type jobRun struct {
 	// fillManifests is the cache of setFillEntries.
 	fillManifests sync.Map
 
+	// deletionSlots bounds the requests with which a prune deletes files.
+	deletionSlots *semaphore.Weighted
+
 	mutex    sync.Mutex
 	state    JobState
 	progress adminapi.BackupProgress
@@ -110,7 +115,7 @@ type jobRun struct {
 // any key node, and then resumes the job.
 func (c *Coordinator) RunJob(ctx context.Context, job Job, policy adminapi.Policy, reportProgress func(adminapi.BackupProgress)) Outcome {
 	run := &jobRun{Coordinator: c, job: job, policy: policy, reportProgress: reportProgress, state: JobState{JobID: job.ID}}
-	run.filledFractions = map[wire.PartitionID]float64{}
+	run.filledFractions, run.deletionSlots = map[wire.PartitionID]float64{}, semaphore.NewWeighted(maxKeyDeletionCount)
 	if job.State != nil {
 		run.state = *job.State
 	}

@@ -36,7 +36,9 @@ type testCluster struct {
 	item        atomic.Pointer[export.Item]
 	t           *testing.T
 	coordinator *Coordinator
-	node        wire.NodeID
+	network     *transporttest.Network
+	// nodes starts with that of the worker.
+	nodes       []wire.NodeID
 	now         time.Time
 	version     atomic.Uint32
 	incarnation atomic.Uint64
@@ -50,7 +52,7 @@ type testCluster struct {
 func startTestCluster(t *testing.T, version wire.ClusterVersion) *testCluster {
 	network, settings := transporttest.NewNetwork(t), wire.ClusterSettings{PartitionCount: 1}
 	storageEndpoint := network.AddEndpoint("storage", wire.RoleStorage)
-	c := &testCluster{t: t, node: storageEndpoint.ID(), now: time.Now().UTC(), partitions: []Partition{{}}}
+	c := &testCluster{t: t, network: network, nodes: []wire.NodeID{storageEndpoint.ID()}, now: time.Now().UTC(), partitions: []Partition{{}}}
 	c.duringExport.Store(new(func() {}))
 	c.version.Store(uint32(version))
 	t.Cleanup(StartWorker(WorkerConfig{Endpoint: storageEndpoint, Repositories: ServeRepositories(storageEndpoint, settings, nil), Exporter: c, Logger: slog.New(slog.DiscardHandler)}).Stop)
@@ -68,7 +70,7 @@ func (c *testCluster) createStore(settings wire.ClusterSettings) *Store {
 func (c *testCluster) GetClusterVersion() wire.ClusterVersion {
 	return wire.ClusterVersion(c.version.Load())
 }
-func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID { return []wire.NodeID{c.node} }
+func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID { return c.nodes }
 func (c *testCluster) SaveJobState(context.Context, JobState) error { return nil }
 func (c *testCluster) IsLeader(wire.PartitionID) bool               { return true }
 func (c *testCluster) GetRange() wire.Range                         { return wire.Range{} }

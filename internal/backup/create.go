@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -40,7 +41,7 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 		err = r.completeBackup(ctx, manifest)
 	}
 	if err == nil {
-		_ = r.Files.Delete(ctx, progressManifestName) // A progress manifest that remains is ignored.
+		_ = repository.DeleteAllVersions(ctx, r.Files, progressManifestName) // A progress manifest that remains is ignored.
 		return c.reportPartial(manifest)
 	}
 	if ctx.Err() == nil || errors.Is(context.Cause(ctx), ErrCanceled) {
@@ -127,7 +128,7 @@ func (c *backupWriter) loadBase(ctx context.Context) error {
 // checkBase finds the missing files of the base, so that the new backup depends on none.
 // It then continues from the progress manifest, if that is this job's.
 func (c *backupWriter) checkBase(ctx context.Context) error {
-	if manifests := []*Manifest{c.base}; len(c.base.Entries) > 0 {
+	if manifests := []*Manifest{c.base}; len(c.base.Entries) > 0 && !c.skipsCheck() {
 		tasks := newInspections(TaskCheckFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
 		if err := errors.Join(c.runRepositoryPhase(ctx, phaseCheck, tasks), c.failure); err != nil {
 			return err
@@ -142,6 +143,13 @@ func (c *backupWriter) checkBase(ctx context.Context) error {
 		}
 	}
 	return c.repairDuplicates(ctx)
+}
+
+// skipsCheck reports whether the prune after the base has listed its files. Another prune follows a scheduled backup, so
+// the loss of a file is found just as soon with one listing in each interval as with two.
+func (c *backupWriter) skipsCheck() bool {
+	return c.job.isScheduledBackup() && c.job.LastPruneID > c.base.ID && !c.base.IsUnfinished && !c.job.IsRepair &&
+		c.Cluster.GetClusterVersion() >= wire.ClusterVersion5
 }
 
 func (c *backupWriter) repairDuplicates(ctx context.Context) error {
@@ -161,7 +169,7 @@ func (c *backupWriter) copyUsers(ctx context.Context) error {
 		completeTask: func(task *Task, preceding *TaskResult) (err error) {
 			task.Kind, task.PreviousCreateID, task.IsFull = TaskCopy, c.job.PreviousCreateID, c.job.Request.Full
 			task.Entries, task.Damage = layers.ClipEntries(c.base.Entries, task.Range), c.damage.Select(task.Range)
-			task.RestorePoint = c.Archiver.listEntries(c.Location, task.Range)
+			task.RestorePoint, task.SkipsCheck = c.Archiver.listEntries(c.Location, task.Range), c.skipsCheck()
 			if preceding != nil {
 				task.Preceding = &preceding.Entry
 			}

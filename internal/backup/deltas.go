@@ -118,7 +118,7 @@ func (w *Worker) writeDeltas(ctx context.Context, files *taskRepository, task Ta
 	}
 	for index, outcome := range outcomes {
 		if outcome.IsRollupDue {
-			w.startRollup(&taskRepository{Repository: files.Repository, taskProgress: &taskProgress{}, node: files.node}, task.Deltas[index].Partition, outcome.Entry)
+			w.startRollup(files, task.Deltas[index].Partition, outcome.Entry)
 		}
 	}
 	return TaskResult{Deltas: outcomes}, nil

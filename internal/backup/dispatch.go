@@ -94,6 +94,7 @@ func (b *retryBudget) allowRetry(err error, startedAt, now time.Time) bool {
 // the first of them has moved.
 func (r *jobRun) runTask(ctx context.Context, task *Task, followsSplits bool) (TaskResult, error) {
 	task.JobID, task.Repository, task.BytesPerSecond = r.job.ID, r.Location, r.policy.BackupBytesPerSecond
+	task.StorageClass = r.policy.BackupStorageClass
 	node := r.chooseNextNode(task.Partition, 0)
 	budget := retryBudget{outageTimeout: task.OutageTimeout}
 	for {
@@ -105,8 +106,14 @@ func (r *jobRun) runTask(ctx context.Context, task *Task, followsSplits bool) (T
 			}
 			task.Range = task.Range.Intersect(holders[index].Range)
 		}
+		if node == task.excludedNode && node != 0 {
+			if node = r.chooseNextNode(task.Partition, node); node == task.excludedNode {
+				return TaskResult{}, fmt.Errorf("the task needs a second node of partition %d: %w", task.Partition, wire.ErrUnavailable)
+			}
+		}
 		startedAt := time.Now()
 		result, err := r.pollTask(ctx, node, task)
+		result.node = node
 		isFinal := errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrQuota) || errors.Is(err, wire.ErrStale)
 		if err == nil || isFinal || !budget.allowRetry(err, startedAt, time.Now()) || wait.Sleep(ctx, retryDelay) != nil {
 			return result, err

@@ -145,7 +145,13 @@ func (r *jobRun) runRepositoryPhase(ctx context.Context, name string, tasks []*T
 	r.beginRangePhase(name, ranges)
 	tasks = slices.DeleteFunc(tasks, func(task *Task) bool { return len(task.Range.ListGaps(r.state.Done)) == 0 })
 	return r.dispatchTasks(ctx, tasks, inspectionsPerNode, func(ctx context.Context, task *Task) error {
-		result, err := r.runTask(ctx, task, false)
+		var result TaskResult
+		var err error
+		if task.Kind == TaskFindUnneeded {
+			result, err = r.deleteConfirmedFiles(ctx, task)
+		} else {
+			result, err = r.runTask(ctx, task, false)
+		}
 		if err != nil {
 			return r.recordFailure(task, err)
 		}

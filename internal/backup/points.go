@@ -89,14 +89,20 @@ func (m *Manifest) getSourceID(users wire.Range) (sourceID string) {
 	return cmp.Or(sourceID, m.ID)
 }
 
-// IsID reports whether selector is the ID of a backup or of a restore point.
-func IsID(selector string) bool { return !parseID(selector).IsZero() }
+// isID reports whether selector is the ID of a backup or of a restore point.
+func isID(selector string) bool { return !parseID(selector).IsZero() }
+
+// IsIndirect reports whether selector stands for an ID that SelectBackup must find.
+func IsIndirect(selector string) bool {
+	_, err := time.Parse(time.RFC3339, selector)
+	return err == nil || selector == adminapi.LatestBackupID
+}
 
 // SelectBackup describes the backup or restore point that selector names: by its ID, as adminapi.LatestBackupID, or as the
 // last one that ended by a time in RFC 3339. A listing may omit lastPointID, which is Queue.LastPointID. now is the cluster time.
 func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, now time.Time) (adminapi.Backup, error) {
 	s = s.copyForRequest()
-	if IsID(selector) {
+	if isID(selector) {
 		stored, err := s.findBackup(ctx, selector)
 		return stored.describe(), err
 	}

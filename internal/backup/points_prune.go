@@ -113,7 +113,7 @@ func (r *jobRun) deletePoints(ctx context.Context, ids []string) error {
 	deletions, ctx := errgroup.WithContext(ctx)
 	deletions.SetLimit(maxConcurrentPointDeletionCount)
 	for _, id := range ids {
-		deletions.Go(func() error { return r.Files.Delete(ctx, formatPointName(id)) })
+		deletions.Go(func() error { return repository.DeleteAllVersions(ctx, r.Files, formatPointName(id)) })
 	}
 	err := deletions.Wait()
 	if repository.IsDenied(err) {

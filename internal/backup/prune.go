@@ -61,7 +61,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 		manifests = append(manifests, points.oldest)
 	}
 	if len(manifests) > 0 {
-		tasks := newInspections(TaskPruneFiles, manifests, countPrefixDigits(manifests), []wire.Range{{}})
+		tasks := newInspections(r.selectPruneKind(), manifests, countPrefixDigits(manifests), []wire.Range{{}})
 		knownIDs := make([]string, len(backups))
 		for index, stored := range backups {
 			knownIDs[index] = stored.id
@@ -74,7 +74,10 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, r.failure)
 	}
-	return errors.Join(r.failure, r.pruneChains(ctx, kept))
+	if len(kept) > 0 && r.selectPruneKind() == TaskFindUnneeded {
+		err = errors.Join(r.deleteHiddenVersions(ctx, manifestPrefix, kept[0].id), r.deleteHiddenVersions(ctx, pointPrefix, points.firstRoundID))
+	}
+	return errors.Join(r.failure, err, r.pruneChains(ctx, kept))
 }
 
 // selectExpired splits backups. It keeps the newest complete one at any age, even if later ones are partial.
@@ -220,7 +223,7 @@ func newDeniedDeletionError(message string) error {
 func (r *jobRun) deleteManifest(ctx context.Context, id string) error {
 	if !r.job.Request.DryRun {
 		for _, name := range []string{formatManifestName(id), formatManifestName(id) + layers.DuplicateSuffix} {
-			if err := r.Files.Delete(ctx, name); err != nil {
+			if err := repository.DeleteAllVersions(ctx, r.Files, name); err != nil {
 				return err
 			}
 		}

@@ -36,6 +36,8 @@ type Job struct {
 	LastBackupID string `json:"-"`
 	LastPointID  string `json:"-"`
 	VerifyCursor int    `json:"-"`
+	// LastPruneID is the last prune before then, if that has succeeded.
+	LastPruneID string `json:"-"`
 	// CreateIDs are the create jobs that the queue had recorded then.
 	CreateIDs []string `json:"-"`
 }
@@ -205,6 +207,9 @@ func (q *Queue) ListRunnable() []Job {
 				job.Damage = q.Damage
 			}
 			job.CreateIDs, job.LastPointID = q.listCreateIDs(), q.LastPointID
+			if prune := q.GetLastFinished(adminapi.BackupPrune); prune.Error == "" {
+				job.LastPruneID = prune.ID
+			}
 			runnable = append(runnable, job)
 		}
 	}

@@ -36,14 +36,13 @@ var errRepairTimeLimit = errors.New("the time limit of the task has passed")
 // repairBlobs replaces the blobs of existing versions in ranges that have an unreadable chunk
 // with their copies in the backup.
 func (r *jobRun) repairBlobs(ctx context.Context, manifest *Manifest, ranges []wire.Range) error {
-	listedUsers := slices.Compact(slices.SortedFunc(slices.Values(r.job.Users), wire.StorageID.Compare))
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseRepair, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
 		task.Kind, task.DryRun = TaskRepair, r.job.Request.DryRun
 		// A backup of format 1 has no catalog, so its tasks only count.
 		if entries := layers.ClipEntries(manifest.Entries, task.Range); len(entries) > 0 {
 			task.Entries, task.Range = entries[:1], entries[0].Range
 		}
-		task.RepairedUsers = slices.DeleteFunc(slices.Clone(listedUsers), func(user wire.StorageID) bool { return !task.Range.Contains(user) })
+		task.RepairedUsers = r.job.listUsersIn(task.Range)
 		return nil
 	}})
 }

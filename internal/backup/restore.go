@@ -190,7 +190,12 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		return err
 	}
 	request := r.job.Request
-	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) (err error) {
+	// A task of a restore point reads hundreds of layers, and one of a rollback flushes its node's index. So listed users share theirs.
+	sharesTasks := len(r.job.Users) > 0 && (request.Rollback || isPointID(manifest.ID))
+	if sharesTasks {
+		ranges = r.selectRepairedRanges(ranges, nil)
+	}
+	return r.runPartitionPhase(ctx, partitionPhase{name: phaseImport, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
 		r.setCopyTimes(task, manifest)
 		task.BackupID, task.ObjectIDs, task.HasUnsweptUsers = manifest.getSourceID(task.Range), r.job.ObjectIDs, r.job.HasUnsweptUsers
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
@@ -207,12 +212,15 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		// A task has one entry, so that a failure affects no other.
 		task.Kind, task.Entries = TaskRestore, layers.ClipEntries(manifest.Entries, task.Range)[:1]
 		task.Range = task.Entries[0].Range
-		if !request.Rollback {
-			return nil
+		if sharesTasks {
+			task.RepairedUsers = r.job.listUsersIn(task.Range)
 		}
-		task.IsRollback, task.PreviousCreateID = true, r.job.PreviousCreateID
-		task.Lineage, err = r.Cluster.GetLineage(task.Partition)
-		return err
+		if task.StartIndex == 0 && !task.DryRun && (request.Rollback || sharesTasks) {
+			return fmt.Errorf("range %s has no start index: %w", task.Range, wire.ErrConflict)
+		} else if request.Rollback {
+			return r.setRollbackFields(task)
+		}
+		return nil
 	}})
 }
 

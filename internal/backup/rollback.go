@@ -44,12 +44,19 @@ func (m *Manifest) isLagging(ranges []wire.Range) bool {
 	})
 }
 
+// setRollbackFields completes a TaskRestore.
+func (r *jobRun) setRollbackFields(task *Task) (err error) {
+	task.IsRollback, task.PreviousCreateID = true, r.job.PreviousCreateID
+	task.Lineage, err = r.Cluster.GetLineage(task.Partition)
+	return err
+}
+
 // rollBackUsers runs a TaskRestore with IsRollback for the first users of entry. It restores before
 // it deletes, so that a renamed object is never absent under both names.
-func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task Task, entry layers.Entry) (TaskResult, error) {
+func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task Task, entry layers.Entry) (layers.RestoreResult, error) {
 	index, err := reader.ReadRestorableIndex(ctx, entry)
 	if err != nil {
-		return TaskResult{}, err
+		return layers.RestoreResult{}, err
 	}
 	var difference layers.Difference
 	err = w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) (err error) {
@@ -60,17 +67,20 @@ func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task 
 		return err
 	})
 	if err != nil {
-		return TaskResult{}, err
+		return layers.RestoreResult{}, err
 	}
 	importItems := w.newImporter(task, entry.Range)
 	restored, err := reader.RestoreChanged(ctx, index, &difference, importItems)
-	if err == nil {
-		var removed export.ImportSummary
-		removed, err = importItems(ctx, &deletionSource{difference.Added})
-		restored.Add(removed)
+	if restored.IncompleteRanges = append(restored.IncompleteRanges, difference.IncompleteRanges...); err != nil {
+		return restored, err
 	}
-	restored.IncompleteRanges = append(restored.IncompleteRanges, difference.IncompleteRanges...)
-	return describeRestore(restored, reader), err
+	// A new object may be the only readable copy of one that could not be restored under its earlier name.
+	added := slices.DeleteFunc(difference.Added, func(object storageapi.ObjectAddress) bool {
+		return overlapsAny(restored.IncompleteRanges, layers.GetUserRange(object.User, object.User))
+	})
+	removed, err := importItems(ctx, &deletionSource{added})
+	restored.Add(removed)
+	return restored, err
 }
 
 // deletionSource is the export.Source of a deletion of each object.

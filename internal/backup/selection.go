@@ -32,6 +32,16 @@ type Selection struct {
 	HasUnsweptUsers bool `json:"has_unswept_users,omitempty"`
 }
 
+// listUsersIn returns those of Users that are in users, in order. It returns nil only if Users is empty.
+func (s *Selection) listUsersIn(users wire.Range) []wire.StorageID {
+	if len(s.Users) == 0 {
+		return nil
+	}
+	listed := slices.DeleteFunc(slices.Clone(s.Users), func(user wire.StorageID) bool { return !users.Contains(user) })
+	slices.SortFunc(listed, wire.StorageID.Compare)
+	return slices.Compact(listed)
+}
+
 // selectObjects returns the records of source that belong to objectIDs.
 func selectObjects(source export.Source, objectIDs []byte) export.Source {
 	const idBytes = storageapi.ObjectIDBytes

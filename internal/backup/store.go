@@ -53,7 +53,7 @@ func (s *Store) listIDs(ctx context.Context) ([]string, error) {
 	var ids []string
 	for _, file := range listed {
 		name := strings.TrimSuffix(strings.TrimPrefix(file.Name, manifestPrefix), layers.DuplicateSuffix)
-		if id, isDocument := strings.CutSuffix(name, documentSuffix); isDocument && IsID(id) && !isPointID(id) {
+		if id, isDocument := strings.CutSuffix(name, documentSuffix); isDocument && isID(id) && !isPointID(id) {
 			ids = append(ids, id)
 		}
 	}

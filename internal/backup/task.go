@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,8 @@ const (
 	TaskReadFill TaskKind = "read fill"
 	// TaskWriteDeltas is a node's share of a round of the Archiver. It needs wire.ClusterVersion5.
 	TaskWriteDeltas TaskKind = "write deltas"
+	// TaskFindUnneeded names the files that a TaskPruneFiles would delete. It needs wire.ClusterVersion5.
+	TaskFindUnneeded TaskKind = "find unneeded"
 )
 
 // Task is one node's share of a job. Running it again is harmless.
@@ -53,6 +56,8 @@ type Task struct {
 	// Repository defaults to that of the cluster's settings.
 	Repository     string `json:"repository,omitempty"`
 	BytesPerSecond int64  `json:"bytes_per_second"`
+	// StorageClass is that of new blob files.
+	StorageClass string `json:"storage_class,omitempty"`
 	// TimeLimit ends a copy or restore early, so that its progress can be recorded.
 	TimeLimit time.Duration `json:"time_limit,omitempty"`
 
@@ -65,6 +70,7 @@ type Task struct {
 	OutageTimeout    time.Duration     `json:"outage_timeout,omitempty"`
 	StoresLocations  bool              `json:"stores_locations,omitempty"`
 	RestorePoint     []layers.Entry    `json:"restore_point,omitempty"`
+	SkipsCheck       bool              `json:"skips_check,omitempty"`
 
 	// RoundID and Deltas are the arguments of a TaskWriteDeltas.
 	RoundID string           `json:"round_id,omitempty"`
@@ -79,6 +85,9 @@ type Task struct {
 	KnownBackupIDs []string `json:"known_backup_ids,omitzero"`
 	// FirstRoundID is the oldest round of the Archiver whose files a prune keeps although no manifest names them.
 	FirstRoundID string `json:"first_round_id,omitempty"`
+	// A TaskFindUnneeded considers the files after AfterName or, unless they are nil, only Candidates.
+	AfterName  string                     `json:"after_name,omitempty"`
+	Candidates []repository.VersionedFile `json:"candidates,omitempty"`
 	// Layers holds the newest layer of each chain to verify or import from.
 	Layers []string `json:"layers,omitempty"`
 
@@ -94,7 +103,7 @@ type Task struct {
 	HasUnsweptUsers bool `json:"has_unswept_users,omitempty"`
 	// ObjectIDs is as in Selection.
 	ObjectIDs []byte `json:"object_ids,omitempty"`
-	// RepairedUsers, unless nil, limits a repair to those users. They are sorted.
+	// RepairedUsers, unless nil, limits a repair or a restore to those users. They are sorted.
 	RepairedUsers []wire.StorageID `json:"repaired_users,omitzero"`
 	// IsLost makes a dry run assume an empty partition.
 	IsLost bool `json:"lost,omitempty"`
@@ -109,6 +118,8 @@ type Task struct {
 	// StartIndex is as in returned.Merge or export.ImportOptions.
 	StartIndex uint64 `json:"start_index,omitempty"`
 
+	// excludedNode, unless zero, must not run the task.
+	excludedNode wire.NodeID
 	// The worker sets these for its imports, as in export.ImportOptions.
 	fillRevision storageapi.Revision
 	includeUser  func(wire.StorageID) bool
@@ -136,7 +147,9 @@ type TaskResult struct {
 	IsQueued bool `json:"queued,omitempty"`
 	// DoneFraction is the part of all storage IDs that a running fill has completed.
 	DoneFraction *float64 `json:"done_fraction,omitempty"`
-	// DeniedDeletion is as in layers.InspectionResult.
+	// Unneeded is the result of a TaskFindUnneeded.
+	Unneeded []repository.VersionedFile `json:"unneeded,omitempty"`
+	// DeniedDeletion is the error of a deletion that the repository denied, or empty.
 	DeniedDeletion string `json:"denied_deletion,omitempty"`
 	// TransferredBytes and RequestCount measure the task's use of the repository so far.
 	TransferredBytes int64 `json:"transferred_bytes,omitempty"`
@@ -177,6 +190,8 @@ type TaskResult struct {
 	Damage      layers.DamageList `json:"damage,omitempty"`
 	OlderDamage layers.DamageList `json:"older_damage,omitempty"`
 
+	// node has run the task.
+	node wire.NodeID
 	// lostSpans is as in layers.RestoreResult.
 	lostSpans storageapi.SpanSet
 }
@@ -213,15 +228,12 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 		inspected, err = task.Inspection.Check(ctx, files)
 	case task.Kind == TaskVerifyFiles:
 		inspected, err = task.Inspection.Verify(ctx, files)
-	case task.Kind == TaskPruneFiles:
-		inspected, err = task.Inspection.Prune(ctx, files, newPruneFilter(ctx, files, task), task.DryRun)
+	case task.Kind == TaskPruneFiles || task.Kind == TaskFindUnneeded:
+		return pruneFiles(ctx, files, task)
 	default:
 		err = fmt.Errorf("task kind %q: %w", task.Kind, wire.ErrInvalid)
 	}
-	return TaskResult{
-		VerifiedBytes: inspected.VerifiedBytes, DeletedBytes: inspected.DeletedBytes, Damage: inspected.Damage, OlderDamage: inspected.OlderDamage,
-		DeniedDeletion: inspected.DeniedDeletion,
-	}, err
+	return TaskResult{VerifiedBytes: inspected.VerifiedBytes, Damage: inspected.Damage, OlderDamage: inspected.OlderDamage}, err
 }
 
 // newEarlierJobFilter returns a function that accepts the IDs of the jobs before jobID.
@@ -233,7 +245,8 @@ func (w *Worker) copyUsers(ctx context.Context, files repository.Repository, tas
 	request := layers.Request{
 		JobID: task.JobID, StartedAt: cmp.Or(task.BackupTime, parseID(task.JobID)), Range: task.Range, Lineage: task.Lineage, Parents: task.Entries,
 		PreviousCreateID: task.PreviousCreateID, Preceding: task.Preceding, Damage: task.Damage, IsFull: task.IsFull, TimeLimit: task.TimeLimit,
-		OutageTimeout: task.OutageTimeout, StoresLocations: task.StoresLocations, RestorePoint: task.RestorePoint,
+		OutageTimeout: task.OutageTimeout, StoresLocations: task.StoresLocations, RestorePoint: task.RestorePoint, SkipsCheck: task.SkipsCheck,
+		StoresChecksums: w.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion5,
 	}
 	err := w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) error {
 		written, err := layers.Write(ctx, files, view, request)
@@ -295,7 +308,7 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 		}
 		unresolved := storageapi.JoinSpans(append(incomplete, result.lostSpans...)...)
 		covered := *cmp.Or(result.Covered, &task.Range)
-		resolved := storageapi.NewRangeSpans(covered)
+		resolved := storageapi.NewRangeSpans(covered.ListGaps(task.listUnselected())...)
 		if fill.BackupID == "" || task.BackupID < fill.BackupID {
 			// An earlier backup that has nothing of a user may predate that user.
 			resolved = storageapi.JoinSpans(foundUsers...).SelectUsers(covered)
@@ -312,12 +325,24 @@ func (w *Worker) restoreUsers(ctx context.Context, files *taskRepository, task T
 		return TaskResult{}, fmt.Errorf("no entry holds the start of range %s: %w", task.Range, wire.ErrInvalid)
 	}
 	reader := w.newRestoreReader(files)
-	reader.OmitsDamagedSpans = task.Overwrite
+	reader.OmitsDamagedSpans, reader.Users = task.Overwrite, task.RepairedUsers
+	var restored layers.RestoreResult
+	var err error
 	if task.IsRollback {
-		return w.rollBackUsers(ctx, reader, task, entries[0])
+		restored, err = w.rollBackUsers(ctx, reader, task, entries[0])
+	} else {
+		restored, err = reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task, entries[0].Range))
 	}
-	restored, err := reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task, entries[0].Range))
+	restored.IncompleteRanges = wire.SubtractRanges(restored.IncompleteRanges, task.listUnselected())
 	return describeRestore(restored, reader), err
+}
+
+// listUnselected returns the users whom RepairedUsers excludes.
+func (t *Task) listUnselected() []wire.Range {
+	if t.RepairedUsers == nil {
+		return nil
+	}
+	return wire.Range{}.ListGaps(listUserRanges(slices.Values(t.RepairedUsers)))
 }
 
 func (w *Worker) newRestoreReader(files *taskRepository) *layers.Reader {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
@@ -31,6 +32,8 @@ type taskRepository struct {
 	repository.Repository
 	*taskProgress
 	node *Repositories
+	// blobStorageClass is as repository.WriteOptions.StorageClass.
+	blobStorageClass string
 	// hasPriority marks the reads for which a user waits. They have a limiter of their own, and take
 	// their bytes from the other one too, without waiting for it, so that other reads yield.
 	hasPriority bool
@@ -84,7 +87,12 @@ func (r *taskRepository) waitForBytes(ctx context.Context, length int) error {
 func (r *taskRepository) Put(ctx context.Context, name string, content []byte) error {
 	err := r.waitForBytes(ctx, len(content))
 	if err == nil {
-		err = repository.PutOutsideReserve(r.observeProgress(ctx), r.Repository, name, content)
+		// Earlier releases cannot read the replacement of a damaged file.
+		options := repository.WriteOptions{IsExclusive: r.node.endpoint.GetClusterVersion() >= wire.ClusterVersion5}
+		if layers.IsBlobFile(name) {
+			options.StorageClass = r.blobStorageClass
+		}
+		err = repository.PutOutsideReserve(r.observeProgress(ctx), r.Repository, name, content, options)
 	}
 	if repository.IsFull(err) && !errors.Is(err, repository.ErrFull) {
 		err = fmt.Errorf("%w: %w", err, repository.ErrFull)
@@ -114,10 +122,10 @@ func (r *taskRepository) List(ctx context.Context, prefix string) ([]repository.
 	return r.Repository.List(r.observeProgress(ctx), prefix)
 }
 
-// ListWithAbandoned implements repository.AbandonedLister.
-func (r *taskRepository) ListWithAbandoned(ctx context.Context, prefix string) ([]repository.File, error) {
+// ListVersions implements repository.VersionLister.
+func (r *taskRepository) ListVersions(ctx context.Context, prefix string) ([]repository.VersionedFile, error) {
 	r.requestCount.Add(1)
-	return repository.ListWithAbandoned(r.observeProgress(ctx), r.Repository, prefix)
+	return repository.ListVersions(r.observeProgress(ctx), r.Repository, prefix)
 }
 
 func (r *taskRepository) Delete(ctx context.Context, name string) error {

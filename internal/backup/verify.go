@@ -10,12 +10,15 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
 // Without a budget in the policy, each day's rolling verifications read 1/defaultVerifyDayCount
-// of the repository, and at least minDefaultVerifyBytes.
+// of the repository, and at least minDefaultVerifyBytes. Those of a bucket compare that part with the checksums
+// that it stores, and read only a sample of 1/defaultSampleDivisor of that.
 const (
 	defaultVerifyDayCount = 30
+	defaultSampleDivisor  = 100
 	minDefaultVerifyBytes = 64 << 30
 )
 
@@ -52,11 +55,22 @@ func (r *jobRun) verifyRanges(ctx context.Context, manifest *Manifest, ranges []
 // computeVerifyBudget returns the bytes that a rolling verification may read. The policy's budget is that of
 // a day. A scheduled verification follows each backup, so it gets the share of one backup interval.
 func (r *jobRun) computeVerifyBudget(totalBytes int64) float64 {
-	dailyBytes := float64(cmp.Or(r.policy.BackupVerifyBytes, max(totalBytes/defaultVerifyDayCount, minDefaultVerifyBytes)))
-	if !r.job.isScheduled() || r.policy.BackupIntervalSeconds == 0 {
-		return dailyBytes
+	defaultBytes := totalBytes / defaultVerifyDayCount
+	if r.usesStoredChecksums() {
+		defaultBytes /= defaultSampleDivisor
 	}
-	return dailyBytes * float64(r.policy.BackupIntervalSeconds) / (24 * time.Hour).Seconds()
+	return float64(cmp.Or(r.policy.BackupVerifyBytes, max(defaultBytes, minDefaultVerifyBytes))) * r.getShareOfDay()
+}
+
+func (r *jobRun) getShareOfDay() float64 {
+	if !r.job.isScheduled() || r.policy.BackupIntervalSeconds == 0 {
+		return 1
+	}
+	return float64(r.policy.BackupIntervalSeconds) / (24 * time.Hour).Seconds()
+}
+
+func (r *jobRun) usesStoredChecksums() bool {
+	return !repository.IsDirectory(r.Location) && r.Cluster.GetClusterVersion() >= wire.ClusterVersion5
 }
 
 // verifyNextRange checks the files of every backup of format 2 for as many users after
@@ -81,7 +95,11 @@ func (r *jobRun) verifyNextRange(ctx context.Context) error {
 	for _, manifest := range manifests[:len(manifests)-1] {
 		totalBytes += manifest.WrittenBytes
 	}
-	fraction, digitCount := min(r.computeVerifyBudget(totalBytes)/float64(totalBytes), 1), countPrefixDigits(manifests)
+	readFraction, digitCount := min(r.computeVerifyBudget(totalBytes)/float64(totalBytes), 1), countPrefixDigits(manifests)
+	fraction := readFraction
+	if r.usesStoredChecksums() {
+		fraction = max(fraction, min(r.getShareOfDay()/defaultVerifyDayCount, 1))
+	}
 	const minTaskCount = 16
 	for digitCount < layers.MaxPrefixDigits && fraction*float64(countPrefixes(digitCount)) < minTaskCount {
 		digitCount++
@@ -93,7 +111,11 @@ func (r *jobRun) verifyNextRange(ctx context.Context) error {
 	for value := first; value < end; value++ {
 		ranges = append(ranges, layers.Prefix{Value: value % prefixCount, DigitCount: digitCount}.GetRange())
 	}
-	if err := r.runRepositoryPhase(ctx, phaseVerify, newInspections(TaskVerifyFiles, manifests, digitCount, wire.JoinRanges(ranges...))); err != nil {
+	tasks := newInspections(TaskVerifyFiles, manifests, digitCount, wire.JoinRanges(ranges...))
+	for index := 0; index < len(tasks) && readFraction < fraction; index++ {
+		tasks[index].Inspection.SampleFraction = readFraction / fraction
+	}
+	if err := r.runRepositoryPhase(ctx, phaseVerify, tasks); err != nil {
 		return err
 	}
 	r.outcome.VerifyCursor = new(end % prefixCount * cursorsPerPrefix)

@@ -168,6 +168,7 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 	if err != nil {
 		return nil, err
 	}
+	files.blobStorageClass = task.StorageClass
 	if task.Range == layers.GetUserRange(task.Range.Start, task.Range.Start) {
 		files = files.withPriority() // The restore of one user must not queue behind the reads of a verification.
 	}

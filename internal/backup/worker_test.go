@@ -35,7 +35,7 @@ func TestLaterTaskOfAJobDoesNotGetTheResultOfAnEarlierOne(t *testing.T) {
 	for expected := uint64(1); expected <= 2; expected++ {
 		result := TaskResult{IsRunning: true}
 		for result.IsRunning {
-			result = testutil.RequireValue(transport.CallJSON[TaskResult](t.Context(), c.coordinator.Endpoint.To(c.node), transport.LaneControl, methodRunTask, task))
+			result = testutil.RequireValue(transport.CallJSON[TaskResult](t.Context(), c.coordinator.Endpoint.To(c.nodes[0]), transport.LaneControl, methodRunTask, task))
 		}
 		if result.AppliedIndex != expected {
 			t.Errorf("applied index = %d, expected %d", result.AppliedIndex, expected)

@@ -208,7 +208,7 @@ func selectBackup(command *cobra.Command, cluster *client.Client, arguments []st
 
 // resolveBackupID returns the ID that selector stands for, so that a question and every later step concern the same backup.
 func resolveBackupID(command *cobra.Command, cluster *client.Client, selector string) (string, error) {
-	if backup.IsID(selector) {
+	if !backup.IsIndirect(selector) {
 		return selector, nil
 	}
 	selected, err := cluster.SelectBackup(command.Context(), selector)

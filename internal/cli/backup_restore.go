@@ -79,7 +79,7 @@ func newBackupRestoreCommand() *cobra.Command {
 		},
 		printText: func(output io.Writer, job client.BackupJob) {
 			printDryRunNotice(output, job)
-			printRestoreCounts(output, &job, !backup.IsID(cmp.Or(flags.Args()...)))
+			printRestoreCounts(output, &job, backup.IsIndirect(cmp.Or(*moment, cmp.Or(flags.Args()...))))
 		},
 	}.attachTo(command)
 }

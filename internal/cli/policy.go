@@ -18,6 +18,8 @@ import (
 	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
+const storageClassFlag = "backup-storage-class"
+
 func init() { registerCommand(newPolicyCommand) }
 
 func newPolicyCommand() *cobra.Command {
@@ -38,10 +40,11 @@ func newPolicyCommand() *cobra.Command {
 	flags.Duration("backup-offset", 0, "start of scheduled backups after midnight UTC")
 	flags.Duration("backup-retention", 0, "age after which a backup is pruned")
 	flags.Int64("backup-bytes-per-second", 0, "limit of each storage node's repository traffic")
-	flags.Int64("backup-verify-bytes", 0, "about how much is verified each day; 0 selects a thirtieth of the repository, and at least 64 GiB")
+	flags.Int64("backup-verify-bytes", 0, "about how much is read for verification each day; 0 selects a thirtieth of a directory or a 3,000th of a bucket, and at least 64 GiB")
 	flags.Duration("minimum-erasure-delay", 0, "least time from any request to its erasure; a reduction takes effect after the old delay")
 	flags.Duration("gateway-lease", 0, "how long gateways serve cached users without the key service, from 30s to 1h; a dead gateway delays receipts and revocations that long")
 	location := flags.String("backup-repository", "", "directory or s3:// URL for later data backups; it must be empty, or a copy of the current repository")
+	flags.String(storageClassFlag, "", "S3 storage class of new blob files, such as GLACIER_IR; \"\" selects the bucket's default")
 	flags.String(forgetRepositoryFlag, "", "former repository that status and the alerts should no longer report; nothing is deleted")
 	preferredZone := flags.String("preferred-zone", "", "zone that leads the partitions and the key service while it is up; \"\" removes the preference")
 	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation of a change that expires backups sooner, leaves them behind, or delays erasures by over 7 days")
@@ -159,6 +162,7 @@ func printPolicy(output io.Writer, policy client.Policy) {
 		verifyBytes = formatByteCount(policy.BackupVerifyBytes)
 	}
 	fmt.Fprintf(output, "backup-verify-bytes\t%d (%s)\n", policy.BackupVerifyBytes, verifyBytes)
+	fmt.Fprintf(output, "backup-storage-class\t%s\n", cmp.Or(policy.BackupStorageClass, "the repository's default"))
 	fmt.Fprintf(output, "backup-repository\t%s\n", cmp.Or(policy.BackupRepository, "as given to init"))
 }
 

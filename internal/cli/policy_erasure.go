@@ -58,6 +58,12 @@ func updatePolicies(command *cobra.Command, cluster *client.Client, changes map[
 		}
 		changedFields = append(changedFields, "backup_repository")
 	}
+	if flag := command.Flags().Lookup(storageClassFlag); flag.Changed {
+		if _, err = cluster.SetBackupStorageClass(command.Context(), flag.Value.String()); err != nil {
+			return policy, err
+		}
+		changedFields = append(changedFields, "backup_storage_class")
+	}
 	if flag := command.Flags().Lookup(forgetRepositoryFlag); flag.Changed {
 		if _, err = cluster.ForgetBackupRepository(command.Context(), flag.Value.String()); err != nil {
 			return policy, err

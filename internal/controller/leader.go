@@ -132,7 +132,6 @@ func (l *leader) run(ctx context.Context) {
 	<-ctx.Done()
 	l.leader.Store(nil)
 	l.activities.Wait()
-	l.archiver.WaitForTasks()
 }
 
 // initializeState commits the first command, unless an earlier leader has. A recovered

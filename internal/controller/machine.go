@@ -44,6 +44,8 @@ type command struct {
 	// RestorePointID raises backup.Queue.LastPointID. ContinuousBackupSeconds may accompany Initialize. Both need wire.ClusterVersion5.
 	RestorePointID          string `json:"restore_point_id,omitempty"`
 	ContinuousBackupSeconds int64  `json:"continuous_backup_seconds,omitempty"`
+	// SetStorageClass needs wire.ClusterVersion5.
+	SetStorageClass *string `json:"set_storage_class,omitempty"`
 	// FormerRepository may accompany SetRepository. It needs wire.ClusterVersion5.
 	FormerRepository *formerRepository `json:"former_repository,omitempty"`
 
@@ -165,6 +167,9 @@ func (m *machine) applyChange(logIndex uint64, c *command) any {
 			return err
 		}
 		return job
+	case c.SetStorageClass != nil:
+		m.policy.BackupStorageClass = *c.SetStorageClass
+		return nil
 	case c.RestorePointID != "":
 		m.jobs.LastPointID = max(m.jobs.LastPointID, c.RestorePointID)
 		return nil

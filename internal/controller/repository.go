@@ -84,6 +84,13 @@ func preventRetry(err error) error {
 }
 
 func (l *leader) setRepository(ctx context.Context, request adminapi.BackupRepositoryRequest) (adminapi.Policy, error) {
+	if request.StorageClass != nil {
+		if request.Location+request.ForgottenLocation != "" {
+			return l.getPolicy(), fmt.Errorf("storage_class excludes location and forgotten_location: %w", wire.ErrInvalid)
+		}
+		err := l.setStorageClass(ctx, *request.StorageClass)
+		return l.getPolicy(), err
+	}
 	if request.ForgottenLocation != "" {
 		if request.Location != "" {
 			return l.getPolicy(), fmt.Errorf("location and forgotten_location exclude each other: %w", wire.ErrInvalid)
@@ -96,6 +103,11 @@ func (l *leader) setRepository(ctx context.Context, request adminapi.BackupRepos
 	}
 	if err == nil {
 		err = l.checkArchiveExists(ctx)
+	}
+	if err == nil && !repository.IsDirectory(request.Location) {
+		policy := l.getPolicy()
+		policy.BackupRepository = request.Location
+		err = l.checkStorageClass(ctx, policy)
 	}
 	if err == nil {
 		err = backup.AdoptRepository(ctx, request.Location, l.config.Settings, l.keys)
@@ -110,6 +122,31 @@ func (l *leader) setRepository(ctx context.Context, request adminapi.BackupRepos
 		_, err = l.propose(ctx, change)
 	}
 	return l.getPolicy(), err
+}
+
+func (l *leader) setStorageClass(ctx context.Context, storageClass string) error {
+	policy := l.getPolicy()
+	policy.BackupStorageClass = storageClass
+	err := l.getClusterVersion().Require(wire.ClusterVersion5, "a storage class")
+	if err == nil {
+		err = l.checkStorageClass(ctx, policy)
+	}
+	if err == nil {
+		_, err = l.propose(ctx, command{SetStorageClass: &storageClass})
+	}
+	return err
+}
+
+// checkStorageClass fails unless the repository of policy accepts its storage class.
+func (l *leader) checkStorageClass(ctx context.Context, policy adminapi.Policy) error {
+	if policy.BackupStorageClass == "" {
+		return nil
+	}
+	store, err := l.openStore(policy)
+	if err != nil {
+		return err
+	}
+	return repository.CheckStorageClass(ctx, store.Files, policy.BackupStorageClass)
 }
 
 func (l *leader) checkArchiveExists(ctx context.Context) error {

@@ -59,6 +59,8 @@ func (c *command) listSettings() []string {
 		return []string{"bucket_defaults"}
 	case c.SetPreferredZone != nil:
 		return []string{"preferred_zone"}
+	case c.SetStorageClass != nil:
+		return []string{"backup_storage_class"}
 	case c.SetRepository != "":
 		return []string{"backup_repository"}
 	case c.FormerRepository != nil:

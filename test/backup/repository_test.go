@@ -171,7 +171,7 @@ func TestConcurrentWritersLeaveTheReserve(t *testing.T) {
 		var writers sync.WaitGroup
 		for index := range 100 {
 			writers.Go(func() {
-				if err := repository.PutOutsideReserve(t.Context(), files, fmt.Sprint(index), make([]byte, fileBytes)); err != nil && !repository.IsFull(err) {
+				if err := repository.PutOutsideReserve(t.Context(), files, fmt.Sprint(index), make([]byte, fileBytes), repository.WriteOptions{}); err != nil && !repository.IsFull(err) {
 					t.Error(err)
 				}
 			})

@@ -275,3 +275,31 @@ func TestLossOfEveryStorageNodeLosesAtMostAMinuteAndSplitsNoBatch(t *testing.T) 
 		}
 	})
 }
+
+// A rollup replaces 240 deltas, so the newest restore point then needs none of their files.
+func TestRollupReplacesTheDeltasOfAnHour(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3, gatewayCount: 1, partitionCount: 1}, func(c *cluster) {
+		c.load.StopLoad()
+		u := c.createArchivedUsers(2)
+		c.setContinuousBackup(time.Second)
+		c.runJob(client.BackupRequest{Operation: client.BackupCreate})
+		listBundles := func() []string {
+			return testutil.RequireValue(filepath.Glob(filepath.Join(c.directory, repositoryDirectory, "records/*/*/*.bundle")))
+		}
+		var replaced []string
+		for len(listBundles()) < 250 {
+			u.changeObjects(2)
+			if time.Sleep(time.Second); len(listBundles()) < 200 {
+				replaced = listBundles()
+			}
+		}
+		id, expected := c.waitForRestorePoint(), maps.Clone(u.contents)
+		c.setContinuousBackup(0)
+		for _, path := range replaced {
+			testutil.RequireNoError(c.t, os.Remove(path))
+		}
+		u.changeObjects(20)
+		u.rollBack(id, false)
+		u.requireContents("after the rollback", expected)
+	})
+}

@@ -233,6 +233,8 @@ type BackupRepositoryRequest struct {
 	Location string `json:"location,omitempty"`
 	// ForgottenLocation, instead of Location, ends the reports about a FormerRepository.
 	ForgottenLocation string `json:"forgotten_location,omitempty"`
+	// StorageClass, instead of both, sets Policy.BackupStorageClass.
+	StorageClass *string `json:"storage_class,omitempty"`
 }
 
 // DrillRequest is the body of POST backup-drills.

@@ -203,6 +203,8 @@ type Policy struct {
 	BackupVerifyBytes int64 `json:"backup_verify_bytes,omitempty"`
 	// ContinuousBackupSeconds is the period of restore points; 0 disables them. It needs cluster version 5.
 	ContinuousBackupSeconds int64 `json:"continuous_backup_seconds,omitempty"`
+	// BackupStorageClass is that of new blob files in an S3 repository, or empty for its default. It needs cluster version 5.
+	BackupStorageClass string `json:"backup_storage_class,omitempty"`
 	// BackupRepository is empty unless SetBackupRepository has replaced the one of `init`.
 	BackupRepository string `json:"backup_repository,omitempty"`
 	// PreferredZone is empty unless SetPreferredZone has named one.

@@ -184,7 +184,7 @@ func BenchmarkPartitionAtTrueCounts(b *testing.B) {
 	kept := backups[:min(len(backups), keptCount)]
 	files.measureStep("prune", func() {
 		inspect(kept, func(n Inspection) (InspectionResult, error) {
-			return n.Prune(ctx, files, func(string) (bool, error) { return true, nil }, false)
+			return pruneFiles(ctx, n, files, func(string) (bool, error) { return true, nil })
 		})
 	})
 	files.measureStep("verify all backups", func() {

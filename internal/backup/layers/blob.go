@@ -2,6 +2,7 @@ package layers
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
 // chunksPerPart is part of the format. A photo of up to 8 MiB is one file.
@@ -33,6 +35,16 @@ type blobCopy struct {
 type blobPart struct {
 	sizeBytes int64
 	digest    Digest
+	// checksum needs wire.ClusterVersion5, and is otherwise zero.
+	checksum repository.Checksum
+}
+
+func newBlobPart(content []byte) blobPart {
+	return blobPart{sizeBytes: int64(len(content)), digest: sha256.Sum256(content), checksum: repository.ComputeChecksum(content)}
+}
+
+func (b blobCopy) hasChecksums() bool {
+	return len(b.parts) > 0 && b.parts[0].checksum != repository.Checksum{}
 }
 
 func countParts(chunkCount uint32) int { return int(chunkCount+chunksPerPart-1) / chunksPerPart }

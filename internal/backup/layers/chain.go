@@ -222,7 +222,7 @@ func (r *Reader) visitDeltaBlobs(ctx context.Context, deltas []*delta, users wir
 	for _, next := range deltas {
 		segments = append(segments, clipSegments(next.Layer.Catalog, users)...)
 	}
-	contents, err := r.readSegments(ctx, segments)
+	contents, err := r.loadSegments(ctx, segments)
 	for _, next := range slices.Concat(contents...) {
 		if next.item != nil {
 			visit(next.item)
@@ -239,18 +239,4 @@ func (r *Reader) readDeltaBlobs(ctx context.Context, deltas []*delta, users wire
 			blobs[userBlob{record.User, blob.id}] = blob
 		}
 	})
-}
-
-// readSegments is readSegment for several segments at a time.
-func (r *Reader) readSegments(ctx context.Context, segments []Segment) ([][]element, error) {
-	contents := make([][]element, len(segments))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxConcurrentReadCount)
-	for index, segment := range segments {
-		reads.Go(func() (err error) {
-			contents[index], err = r.readSegment(ctx, segment)
-			return err
-		})
-	}
-	return contents, reads.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -120,7 +121,7 @@ func (m *pointModel) prunePoints(keptCount int) {
 	}
 	m.backups = m.backups[baseIndex:]
 	m.inspectBackups(append(m.points[:1:1], m.backups...), func(inspection Inspection, ctx context.Context, files repository.Repository) (InspectionResult, error) {
-		return inspection.Prune(ctx, files, func(jobID string) (bool, error) { return !strings.HasSuffix(jobID, "P") || jobID < firstRoundID, nil }, false)
+		return pruneFiles(ctx, inspection, files, func(jobID string) (bool, error) { return !strings.HasSuffix(jobID, "P") || jobID < firstRoundID, nil })
 	})
 }
 
@@ -261,4 +262,80 @@ func TestDamagedBundleIsReportedAndALaterChainAvoidsIt(t *testing.T) {
 	}
 	clear(m.writers)
 	m.checkBackup(m.addPoint())
+}
+
+func TestListedUsersCostAtMostOneReadOfTheChain(t *testing.T) {
+	m := newPointModel(t, 1, 200)
+	for round := range 5 {
+		for _, user := range m.users {
+			m.putRecord(recordName{user, formatKey(round, 0)}, 8000)
+		}
+		if round == 0 {
+			m.createBase()
+		}
+		m.addPoint()
+	}
+	point := m.points[len(m.points)-1]
+	for userCount, maxFraction := range map[int]float64{1: 0.2, 3: 0.5, 150: 1.05} {
+		m.selectedUsers = slices.Clone(m.users)
+		m.random.Shuffle(len(m.users), reflect.Swapper(m.selectedUsers))
+		m.selectedUsers = slices.SortedFunc(slices.Values(m.selectedUsers[:userCount]), wire.StorageID.Compare)
+		expected := maps.Clone(point.contents)
+		maps.DeleteFunc(expected, func(name recordName, _ string) bool { return !slices.Contains(m.selectedUsers, name.user) })
+		restored, _ := m.restoreBackup(point, wire.Range{}, 0)
+		if limit := maxFraction * float64(len(point.contents)*8000); !maps.Equal(restored, expected) || float64(m.files.readBytes) > limit {
+			t.Errorf("%d users: restored %d records from %d bytes, expected %d from at most %.0f", userCount, len(restored), m.files.readBytes, len(expected), limit)
+		}
+	}
+}
+
+// Each user of the backup is copied at another index, and rounds continue meanwhile.
+func TestRestorePointsMoveToABackupThatOverlapsThem(t *testing.T) {
+	for seed := range uint64(6) {
+		m := newPointModel(t, seed, 4)
+		m.timeLimit, m.chunkBytes = time.Nanosecond, 20
+		m.createBase()
+		changeAndCheck := func() {
+			for range 4 {
+				m.putRecord(m.drawName(), 1+m.random.IntN(9))
+			}
+			if m.random.IntN(6) == 0 {
+				m.putRecord(m.drawName(), 10, maxUndeferredChunkCount+1)
+			}
+			m.deleteRecord(m.drawName())
+			m.checkBackup(m.addPoint())
+		}
+		for range 4 {
+			changeAndCheck()
+			m.afterTask = changeAndCheck
+			m.createBackup(Request{TimeLimit: time.Nanosecond})
+			m.afterTask = nil
+			changeAndCheck()
+		}
+		m.timeLimit = 0
+		if changeAndCheck(); m.points[len(m.points)-1].entries[0].Chain.BaseID != m.lastID {
+			t.Errorf("seed %d: the last restore point does not extend backup %s", seed, m.lastID)
+		}
+	}
+}
+
+func TestBlobThatARestoreBringsBackSurvivesAPrune(t *testing.T) {
+	for _, isDeletedBeforeRollup := range []bool{false, true} {
+		m := newPointModel(t, 1, 1)
+		photo, note := recordName{m.users[0], formatKey(1, 0)}, recordName{m.users[0], formatKey(2, 0)}
+		m.createBase()
+		m.putRecord(photo, 10, 1)
+		saved := m.items[photo]
+		for m.addPoint(); len(m.dueRollups) == 0; m.addPoint() {
+			if m.putRecord(note, 10); isDeletedBeforeRollup {
+				m.deleteRecord(photo)
+			}
+		}
+		m.writeRollups()
+		m.putRecord(photo, 10, 1)
+		m.addPoint()
+		m.prunePoints(1)
+		m.setItem(saved.Kind, photo, saved.Record)
+		m.checkBackup(m.addPoint())
+	}
 }

@@ -12,12 +12,16 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// maxComparedRecordCount ends a comparison after the user who is being read then.
-const maxComparedRecordCount = 100_000
+const (
+	// maxComparedRecordCount ends a comparison after the user who is being read then.
+	maxComparedRecordCount = 100_000
+	// For more than maxVisitedUserCount selected users, a comparison scans the index of the partition once.
+	maxVisitedUserCount = 256
+)
 
 // Difference lists the objects whose versions differ between a backup and a partition.
 type Difference struct {
-	// Range is the first part of the entry's range.
+	// Range is the first part of the compared range.
 	Range wire.Range
 	// Changed holds the objects that the backup has, and Added, in order, those that it lacks.
 	Changed map[ObjectAddress]bool
@@ -48,7 +52,7 @@ func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.V
 		view = view.SelectChanges(index.LogIndex)
 	}
 	difference := Difference{Range: index.Range.Intersect(view.GetRange()), Changed: map[ObjectAddress]bool{}}
-	current, err := readVersionDigests(ctx, view, &difference.Range)
+	current, err := r.readVersionDigests(ctx, view, &difference.Range)
 	if err != nil || hasOnlyChanges && len(current) == 0 {
 		return difference, err
 	}
@@ -101,12 +105,12 @@ func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.V
 }
 
 // readVersionDigests reduces users to those that it has read.
-func readVersionDigests(ctx context.Context, view export.View, users *wire.Range) (map[ObjectAddress]versionDigests, error) {
+func (r *Reader) readVersionDigests(ctx context.Context, view export.View, users *wire.Range) (map[ObjectAddress]versionDigests, error) {
 	current, recordCount := map[ObjectAddress]versionDigests{}, 0
 	var lastUser wire.StorageID
-	selectAll := func(wire.StorageID, storageapi.Revision) bool { return true }
+	isSelected := func(user wire.StorageID, _ storageapi.Revision) bool { return r.isSelected(user) }
 	// The digest of a damaged record is that of no version, so the backup replaces it.
-	err := view.VisitItems(ctx, *users, selectAll, func(next *export.Item, _ bool) error {
+	addItem := func(next *export.Item, _ bool) error {
 		if recordCount >= maxComparedRecordCount && next.User != lastUser {
 			users.End = next.User
 			return errTimeLimit
@@ -120,11 +124,15 @@ func readVersionDigests(ctx context.Context, view export.View, users *wire.Range
 			recordCount++
 		}
 		return nil
-	})
-	if errors.Is(err, errTimeLimit) {
-		err = nil
 	}
-	return current, err
+	for _, group := range r.groupSelected(*users, maxVisitedUserCount) {
+		if err := view.VisitItems(ctx, group, isSelected, addItem); errors.Is(err, errTimeLimit) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return current, nil
 }
 
 // RestoreChanged is Restore for the versions of difference.Changed.

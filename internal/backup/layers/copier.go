@@ -3,7 +3,6 @@ package layers
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"maps"
 	"sync"
@@ -123,7 +122,7 @@ func (c *blobCopier) startCopies(ctx context.Context, queued *queuedItem, stored
 		queued.blobs[index] = blob
 		for partIndex := range blob.parts {
 			isTrusted := isStored && !c.isSuspect(queued.User, &blob, partIndex)
-			if isTrusted && isInParents {
+			if isTrusted && (isInParents || c.request.SkipsCheck) {
 				continue
 			}
 			weight := getTransferWeight(blob.countPartChunks(partIndex))
@@ -157,25 +156,28 @@ func (c *blobCopier) isSuspect(user wire.StorageID, blob *blobCopy, partIndex in
 // earlier attempt of this job was interrupted.
 func (c *blobCopier) copyPart(ctx context.Context, user wire.StorageID, source storageapi.BlobRef, blob *blobCopy, partIndex int, isStored bool) error {
 	name, part := blob.formatPartName(user, partIndex), &blob.parts[partIndex]
-	existing, err := c.files.Get(ctx, name)
-	if err != nil && !IsDamage(err) {
-		return err
-	}
-	if isStored && sha256.Sum256(existing) == part.digest {
-		return nil
+	if isStored {
+		if _, err := blob.describePart(user, partIndex).readContent(ctx, c.files); !IsDamage(err) {
+			return err
+		}
 	}
 	content, err := c.buildPartDespiteOutage(ctx, user, source, partIndex)
 	if err != nil {
 		return sourceError{err}
 	}
-	copied := blobPart{sizeBytes: int64(len(content)), digest: sha256.Sum256(content)}
+	copied := newBlobPart(content)
+	if !c.request.StoresChecksums {
+		copied.checksum = repository.Checksum{}
+	}
 	if !isStored {
 		*part = copied
-	} else if copied != *part {
+	} else if copied.digest != part.digest {
 		return sourceError{newChecksumError(name)}
 	}
-	if c.writtenBytes.Add(copied.sizeBytes); bytes.Equal(existing, content) {
-		return nil
+	if c.writtenBytes.Add(copied.sizeBytes); !isStored {
+		if existing, err := c.files.Get(ctx, name); err != nil && !IsDamage(err) || bytes.Equal(existing, content) {
+			return err
+		}
 	}
-	return c.files.Put(ctx, name, content)
+	return writePart(ctx, c.files, name, content)
 }

@@ -2,7 +2,6 @@ package layers
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
@@ -191,10 +190,10 @@ func (s *changeSet) transferBlobs(ctx context.Context, users []*missingBlobs, de
 						recordError(blob, err)
 						return nil
 					} else if err == nil {
-						err = s.bundler.files.Put(ctx, copied.formatPartName(missing.user, partIndex), content)
+						err = writePart(ctx, s.bundler.files, copied.formatPartName(missing.user, partIndex), content)
 					}
 					if err == nil {
-						copied.parts[partIndex] = blobPart{sizeBytes: int64(len(content)), digest: sha256.Sum256(content)}
+						copied.parts[partIndex] = newBlobPart(content)
 					}
 					return err
 				})

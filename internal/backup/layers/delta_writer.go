@@ -84,7 +84,10 @@ func (w *DeltaWriter) WriteDelta(ctx context.Context, view export.View, bundler 
 	if !view.GetRange().Covers(request.Base.Range) {
 		return DeltaResult{}, fmt.Errorf("the partition has range %s, which does not cover %s: %w", view.GetRange(), request.Base.Range, wire.ErrStale)
 	}
-	w.mutex.Lock()
+	// Requests that waited for one whose repository hangs would each keep a view open.
+	if !w.mutex.TryLock() {
+		return DeltaResult{}, fmt.Errorf("an earlier delta of range %s is still being written: %w", request.Base.Range, wire.ErrUnavailable)
+	}
 	defer w.mutex.Unlock()
 	reader := NewReader(bundler.files)
 	newBase, err := w.selectChain(ctx, reader, view, &request)

@@ -120,6 +120,8 @@ type Segment struct {
 	// The block table takes up the last TableBytes of the segment.
 	TableBytes  int    `json:"table_bytes"`
 	TableDigest Digest `json:"table_digest"`
+	// Checksum is zero in a bundle, and in a file of release 0.5.0 or earlier.
+	Checksum repository.Checksum `json:"checksum,omitzero"`
 }
 
 // ClipEntries returns the parts of entries that lie in one of the sorted ranges.

@@ -2,7 +2,6 @@ package layers
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
@@ -14,9 +13,6 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
-// maxConcurrentDeletionCount bounds the requests of one prune task.
-const maxConcurrentDeletionCount = 16
-
 // Inspection concerns the files that are named after the users of Prefix.
 type Inspection struct {
 	Prefix Prefix `json:"prefix"`
@@ -24,20 +20,22 @@ type Inspection struct {
 	Backups [][]Entry `json:"backups"`
 	// VerifyAfterJobID, unless empty, makes Check also compare the files of later jobs with their digests.
 	VerifyAfterJobID string `json:"verify_after_job_id,omitempty"`
+	// SampleFraction, unless zero, makes Verify read only that part of the bytes, and rely on stored checksums for the others.
+	SampleFraction float64 `json:"sample_fraction,omitempty"`
 }
 
-// InspectionResult is the result of Check, Verify or Prune.
+// InspectionResult is the result of Check, Verify or FindUnneeded.
 type InspectionResult struct {
 	// Damage concerns the first of the backups, and OlderDamage only later ones.
-	Damage, OlderDamage         DamageList
-	VerifiedBytes, DeletedBytes int64
-	// DeniedDeletion is the error of a deletion that the repository denied, or empty.
-	DeniedDeletion string
+	Damage, OlderDamage DamageList
+	VerifiedBytes       int64
+	// Unneeded is sorted by name.
+	Unneeded []repository.VersionedFile
 }
 
-func (n Inspection) listFiles(ctx context.Context, files repository.Repository) ([]repository.File, error) {
-	blobs, blobErr := repository.ListWithAbandoned(ctx, files, blobDirectory+n.Prefix.formatPath())
-	records, recordErr := repository.ListWithAbandoned(ctx, files, recordDirectory+n.Prefix.formatPath())
+func (n Inspection) listFiles(ctx context.Context, files repository.Repository) ([]repository.VersionedFile, error) {
+	blobs, blobErr := repository.ListVersions(ctx, files, blobDirectory+n.Prefix.formatPath())
+	records, recordErr := repository.ListVersions(ctx, files, recordDirectory+n.Prefix.formatPath())
 	return append(blobs, records...), errors.Join(blobErr, recordErr)
 }
 
@@ -53,37 +51,45 @@ func (n Inspection) Check(ctx context.Context, files repository.Repository) (Ins
 		return InspectionResult{}, err
 	}
 	if n.VerifyAfterJobID != "" {
-		if err := v.verifyFiles(ctx, files, n.VerifyAfterJobID); err != nil {
+		if err := v.verifyFiles(ctx, files, v.listNeeded(n.VerifyAfterJobID)); err != nil {
 			return InspectionResult{}, err
 		}
 	}
+	err = v.checkListing(ctx, files, listed)
+	return v.result, err
+}
+
+// checkListing records the damage of the needed files that listed lacks, or has with another size or as archived.
+func (v *inventory) checkListing(ctx context.Context, files repository.Repository, listed []repository.VersionedFile) error {
+	isIntact, hasWrongSize := map[string]bool{}, map[string]bool{}
 	for _, file := range listed {
-		switch needed := v.needed[file.Name]; {
-		case needed == nil:
-			continue
+		name := getOriginalName(file.Name)
+		switch needed := v.needed[name]; {
+		case needed == nil || file.IsDeleted:
 		case needed.sizeBytes != file.SizeBytes && needed.sizeBytes != 0:
-			v.recordDamage(file.Name)
-		case file.MayBeArchived:
-			continue // Only a read shows whether it is.
+			hasWrongSize[name] = true
+		case !file.MayBeArchived: // Only a read shows whether it is.
+			isIntact[name] = true
 		}
-		delete(v.needed, file.Name)
 	}
 	damagedCount := 0
 	for name, file := range v.needed {
+		if isIntact[name] {
+			continue
+		}
 		// A listing may omit a file. Beyond maxDamageCount files, a DamageList only marks ranges as suspect.
-		if damagedCount <= maxDamageCount {
+		if damagedCount <= maxDamageCount && !hasWrongSize[name] {
 			_, err := files.GetRange(ctx, name, max(file.sizeBytes-1, 0), 1)
-			if err != nil && !IsDamage(err) {
-				return InspectionResult{}, err
-			}
 			if err == nil {
 				continue
+			} else if !IsDamage(err) {
+				return err
 			}
 		}
 		damagedCount++
 		v.recordDamage(name)
 	}
-	return v.result, nil
+	return nil
 }
 
 // Verify compares every needed file with its digest.
@@ -92,12 +98,19 @@ func (n Inspection) Verify(ctx context.Context, files repository.Repository) (In
 	if err != nil {
 		return InspectionResult{}, err
 	}
-	if err := v.verifyFiles(ctx, files, ""); err != nil {
+	if n.SampleFraction > 0 {
+		listed, err := n.listFiles(ctx, files)
+		if err == nil {
+			err = v.verifySample(ctx, files, listed, n.SampleFraction)
+		}
+		return v.result, err
+	}
+	if err := v.verifyFiles(ctx, files, v.listNeeded("")); err != nil {
 		return v.result, err
 	}
 	reader := NewReader(files)
 	for segments := range slices.Chunk(v.bundled, maxConcurrentReadCount) {
-		if _, err := reader.readSegments(ctx, segments); err != nil {
+		if _, err := reader.loadSegments(ctx, segments); err != nil {
 			return v.result, err
 		}
 		for _, segment := range segments {
@@ -108,15 +121,23 @@ func (n Inspection) Verify(ctx context.Context, files repository.Repository) (In
 	return v.result, nil
 }
 
-// verifyFiles compares the needed files of the jobs after afterJobID with their digests.
-func (v *inventory) verifyFiles(ctx context.Context, files repository.Repository, afterJobID string) error {
+// listNeeded returns the names of the needed files of the jobs after afterJobID.
+func (v *inventory) listNeeded(afterJobID string) (names []string) {
+	for name := range v.needed {
+		if parsed, isValid := parseFileName(name); !isValid || parsed.jobID > afterJobID {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// verifyFiles compares the needed files called names with their digests.
+func (v *inventory) verifyFiles(ctx context.Context, files repository.Repository, names []string) error {
 	reads, readContext := errgroup.WithContext(ctx)
 	var resultMutex sync.Mutex
 	transfers := semaphore.NewWeighted(maxTransferChunkCount)
-	for name, file := range v.needed {
-		if parsed, isValid := parseFileName(name); isValid && parsed.jobID <= afterJobID {
-			continue
-		}
+	for _, name := range names {
+		file := v.needed[name]
 		weight := getTransferWeight(int(file.sizeBytes / typicalChunkBytes))
 		if transfers.Acquire(readContext, weight) != nil {
 			break
@@ -142,61 +163,9 @@ func (f *neededFile) verifyContent(ctx context.Context, files repository.Reposit
 		_, err := reader.readSegment(ctx, whole)
 		return len(reader.ListDamage()) == 0, err
 	}
-	content, err := files.Get(ctx, name)
+	_, err := Part{Name: name, Digest: f.digest}.readContent(ctx, files)
 	if IsDamage(err) {
 		return false, nil
 	}
-	return sha256.Sum256(content) == f.digest, err
-}
-
-// Prune deletes the files for which isEligible holds and that no backup needs. Where
-// damage hides what a backup needs, or if isEligible fails, it deletes nothing. A file whose
-// deletion is denied, as by a retention lock, does not keep it from deleting the others.
-func (n Inspection) Prune(ctx context.Context, files repository.Repository, isEligible func(jobID string) (bool, error), isDryRun bool) (InspectionResult, error) {
-	v, err := n.takeInventory(ctx, files)
-	if err != nil {
-		return InspectionResult{}, err
-	}
-	listed, err := n.listFiles(ctx, files)
-	if err != nil {
-		return InspectionResult{}, err
-	}
-	var unneeded []repository.File
-	eligibleJobs := map[string]bool{}
-	for _, file := range listed {
-		parsed, isValid := parseFileName(file.Name)
-		isUnneeded := isValid && v.needed[file.Name] == nil && !containsUser(v.unknown, parsed.user)
-		if _, isKnown := eligibleJobs[parsed.jobID]; isUnneeded && !isKnown {
-			if eligibleJobs[parsed.jobID], err = isEligible(parsed.jobID); err != nil {
-				return InspectionResult{}, err
-			}
-		}
-		if (isUnneeded && eligibleJobs[parsed.jobID]) || repository.IsTemporary(file.Name) {
-			unneeded = append(unneeded, file)
-		}
-	}
-	err = v.deleteFiles(ctx, files, unneeded, isDryRun)
-	return v.result, err
-}
-
-func (v *inventory) deleteFiles(ctx context.Context, files repository.Repository, unneeded []repository.File, isDryRun bool) error {
-	deletions, ctx := errgroup.WithContext(ctx)
-	deletions.SetLimit(maxConcurrentDeletionCount)
-	var resultMutex sync.Mutex
-	for _, file := range unneeded {
-		deletions.Go(func() (err error) {
-			if !isDryRun {
-				err = files.Delete(ctx, file.Name)
-			}
-			resultMutex.Lock()
-			defer resultMutex.Unlock()
-			if err == nil {
-				v.result.DeletedBytes += file.SizeBytes
-			} else if repository.IsDenied(err) {
-				v.result.DeniedDeletion, err = err.Error(), nil
-			}
-			return err
-		})
-	}
-	return deletions.Wait()
+	return err == nil, err
 }

@@ -19,6 +19,8 @@ type neededFile struct {
 	references []Segment
 	digest     Digest
 	isNewest   bool
+	// checksum is zero for an index, and for a file of release 0.5.0 or earlier.
+	checksum repository.Checksum
 }
 
 // inventory is the files of a prefix that backups need.
@@ -96,7 +98,7 @@ func (v *inventory) addEntry(ctx context.Context, entry Entry, isNewest bool) er
 			}
 			continue
 		}
-		file := v.addFile(segment.Name, neededFile{sizeBytes: segment.SizeBytes, users: segment.Range, isNewest: isNewest})
+		file := v.addFile(segment.Name, neededFile{sizeBytes: segment.SizeBytes, users: segment.Range, checksum: segment.Checksum, isNewest: isNewest})
 		if file != nil && !slices.ContainsFunc(file.references, func(other Segment) bool { return other.Range.Covers(segment.Range) }) {
 			file.references = append(file.references, segment)
 		}
@@ -120,7 +122,7 @@ func (v *inventory) addBlobs(record *item, isNewest bool) {
 			v.seenBlobs[key] = true
 			for index, part := range blob.parts {
 				v.needed[blob.formatPartName(record.User, index)] = &neededFile{
-					sizeBytes: part.sizeBytes, users: GetUserRange(record.User, record.User), digest: part.digest, isNewest: isNewest,
+					sizeBytes: part.sizeBytes, users: GetUserRange(record.User, record.User), digest: part.digest, checksum: part.checksum, isNewest: isNewest,
 				}
 			}
 		}

@@ -21,6 +21,8 @@ const (
 
 	// attributesFlag, in the byte of the type, announces Record.Attributes. It needs wire.ClusterVersion5.
 	attributesFlag byte = 0x80
+	// checksumsFlag announces a checksum after the digest of each part of a blob. It needs wire.ClusterVersion5.
+	checksumsFlag byte = 0x40
 
 	minBlobBytes = len(storageapi.BlobID{}) + 2
 )
@@ -83,7 +85,11 @@ func (i *item) getType() byte {
 
 func (i *item) appendTo(buffer []byte) []byte {
 	record := &i.Record
-	buffer = append(buffer, i.getType()|record.Attributes.GetFlag(attributesFlag))
+	firstByte := i.getType() | record.Attributes.GetFlag(attributesFlag)
+	if slices.ContainsFunc(i.blobs, blobCopy.hasChecksums) {
+		firstByte |= checksumsFlag
+	}
+	buffer = append(buffer, firstByte)
 	buffer = wire.AppendBytes(append(buffer, i.User[:]...), record.Key)
 	buffer = record.Expiry.Append(record.Attributes.Append(wire.AppendUvarint(buffer, record.Revision)))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, record.Meta), record.Value)
@@ -92,6 +98,9 @@ func (i *item) appendTo(buffer []byte) []byte {
 		buffer = wire.AppendString(wire.AppendUvarint(append(buffer, blob.id[:]...), uint64(blob.chunkCount)), blob.jobID)
 		for _, part := range blob.parts {
 			buffer = append(wire.AppendUvarint(buffer, uint64(part.sizeBytes)), part.digest[:]...)
+			if firstByte&checksumsFlag != 0 {
+				buffer = append(buffer, part.checksum[:]...)
+			}
 		}
 	}
 	if i.getType() == typeLocatedRecord {
@@ -114,7 +123,7 @@ func decodeBlock(block []byte) (items []*item, _ error) {
 
 func decodeItem(decoder *wire.Decoder) (*item, error) {
 	firstByte := decoder.Byte()
-	itemType, decoded := firstByte&^attributesFlag, &item{Item: export.Item{Kind: export.KindRecord}}
+	itemType, decoded := firstByte&^(attributesFlag|checksumsFlag), &item{Item: export.Item{Kind: export.KindRecord}}
 	decoder.Fill(decoded.User[:])
 	decoded.Record = storageapi.Record{
 		Key: decoder.Bytes(), Revision: decoder.Uvarint(),
@@ -128,7 +137,9 @@ func decodeItem(decoder *wire.Decoder) (*item, error) {
 		blob.chunkCount, blob.jobID = uint32(min(decoder.Uvarint(), storageapi.MaxChunkCount)), decoder.Text()
 		for len(blob.parts) < countParts(blob.chunkCount) && decoder.Err() == nil {
 			part := blobPart{sizeBytes: int64(decoder.Uvarint())}
-			decoder.Fill(part.digest[:])
+			if decoder.Fill(part.digest[:]); firstByte&checksumsFlag != 0 {
+				decoder.Fill(part.checksum[:])
+			}
 			blob.parts = append(blob.parts, part)
 		}
 	}

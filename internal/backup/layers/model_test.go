@@ -102,6 +102,11 @@ type model struct {
 	// The replicas of unavailableBlobs do not answer.
 	unavailableBlobs map[storageapi.BlobID]bool
 
+	// afterTask, unless nil, runs between the tasks of a backup.
+	afterTask func()
+	// selectedUsers is the Reader.Users of restores.
+	selectedUsers []wire.StorageID
+
 	now     time.Time
 	lastID  string
 	backups []modelBackup
@@ -291,6 +296,9 @@ func (m *model) createBackup(template Request) modelBackup {
 			backup.result.LostRecordCount += result.LostRecordCount
 			backup.result.PreviouslyLostCount += result.PreviouslyLostCount
 			request.Range.Start, request.Preceding = result.Entry.Range.End, &result.Entry
+			if m.afterTask != nil {
+				m.afterTask()
+			}
 		}
 		backup.entries = append(backup.entries, *request.Preceding)
 	}
@@ -330,7 +338,9 @@ func (m *model) restoreBackup(backup modelBackup, users wire.Range, timeLimit ti
 	}
 	for _, entry := range ClipEntries(backup.entries, users) {
 		for isDone := false; !isDone; {
-			result, err := NewReader(m.files).Restore(m.t.Context(), entry, timeLimit, importItems)
+			reader := NewReader(m.files)
+			reader.Users = m.selectedUsers
+			result, err := reader.Restore(m.t.Context(), entry, timeLimit, importItems)
 			testutil.RequireNoError(m.t, err)
 			total.DamagedObjects, total.IncompleteRanges = total.DamagedObjects+result.DamagedObjects, append(total.IncompleteRanges, result.IncompleteRanges...)
 			isDone, entry.Range.Start = result.Range.End == entry.Range.End, result.Range.End
@@ -365,7 +375,7 @@ func (m *model) inspectBackups(backups []modelBackup, inspect func(Inspection, c
 func (m *model) pruneBackups(keptCount int) {
 	m.backups = m.backups[max(0, len(m.backups)-keptCount):]
 	m.inspectBackups(m.backups, func(inspection Inspection, ctx context.Context, files repository.Repository) (InspectionResult, error) {
-		return inspection.Prune(ctx, files, func(string) (bool, error) { return true, nil }, false)
+		return pruneFiles(ctx, inspection, files, func(string) (bool, error) { return true, nil })
 	})
 }
 
@@ -376,4 +386,13 @@ func (m *model) listFiles(substring string) (names []string) {
 		}
 	}
 	return names
+}
+
+// pruneFiles deletes the files of inspection that FindUnneeded names.
+func pruneFiles(ctx context.Context, inspection Inspection, files repository.Repository, isEligible JobFilter) (InspectionResult, error) {
+	result, err := inspection.FindUnneeded(ctx, files, isEligible)
+	for _, file := range result.Unneeded {
+		err = errors.Join(err, files.Delete(ctx, file.Name))
+	}
+	return result, err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"strconv"
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -19,6 +20,10 @@ const (
 	catalogSuffix = ".catalog"
 	indexSuffix   = ".json"
 
+	// A damaged blob file has up to maxReplacementCount replacements, whose names add replacementInfix and a number to its own.
+	replacementInfix    = ".r"
+	maxReplacementCount = 9
+
 	// MaxPrefixDigits is the number of digits of a user that directory names hold.
 	MaxPrefixDigits = 4
 	bitsPerDigit    = 4
@@ -32,6 +37,26 @@ func formatFileName(directory string, user wire.StorageID, jobID, id string) str
 // generateRecordFileName is random so that two attempts never share a file.
 func generateRecordFileName(user wire.StorageID, jobID, suffix string) string {
 	return formatFileName(recordDirectory, user, jobID, fmt.Sprintf("%016x%s", rand.Uint64(), suffix))
+}
+
+// IsBlobFile reports whether the file called name holds chunks.
+func IsBlobFile(name string) bool { return strings.HasPrefix(name, blobDirectory) }
+
+// listReplacementNames returns name, and then for a blob file the names of its replacements.
+func listReplacementNames(name string) []string {
+	names := []string{name}
+	for number := 1; number <= maxReplacementCount && IsBlobFile(name); number++ {
+		names = append(names, name+replacementInfix+strconv.Itoa(number))
+	}
+	return names
+}
+
+// getOriginalName returns the name of the file that the one called name replaces, or else name.
+func getOriginalName(name string) string {
+	if length := len(name) - len(replacementInfix) - 1; length > 0 && strings.HasPrefix(name[length:], replacementInfix) {
+		return name[:length]
+	}
+	return name
 }
 
 // fileName is a parsed file name.

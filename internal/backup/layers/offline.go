@@ -29,7 +29,7 @@ func VisitFile(filePath string, visitor FileVisitor) error {
 	if strings.HasSuffix(name.id, recordsSuffix) || strings.HasSuffix(name.id, bundleSuffix) {
 		return visitSegmentFile(filePath, visitor)
 	}
-	idText, partText, _ := strings.Cut(name.id, ".")
+	idText, partText, _ := strings.Cut(getOriginalName(name.id), ".")
 	id, idErr := hex.DecodeString(idText)
 	partIndex, partErr := strconv.ParseUint(partText, 10, 32)
 	if idErr != nil || partErr != nil || len(id) != len(storageapi.BlobID{}) {

@@ -3,6 +3,7 @@ package layers
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -29,12 +30,27 @@ func (b *blobCopy) describePart(user wire.StorageID, partIndex int) Part {
 	}
 }
 
+// readContent returns the file, or the first of its replacements that is intact.
 func (p Part) readContent(ctx context.Context, files repository.Repository) ([]byte, error) {
-	content, err := files.Get(ctx, p.Name)
-	if IsDamage(err) || (err == nil && sha256.Sum256(content) != p.Digest) {
-		return nil, newChecksumError(p.Name)
+	for index, name := range listReplacementNames(p.Name) {
+		content, err := files.Get(ctx, name)
+		if err == nil && sha256.Sum256(content) == p.Digest || err != nil && !IsDamage(err) {
+			return content, err
+		} else if index > 0 && errors.Is(err, wire.ErrNotFound) {
+			break
+		}
 	}
-	return content, err
+	return nil, newChecksumError(p.Name)
+}
+
+// writePart stores the file called name or, where a damaged one must not be overwritten, its next replacement.
+func writePart(ctx context.Context, files repository.Repository, name string, content []byte) (err error) {
+	for _, candidate := range listReplacementNames(name) {
+		if err = files.Put(ctx, candidate, content); !errors.Is(err, repository.ErrExists) {
+			break
+		}
+	}
+	return err
 }
 
 // ReadChunks returns the verified chunks of the file.

@@ -1,12 +1,13 @@
 package layers
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"iter"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -21,6 +22,8 @@ type Reader struct {
 	// OmitsDamagedSpans also omits the objects that later layers have within a damaged span. They
 	// may lack older versions, and so must not replace an existing object.
 	OmitsDamagedSpans bool
+	// Users, unless nil, are the only users to read, in order. The ranges and spans of a result may still include others.
+	Users []wire.StorageID
 
 	files repository.Repository
 	// cache, unless nil, keeps the segments that were read since rotateCache was last
@@ -49,74 +52,28 @@ func (r *Reader) recordDamage(damage Damage) {
 
 func (r *Reader) rotateCache() { r.cache, r.previousCache = map[Segment][]element{}, r.cache }
 
-func (r *Reader) loadSegment(ctx context.Context, segment Segment) (elements []element, err error) {
-	elements, isCached := r.cache[segment]
-	if !isCached {
-		elements, isCached = r.previousCache[segment]
-	}
-	if !isCached {
-		elements, err = r.readSegment(ctx, segment)
-	}
-	if r.cache != nil && err == nil {
-		r.cache[segment] = elements
-	}
-	return elements, err
-}
-
-// cursor is the unread part of a layer.
-type cursor struct {
-	elements []element
-	segments []Segment
-}
-
-// loadFirstSegments saves the latency of one request for each of the hundreds of layers that a restore point may have.
-func (r *Reader) loadFirstSegments(ctx context.Context, cursors []cursor) error {
-	var loaded []*cursor
-	var segments []Segment
-	for index := range cursors {
-		if c := &cursors[index]; len(c.segments) > 0 && (r.cache == nil || c.segments[0].isBundled()) {
-			loaded, segments, c.segments = append(loaded, c), append(segments, c.segments[0]), c.segments[1:]
+// loadSegments is readSegment for several segments at a time, through the cache.
+func (r *Reader) loadSegments(ctx context.Context, segments []Segment) ([][]element, error) {
+	contents := make([][]element, len(segments))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentReadCount)
+	for index, segment := range segments {
+		var isCached bool
+		if contents[index], isCached = r.cache[segment]; !isCached {
+			contents[index], isCached = r.previousCache[segment]
+		}
+		if !isCached {
+			reads.Go(func() (err error) {
+				contents[index], err = r.readSegment(ctx, segment)
+				return err
+			})
 		}
 	}
-	contents, err := r.readSegments(ctx, segments)
-	for index, c := range loaded {
-		c.elements = contents[index]
+	err := reads.Wait()
+	for index := 0; index < len(segments) && err == nil && r.cache != nil; index++ {
+		r.cache[segments[index]] = contents[index]
 	}
-	return err
-}
-
-// compareElements puts a damaged span before the items at its address.
-func compareElements(a, b *element) int {
-	if order := a.address.Compare(b.address); order != 0 {
-		return order
-	} else if a.item == nil {
-		return -1
-	} else if b.item == nil {
-		return 1
-	}
-	return bytes.Compare(a.item.Record.Key, b.item.Record.Key)
-}
-
-// takeSmallest consumes every version of the smallest element, and returns the newest and the
-// index of its layer. It returns nil at the end.
-func (r *Reader) takeSmallest(ctx context.Context, cursors []cursor) (smallest *element, depth int, err error) {
-	for index := range cursors {
-		c := &cursors[index]
-		for ; len(c.elements) == 0 && len(c.segments) > 0; c.segments = c.segments[1:] {
-			if c.elements, err = r.loadSegment(ctx, c.segments[0]); err != nil {
-				return nil, 0, err
-			}
-		}
-		if len(c.elements) > 0 && (smallest == nil || compareElements(&c.elements[0], smallest) <= 0) {
-			smallest, depth = &c.elements[0], index
-		}
-	}
-	for index := range cursors {
-		if c := &cursors[index]; len(c.elements) > 0 && (&c.elements[0] == smallest || compareElements(&c.elements[0], smallest) == 0) {
-			c.elements = c.elements[1:]
-		}
-	}
-	return smallest, depth, nil
+	return contents, err
 }
 
 // hiddenSpan is a damaged span, or the user of a fence, in the layer at depth.
@@ -157,26 +114,22 @@ const (
 	modeCatalog
 )
 
-// mergeLayers yields the configs, records and damaged spans of users in order. It omits the
+// mergeRange yields the configs, records and damaged spans of users in order. It omits the
 // items that a damaged span may supersede.
-func (r *Reader) mergeLayers(ctx context.Context, layers []Layer, users wire.Range, mode mergeMode) iter.Seq2[element, error] {
+func (r *Reader) mergeRange(ctx context.Context, layers []Layer, users wire.Range, mode mergeMode) iter.Seq2[element, error] {
 	return func(yield func(element, error) bool) {
-		cursors := make([]cursor, len(layers))
+		merger := layerMerger{reader: r}
 		for depth, layer := range layers {
 			segments := layer.Records
 			if mode == modeCatalog {
 				segments = layer.Catalog
 			}
-			cursors[depth].segments = clipSegments(segments, users)
-		}
-		if err := r.loadFirstSegments(ctx, cursors); err != nil {
-			yield(element{}, err)
-			return
+			merger.emptied = append(merger.emptied, &cursor{depth: depth, segments: clipSegments(segments, users)})
 		}
 		// mergeCatalog reads all items of a damaged span from the records.
 		filter := spanFilter{keepsNewer: mode != modeCatalog && !r.OmitsDamagedSpans}
 		for {
-			next, depth, err := r.takeSmallest(ctx, cursors)
+			next, depth, err := merger.takeSmallest(ctx)
 			switch {
 			case err != nil:
 				yield(element{}, err)

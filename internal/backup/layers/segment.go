@@ -92,8 +92,9 @@ func (w *segmentWriter) flushSegment(ctx context.Context) (err error) {
 	if w.bundler != nil {
 		segment.Name, segment.Offset, err = w.bundler.addContent(ctx, first.User, w.content, table)
 	} else {
-		segment.Name = generateRecordFileName(first.User, w.jobID, w.suffix)
-		err = w.files.Put(ctx, segment.Name, slices.Concat(w.content, table))
+		content := slices.Concat(w.content, table)
+		segment.Name, segment.Checksum = generateRecordFileName(first.User, w.jobID, w.suffix), repository.ComputeChecksum(content)
+		err = w.files.Put(ctx, segment.Name, content)
 	}
 	w.content, w.blocks = w.content[:0], nil
 	w.segments, w.writtenBytes = append(w.segments, segment), w.writtenBytes+segment.SizeBytes

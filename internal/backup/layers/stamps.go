@@ -61,7 +61,7 @@ func (i *item) isStampedTombstone() bool {
 // has stamps and is in an intact block of any layer. A layer that was rewritten has few or none.
 func (r *Reader) VisitStampedTombstones(ctx context.Context, index Index, user wire.StorageID, visit func(storageapi.Record)) error {
 	for _, segment := range clipSegments(index.listSegments(), GetUserRange(user, user)) {
-		elements, err := r.loadSegment(ctx, segment)
+		elements, err := r.readSegment(ctx, segment)
 		if err != nil {
 			return err
 		}

@@ -25,6 +25,10 @@ type Request struct {
 	PreviousCreateID string  `json:"previous_create_id,omitempty"`
 	// RestorePoint holds the entries of the last restore point. The blobs of their deltas are reused too.
 	RestorePoint []Entry `json:"-"`
+	// SkipsCheck reuses those without confirming that their files exist.
+	SkipsCheck bool `json:"-"`
+	// StoresChecksums lets a verification rely on the checksums that the repository stores. It needs wire.ClusterVersion5.
+	StoresChecksums bool `json:"-"`
 	// Preceding, if set, is the result for the users just before Range. The new entry includes it.
 	Preceding *Entry `json:"preceding,omitempty"`
 	// Damage lists the files to replace.

@@ -3,7 +3,6 @@ package repository
 import (
 	"bytes"
 	"context"
-	"crypto/md5"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -46,6 +45,8 @@ type bucket struct {
 	// client is replaced when a response names the bucket's region.
 	client     atomic.Pointer[regionalClient]
 	unreadable unreadableDetector
+	// hasVersions is set once a response has named a version, and lacksConditionalWrites once one has refused If-None-Match.
+	hasVersions, lacksConditionalWrites atomic.Bool
 }
 
 type regionalClient struct {
@@ -112,19 +113,26 @@ func (b *bucket) runRequest(ctx context.Context, attempt func(context.Context, *
 }
 
 func (b *bucket) Put(ctx context.Context, name string, content []byte) error {
-	digest := md5.Sum(content)
+	return b.putObject(ctx, name, content, minio.PutObjectOptions{})
+}
+
+func (b *bucket) putObject(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) error {
+	digest := ComputeChecksum(content)
+	options.DisableContentSha256 = true
 	var maxOffset atomic.Int64
 	return b.accessFile(ctx, name, func(ctx context.Context, client *minio.Core) error {
 		body := &monitoredReader{Reader: bytes.NewReader(content), monitor: getMonitor(ctx), maxOffset: &maxOffset}
 		_, err := client.PutObject(ctx, b.name, b.keyPrefix+name, body, int64(len(content)),
-			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+			base64.StdEncoding.EncodeToString(digest[:]), "", options)
 		return err
 	})
 }
 
-func (b *bucket) Delete(ctx context.Context, name string) error {
+func (b *bucket) Delete(ctx context.Context, name string) error { return b.deleteObject(ctx, name, "") }
+
+func (b *bucket) deleteObject(ctx context.Context, name, versionID string) error {
 	err := b.accessFile(ctx, name, func(ctx context.Context, client *minio.Core) error {
-		return client.RemoveObject(ctx, b.name, b.keyPrefix+name, minio.RemoveObjectOptions{})
+		return client.RemoveObject(ctx, b.name, b.keyPrefix+name, minio.RemoveObjectOptions{VersionID: versionID})
 	})
 	if ClassifyError(err) == ClassAbsent {
 		return nil

@@ -59,8 +59,7 @@ func (b *bucket) continueListing(ctx context.Context, client *minio.Core, state 
 		}
 		for _, object := range page.Contents {
 			if name, isInside := strings.CutPrefix(object.Key, b.keyPrefix); isInside && strings.HasPrefix(name, state.prefix) {
-				mayBeArchived := slices.Contains(archivalStorageClasses, object.StorageClass)
-				state.files = append(state.files, File{Name: name, SizeBytes: object.Size, MayBeArchived: mayBeArchived})
+				state.files = append(state.files, describeObject(name, &object))
 			}
 		}
 		if !page.IsTruncated {
@@ -69,6 +68,12 @@ func (b *bucket) continueListing(ctx context.Context, client *minio.Core, state 
 		state.token, state.seenTokens[page.NextContinuationToken] = page.NextContinuationToken, true
 		getMonitor(ctx).recordProgress()
 	}
+}
+
+func describeObject(name string, object *minio.ObjectInfo) File {
+	file := File{Name: name, SizeBytes: object.Size, MayBeArchived: slices.Contains(archivalStorageClasses, object.StorageClass)}
+	_ = file.Checksum.UnmarshalText([]byte(strings.Trim(object.ETag, `"`))) // Any other ETag leaves it zero.
+	return file
 }
 
 // handleError restarts the listing if its token may have expired.

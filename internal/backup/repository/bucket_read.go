@@ -108,6 +108,9 @@ func (b *bucket) continueDownload(ctx context.Context, client *minio.Core, read 
 	} else if err != nil {
 		return err
 	}
+	if info.VersionID != "" {
+		b.hasVersions.Store(true)
+	}
 	if receivedBytes == 0 {
 		read.etag, read.sizeBytes = info.ETag, info.Size
 		read.content.Grow(int(min(max(info.Size, 0), maxPreallocatedBytes)) + bytes.MinRead)

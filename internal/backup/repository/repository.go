@@ -4,6 +4,8 @@ package repository
 
 import (
 	"context"
+	"crypto/md5"
+	"encoding/hex"
 	"fmt"
 	"io/fs"
 	"strings"
@@ -13,10 +15,31 @@ import (
 
 // File describes one stored file.
 type File struct {
-	Name      string
-	SizeBytes int64
+	Name      string `json:"name"`
+	SizeBytes int64  `json:"size_bytes,omitempty"`
+	// Checksum is zero unless the repository stores one that may be a result of ComputeChecksum.
+	Checksum Checksum `json:"-"`
 	// MayBeArchived means that the file's storage class is one whose reads can fail with ErrArchived.
-	MayBeArchived bool
+	MayBeArchived bool `json:"-"`
+}
+
+// Checksum is the MD5 of a file. A bucket verifies it when the file is written, and lists it as the ETag.
+type Checksum [md5.Size]byte
+
+// ComputeChecksum returns the checksum of a file with content.
+func ComputeChecksum(content []byte) Checksum { return md5.Sum(content) }
+
+// MarshalText returns the checksum in hexadecimal.
+func (c Checksum) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, c[:]), nil }
+
+// UnmarshalText decodes the output of MarshalText.
+func (c *Checksum) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, text)
+	if err != nil || len(decoded) != len(c) {
+		return fmt.Errorf("checksum %.80q is not %d hexadecimal bytes: %w", text, len(c), wire.ErrInvalid)
+	}
+	*c = Checksum(decoded)
+	return nil
 }
 
 // Repository is a set of files with slash-separated relative names. It is safe

@@ -76,6 +76,8 @@ func selectBodyCheck(request *http.Request, statusCode int) func(body []byte) bo
 		return func(body []byte) bool { return len(bytes.TrimSpace(body)) == 0 }
 	case query.Has("list-type"):
 		return func(body []byte) bool { return getRootElement(body) == "ListBucketResult" }
+	case query.Has("versions"):
+		return func(body []byte) bool { return getRootElement(body) == "ListVersionsResult" }
 	case query.Has("location"):
 		return func(body []byte) bool { return !isErrorPage(body) }
 	}

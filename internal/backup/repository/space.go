@@ -26,7 +26,10 @@ var ErrFull = fmt.Errorf("the repository is full: %w", wire.ErrQuota)
 // PutOutsideReserve is files.Put, but fails with ErrFull if the file would use the space or
 // the inodes that data backups leave to the key archive, on which receipts depend. A bucket
 // does not report its free space, so it has no reserve.
-func PutOutsideReserve(ctx context.Context, files Repository, name string, content []byte) error {
+func PutOutsideReserve(ctx context.Context, files Repository, name string, content []byte, options WriteOptions) error {
+	if b, isBucket := files.(*bucket); isBucket {
+		return b.writeFile(ctx, name, content, options)
+	}
 	local, isDirectory := files.(*directory)
 	if !isDirectory {
 		return files.Put(ctx, name, content)

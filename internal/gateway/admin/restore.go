@@ -77,7 +77,7 @@ func (h *handlers) buildSubmission(ctx context.Context, adminRequest *model.Admi
 
 // resolveBackupID returns the ID that selector stands for, if that is adminapi.LatestBackupID or a time.
 func (h *handlers) resolveBackupID(ctx context.Context, selector string) (string, error) {
-	if selector == "" || backup.IsID(selector) || h.GetClusterVersion() < wire.ClusterVersion5 {
+	if !backup.IsIndirect(selector) || h.GetClusterVersion() < wire.ClusterVersion5 {
 		return selector, nil
 	}
 	selected, err := transport.CallJSON[adminapi.Backup](ctx, h.Controller, transport.LaneControl, placement.MethodSelectBackup, selector)

@@ -25,7 +25,15 @@ func CheckContract(t *testing.T, location string) {
 	}
 	expectListing := func(prefix, expected string) {
 		t.Helper()
-		if listed, err := files.List(ctx, prefix); err != nil || fmt.Sprint(listed) != expected {
+		listed, err := files.List(ctx, prefix)
+		var described []string
+		for _, file := range listed {
+			described = append(described, fmt.Sprint("{", file.Name, " ", file.SizeBytes, " ", file.MayBeArchived, "}"))
+			if checksum := repository.ComputeChecksum([]byte(file.Name)); file.Checksum != checksum && file.Checksum != (repository.Checksum{}) {
+				t.Fatalf("file %s has checksum %x, expected %x or none", file.Name, file.Checksum, checksum)
+			}
+		}
+		if err != nil || fmt.Sprint(described) != expected {
 			t.Fatalf("List(%q) = %v, %v, expected %s", prefix, listed, err, expected)
 		}
 	}

@@ -195,6 +195,8 @@ func (b *Bucket) runOperation(writer http.ResponseWriter, httpRequest *http.Requ
 	switch stored, exists := b.objects[request.Key]; {
 	case request.Operation == OperationList:
 		b.writePage(writer, request)
+	case request.Operation == OperationPut && exists && httpRequest.Header.Get("If-None-Match") == "*":
+		writeError(writer, http.StatusPreconditionFailed, "PreconditionFailed")
 	case request.Operation == OperationPut:
 		b.objects[request.Key] = object{content: content, modifiedAt: time.Now()}
 	case request.Operation == OperationDelete:
