@@ -77,10 +77,20 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		return errors.Join(err, r.getDivergenceError())
 	}
 	if len(result.IncompleteRanges) > 0 {
-		return errors.Join(fmt.Errorf("restored %d objects, but the backup is damaged for some users; an earlier one may help with --range %s: %w",
-			result.RestoredObjects, strings.Join(result.IncompleteRanges, ","), wire.ErrCorrupt), cmp.Or(r.getRepairError(), r.getDamageError()), r.getDivergenceError())
+		return errors.Join(r.getIncompletenessError(), cmp.Or(r.getRepairError(), r.getDamageError()), r.getDivergenceError())
 	}
 	return errors.Join(r.getRepairError(), r.getDivergenceError(), r.getUnorderedError())
+}
+
+// getIncompletenessError requires that the result has IncompleteRanges.
+func (r *jobRun) getIncompletenessError() error {
+	result := &r.state.Result
+	ranges := strings.Join(result.IncompleteRanges, ",")
+	if r.job.Request.Rollback {
+		return fmt.Errorf("reverted %d objects and deleted %d, but the source is partial or damaged for some users, who are not fully rolled back; "+
+			"another restore point may help with --range %s: %w", result.RestoredObjects, result.RemovedObjects, ranges, wire.ErrConflict)
+	}
+	return fmt.Errorf("restored %d objects, but the backup is damaged for some users; an earlier one may help with --range %s: %w", result.RestoredObjects, ranges, wire.ErrCorrupt)
 }
 
 // getUnorderedError returns an error if the restore has skipped objects without knowing that they exist, or that a client changed them.

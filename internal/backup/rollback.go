@@ -54,6 +54,9 @@ func (r *jobRun) setRollbackFields(task *Task) (err error) {
 // rollBackUsers runs a TaskRestore with IsRollback for the first users of entry. It restores before
 // it deletes, so that a renamed object is never absent under both names.
 func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task Task, entry layers.Entry) (layers.RestoreResult, error) {
+	if entry.IsUnavailable { // Its copies are older than the source, so writes from before that would be reverted.
+		return layers.RestoreResult{Range: entry.Range, IncompleteRanges: []wire.Range{entry.Range}}, nil
+	}
 	index, err := reader.ReadRestorableIndex(ctx, entry)
 	if err != nil {
 		return layers.RestoreResult{}, err
@@ -68,6 +71,9 @@ func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task 
 	})
 	if err != nil {
 		return layers.RestoreResult{}, err
+	}
+	if entry.UnavailableObjects > 0 {
+		difference.OmitUsers(index.IncompleteUsers)
 	}
 	importItems := w.newImporter(task, entry.Range)
 	restored, err := reader.RestoreChanged(ctx, index, &difference, importItems)

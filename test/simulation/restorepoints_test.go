@@ -303,3 +303,28 @@ func TestRollupReplacesTheDeltasOfAnHour(t *testing.T) {
 		u.requireContents("after the rollback", expected)
 	})
 }
+
+func TestRollbackLeavesTheUsersForWhomItsSourceIsPartial(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		c.load.StopLoad()
+		u, ctx, nodes := c.createArchivedUsers(2), c.t.Context(), c.listMachines(wire.RoleStorage)
+		u.changeObjects(10)
+		c.runJob(client.BackupRequest{Operation: client.BackupCreate})
+		u.changeObjects(10)
+		forEach(nodes, (*machine).stop)
+		c.setContinuousBackup(time.Second)
+		var ids []string
+		c.waitUntil("a restore point exists", func() (err error) {
+			if ids, err = c.admin.ListRestorePoints(ctx); len(ids) == 0 {
+				return cmp.Or(err, errors.New("none is listed"))
+			}
+			return nil
+		})
+		c.waitForRepair()
+		_, err := c.admin.RunBackupJob(ctx, client.BackupRequest{Operation: client.BackupRestore, BackupID: ids[0], All: true, Rollback: true}, nil)
+		if err == nil || !strings.Contains(err.Error(), "--range") {
+			c.t.Errorf("error = %v, expected one that names the ranges", err)
+		}
+		u.requireContents("after the rollback", maps.Clone(u.contents))
+	})
+}

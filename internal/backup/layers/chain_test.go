@@ -216,6 +216,12 @@ func TestUnavailableChunkDefersItsWholeUserForALimitedTime(t *testing.T) {
 			t.Fatalf("head = %+v, expected the earlier note of the deferred user, and the note of the other", point.entries[0].Chain)
 		}
 	}
+	reader := NewReader(m.files)
+	index := testutil.RequireValue(reader.ReadIndex(t.Context(), m.points[0].entries[0]))
+	difference := testutil.RequireValue(reader.CompareWithView(t.Context(), index, modelView{model: m.model}, m.lineage, m.lastID))
+	if difference.OmitUsers(index.IncompleteUsers); len(difference.Changed)+len(difference.Added) > 0 || len(difference.IncompleteRanges) != 1 {
+		t.Errorf("difference = %+v, expected no object of the deferred user, and the range of that user", difference)
+	}
 	restored, result := m.restoreBackup(m.addPoint(), wire.Range{}, 0)
 	if restored[note] != m.describeContents()[note] || result.DamagedObjects != 1 {
 		t.Errorf("result = %+v, expected the later note, and the photo as damaged", result)

@@ -30,6 +30,19 @@ type Difference struct {
 	IncompleteRanges []wire.Range
 }
 
+// OmitUsers moves the objects of the users at positions from Changed and Added to IncompleteRanges.
+func (d *Difference) OmitUsers(positions []ObjectAddress) {
+	omitObject := func(address ObjectAddress) bool {
+		isOmitted := slices.Contains(positions, ObjectAddress{User: address.User})
+		if users := GetUserRange(address.User, address.User); isOmitted && !slices.Contains(d.IncompleteRanges, users) {
+			d.IncompleteRanges = append(d.IncompleteRanges, users)
+		}
+		return isOmitted
+	}
+	maps.DeleteFunc(d.Changed, func(address ObjectAddress, _ bool) bool { return omitObject(address) })
+	d.Added = slices.DeleteFunc(d.Added, omitObject)
+}
+
 // versionDigests maps the keys of an object's records to the digests of their contents, or for a tombstone to zero.
 type versionDigests map[string]Digest
 
