@@ -119,45 +119,45 @@ func (c *Conn) Release() {
 	}
 }
 
-// ReadIfReady is Read, but fails with ErrWouldBlock instead of waiting. It makes no system call if no input has
-// arrived since a read emptied the socket. receivedAt is when the machine received the input, or the zero time.
+// ReadIfReady is ReadTimed, but fails with ErrWouldBlock instead of waiting. It makes no system call if no input has
+// arrived since a read emptied the socket.
 func (c *Conn) ReadIfReady(buffer []byte) (count int, receivedAt time.Time, err error) {
 	if c.state.Load()&uint32(Readable) == 0 {
 		return 0, receivedAt, ErrWouldBlock
 	}
-	count, err = c.tryRead(buffer, &receivedAt)
-	return count, receivedAt, err
+	return c.tryRead(buffer)
 }
 
-// tryRead sets *receivedAt unless that pointer is nil.
-func (c *Conn) tryRead(buffer []byte, receivedAt *time.Time) (count int, err error) {
+func (c *Conn) tryRead(buffer []byte) (count int, receivedAt time.Time, err error) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	switch {
 	case c.isClosed:
-		return 0, net.ErrClosed
+		return 0, receivedAt, net.ErrClosed
 	case c.input.hasExpired():
-		return 0, os.ErrDeadlineExceeded
+		return 0, receivedAt, os.ErrDeadlineExceeded
 	case len(buffer) == 0:
-		return 0, nil
+		return 0, receivedAt, nil
 	}
 	state := c.state.And(^uint32(Readable))
-	if receivedAt != nil {
-		count, *receivedAt, err = c.socket.TryReadTimed(buffer)
-	} else {
-		count, err = c.socket.TryRead(buffer)
-	}
+	count, receivedAt, err = c.socket.TryRead(buffer)
 	// No further event announces the rest of a long input, or an end that arrived with the last bytes.
 	if count == len(buffer) || state&uint32(InputEnded) != 0 && !errors.Is(err, ErrWouldBlock) {
 		c.state.Or(uint32(Readable))
 	}
-	return count, err
+	return count, receivedAt, err
 }
 
 func (c *Conn) Read(buffer []byte) (int, error) {
+	count, _, err := c.ReadTimed(buffer)
+	return count, err
+}
+
+// ReadTimed is Read, and also returns when the machine received the input, or the zero time.
+func (c *Conn) ReadTimed(buffer []byte) (count int, receivedAt time.Time, err error) {
 	for {
-		if count, err := c.tryRead(buffer, nil); !errors.Is(err, ErrWouldBlock) {
-			return count, err
+		if count, receivedAt, err = c.tryRead(buffer); !errors.Is(err, ErrWouldBlock) {
+			return count, receivedAt, err
 		}
 		c.input.waitForChange()
 	}

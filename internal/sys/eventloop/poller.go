@@ -50,10 +50,9 @@ type PollerSource interface {
 
 // Socket is a registered TCP connection. No method blocks. Close is not called concurrently with another method.
 type Socket interface {
-	// TryRead fills buffer with all input that fits, or fails with ErrWouldBlock.
-	TryRead(buffer []byte) (int, error)
-	// TryReadTimed is TryRead, and also returns when the machine received the input, or the zero time.
-	TryReadTimed(buffer []byte) (int, time.Time, error)
+	// TryRead fills buffer with all input that fits, or fails with ErrWouldBlock. It also returns when the machine
+	// received the input, or the zero time.
+	TryRead(buffer []byte) (int, time.Time, error)
 	// TryWrite writes at least one byte, or fails with ErrWouldBlock.
 	TryWrite(buffer []byte) (int, error)
 	// HasPeerClosed reports whether the end of the input has arrived.

@@ -48,20 +48,13 @@ func convertResult(count uintptr, errno syscall.Errno) (int, error) {
 	return int(count), nil
 }
 
-func (s *polledSocket) TryRead(buffer []byte) (int, error) {
-	if canTransferDirectly(buffer) {
-		return convertResult(transferDirectly(unix.SYS_RECVFROM, uintptr(s.descriptor), buffer))
-	}
-	count, err := syscall.Read(s.descriptor, buffer)
-	if err != nil {
-		return 0, err
-	}
-	return convertResult(uintptr(count), 0)
-}
-
-func (s *polledSocket) TryReadTimed(buffer []byte) (_ int, receivedAt time.Time, _ error) {
+func (s *polledSocket) TryRead(buffer []byte) (_ int, receivedAt time.Time, _ error) {
 	if !canTransferDirectly(buffer) {
-		count, err := s.TryRead(buffer)
+		count, err := syscall.Read(s.descriptor, buffer)
+		if err != nil {
+			return 0, receivedAt, err
+		}
+		count, err = convertResult(uintptr(count), 0)
 		return count, receivedAt, err
 	}
 	var control timestampMessage

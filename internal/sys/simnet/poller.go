@@ -114,12 +114,7 @@ func (p *pipe) reportAtLocked(dueAt time.Time) {
 // polledSocket implements eventloop.Socket. Its transfers block only while the process is paused.
 type polledSocket struct{ *connection }
 
-func (s polledSocket) TryRead(buffer []byte) (int, error) {
-	length, _, err := s.TryReadTimed(buffer)
-	return length, err
-}
-
-func (s polledSocket) TryReadTimed(buffer []byte) (length int, receivedAt time.Time, _ error) {
+func (s polledSocket) TryRead(buffer []byte) (length int, receivedAt time.Time, _ error) {
 	defer s.process.waitWhilePaused()
 	p := s.input
 	p.mutex.Lock()

@@ -73,7 +73,7 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	var arrivedAt time.Time
 	if c.mayBlock {
 		c.isReading.Store(true)
-		count, err = c.Conn.Read(buffer)
+		count, arrivedAt, err = c.ReadTimed(buffer)
 		c.isReading.Store(false)
 	} else {
 		count, arrivedAt, err = c.ReadIfReady(buffer)

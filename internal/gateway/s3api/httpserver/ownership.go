@@ -61,7 +61,6 @@ func (s *requestState) findRequest() bool {
 	_, err := s.reader.Peek(1)
 	switch {
 	case err == nil:
-		s.request.ArrivedAt = c.arrivedAt
 		c.startPhase(true)
 		return true
 	case errors.Is(err, eventloop.ErrWouldBlock) && len(c.unsent) == 0:

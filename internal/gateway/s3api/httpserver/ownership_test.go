@@ -33,6 +33,8 @@ func (stepHandler) ServeRequest(ctx context.Context, request *Request, response 
 	switch {
 	case request.Target == "/large":
 		response.Body = append(response.Body, strings.Repeat("x", largeResponseBytes)...)
+	case request.Target == "/arrival":
+		response.Body = request.ArrivedAt.AppendFormat(nil, time.RFC3339Nano)
 	case request.Target == "/delay":
 		response.Delay = time.Second
 	case request.Target == "/suspend" && isFirst:
@@ -45,7 +47,7 @@ func (stepHandler) ServeRequest(ctx context.Context, request *Request, response 
 	}
 }
 
-func startStepServer(t *testing.T) (sendRequest func(target string) (readBody func() string)) {
+func startStepServer(t *testing.T) (address string) {
 	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	server := New(Config{
 		Handler: stepHandler{}, Logger: slog.Default(), MaxConnections: 1000,
@@ -54,24 +56,28 @@ func startStepServer(t *testing.T) (sendRequest func(target string) (readBody fu
 	result := make(chan error)
 	go func() { result <- server.Serve(t.Context(), listener) }()
 	t.Cleanup(func() { testutil.RequireNoError(t, <-result) })
-	return func(target string) func() string {
-		client := testutil.RequireValue(net.Dial("tcp", listener.Addr().String()))
-		t.Cleanup(func() { _ = client.Close() })
-		testutil.RequireNoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
-		testutil.RequireValue(io.WriteString(client, "GET "+target+" HTTP/1.1\r\nHost: a\r\n\r\n"))
-		return func() string {
-			response, err := http.ReadResponse(bufio.NewReader(client), nil)
-			testutil.RequireNoError(t, err)
-			defer response.Body.Close()
-			return string(testutil.RequireValue(io.ReadAll(response.Body)))
-		}
-	}
+	return listener.Addr().String()
+}
+
+func sendRequest(t *testing.T, address, target string) net.Conn {
+	client := testutil.RequireValue(net.Dial("tcp", address))
+	t.Cleanup(func() { _ = client.Close() })
+	testutil.RequireValue(io.WriteString(client, "GET "+target+" HTTP/1.1\r\nHost: a\r\n\r\n"))
+	return client
+}
+
+func readResponseBody(t *testing.T, client net.Conn) string {
+	testutil.RequireNoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	return string(testutil.RequireValue(io.ReadAll(response.Body)))
 }
 
 func TestRequestLeavesTheLoopOnlyToWait(t *testing.T) {
-	sendRequest := startStepServer(t)
+	address := startStepServer(t)
 	for target, expected := range map[string]string{"/": "loop;", "/suspend": "loop;loop;", "/stall": "loop;loop;worker;"} {
-		if actual := sendRequest(target)(); actual != expected {
+		if actual := readResponseBody(t, sendRequest(t, address, target)); actual != expected {
 			t.Errorf("steps of %s = %q, expected %q", target, actual, expected)
 		}
 	}
@@ -79,18 +85,33 @@ func TestRequestLeavesTheLoopOnlyToWait(t *testing.T) {
 
 func TestWaitingResponsesDoNotHoldTheLoop(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	sendRequest := startStepServer(t)
-	readLarge, startedAt := sendRequest("/large"), time.Now()
+	address := startStepServer(t)
+	largeClient, startedAt := sendRequest(t, address, "/large"), time.Now()
 	const delayedCount = 20
-	var readDelayed func() string
+	var delayedClient net.Conn
 	for range delayedCount {
-		readDelayed = sendRequest("/delay")
+		delayedClient = sendRequest(t, address, "/delay")
 	}
-	readDelayed()
+	readResponseBody(t, delayedClient)
 	if elapsed := time.Since(startedAt); elapsed < time.Second || elapsed >= delayedCount*time.Second {
 		t.Errorf("the last delayed response took %s, expected about 1s", elapsed)
 	}
-	if body := readLarge(); body != "loop;"+strings.Repeat("x", largeResponseBytes) {
+	if body := readResponseBody(t, largeClient); body != "loop;"+strings.Repeat("x", largeResponseBytes) {
 		t.Errorf("the large response has %d bytes and starts with %.10q", len(body), body)
+	}
+}
+
+func TestPauseWithinAHeadIsNoSocketWait(t *testing.T) {
+	client := sendRequest(t, startStepServer(t), "/")
+	readResponseBody(t, client)
+	time.Sleep(100 * time.Millisecond) // The kernel starts to take timestamps a little after the first socket has asked for them.
+	testutil.RequireValue(io.WriteString(client, "GET /arrival HTTP/1.1\r\n"))
+	time.Sleep(100 * time.Millisecond)
+	completedAt := time.Now()
+	testutil.RequireValue(io.WriteString(client, "Host: a\r\n\r\n"))
+	// The time is zero under the race detector.
+	arrivedAt := testutil.RequireValue(time.Parse(time.RFC3339Nano, readResponseBody(t, client)))
+	if !arrivedAt.IsZero() && arrivedAt.Before(completedAt) {
+		t.Errorf("ArrivedAt is %s before the client has completed the head", completedAt.Sub(arrivedAt))
 	}
 }

@@ -101,6 +101,7 @@ func (s *requestState) readRequest() (options connectionOptions, err error) {
 	if err != nil {
 		return options, err
 	}
+	s.request.ArrivedAt = s.connection.arrivedAt
 	if options, err = parseHead(s.head, &s.request); err != nil {
 		return options, err
 	}
