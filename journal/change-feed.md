@@ -43,6 +43,8 @@ The peak rate was not measured, and neither was a cluster that has collected 30 
 
 The first request of a user on a new gateway took 1.5 to 2.4 ms of the gateway's CPU in eight of nine runs, and 9.3 ms once. Storage nodes added 1.1 to 2.1 ms. Later requests take 0.5 and 0.9 ms.
 The difference includes the key lookup and waking idle processes, but was not profiled.
+A later run, with event loops, had 1.5 to 3.8 ms in five of nine and 8.2 to 9.8 ms in four. For a user with 20 objects, eight such requests took 1.5 to 3.1 ms with 13 to 500 page faults,
+and two overlapped the young process's third garbage collection. None took 8 ms, so the cause of those is unknown.
 
 ## Limits
 
