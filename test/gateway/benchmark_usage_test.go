@@ -15,7 +15,9 @@ func BenchmarkUsageOfLargeUser(b *testing.B) {
 	const objectCount = 100_000
 	cluster := harness.Start(b, harness.Options{KeyNodeCount: 3})
 	t := newBucketTest(b, cluster)
-	t.runConcurrently(objectCount, func(index int) error { return t.gateways[0].Put(b.Context(), *t.bucket, fmt.Sprint(index), []byte("x")) })
+	t.runConcurrently(objectCount, func(index int) error {
+		return t.gateways[0].Put(b.Context(), *t.bucket, fmt.Sprint(index), []byte("x"))
+	})
 	readUsage := func() { t.requireUsage(client.Usage{Objects: objectCount, Bytes: objectCount}) }
 	timeOperation(b, "first-usage", 1, readUsage)
 	timeOperation(b, "later-usage", 100, readUsage)
