@@ -2,7 +2,8 @@
 # Usage: scripts/benchmark-overload.sh SCENARIO
 #
 # Measures one overload of docs/gateway.md on a fresh cluster: gateway-cpu, storage-cpu or disk at twice
-# the peak; stall, slow-disk, dead-partition, slow-partition or abusive-user. It needs jq and `make build`.
+# the peak; stall, slow-disk, dead-partition, slow-partition or abusive-user; or peak, which counts
+# the needless verdicts of docs/health.md. It needs jq and `make build`.
 # disk, slow-disk and slow-partition also need root and the blkio controller of cgroup version 1.
 # It reads the variables of lib/cluster.sh and these:
 #
@@ -182,9 +183,17 @@ scenario_abusive_user() {
 	measure_fault set_flood start wait --rate "$rate"
 }
 
+# No node may find itself slow or impaired under a closed loop without a fault.
+scenario_peak() {
+	measure_load peak "${users[@]}" --size 100 --concurrency 2048 --duration "${duration_seconds}s"
+	local log_files
+	mapfile -t log_files < <(query_nodes .log_file)
+	echo "  verdicts: $(cat "${log_files[@]}" | grep -c 'this node is slow\|this gateway is impaired' || true)"
+}
+
 scenario=${1:-}
 if (($# != 1)) || ! declare -F "scenario_${scenario//-/_}" >/dev/null; then
-	echo "usage: $0 gateway-cpu|storage-cpu|disk|stall|slow-disk|dead-partition|slow-partition|abusive-user" >&2
+	echo "usage: $0 peak|gateway-cpu|storage-cpu|disk|stall|slow-disk|dead-partition|slow-partition|abusive-user" >&2
 	exit 2
 fi
 if [[ $scenario == *-partition ]]; then

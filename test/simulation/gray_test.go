@@ -334,6 +334,24 @@ func TestGatewayOfAnIsolatedZoneIsRemoved(t *testing.T) {
 }
 
 // The zone has half of the storage nodes, so to its own gateway the other half seems slow.
+func TestZoneThatReturnsDelaysNoRequest(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		zone := c.listZone(c.findKeyLeader())
+		c.isolate(zone...)
+		time.Sleep(meteredDuration)
+		meter := c.startLatencyMeter()
+		time.Sleep(calmDuration)
+		c.endFaults()
+		returnedAt := time.Now()
+		time.Sleep(2 * meteredDuration)
+		meter.stop()
+		meter.requireService(returnedAt, 2*meteredDuration, maxFaultLatency)
+		if err := c.checkReady(zone); err != nil {
+			c.t.Errorf("%s after its return, the zone is not ready: %v", 2*meteredDuration, err)
+		}
+	})
+}
+
 func TestDelayedZoneBlamesNoOtherZone(t *testing.T) {
 	simulate(t, layout{storageNodeCount: 4, gatewayCount: 3, partitionCount: 8}, func(c *cluster) {
 		c.measureFault(func() []*machine {

@@ -138,6 +138,16 @@ func summarizeSamples(samples []requestSample, start, end time.Duration) (p99Mil
 	return float64(latencies[len(latencies)*99/100]) / float64(time.Millisecond), failureCount
 }
 
+// logSlowSeconds shows when the slowest requests were scheduled.
+func logSlowSeconds(b *testing.B, samples []requestSample) {
+	var p99s []int
+	for start := -baselineDuration; start < reactionTime+meteredDuration; start += time.Second {
+		p99, _ := summarizeSamples(samples, start, start+time.Second)
+		p99s = append(p99s, int(p99))
+	}
+	b.Logf("p99 in ms of each second, from %s before the fault: %v", baselineDuration, p99s)
+}
+
 // logVerdicts logs when each node has found itself slow or impaired, relative to faultAt.
 func (c *grayCluster) logVerdicts(b *testing.B, faultAt time.Time) {
 	for _, node := range c.ListNodes(wire.AllRoles) {
@@ -201,6 +211,29 @@ func pauseNode(ctx context.Context, _ *grayCluster, node *harness.Node) {
 	_ = wait.Sleep(ctx, reactionTime+meteredDuration)
 }
 
+func killNode(_ context.Context, _ *grayCluster, node *harness.Node) { node.Kill() }
+
+func healNetwork(_ context.Context, c *grayCluster, _ *harness.Node) { c.Network.Heal() }
+
+// findMemberOfLaggingZone cuts off the first gateway's zone, whose replicas then miss several seconds of writes.
+func (c *grayCluster) findMemberOfLaggingZone() *harness.Node {
+	const connectionCount, duration = 32, 10 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	isolateZone(ctx, c, c.findFirstGateway())
+	time.Sleep(reactionTime)
+	var clients sync.WaitGroup
+	for range connectionCount {
+		clients.Go(func() {
+			for ctx.Err() == nil {
+				_ = c.sendRequest(ctx, false) // Only the writes that succeed matter.
+			}
+		})
+	}
+	clients.Wait()
+	return c.findFirstGateway()
+}
+
 // BenchmarkGrayFaults reports what clients see during each fault, at 70% of the rate of a closed loop. docs/health.md has the results.
 func BenchmarkGrayFaults(b *testing.B) {
 	keyLeader, storageLeader, gateway := (*grayCluster).FindKeyLeader, (*grayCluster).findStorageLeader, (*grayCluster).findFirstGateway
@@ -217,9 +250,14 @@ func BenchmarkGrayFaults(b *testing.B) {
 		{"gateway-paused", gateway, pauseNode},
 		{"gateway-lossy", gateway, loseEveryTwentiethWrite},
 		{"zone-isolated", keyLeader, isolateZone},
+		{"zone-returns", (*grayCluster).findMemberOfLaggingZone, healNetwork},
+		{"key-leader-killed", keyLeader, killNode},
+		{"key-leader-paused", keyLeader, pauseNode},
 		{"key-leader-delayed", keyLeader, delayLinks(wire.AllRoles, 500*time.Millisecond)},
 		{"key-leader-starved", keyLeader, starveNode},
 		{"key-leader-cut-from-gateways", keyLeader, cutLinks(wire.RoleGateway)},
+		{"storage-killed", storageLeader, killNode},
+		{"storage-paused", storageLeader, pauseNode},
 		{"storage-starved", storageLeader, starveNode},
 		{"storage-delayed-100", storageLeader, delayLinks(wire.AllRoles, 100*time.Millisecond)},
 		{"storage-delayed-500", storageLeader, delayLinks(wire.AllRoles, 500*time.Millisecond)},
@@ -231,7 +269,8 @@ func BenchmarkGrayFaults(b *testing.B) {
 			c := startGrayCluster(b)
 			rate := c.measurePeakRate(b) * loadPercent / 100
 			rate = cmp.Or(testutil.RequireValue(strconv.ParseFloat(cmp.Or(os.Getenv(rateVariable), "0"), 64)), rate)
-			node, faultAt := fault.findNode(c), time.Now().Add(baselineDuration)
+			node := fault.findNode(c)
+			faultAt := time.Now().Add(baselineDuration)
 			ctx, endFault := context.WithCancel(b.Context())
 			var injector sync.WaitGroup
 			injector.Go(func() {
@@ -245,6 +284,7 @@ func BenchmarkGrayFaults(b *testing.B) {
 			_, earlyFailureCount := summarizeSamples(samples, 0, reactionTime)
 			p99, failureCount := summarizeSamples(samples, reactionTime, reactionTime+meteredDuration)
 			c.logVerdicts(b, faultAt)
+			logSlowSeconds(b, samples)
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(rate, "requests/s")
 			b.ReportMetric(baselineP99, "p99-ms-before")
