@@ -26,8 +26,9 @@ const (
 	// executableVariable names another build to measure, and rateVariable replaces the measured rate.
 	executableVariable = "SHREDSTORE_GRAY_EXECUTABLE"
 	rateVariable       = "SHREDSTORE_GRAY_RATE"
-	maxConnectionCount = 7000
-	loadPercent        = 70
+	// The clients open connectionCount connections in advance. Opening one for each waiting request would overload HAProxy with handshakes.
+	connectionCount = 1024
+	loadPercent     = 70
 
 	baselineDuration = 5 * time.Second
 	reactionTime     = 2 * time.Second
@@ -56,17 +57,34 @@ func startGrayCluster(b *testing.B) *grayCluster {
 		StorageNodeCount: 6, GatewayCount: 3, PartitionCount: 12, Partitionable: true, HTTPS: true, Executable: os.Getenv(executableVariable),
 		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--domain=" + gatewayDomain}},
 	})
-	c := &grayCluster{balancer: startBalancer(b, cluster)}
+	c := &grayCluster{balancer: startBalancer(b, cluster, "global\n", "global\n")} // It keeps all its threads.
 	c.client = c.newClient(true)
 	connections := c.client.Options().HTTPClient.(*http.Client).Transport.(*http.Transport)
-	connections.MaxConnsPerHost, connections.MaxIdleConnsPerHost, connections.MaxIdleConns = maxConnectionCount, maxConnectionCount, 0
+	connections.MaxConnsPerHost, connections.MaxIdleConnsPerHost, connections.MaxIdleConns = connectionCount, connectionCount, 0
 	for index := range cachedUserCount + uncachedUserCount {
 		c.userIDs = append(c.userIDs, fmt.Sprint("user-", index))
 	}
 	for batch := range slices.Chunk(c.userIDs, 1000) {
 		c.CreateUsers(batch...)
 	}
+	c.openConnections(b)
 	return c
+}
+
+// openConnections adds concurrent clients gradually, because a burst of handshakes fails HAProxy's health checks.
+func (c *grayCluster) openConnections(b *testing.B) {
+	const rampDuration = 6 * time.Second
+	var clients sync.WaitGroup
+	deadline := time.Now().Add(rampDuration + time.Second)
+	for range connectionCount {
+		clients.Go(func() {
+			for time.Now().Before(deadline) {
+				_ = c.sendRequest(b.Context(), false) // The measurement has not begun.
+			}
+		})
+		time.Sleep(rampDuration / connectionCount)
+	}
+	clients.Wait()
 }
 
 // sendRequest writes or reads a note, with equal probability.
@@ -86,11 +104,11 @@ func (c *grayCluster) sendRequest(ctx context.Context, allowsUncached bool) erro
 
 // measurePeakRate returns the requests per second of a closed loop. It also fills the gateways' key caches.
 func (c *grayCluster) measurePeakRate(b *testing.B) float64 {
-	const connectionCount, duration = 32, 3 * time.Second
+	const clientCount, duration = 32, 3 * time.Second
 	var successCount atomic.Int64
 	var clients sync.WaitGroup
 	deadline := time.Now().Add(duration)
-	for range connectionCount {
+	for range clientCount {
 		clients.Go(func() {
 			for time.Now().Before(deadline) {
 				if c.sendRequest(b.Context(), false) == nil {
@@ -217,13 +235,13 @@ func healNetwork(_ context.Context, c *grayCluster, _ *harness.Node) { c.Network
 
 // findMemberOfLaggingZone cuts off the first gateway's zone, whose replicas then miss several seconds of writes.
 func (c *grayCluster) findMemberOfLaggingZone() *harness.Node {
-	const connectionCount, duration = 32, 10 * time.Second
+	const clientCount, duration = 32, 10 * time.Second
 	ctx, cancel := context.WithTimeout(context.Background(), duration)
 	defer cancel()
 	isolateZone(ctx, c, c.findFirstGateway())
 	time.Sleep(reactionTime)
 	var clients sync.WaitGroup
-	for range connectionCount {
+	for range clientCount {
 		clients.Go(func() {
 			for ctx.Err() == nil {
 				_ = c.sendRequest(ctx, false) // Only the writes that succeed matter.

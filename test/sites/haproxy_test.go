@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,8 +59,11 @@ func startBalancer(t testing.TB, cluster *harness.Cluster, replacements ...strin
 	template, err := os.ReadFile("../../deploy/haproxy/haproxy.cfg")
 	harness.RequireNoError(t, err)
 	config := serverLinesPattern.ReplaceAllLiteralString(string(template), serverLines.String())
+	if !slices.Contains(replacements, "global\n") {
+		replacements = append(replacements, "global\n", "global\n    nbthread 2\n")
+	}
 	replacements = append(replacements, "bind :443", "bind "+b.address, "s3.example.com", gatewayDomain,
-		"/etc/haproxy/s3.pem", certificatePath, "/etc/haproxy/gateway-ca.pem", cluster.CertificateFile(), "global\n", "global\n    nbthread 2\n")
+		"/etc/haproxy/s3.pem", certificatePath, "/etc/haproxy/gateway-ca.pem", cluster.CertificateFile())
 	for index := 0; index < len(replacements); index += 2 {
 		if !strings.Contains(config, replacements[index]) {
 			t.Fatalf("haproxy.cfg does not contain %q", replacements[index])

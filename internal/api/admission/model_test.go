@@ -53,9 +53,9 @@ type loadModel struct {
 
 // newLoadModel returns a model with queueCount queues, whose intervals are out of phase.
 func newLoadModel(queueCount int, connectionCount int64) *loadModel {
-	model := new(loadModel)
+	model, group := new(loadModel), new(Group)
 	for index := range queueCount {
-		client := &modelClient{queue: NewQueue(Config{}), weight: int64(1 + index%3)}
+		client := &modelClient{queue: NewQueue(Config{Group: group}), weight: int64(1 + index%3)}
 		client.startedAt = -sampleInterval * time.Duration(index) / time.Duration(queueCount)
 		client.queue.createdAt = time.Time{}.Add(client.startedAt)
 		model.clients = append(model.clients, client)

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -13,7 +14,7 @@ import (
 const (
 	// minActiveCost is too little to need a window, however slow the resource is. As much may always wait.
 	minActiveCost = 4
-	// An owner who holds over 1/ownerShareDivisor of the window waits behind all other owners.
+	// An owner who holds over 1/ownerShareDivisor of the window and its queue waits behind all other owners.
 	ownerShareDivisor = 4
 	// maxWait bounds the wait without an overload, and the stall of a resource whose peers have all stalled too.
 	maxWait = 5 * time.Second
@@ -27,6 +28,8 @@ var errSaturated = fmt.Errorf("%w", ErrRefused)
 
 // Config configures a Queue. Its functions may be nil, and must not block.
 type Config struct {
+	// Group, unless nil, is shared with the queues of similar resources.
+	Group *Group
 	// IsContended must return true for the window to close, and for an outage to start.
 	IsContended func() bool
 	// IsStallShared reports that all resources of this kind have stalled, so that refusals would help no other.
@@ -72,6 +75,7 @@ type Queue struct {
 
 // NewQueue returns an empty Queue.
 func NewQueue(config Config) *Queue {
+	config.Group = cmp.Or(config.Group, new(Group))
 	q := &Queue{config: config, createdAt: time.Now(), window: newWindow()}
 	q.isOpen.Store(true)
 	q.intervalEnd.Store(int64(sampleInterval))
@@ -130,7 +134,7 @@ func (q *Queue) getLimitLocked() int64 {
 }
 
 func (q *Queue) enqueueLocked(ticket Ticket) (*waiter, error) {
-	list, shareCost := &q.ordinary, max(q.window.limit/ownerShareDivisor, minActiveCost)
+	list, shareCost := &q.ordinary, max((q.window.limit+q.ordinary.cost)/ownerShareDivisor, 2*minActiveCost)
 	if ticket.ownerCost != nil && int64(ticket.ownerCost.Load()) >= shareCost {
 		list = &q.dominant
 	}
@@ -206,19 +210,25 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	completed, activeCost := q.completed.takeCompletions(), q.activeCost.Load()
 	waitingCost := q.ordinary.cost + q.dominant.cost
 	wait := max(q.longestWait, q.ordinary.getLongestWait(now), q.dominant.getLongestWait(now))
+	group, endedAt := q.config.Group, q.createdAt.Add(now)
+	group.fastAt.recordIf(completed.cost > 0 && completed.getMeanLatency() < 2*minTargetLatency, endedAt)
+	group.overloadedAt.recordIf(q.hasRefused && q.shedder.allowedWait > 0 && q.ordinary.maxCost > 0, endedAt)
 	runningTrial := q.window.trial
 	isSaturated, hasTrial := q.window.isSaturated(), runningTrial != nil
+	// Whatever its cause, such a queue holds connections that requests to fast resources need.
+	isExcessive := group.fastAt.isRecent(endedAt) && wait >= failoverTimeout+q.shedder.backlog.initialStall
 	q.shedder.addSample(loadSample{
 		completedCost: completed.cost, pendingCost: activeCost + waitingCost,
-		isStanding: wait > minAllowedWait || isSaturated || hasTrial || q.window.highDuration > 0,
-		isDrained:  q.hasDrained || q.isOpen.Load() && q.window.highDuration == 0,
-		isLong:     wait > minAllowedWait && isSaturated && !hasTrial && q.window.highDuration == 0,
-		hasRefused: q.hasRefused && !q.hasOutage,
+		isStanding:    wait > minAllowedWait || isSaturated || hasTrial || q.window.highDuration > 0,
+		isDrained:     q.hasDrained || q.isOpen.Load() && q.window.highDuration == 0,
+		isLong:        isExcessive || wait > minAllowedWait && !hasTrial && (q.window.isDegraded || isSaturated && q.window.highDuration == 0),
+		needsNoCounts: isExcessive || q.window.isDegraded || group.overloadedAt.isRecent(endedAt),
+		hasRefused:    q.hasRefused && !q.hasOutage,
 	})
 	sample := windowSample{
 		completed: completed, fresh: q.fresh.takeCompletions(), activeCost: activeCost, stallDuration: q.shedder.stallDuration,
 		isContended: q.isContended() && activeCost > minActiveCost, load: q.shedder.getLoadState(), usualCost: q.shedder.usualCost,
-		endedAt: q.createdAt.Add(now),
+		endedAt: endedAt, hasFastPeer: group.fastAt.isRecent(endedAt),
 	}
 	if q.config.GetRoundTripTime != nil && max(completed.getMeanLatency(), q.window.baseLatency) > minTargetLatency {
 		sample.roundTripTime = q.config.GetRoundTripTime()

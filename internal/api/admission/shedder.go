@@ -19,7 +19,7 @@ const (
 	maxCatchUpTime  = 30 * time.Second
 	// burstAllowance is the excess of arrivals, in time at their usual rate, that bursts explain.
 	burstAllowance = 750 * time.Millisecond
-	// deficitAllowance is how far completions may trail that rate, beyond the longest stall.
+	// deficitAllowance is how far completions may trail that rate, beyond the initial stall.
 	deficitAllowance = 1500 * time.Millisecond
 	// calmDuration without a queue or a stall shows that the clients have no backlog either.
 	calmDuration = 300 * time.Millisecond
@@ -47,6 +47,8 @@ type loadSample struct {
 	// isLong means that the wait has been measured, and that enough requests wait to justify refusals.
 	isLong     bool
 	hasRefused bool
+	// needsNoCounts makes a long queue an overload even if a stall would explain it.
+	needsNoCounts bool
 }
 
 // shedder decides whether a queue is an overload, and how long requests may wait in that case.
@@ -75,6 +77,8 @@ type backlog struct {
 	longerStallCount      int
 	isLongestStallRunning bool
 	longestStall          time.Duration
+	// initialStall is the stall with which the backlog began.
+	initialStall time.Duration
 	// excessCost is how far arrivals lead usualCost, and deficitCost how far completions trail it.
 	excessCost, deficitCost, peakDeficitCost float64
 }
@@ -89,7 +93,7 @@ func (s *shedder) addSample(latest loadSample) {
 	switch {
 	case s.allowedWait > 0:
 		s.updateAllowedWait(latest)
-	case latest.isLong && s.detectOverload():
+	case latest.isLong && s.detectOverload(latest.needsNoCounts):
 		s.allowedWait, s.sinceRefusal, s.sinceDrain = minAllowedWait, 0, time.Second
 	}
 }
@@ -130,6 +134,9 @@ func (s *shedder) updateBacklog(latest loadSample, arrivedCost float64) {
 		b.longerStallCount++
 	}
 	b.isLongestStallRunning = isLongestStall
+	if b.duration-s.stallDuration <= calmDuration {
+		b.initialStall = max(b.initialStall, s.stallDuration)
+	}
 	b.excessCost += arrivedCost - s.usualCost
 	b.deficitCost += s.usualCost - completedCost
 	b.peakDeficitCost = max(b.peakDeficitCost, b.deficitCost)
@@ -139,7 +146,7 @@ func (s *shedder) updateBacklog(latest loadSample, arrivedCost float64) {
 func (s *shedder) restartBacklog(demandCost, deficitCost float64) {
 	s.usualCost, s.sinceStall = max(s.usualCost, demandCost), 0
 	s.backlog = backlog{deficitCost: deficitCost, peakDeficitCost: deficitCost}
-	s.backlog.longestStall = time.Duration(deficitCost / max(s.usualCost, 1) * float64(sampleInterval))
+	s.backlog.initialStall = time.Duration(deficitCost / max(s.usualCost, 1) * float64(sampleInterval))
 }
 
 func (s *shedder) getLoadState() loadState {
@@ -163,12 +170,12 @@ func (s *shedder) suspectOverload() bool {
 }
 
 // detectOverload reports a standing queue that neither a stall nor a burst explains.
-func (s *shedder) detectOverload() bool {
+func (s *shedder) detectOverload(needsNoCounts bool) bool {
 	b := &s.backlog
 	isSlow := s.sinceStall >= time.Second && float64(s.getThroughput(time.Second)) < s.getUsualCost(time.Second)*0.9
 	isFallingBehind := isSlow && b.deficitCost >= b.peakDeficitCost
 	isUnexplained := s.hasDemandRisen(burstAllowance) || isFallingBehind && s.hasCapacityFallen(deficitAllowance)
-	return b.standingDuration >= failoverTimeout && (isUnexplained || b.duration >= maxCatchUpTime)
+	return b.standingDuration >= failoverTimeout && (needsNoCounts || isUnexplained || b.duration >= maxCatchUpTime)
 }
 
 func (s *shedder) getUsualCost(duration time.Duration) float64 {
@@ -186,7 +193,7 @@ func (s *shedder) hasDemandRisen(margin time.Duration) bool {
 }
 
 func (s *shedder) hasCapacityFallen(margin time.Duration) bool {
-	return s.backlog.deficitCost > s.getUsualCost(s.backlog.longestStall+margin)+s.getCountingError()
+	return s.backlog.deficitCost > s.getUsualCost(s.backlog.initialStall+margin)+s.getCountingError()
 }
 
 // updateAllowedWait follows CoDel: a queue that drains between refusals leaves its resource idle, so it must be longer.

@@ -11,6 +11,9 @@ const (
 	minTargetLatency = 50 * time.Millisecond
 	// The throughput and the mean latency follow the samples with a time constant of smoothingSampleCount.
 	smoothingSampleCount = 5
+	// A base latency of degradedLatency, beyond two round trips, is accepted only if all peers are slow too.
+	degradedLatency = 500 * time.Millisecond
+	degradedCost    = 64
 	// A trial starts once the latency has been high for trialDelay, and ends once it has not fallen for trialTimeout.
 	trialDelay   = 600 * time.Millisecond
 	trialTimeout = 500 * time.Millisecond
@@ -41,6 +44,8 @@ type windowSample struct {
 	// isContended means that enough requests are pending to justify a window.
 	isContended bool
 	load        loadState
+	// hasFastPeer means that another queue of the Group has a low latency.
+	hasFastPeer bool
 	// usualCost completed in an interval before the current backlog.
 	usualCost float64
 	// endedAt is the end of the interval on the wall clock.
@@ -57,6 +62,9 @@ type window struct {
 	baseLatency, targetLatency time.Duration
 	// isBaseConfirmed means that the latest trial did not change baseLatency much.
 	isBaseConfirmed bool
+	// isDegraded means that the resource is far slower than its peers even without a queue. Its requests
+	// would hold the connections that the others need, so it only gets a window of degradedCost.
+	isDegraded bool
 	// latency is that of the latest sample with completions. highDuration is how long it has been far above the target.
 	latency, highDuration time.Duration
 	// throughput is the smoothed cost that completes in an interval outside trials, and meanLatency its latency.
@@ -103,6 +111,7 @@ func (w *window) addSample(latest windowSample) (hasTrialStarted bool) {
 	}
 	if latest.completed.cost > 0 {
 		w.baseLatency = min(w.baseLatency, w.latency)
+		w.isDegraded = w.isDegraded && w.latency > 2*minTargetLatency && latest.hasFastPeer
 	}
 	isOpen := w.limit == unlimitedWindow
 	isHigh := max(w.latency, latest.stallDuration) > w.targetLatency+max(minTargetLatency/2, w.targetLatency/4)
@@ -114,8 +123,8 @@ func (w *window) addSample(latest windowSample) (hasTrialStarted bool) {
 		if latest.stallDuration <= max(2*sampleInterval, w.targetLatency) {
 			w.throughput += (float64(latest.completed.cost) - w.throughput) / float64(max(smoothingSampleCount, 2*w.targetLatency/sampleInterval))
 		}
-		isOpen = isOpen || latest.load == loadCalm
-		if hasTrialStarted = w.isTrialDue(latest, isOpen); hasTrialStarted {
+		isOpen = isOpen || latest.load == loadCalm && !w.isDegraded
+		if hasTrialStarted = !w.isDegraded && w.isTrialDue(latest, isOpen); hasTrialStarted {
 			if w.limit == unlimitedWindow && latest.stallDuration > 0 {
 				w.throughput = max(w.throughput, latest.usualCost)
 			}
@@ -128,6 +137,8 @@ func (w *window) addSample(latest windowSample) (hasTrialStarted bool) {
 	switch {
 	case isOpen:
 		w.limit = unlimitedWindow
+	case w.isDegraded:
+		w.limit = degradedCost
 	case w.trial != nil:
 		w.limit = w.getCost(max(minTargetLatency/2, latest.roundTripTime))
 	default:
@@ -173,6 +184,11 @@ func (w *window) continueTrial(latest windowSample) (opensWindow bool) {
 			t.sinceFall = 0
 		}
 		t.lowestLatency = latency
+	}
+	isSlow := t.lowestLatency >= degradedLatency+2*latest.roundTripTime
+	if isSlow && latest.hasFastPeer && t.sinceFall >= trialTimeout {
+		w.isDegraded, w.baseLatency, w.trial = true, 0, nil
+		return false
 	}
 	isNegligible := t.lowestLatency > 0 && t.lowestLatency <= minTargetLatency*2/3
 	isConfirmed := t.lowestLatency > 0 && (t.lowestLatency-t.initialBaseLatency).Abs() <= t.initialBaseLatency/8

@@ -162,3 +162,32 @@ func TestSharedStallThatEndsEarlierElsewhereRefusesNothing(t *testing.T) {
 		t.Error("refused nothing while other resources were served")
 	}
 }
+
+// The disks of the slow resource are saturated by other work, so no window lowers its latency.
+func TestResourceFarSlowerThanItsPeersHoldsFewRequests(t *testing.T) {
+	const offeredRate, capacity = 2, 20
+	slow, fast := newLoadModel(1, 0), newLoadModel(1, 0)
+	fast.clients[0].queue.config.Group = slow.clients[0].queue.config.Group
+	runBoth := func(duration time.Duration) (refusedCount int64) {
+		for range duration / sampleInterval {
+			_, refusedBySlow := slow.runLoad(sampleInterval, offeredRate, capacity)
+			_, refusedByFast := fast.runLoad(sampleInterval, offeredRate, capacity)
+			refusedCount += refusedBySlow + refusedByFast
+		}
+		return refusedCount
+	}
+	runBoth(5 * time.Second)
+	for slow.minLatency < 1500*time.Millisecond {
+		slow.minLatency += 50 * time.Millisecond
+		runBoth(sampleInterval)
+	}
+	if runBoth(5 * time.Second); slow.clients[0].pendingCount > 2*degradedCost || fast.clients[0].refusedCount > 0 {
+		t.Errorf("%d requests are pending, and the peer refused %d; expected at most %d and none",
+			slow.clients[0].pendingCount, fast.clients[0].refusedCount, 2*degradedCost)
+	}
+	slow.minLatency = 0
+	runBoth(time.Second)
+	if refusedCount := runBoth(5 * time.Second); refusedCount > 0 {
+		t.Errorf("refused %d requests after the recovery, expected none", refusedCount)
+	}
+}

@@ -34,7 +34,7 @@ func (r *route) newAdmissionQueues() (queues [classCount]*admission.Queue) {
 	for class := range queues {
 		isStallShared := func() bool { return r.client.areAllQueuesStalled(requestClass(class)) }
 		queues[class] = admission.NewQueue(admission.Config{
-			IsContended: isContended, IsStallShared: isStallShared, GetRoundTripTime: r.getRoundTripTime,
+			Group: &r.client.queueGroups[class], IsContended: isContended, IsStallShared: isStallShared, GetRoundTripTime: r.getRoundTripTime,
 		})
 	}
 	return queues
