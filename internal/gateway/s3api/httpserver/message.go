@@ -56,7 +56,8 @@ type Request struct {
 	Control      Control
 	// Early is nil if the server cannot start a response early.
 	Early EarlyWriter
-	// ArrivedAt is when the machine received the end of the head, on the operating system's wall clock. It may be zero.
+	// ArrivedAt is when the machine received the end of the head, on the operating system's wall clock. It is zero if
+	// that is unknown, and for a pipelined request.
 	ArrivedAt time.Time
 	// Arena is reset once the response has been sent.
 	Arena wipe.Arena

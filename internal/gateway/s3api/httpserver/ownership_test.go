@@ -115,3 +115,14 @@ func TestPauseWithinAHeadIsNoSocketWait(t *testing.T) {
 		t.Errorf("ArrivedAt is %s before the client has completed the head", completedAt.Sub(arrivedAt))
 	}
 }
+
+func TestPipelinedRequestHasNoArrivalTime(t *testing.T) {
+	client := sendRequest(t, startStepServer(t), "/")
+	readResponseBody(t, client)
+	time.Sleep(100 * time.Millisecond) // The kernel starts to take timestamps a little after the first socket has asked for them.
+	testutil.RequireValue(io.WriteString(client, "GET / HTTP/1.1\r\nHost: a\r\n\r\nGET /arrival HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n"))
+	responses := string(testutil.RequireValue(io.ReadAll(client)))
+	if !strings.HasSuffix(responses, time.Time{}.Format(time.RFC3339Nano)) {
+		t.Errorf("responses = %q, expected the zero time at their end", responses)
+	}
+}

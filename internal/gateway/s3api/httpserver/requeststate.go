@@ -24,6 +24,8 @@ type requestState struct {
 	readBuffer []byte
 	readBytes  int
 	head       []byte
+	// isPipelined means that the request arrived before the previous one ended, and so has waited for that.
+	isPipelined bool
 	// options and readErr are the results of readRequest.
 	options       connectionOptions
 	readErr       error
@@ -63,6 +65,7 @@ func newRequestState() *requestState {
 func (s *requestState) release() {
 	c := s.connection
 	s.reader.Reset(s)
+	s.isPipelined = false
 	s.connection, s.stream, s.request.Control, c.state = nil, nil, nil, nil
 	c.server.states.Put(s)
 }
@@ -101,7 +104,9 @@ func (s *requestState) readRequest() (options connectionOptions, err error) {
 	if err != nil {
 		return options, err
 	}
-	s.request.ArrivedAt = s.connection.arrivedAt
+	if s.request.ArrivedAt = s.connection.arrivedAt; s.isPipelined {
+		s.request.ArrivedAt = time.Time{}
+	}
 	if options, err = parseHead(s.head, &s.request); err != nil {
 		return options, err
 	}
@@ -158,4 +163,5 @@ func (s *requestState) endRequest() {
 		s.wipeInput()
 	}
 	s.connection.startPhase(false)
+	s.isPipelined = true
 }
