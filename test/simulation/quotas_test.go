@@ -91,6 +91,20 @@ func TestQuotaCountsPartsAndOldVersionsAndRefusesNoDeletion(t *testing.T) {
 		}
 		testutil.RequireNoError(c.t, c.admin.SetQuota(ctx, userID, client.Quota{}))
 		c.expectPut(userID, "large", 100_000, "")
+
+		// With versioning suspended, a write replaces the null version even if that is noncurrent.
+		for _, status := range []types.BucketVersioningStatus{"Suspended", "Enabled", "Suspended"} {
+			testutil.RequireValue(s3Client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+				Bucket: &userID, VersioningConfiguration: &types.VersioningConfiguration{Status: status},
+			}))
+			if status == "Enabled" {
+				c.expectPut(userID, "large", 1, "")
+				testutil.RequireNoError(c.t, c.admin.SetQuota(ctx, userID, client.Quota{Bytes: new(int64(1))}))
+			} else {
+				c.expectPut(userID, "large", 100_000, "")
+			}
+		}
+		c.expectPut(userID, "large", 100_001, quotaExceeded)
 	})
 }
 

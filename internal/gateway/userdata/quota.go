@@ -77,12 +77,21 @@ func (r *Request) CheckQuotaBeforeUpload(key envelope.RecordKey, sizeBytes int64
 	if _, err := r.LoadOpenConfig(); err != nil {
 		return err
 	}
-	var replaced Record
-	if quota, err = r.LoadQuota(); err != nil || r.ReadRecord(key, &replaced) != nil {
+	if quota, err = r.LoadQuota(); err != nil {
 		return err
 	}
-	after := usage.Usage
-	after.PartBytes += sizeBytes - replaced.Size
+	after, replacedKeys := usage.Usage, []envelope.RecordKey{key}
+	if key.Kind == envelope.KindCurrent && r.GetBucketFlags().HasFlag(flagVersioningSuspended) {
+		replacedKeys = append(replacedKeys, GetNoncurrentKey(key.Object, envelope.ID{}))
+	}
+	after.PartBytes += sizeBytes
+	for _, replacedKey := range replacedKeys {
+		var replaced Record
+		if r.ReadRecord(replacedKey, &replaced) != nil {
+			return nil // The record may be damaged, and the write may be its repair.
+		}
+		after.PartBytes -= replaced.Size
+	}
 	if !quota.Allows(&usage.Usage, &after) {
 		return newQuotaError(quota)
 	}
