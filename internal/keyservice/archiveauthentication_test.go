@@ -52,7 +52,7 @@ func (c *testCluster) appendToArchive(command state.Command, signer *seal.Store,
 	source.Buffer.Append(state.Encode(command), source.State.View().Mark)
 	_, _, err := writer.WriteSegments(c.ctx)
 	if err == nil && writesBase {
-		err = writer.WriteBase(c.ctx, config.Store, func(int) {})
+		err = writer.WriteBase(c.ctx, config.Store, func(int, bool) {})
 	}
 	testutil.RequireNoError(c.t, err)
 	return result

@@ -113,10 +113,10 @@ func writeSegments(ctx context.Context, writer *archive.Writer, demand *segmentD
 
 // maintainBase writes a base whenever writer needs one, and verifies its files meanwhile. advanced must follow its segments.
 func (t *term) maintainBase(ctx context.Context, writer *archive.Writer, advanced *signal, publish func() error) (err error) {
-	pace := func(partBytes int) {
+	pace := func(partBytes int, isBehind bool) {
 		bytesPerSecond := baseBytesPerSecond
 		isSpareCopy := writer.IsMirror() && !t.archiver.isFailing()
-		if isSpareCopy || (writer.IsContiguous() && writer.CheckHealth() == nil) {
+		if isSpareCopy || (!isBehind && writer.IsContiguous() && writer.CheckHealth() == nil) {
 			bytesPerSecond = rebaseBytesPerSecond
 		}
 		waitForEvent(ctx, time.Duration(partBytes)*time.Second/time.Duration(bytesPerSecond), nil)

@@ -19,6 +19,9 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
+// drillCacheDivisor limits a drill to an eighth of the memory, since it shares its machine with a running key node.
+const drillCacheDivisor = 4
+
 var errNoArchive = fmt.Errorf("the token names no backup repository, and --key-archive is not given: %w", wire.ErrInvalid)
 
 // ErrUnsigned means that a recovery cannot authenticate the key archive.
@@ -202,10 +205,13 @@ func prepareDirectory(ctx context.Context, search *archiveSearch) (Recovery, err
 
 // restoreDatabase returns a state of which only the view remains usable.
 func restoreDatabase(ctx context.Context, config RecoveryConfig, source *archive.Archive, directory string) (restored restoredCopy, _ error) {
+	cachedUserCount := database.GetDefaultCachedUserCount()
+	if config.IsDrill {
+		cachedUserCount /= drillCacheDivisor
+	}
 	// A read of damaged data also returns the error that the callback receives.
 	opened, err := database.Open(database.Config{
-		ParentDirectory: directory, Logger: slog.Default(), OnCorruption: func(error) {},
-		CachedUserCount: 1, // A drill shares its machine with a running key node.
+		ParentDirectory: directory, Logger: slog.Default(), OnCorruption: func(error) {}, CachedUserCount: cachedUserCount,
 	})
 	if err != nil {
 		return restored, err

@@ -74,7 +74,7 @@ func (r *testReplica) writeSegmentUpTo(sequence uint64) {
 }
 
 func (r *testReplica) writeBase() {
-	testutil.RequireNoError(r.t, r.writer.WriteBase(r.t.Context(), r.store, func(int) {}))
+	testutil.RequireNoError(r.t, r.writer.WriteBase(r.t.Context(), r.store, func(int, bool) {}))
 }
 
 // startArchive returns a leader that has archived a base at 2 and segments to 4 and 6.
@@ -115,7 +115,7 @@ func TestDeposedLeaderDoesNotDamageTheArchive(t *testing.T) {
 	}
 	requireRestoredSequence(t, leader.archive, 10)
 	leader.writeBase()
-	if err := deposed.writer.WriteBase(t.Context(), deposed.store, func(int) {}); !errors.Is(err, wire.ErrNotFound) {
+	if err := deposed.writer.WriteBase(t.Context(), deposed.store, func(int, bool) {}); !errors.Is(err, wire.ErrNotFound) {
 		t.Fatalf("error = %v, expected that the deposed leader misses its last file", err)
 	}
 	requireRestoredSequence(t, leader.archive, 10)

@@ -15,12 +15,16 @@ import (
 	"github.com/harbornote/shredstore/receipt"
 )
 
-// A new base replaces the segments once they exceed one of these limits. The
-// ratio bounds both the size of the archive and the amortized cost of bases.
+// A new base replaces the segments once they exceed one of these limits. The ratio trades the time
+// of a recovery against the amortized cost of bases (journal/key-recovery-speed.md). A mirror
+// is rarely read, and each one's base uses the leader's uplink.
 const (
-	maxSegmentToBaseRatio = 2
-	minRebaseBytes        = 512 << 20
-	maxSegmentCount       = 50_000
+	maxSegmentToBaseRatio       = 0.5
+	maxMirrorSegmentToBaseRatio = 2
+	// A base that is not minBaseLeadFactor times as fast as the segments is behind.
+	minBaseLeadFactor = 4
+	minRebaseBytes    = 512 << 20
+	maxSegmentCount   = 50_000
 )
 
 // maxConcurrentPartCount reaches 200 MB/s in a repository that writes and reads back one
@@ -36,19 +40,33 @@ func (w *Writer) NeedsBase() bool {
 	if expected := w.source.getSignersHash(view); expected != w.signersHash && expected != view.Archive.SignersHash && expected != (receipt.Hash{}) {
 		return true
 	}
+	ratio := maxSegmentToBaseRatio
+	if w.source.IsMirror {
+		ratio = maxMirrorSegmentToBaseRatio
+	}
 	return !w.isContiguous() || w.hasOutdatedSigner() || w.isDamaged || w.isConfirming || w.segmentCount > maxSegmentCount ||
-		w.segmentBytes > max(minRebaseBytes, maxSegmentToBaseRatio*w.baseBytes)
+		w.segmentBytes > max(minRebaseBytes, int64(ratio*float64(w.baseBytes)))
+}
+
+func (w *Writer) getSegmentBytes() int64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.segmentBytes
 }
 
 // WriteBase archives snapshot, which must not change, and then deletes the files
-// that it replaces, if the repository allows that. It calls pace for each part.
-func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace func(partBytes int)) error {
+// that it replaces, if the repository allows that. It calls pace for each part. isBehind means that
+// the segments that a recovery would replay after this base grow too fast.
+func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace func(partBytes int, isBehind bool)) error {
 	view, err := state.ReadView(snapshot)
 	if err != nil {
 		return err
 	}
 	signersHash := w.source.getSignersHash(view)
-	partCount, baseBytes, err := w.writeParts(ctx, snapshot, view.Mark, pace)
+	replacedBytes := w.getSegmentBytes()
+	partCount, baseBytes, err := w.writeParts(ctx, snapshot, view.Mark, func(partBytes int, totalBytes int64) {
+		pace(partBytes, totalBytes < minBaseLeadFactor*(w.getSegmentBytes()-replacedBytes))
+	})
 	if err != nil {
 		return err
 	}
@@ -58,7 +76,7 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 		return err
 	}
 	w.mutex.Lock()
-	w.baseSequence, w.baseBytes, w.segmentBytes, w.segmentCount = view.Mark.Sequence, baseBytes, 0, 0
+	w.baseSequence, w.baseBytes, w.segmentBytes, w.segmentCount = view.Mark.Sequence, baseBytes, w.segmentBytes-replacedBytes, 0
 	isDamaged := w.damagedSequence > view.Mark.Sequence
 	w.isUnconfirmed, w.isConfirming, w.isDamaged, w.unscrubbed = found.isUnconfirmed, false, isDamaged, nil
 	w.signersHash = signersHash
@@ -92,21 +110,21 @@ func (w *Writer) deleteFiles(ctx context.Context, files []file) {
 
 // writeParts returns once no part is being written. Their order does not matter, because
 // only the manifest makes them a base.
-func (w *Writer) writeParts(ctx context.Context, snapshot keytree.Store, end state.HistoryPosition, pace func(partBytes int),
+func (w *Writer) writeParts(ctx context.Context, snapshot keytree.Store, end state.HistoryPosition, pace func(partBytes int, totalBytes int64),
 ) (partCount int, baseBytes int64, _ error) {
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(maxConcurrentPartCount)
 	// The last part, which in a small state is the only one, needs no goroutine.
 	var writeLastPart func() error
-	err := state.Export(snapshot, func(chunk []byte) error {
+	err := state.Export(snapshot, func(body []byte) error {
 		if writeLastPart != nil {
 			writers.Go(writeLastPart)
 		}
-		part, body := file{kind: KindBasePart, incarnation: w.incarnation, end: end, partIndex: partCount}, slices.Clone(chunk)
+		part := file{kind: KindBasePart, incarnation: w.incarnation, end: end, partIndex: partCount}
 		writeLastPart = func() error { return w.writeFile(ctx, part, body) }
 		partCount++
 		baseBytes += int64(len(body))
-		pace(len(body))
+		pace(len(body), baseBytes)
 		return context.Cause(ctx)
 	})
 	if err == nil {

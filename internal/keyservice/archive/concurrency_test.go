@@ -58,7 +58,7 @@ func TestLargeFilesOverlapAndAreAllReadBack(t *testing.T) {
 				leader.applyCommand(&state.RecordEvent{})
 			},
 			writeFiles: func(ctx context.Context, leader *testReplica) error {
-				return leader.writer.WriteBase(ctx, leader.store, func(int) {})
+				return leader.writer.WriteBase(ctx, leader.store, func(int, bool) {})
 			},
 			expectedDuration: 2 * transferTime,
 		},

@@ -78,7 +78,7 @@ func TestSegmentThatFailedItsReadBackIsNotReliedOn(t *testing.T) {
 
 	// A base at an unchanged sequence overwrites the parts of the current one.
 	faulty.truncatedName = testutil.RequireValue(leader.archive.listFiles(t.Context())).files[0].getName(leader.archive.Cluster)
-	requireErrorClass(t, leader.writer.WriteBase(t.Context(), leader.store, func(int) {}), wire.ErrCorrupt)
+	requireErrorClass(t, leader.writer.WriteBase(t.Context(), leader.store, func(int, bool) {}), wire.ErrCorrupt)
 	faulty.truncatedName = ""
 	leader.requireRepairByNextWriter(8)
 }

@@ -71,7 +71,7 @@ func TestProvisionalSegmentsCountOnceTheirBaseIsComplete(t *testing.T) {
 	snapshot.applyUpTo(3)
 	r.writeSegmentUpTo(5)
 	r.writeSegmentUpTo(7)
-	testutil.RequireNoError(t, r.writer.WriteBase(t.Context(), snapshot.store, func(int) {}))
+	testutil.RequireNoError(t, r.writer.WriteBase(t.Context(), snapshot.store, func(int, bool) {}))
 	if sequence := r.writer.GetArchivedSequence(); sequence != 7 {
 		t.Fatalf("archived sequence = %d, expected 7", sequence)
 	}

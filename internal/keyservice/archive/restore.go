@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -15,6 +16,9 @@ import (
 // maxFetchCount bounds the files that a restore has requested and not yet applied.
 // A file has at most about maxSegmentBytes.
 const maxFetchCount = 32
+
+// minCachedReplayBytes of segments take longer to replay than the caches of a small state take to load.
+const minCachedReplayBytes = 16 << 20
 
 // ErrGap means that the archive has files that follow a missing one.
 var ErrGap = fmt.Errorf("the key archive has a gap: %w", wire.ErrNotFound)
@@ -57,19 +61,19 @@ func (a Archive) Restore(ctx context.Context, config state.Config, options Resto
 				restored.UnusedFile, found.end.Sequence+1, found.latest.end.Sequence, ErrGap)
 		}
 	}
+	if found.manifest.partIndex == 0 {
+		return Restored{}, fmt.Errorf("key archive file %s names no base part: %w", found.manifest.getName(a.Cluster), wire.ErrCorrupt)
+	}
 	var doneBytes int64
 	signedFiles := map[receipt.PublicKey]string{}
-	for fetched := range a.fetchFiles(ctx, found.listChainFiles()) {
+	restored.State, err = a.restoreChain(ctx, config, &found.chain, func(fetched fetchedFile) {
 		signedFiles[fetched.signer] = fetched.getName(a.Cluster)
-		if err := restored.applyFile(config, fetched, found.manifest.partIndex); err != nil {
-			return Restored{}, err
-		}
 		if doneBytes += int64(len(fetched.body)); options.ReportProgress != nil {
 			options.ReportProgress(doneBytes, found.baseBytes+found.segmentBytes)
 		}
-	}
-	if restored.State == nil {
-		return Restored{}, fmt.Errorf("key archive file %s names no base part: %w", found.manifest.getName(a.Cluster), wire.ErrCorrupt)
+	})
+	if err != nil {
+		return Restored{}, err
 	}
 	if options.Pin != (seal.SignersPin{}) {
 		if err := checkSigners(restored.State, options.Pin, signedFiles); err != nil {
@@ -112,22 +116,55 @@ func (a Archive) fetchFiles(ctx context.Context, files []file) iter.Seq[fetchedF
 	}
 }
 
-// applyFile opens r.State after the last of the base's partCount parts.
-func (r *Restored) applyFile(config state.Config, fetched fetchedFile, partCount int) (err error) {
-	switch {
-	case fetched.err != nil || fetched.kind == KindManifest:
-		return fetched.err
-	case fetched.kind == KindSegment && r.State != nil:
-		err = replaySegment(r.State, fetched)
-	case fetched.kind == KindBasePart:
-		if err = state.ImportChunk(config.Store, fetched.body); err == nil && fetched.partIndex == partCount-1 {
-			r.State, err = state.Open(config)
+// restoreChain imports the base and replays the segments. It passes each file that it has read to observe.
+func (a Archive) restoreChain(ctx context.Context, config state.Config, found *chain, observe func(fetchedFile)) (*state.State, error) {
+	files := found.listChainFiles()
+	takeFile, stopFetching := iter.Pull(a.fetchFiles(ctx, files))
+	defer stopFetching()
+	err := state.Import(ctx, config.Store, func(yield func([]byte, error) bool) {
+		for range len(files) - len(found.segments) {
+			fetched, _ := takeFile()
+			if observe(fetched); (fetched.kind != KindManifest || fetched.err != nil) && !yield(fetched.body, fetched.err) {
+				return
+			}
 		}
+	})
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && r.State != nil && r.State.View().Mark != fetched.end {
-		err = fmt.Errorf("key archive file %s belongs to another history: %w", fetched.getName(config.Cluster), wire.ErrCorrupt)
+	current, err := state.Open(config)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	if err := a.checkEnd(current, found.manifest); err != nil {
+		return nil, err
+	}
+	// The caches only speed up the replay, which returns any error of the store.
+	loadingContext, stopLoading := context.WithCancel(ctx)
+	var loading sync.WaitGroup
+	defer loading.Wait()
+	defer stopLoading()
+	if found.segmentBytes >= minCachedReplayBytes {
+		loading.Go(func() { _ = current.LoadCaches(loadingContext) })
+	}
+	for range found.segments {
+		fetched, _ := takeFile()
+		if err = fetched.err; err == nil {
+			err = cmp.Or(replaySegment(current, fetched), a.checkEnd(current, fetched.file))
+		}
+		if err != nil {
+			return nil, err
+		}
+		observe(fetched)
+	}
+	return current, nil
+}
+
+func (a Archive) checkEnd(current *state.State, applied file) error {
+	if current.View().Mark != applied.end {
+		return fmt.Errorf("key archive file %s belongs to another history: %w", applied.getName(a.Cluster), wire.ErrCorrupt)
+	}
+	return nil
 }
 
 func replaySegment(current *state.State, segment fetchedFile) error {

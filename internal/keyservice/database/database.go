@@ -71,12 +71,13 @@ type Database struct {
 	bufferFrozen    chan struct{}
 	// sublevelCount is the depth of level 0 after the last flush.
 	sublevelCount atomic.Int32
+	isImporting   atomic.Bool
 }
 
 // Open opens or creates a database, and loads the wrapped user keys in the
 // background. It fails with wire.ErrCorrupt if the database is damaged.
 func Open(config Config) (*Database, error) {
-	users, err := newUserTable(cmp.Or(config.CachedUserCount, getDefaultCachedUserCount()))
+	users, err := newUserTable(cmp.Or(config.CachedUserCount, GetDefaultCachedUserCount()))
 	if err != nil {
 		return nil, err
 	}

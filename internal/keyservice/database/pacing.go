@@ -18,9 +18,9 @@ const (
 	maxPacedSublevelCount = 30
 )
 
-// isPacingAllowed reports whether nothing waits for flushes or compactions to catch up.
+// isPacingAllowed reports whether nothing waits for an import, or for flushes or compactions to catch up.
 func (d *Database) isPacingAllowed() bool {
-	return d.ctx.Err() == nil && d.sublevelCount.Load() <= maxPacedSublevelCount &&
+	return d.ctx.Err() == nil && !d.isImporting.Load() && d.sublevelCount.Load() <= maxPacedSublevelCount &&
 		sumBufferBytes(d.listFrozenBuffers()) < maxBufferBytes
 }
 

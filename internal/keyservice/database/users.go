@@ -23,8 +23,8 @@ const (
 
 var errTableFull = errors.New("the table of wrapped keys is full")
 
-// getDefaultCachedUserCount uses at most half of the memory of the machine or control group.
-func getDefaultCachedUserCount() int {
+// GetDefaultCachedUserCount uses at most half of the memory of the machine or control group.
+func GetDefaultCachedUserCount() int {
 	return int(min(math.MaxInt32, heap.ReadMemoryLimit()/2/int64(userEntryBytes)))
 }
 

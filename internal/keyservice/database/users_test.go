@@ -114,7 +114,7 @@ func TestDefaultCacheFitsInTheControlGroup(t *testing.T) {
 	if testutil.RerunWithMemoryLimit(t, 1<<30) {
 		return
 	}
-	if userCount, expected := getDefaultCachedUserCount(), (512<<20)/userEntryBytes; userCount != expected {
+	if userCount, expected := GetDefaultCachedUserCount(), (512<<20)/userEntryBytes; userCount != expected {
 		t.Errorf("the cache holds %d users, expected %d", userCount, expected)
 	}
 }

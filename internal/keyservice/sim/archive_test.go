@@ -125,7 +125,7 @@ func (t *term) advanceArchive() (err error) {
 		}
 	}
 	if _, _, err = t.writer.WriteSegments(ctx); err == nil && (t.writer.NeedsBase() || t.drawChance(rebaseProbability)) {
-		err = t.writer.WriteBase(ctx, t.records, func(int) {})
+		err = t.writer.WriteBase(ctx, t.records, func(int, bool) {})
 	}
 	if err != nil {
 		return err

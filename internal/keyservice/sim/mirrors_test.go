@@ -62,7 +62,7 @@ func (t *term) advanceMirror(target *mirror, writer *archive.Writer) *archive.Wr
 		_, _, err = writer.WriteSegments(ctx)
 	}
 	if err == nil && (writer.NeedsBase() || t.drawChance(rebaseProbability)) {
-		err = writer.WriteBase(ctx, t.records, func(int) {})
+		err = writer.WriteBase(ctx, t.records, func(int, bool) {})
 	}
 	if err != nil {
 		return nil

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"io"
 	"log"
 	"math"
@@ -83,7 +84,7 @@ func (r *replica) loadSnapshot(snapshot raftpb.Snapshot) {
 		requireNoError(r.log.ApplySnapshot(snapshot))
 	}
 	r.records, r.membership = memoryStore{}, snapshot.Metadata.ConfState
-	requireNoError(state.ImportChunk(r.records, snapshot.Data))
+	requireNoError(state.Import(context.Background(), r.records, func(yield func([]byte, error) bool) { yield(snapshot.Data, nil) }))
 	r.state = requireValue(state.Open(r.newStateConfig(r.records)))
 	r.unarchived.Reset(r.state.View().Mark)
 	r.unmirrored.Reset(r.state.View().Mark)
