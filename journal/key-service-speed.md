@@ -1,7 +1,7 @@
 # The key service at 14,000 erasures/s, and its cost at 556/s
 
 **Targets.** 14,000 erasures/s in batches of 1, 50 and 10,000 beside 60,000 requests/s, with a receipt p99 of 2 s and a sign-up p99 of 50 ms.
-At the normal wave, less CPU on key nodes, and a sign-up p99 at most 20 ms above the write p99. **Only the two for the normal wave were met.**
+At the normal wave, less CPU on key nodes, and a sign-up p99 at most 20 ms above the write p99. **The first pass met only the two for the normal wave.** A [second pass](#second-pass-where-the-time-goes) follows.
 
 ## Method
 
@@ -64,3 +64,79 @@ Seal rounds, with their forced garbage collections, are about a quarter of a fol
 [cost-of-redesigns.md](cost-of-redesigns.md) suspected them of raising the write p99. The old build was run with and without those syncs, and nothing else changed.
 With them the write p99 was 14, 17 and 16 ms, and without them 45, 41 and 12 ms. The runs without came first on each pass, and two of them met a stall.
 So the syncs cost at most about 4 ms at the p99, and they do not explain 30 ms. They stay.
+
+## Second pass: where the time goes
+
+**Method.** `scripts/benchmark.sh --workload app --rate 60000 --users 400000 --warmup 2s --duration 10s --erasure-rate 14000 --erasure-batch N`, on a fresh cluster and 32 EPYC cores
+that ran nothing else. Temporary timestamps in the leader gave the stages. The tree was sparse, at 1.4 KB of log for a removal instead of 2.7, and no compaction or archive base ran.
+
+**There was no regression.** With batches of 50, alternated three times, bc18d5da had a sign-up p99 of 594, 125 and 122 ms and a receipt p99 of 1.9, 1.1 and 1.1 s.
+Its successor c3bbc3f7 had 64, 49 and 57 ms, and 0.95, 0.92 and 0.90 s. The earlier figures had measured the host.
+
+Each cell is the median and the p99 in ms, of c3bbc3f7, from one run. The medians of stages add up roughly; their p99s do not.
+
+| Stage of a sign-up | Kind | Batches of 50 | Of 10,000 | Of 1 |
+|---|---|---|---|---|
+| Queue | Waits for the interval of 20 ms, or for an epoch's build | 7; 20 | 7; 20 | 12; 83 |
+| The leader's log | Disk; waits for the Raft worker, which also applies | 2; 13 | 2; 20 | 12; 156 |
+| A majority | Sending, and the followers' disks and workers | 2; 12 | 3; 56 | 8; 165 |
+| Apply, with the entries around it | Computing | 0.1; 10 | 0.5; 13 | 91; 202 |
+| From the queue to the answer, those three included | The rest waits for the next epoch's build | 10; 25 | 15; 78 | 156; 289 |
+| Repository | Disk: a file of about 400 KB, mostly epochs | 6; 14 | 6; 17 | 8; 39 |
+| Mirrors, beyond that | Sending and disk | 2; 10 | 2; 12 | 10; 36 |
+| **At the client.** The limit is one log sync and one file, about 8 ms | | **30; 57** | **34; 99** | **209; 356** |
+
+| Stage of a receipt | Kind | Batches of 50 | Of 10,000 | Of 1 |
+|---|---|---|---|---|
+| The request commits | Disk, sending and computing | 10; 25 | 58; 86 | 165; 288 |
+| Its epoch is applied | Waits for earlier removals; a build computes for 8 ms | 30; 56 | 207; 469 | 5,766; 7,614 |
+| The removal is logged | Waits for two steps of 50 ms; a fence takes 8 ms | 74; 118 | 53; 111 | 70; 444 |
+| A round opens | Waits for the interval of 500 ms | 235; 499 | 216; 472 | 251; 1,526 |
+| The round closes | Seal stores, an epoch, the archive, and a step | 182; 200 | 171; 240 | 449; 1,280 |
+| A page of receipts is built | Computing, and waits for a core | 50; 114 | 9; 24 | 140; 283 |
+| **At the client.** The limit is the interval's wait and a round of about 50 ms: 300; 550 | | **602; 901** | **1,270; 1,409** | **over 10,000** |
+
+| Resource at 14,000/s in batches of 50 | Measured | Roofline above, at 40 million users |
+|---|---|---|
+| Building epochs | 42% of the sequencer's time, on up to four cores | 0.6 cores of cipher work |
+| Log | 21 MB/s | 39 MB/s |
+| Serial apply | 45% of the Raft worker's time | not counted |
+| Compaction | none ran | up to 200 MB/s |
+
+**The first limit is the serial apply, which the roofline had left out.** A request for one user took 90 µs of it on the leader, so 8,500/s filled it. Epochs then starved, and since a single
+erasure could pass itself in the backlog, 65,536 accumulated. A batch of 10,000 held the worker for 54 ms.
+
+## Second pass: changes
+
+| Change | Own effect |
+|---|---|
+| Small requests of one caller share a command (`MergedErasures`). If any needs its own outcome, the command changes nothing and each is proposed alone. | On a busy machine, from 7,100 to 9,400 requests/s, and the leader's apply of requests from 47% to 11% of its time |
+| At most 1,024 single erasures pass the backlog's limit between two admissions in order | Under overload the wait for an epoch fell from 7.1 to 0.6 s |
+| The write buffer has one B-tree for each kind of record, sorts users only in the flush, and sorts a large batch's kinds in parallel. Records share allocations. | `BenchmarkApplyErasures`, µs for each erasure, one run: a request of 10,000 from 7.0 to 3.8, an epoch from 25 to 20 |
+| A creation is answered from its callback, waits for its own sequence in the archive, and is spaced by 10 ms | Queue from 7; 20 to 4; 13 ms, and commit from 15; 78 to 10; 46 with batches of 10,000 |
+| A Bloom filter of request outcomes; shares are encrypted during the rotation; one lock for each proof | Not isolated |
+
+**Failed.** A hash table in front of the B-tree, with every sort deferred, gained nothing (36.3 and 35.9 µs): its one cache miss for each write cost as much as the descent.
+
+The second series met a noisy host, which withheld 134 to 335 s of CPU from each of the first five passes and 2 s from the last, a pass of the new build. So it does not compare the builds.
+
+| Batch | Build | Receipts/s | Receipt p99, s | Sign-up p99, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| 1 | Old, first series | 2,700 | over 10 | 356 | 124 |
+| | New: noisy, noisy, **quiet** | 7,700; 9,100; **14,000** | 9.8; 5.2; **1.4** | 578; 338; **177** | 3,375; 1,180; **102** |
+| 50 | Old: all noisy | 9,500; 11,600; 10,700 | 6.7; 2.7; 4.1 | over 10,000; 190; 214 | over 10,000; 164; 173 |
+| | New | 14,000; 11,600; **13,500** | 2.8; 3.7; **0.9** | 208; 220; **68** | 159; 196; **30** |
+| 10,000 | Old: two runs | 13,000; 14,000 | 2.6; 1.4 | 202; 94 | 184; 24 |
+| | New | 14,000; 14,000; **14,000** | 1.5; 1.6; **1.4** | 105; 77; **65** | 40; 28; **19** |
+| 50, with 100 storage processes | New, one noisy run | 9,500 | 6.7 | over 10,000, with 66 refusals | over 10,000, with 11% refused |
+
+In the quiet pass the median sign-up in batches of 50 fell from 30 to 24 ms, but its p99 did not.
+
+**What stands in the way of 50 ms.**
+
+- A sign-up passes two syncs in series, each of which carries the epochs before it, and apply runs on the Raft worker of every member. The write p99, with one sync, is already 19 to 30 ms.
+  The next step is to apply on another goroutine, which changes `multiraft` for all groups.
+- A batch of 10,000 still holds the worker for 36 ms. Slicing it was rejected on paper: after a failover, a refusal for a quota or a cancellation could follow a part of the batch.
+- Batches of 1 cost the leader one core more than batches of 50, for each call's goroutine, JSON, clock agreement and wait for the archive. Requests from different addresses do not merge, because an event record has one actor.
+- With 100 storage processes on those 32 cores, every stage took two to ten times as long, the epoch's build included, which waits for no other node. Fences took 29 ms and did not delay receipts.
+- At 40 million users two members on a busy machine removed 9,300 and 14,100 users/s without other load ([key-recovery-speed.md](key-recovery-speed.md)), so the target has no margin at that size.
