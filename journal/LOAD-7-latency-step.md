@@ -59,3 +59,13 @@ The attempt was undone, because it trades refusals in one partition for the star
 
 A queue time from the storage node was not built. With group commit, a write waits for one sync whether the disk is slow to answer or out of bandwidth, so that time is the same in both cases.
 Telling them apart needs the utilization of the CPU, the disk and the links of all three replicas. The gateway-wide queue judges by latency too, and would need the same.
+
+## Fix: a trial that refuses nothing
+
+The gateway's passive measurements could not tell the two cases apart, but an experiment can, and [a window](admission-control.md#measured-queues-in-place-of-latency) makes it without a refusal.
+All gateways see the same latency, so they make it at about the same time, and repeat it by the wall clock. The step detector is deleted.
+
+- **The script** with a delay that grows by 40 ms a second: 18,178 writes, and no refusal (one run). It was removed with the known issue.
+- **Tests:** `TestRisingLatencyOfAllDisksRefusesNothing` in the simulation, and `TestRisingLatencyRefusesNothing` for 1 to 48 queues.
+- **Cost:** a trial delays requests by twice the latency and 0.5 s. At a latency of 1.8 s, the p99 doubles.
+- **By design,** a partition that is slower than 500 ms while another is fast still gets refusals, because it would hold the connections of all others.

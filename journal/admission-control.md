@@ -135,3 +135,60 @@ The first large run with these queues refused 55,006 requests while one record n
 A longer round trip makes a partition's queue stand, and any excess of arrivals then counted as risen demand, even the workload's half-second burst. The limit that followed
 was computed for the former latency. In the model, delays of 100 to 400 ms with such bursts refused 44 to 80% of the requests, and none once an excess of 0.75 s was allowed.
 That this was the cause in the large run is inferred, since the run was not repeated. A delay that lasts over 30 s still causes refusals until the base latency has adapted.
+
+## Measured queues in place of latency
+
+Everything above judged by latency, which cannot tell a queue from a slower resource ([LOAD-7](LOAD-7-latency-step.md)). The gateway's own queue was in its sockets, where admission did not
+see it ([the full-size run](time-at-full-size.md)), and a stall of 2 s made it refuse the clients' whole backlog.
+
+| Option | Outcome |
+|---|---|
+| Storage reports its queue time | Not built. With group commit a write waits for one sync, whether the disk is slow to answer or out of bandwidth. |
+| The log times a small sync now and then | Not built. On a shared device that sync waits behind others, and the followers' figures would have to reach the gateway. |
+| **A window in the gateway, and a trial that holds requests instead of refusing them** | Chosen. The excess waits where it can be measured, ordered and dropped, and the experiment costs only latency. |
+| **The kernel's arrival time for the gateway's CPU** | Chosen. It deleted the sampling of the run queue, and the tracking of stalled partitions. |
+
+The count rule that tells a stall from an overload was kept, because a bounded connection pool hides the backlog from every queue.
+
+### Results
+
+`scripts/benchmark-overload.sh`, with the four scenarios side by side on 8 cores each of a quiet machine, three alternating runs. "After" is 4c56daf5. Each cell has the share of the
+peak, and the p99 in ms of served writes in the median second, from 5 s after the start. The peak itself varied from 25,000 to 42,000 writes/s with the host, which blurs the first row.
+
+| Scenario | Before | After |
+|---|---|---|
+| `gateway-cpu` | 81%, 338; 79%, 305; 52%, 309 | 59%, 225; 61%, 140; 102%, 136 |
+| `storage-cpu` | 122%, 2,408; 148%, 3,129; 98%, 10,093 | 103%, 4,129; 140%, 4,293; 136%, 2,245 |
+| `disk` | 95%, 274; 94%, 283; 95%, 270 | 90%, 259; 90%, 276; 92%, 272 |
+| `disk`: receipt p99 | 3,260; 3,523; 3,441 | 1,294; 1,524; 1,384 |
+| `stall` of 2.5 s, twice: refusals, with those after the fault | 127,000; 108,000; 197,000 | 14,000; 9,400; 7,900 |
+
+On 8 cores `storage-cpu` saturated the gateways too. They delayed their refusals, which exhausted the generator's connections, whose backlog then kept them saturated. Refusals are no longer delayed while
+storage refuses. The remaining refusals of `stall` came when one partition resumed before the others, which then seemed dead. After both fixes, single runs on 16 cores of a busy machine gave
+102% at 205 ms, and no refusal. They were not repeated on 8 cores.
+
+| Simulation | Before | After |
+|---|---|---|
+| All disks stall for 3 s | 1,363 of 3,500 refused | None |
+| Sync time rises to 700 ms in 36 s | 8,260 of 22,237 refused, p99 2.8 s | None, p99 4.4 to 6.7 s |
+| Twice the disks' capacity | p99 265 ms | p99 112 to 179 ms |
+
+### Wrong guesses
+
+| Guess | Evidence | Change |
+|---|---|---|
+| A window may close whenever the latency is high | After a stall, 48 windows shared the capacity equally, and the busy queues fell behind and refused. | It closes only if one stall does not explain the backlog. |
+| Multiplicative rounds converge | On a throttled disk the windows swung between 1 and 120, with a trial every second and a served p99 of 909 ms. | Little's law on a smoothed throughput: 178 ms. |
+| A trial may start from the known base latency | Each trial then measured the previous one's queue, and the base rose from 400 to 750 ms. | Every trial sends 25 ms of work. |
+| A loaded partition needs 1.5 times its base latency | In the simulation a write took up to three syncs, and 4,007 were refused. | 2.5 times |
+| An empty queue shows an idle resource | Noise raised the allowed wait to 150 ms. | The window must be half empty and the latency low. It still reaches 200 ms on a throttled disk. |
+| Each queue can judge by its own counts | With one exhausted pool for all partitions, a queue that got more than its usual share waited 5 s and refused nothing. | Queues share whether they are overloaded. |
+| A trial always ends | The disks of a slow partition were saturated by other partitions' followers, and its requests waited 5 s for 13 s. | A wait of 2 s beside a fast partition is an overload. |
+| The socket's wait is the gateway's alone | An independent tester got 503s from an idle gateway with slow heads and with pipelining. | Neither counts now. |
+
+### What stands in the way
+
+- **Gateway CPU.** Refusing costs about half a write, so at twice the peak the excess cannot even be refused in time. With 16,384 connections and the longest delay of 2 s, refusals are still a quarter of the responses.
+  The first seconds, in which thousands of connections open and nothing is refused yet, already serve only 45 to 71% of the peak.
+- **Throttled disks** pause for 100 ms at a time. A closed loop of 512 has a p99 of 200 to 227 ms on them, and a shorter queue leaves them idle.
+- **One user's flood** that keeps the CPU's queue under 30 ms is no overload. The others then have its latency: a p99 of 75 to 136 ms, against 18 ms under the old limit.
