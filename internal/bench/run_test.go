@@ -304,6 +304,18 @@ func TestLatencyIncludesTimeWithoutFreeConnection(t *testing.T) {
 	}
 }
 
+func TestQueueTimeoutRejectsRequestsWithoutFreeConnection(t *testing.T) {
+	t.Parallel()
+	var stall sync.Once
+	config := newTestConfig(t, httptest.NewServer(rewriteResponses("PUT", func(*httptest.ResponseRecorder) {
+		stall.Do(func() { time.Sleep(1500 * time.Millisecond) })
+	})))
+	config.MaxConnections, config.QueueTimeout = 1, 100*time.Millisecond
+	if writes := runConfig(t, config).Total.GetStatistics(report.Write); writes.Rejected == 0 || writes.Failed > 0 {
+		t.Errorf("writes = %+v, expected rejections and no failure", writes)
+	}
+}
+
 func TestUnansweredRequestsTimeOut(t *testing.T) {
 	t.Parallel()
 	release := make(chan struct{})

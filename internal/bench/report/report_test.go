@@ -97,3 +97,16 @@ func TestMergeRefusesMismatchedReports(t *testing.T) {
 		}
 	}
 }
+
+func TestServedP99ExcludesRefusals(t *testing.T) {
+	recorder := NewRecorder(testStart, time.Second, 50*time.Millisecond, 10*time.Second)
+	for index := range 1000 {
+		completed := testStart.Add(time.Duration(index+1) * time.Millisecond / 10)
+		recorder.RecordSamples(Sample{Kind: Write, Scheduled: testStart, Completed: completed}, Sample{Kind: Write, Outcome: Rejected, Scheduled: testStart, Completed: completed})
+	}
+	var report Report
+	report.SetSeries(recorder.CopySeries())
+	if p99 := report.Total.GetStatistics(Write).ServedP99; math.Abs(p99-99) > 1 {
+		t.Errorf("ServedP99 = %.1f ms, expected 99 ms", p99)
+	}
+}
