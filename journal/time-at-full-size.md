@@ -61,3 +61,8 @@ The gateways' CPU breaks first. Their queue is in the sockets, where admission d
 - **The limit on the rate is the gateways' CPU,** 140 µs for a request before the tunnel, so each must do less.
 
 I had expected the key lookups to set the tail, as the earlier run guessed. They are 8% of the mean and 4% of the slow requests' time.
+
+## After: commit 094a8eb5
+
+**Questions.** Did shorter rounds, event loops, admission by queues and routing around slow gateways move the typical request and the tail toward the floor, although they send more packets?
+Does the continuous backup keep its minute with 40 million users? One machine has shown neither.
