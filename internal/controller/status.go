@@ -170,7 +170,8 @@ func (o *observation) describeRecord(id wire.NodeID, node topology.Node) adminap
 		State: adminapi.NodeActive, IsUp: isUp, ReplicaCount: o.replicaCounts[id], LeaderCount: latest.LeaderCount,
 		DiskBytes: latest.DiskBytes, FreeBytes: latest.FreeBytes, IsDiskFull: o.hasFullDisk(id), DiskProblem: o.diskProblems[id],
 		Slowness: latest.Slowness, MaintenanceUntil: o.Maintenance.getEnd(node.Name, o.clusterTime),
-		VolumeCount: o.assessVolumes().ReplicaCounts[id], BlobDisks: o.assessVolumes().Disks[id],
+		DamagedRecordCount: latest.DamagedRecordCount,
+		VolumeCount:        o.assessVolumes().ReplicaCounts[id], BlobDisks: o.assessVolumes().Disks[id],
 	}
 	if isUp {
 		status.Release = latest.Build.Release

@@ -54,6 +54,7 @@ func (p *problemList) addDataProblems(status *adminapi.ClusterStatus) {
 	p.addCount(status.Partitions.Unavailable, adminapi.VerdictCritical, "unavailable partitions")
 	p.addCount(status.Volumes.Unavailable, adminapi.VerdictCritical, "unavailable volumes")
 	p.addCount(status.Volumes.Lost+status.Volumes.Incomplete, adminapi.VerdictCritical, "lost or possibly incomplete volumes")
+	p.addCount(status.Volumes.WithoutIntactReplica, adminapi.VerdictCritical, "volumes with damaged chunks on every replica")
 	p.addIf(status.NeedsAdoption, adminapi.VerdictCritical, "partitions wait for `partition adopt`")
 	p.addIf(status.Volumes.Open == 0, adminapi.VerdictCritical, "no volume is open for large objects")
 	p.addCount(status.Partitions.UnderReplicated, adminapi.VerdictDegraded, "under-replicated partitions")
@@ -85,7 +86,7 @@ func (p *problemList) addKeyProblems(status *keyapi.Status) {
 }
 
 func (p *problemList) addNodeProblems(nodes []adminapi.NodeStatus) {
-	addNodes := func(label string, isAffected func(adminapi.NodeStatus) bool) {
+	addNodes := func(severity adminapi.Verdict, label string, isAffected func(adminapi.NodeStatus) bool) {
 		var names []string
 		for _, node := range nodes {
 			if node.State != adminapi.NodeRemoved && node.State != adminapi.NodeDrained && isAffected(node) {
@@ -96,15 +97,18 @@ func (p *problemList) addNodeProblems(nodes []adminapi.NodeStatus) {
 		if len(names) > maxNamedNodes {
 			description += fmt.Sprintf(" and %d more", len(names)-maxNamedNodes)
 		}
-		p.addIf(len(names) > 0, adminapi.VerdictDegraded, description)
+		p.addIf(len(names) > 0, severity, description)
 	}
 	isImpaired := func(disk adminapi.DiskStatus) bool {
 		return disk.State != adminapi.NodeDrained && (disk.IsFull || disk.Problem != "")
 	}
-	addNodes("down", func(node adminapi.NodeStatus) bool { return !node.IsUp })
-	addNodes("slow", func(node adminapi.NodeStatus) bool { return node.Slowness != "" })
-	addNodes("wrong clock", func(node adminapi.NodeStatus) bool { return node.ClockOffsetSeconds != 0 })
-	addNodes("full or failed disk", func(node adminapi.NodeStatus) bool {
+	addNodes(adminapi.VerdictCritical, "the last scrub found records beyond repair (see `damage list`)", func(node adminapi.NodeStatus) bool {
+		return node.DamagedRecordCount > 0
+	})
+	addNodes(adminapi.VerdictDegraded, "down", func(node adminapi.NodeStatus) bool { return !node.IsUp })
+	addNodes(adminapi.VerdictDegraded, "slow", func(node adminapi.NodeStatus) bool { return node.Slowness != "" })
+	addNodes(adminapi.VerdictDegraded, "wrong clock", func(node adminapi.NodeStatus) bool { return node.ClockOffsetSeconds != 0 })
+	addNodes(adminapi.VerdictDegraded, "full or failed disk", func(node adminapi.NodeStatus) bool {
 		return node.IsUp && (node.IsDiskFull || slices.ContainsFunc(node.BlobDisks, isImpaired))
 	})
 }

@@ -37,6 +37,8 @@ type NodeStatus struct {
 	IsDiskFull bool `json:"disk_full,omitempty"`
 	// Slowness says why a key or storage node hands over its leaderships, or why a gateway fails /readyz.
 	Slowness string `json:"slowness,omitempty"`
+	// DamagedRecordCount counts the records that the node's last scrub could not repair from any replica.
+	DamagedRecordCount int `json:"damaged_record_count,omitempty"`
 	// MaintenanceUntil is the end of the node's maintenance window, if one is open.
 	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 	// DiskProblem says why a node that is running counts as down.

@@ -34,6 +34,8 @@ type VolumeCounts struct {
 	Synchronizing int `json:"synchronizing"`
 	// DamagedChunks counts the copies of chunks that failed a checksum and are not repaired yet.
 	DamagedChunks uint64 `json:"damaged_chunks"`
+	// WithoutIntactReplica counts the volumes in which each working replica has a damaged chunk. Unless those differ, a chunk is unreadable.
+	WithoutIntactReplica int `json:"without_intact_replica,omitempty"`
 	// StoredBytes counts one replica of each volume.
 	StoredBytes uint64 `json:"stored_bytes"`
 }

@@ -143,6 +143,8 @@ type Heartbeat struct {
 	Memberships []MembershipReport `json:"memberships,omitempty"`
 	// Returned lists the returned replicas that the node keeps.
 	Returned []ReturnedReplica `json:"returned,omitempty"`
+	// DamagedRecordCount is as in adminapi.NodeStatus.
+	DamagedRecordCount int `json:"damaged_record_count,omitempty"`
 	// KeptCopyCount counts the retired stores and the unassigned replicas that the node has not deleted.
 	KeptCopyCount int `json:"kept_copy_count,omitempty"`
 	// SlowMoves describes the node's partitions that have been changing for some time.

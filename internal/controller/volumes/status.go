@@ -99,6 +99,7 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 	count(&a.Counts.UnderReplicated, isUnderReplicated)
 	count(a.selectWaitCounter(m, v), (isUnderReplicated || v.track.lacksDestination) && v.Incoming == 0)
 	count(&a.Counts.Unavailable, (v.live&^withoutFiles).Count() < v.GetMajority())
+	count(&a.Counts.WithoutIntactReplica, v.live != 0 && v.live&^v.getDamagedSlots() == 0)
 	count(&a.Counts.Moving, v.Incoming != 0 || len(v.unassignedReplicas) > 0)
 	count(&a.Counts.Incomplete, len(v.Unmerged) > 0)
 	if len(v.Unmerged) > 0 && v.Incoming == 0 && v.isEmpty() {

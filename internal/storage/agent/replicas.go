@@ -127,6 +127,7 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval/2)
 	defer cancel()
 	heartbeat := placement.Heartbeat{Build: wire.GetBuild(), Placement: s.version, Slowness: s.health.endpoint.GetMonitor().GetSlowness().String()}
+	heartbeat.DamagedRecordCount = s.server.CountDamagedRecords()
 	var mutex sync.Mutex
 	var confirmations sync.WaitGroup
 	for id, r := range s.replicas {

@@ -127,6 +127,9 @@ func (r *replica) serveFindDamaged(request *wire.Decoder, reply []byte) ([]byte,
 // RequestScrub starts a scrub soon.
 func (s *Server) RequestScrub() { s.scrubber.RequestScrub() }
 
+// CountDamagedRecords returns the number of records that the last scrub could not repair.
+func (s *Server) CountDamagedRecords() int { return s.scrubber.GetDamagedCount() }
+
 func (s *Server) newScrubber() *maintenance.Scrubber {
 	return maintenance.NewScrubber(maintenance.ScrubConfig{
 		Engine: s.engine, FS: s.config.FS, Directory: s.config.Directory, Logger: s.config.Logger,

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,13 +74,22 @@ type ScrubConfig struct {
 
 // Scrubber schedules the verification of all records of a node, and resumes it after a restart.
 type Scrubber struct {
-	config   ScrubConfig
-	requests chan struct{}
+	config       ScrubConfig
+	requests     chan struct{}
+	damagedCount atomic.Int64
 }
 
 // NewScrubber returns a Scrubber that is idle until Run is called.
 func NewScrubber(config ScrubConfig) *Scrubber {
 	return &Scrubber{config: config, requests: make(chan struct{}, 1)}
+}
+
+// GetDamagedCount returns the number of records that the last scrub could not repair.
+func (s *Scrubber) GetDamagedCount() int { return int(s.damagedCount.Load()) }
+
+func (s *Scrubber) setDamagedCount(count int) {
+	s.damagedCount.Store(int64(count))
+	s.config.DamagedRecords.Set(float64(count))
 }
 
 // HasPendingRequest reports whether Run has yet to start a scrub for a call of RequestScrub.
@@ -97,7 +107,7 @@ func (s *Scrubber) RequestScrub() {
 // due, and one that left ranges unfinished repeats those with a growing delay.
 func (s *Scrubber) Run(ctx context.Context) {
 	progress := s.LoadProgress()
-	s.config.DamagedRecords.Set(float64(progress.LastDamagedCount))
+	s.setDamagedCount(progress.LastDamagedCount)
 	backoff := wait.Backoff{MinDelay: s.config.MinDelay, MaxDelay: max(maxScrubRetryDelay, s.config.MinDelay)}
 	// The first delay also lets the replicas start.
 	for retryDelay := s.config.MinDelay; ; s.SaveProgress(&progress) {
@@ -194,7 +204,7 @@ func (s *Scrubber) ScrubRecords(ctx context.Context, progress *ScrubProgress, sa
 			savedAt = time.Now()
 		}
 	}
-	s.config.DamagedRecords.Set(float64(progress.DamagedCount))
+	s.setDamagedCount(progress.DamagedCount)
 	if len(progress.Unfinished) > 0 {
 		s.config.Logger.Warn("the scrub could not check or repair some records, and will try again", "range_count", len(progress.Unfinished))
 		return true
