@@ -268,7 +268,7 @@ func (a *Archiver) refreshState(ctx context.Context, store *Store, queue *Queue)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if isNew {
+	if isNew || state.base == nil && base != nil {
 		a.status = ArchiveStatus{}
 	}
 	if isNew && state.point != nil {

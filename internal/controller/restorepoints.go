@@ -14,16 +14,21 @@ import (
 type roundSchedule struct {
 	startedAt time.Time
 	hasFailed bool
+	// lastBackupID is that of the queue at startedAt.
+	lastBackupID string
 }
 
 // writeRestorePoints runs a round of the continuous backup if one is due.
 func (l *leader) writeRestorePoints(ctx context.Context) error {
 	policy := l.getPolicy()
 	interval := time.Duration(policy.ContinuousBackupSeconds) * time.Second
-	if interval == 0 || l.getRepositoryLocation(policy) == "" || time.Since(l.rounds.startedAt) < interval || time.Since(l.heartbeats.createdAt) < contactWindow {
+	// A round may have lacked the backup that has just ended.
+	lastBackupID := l.GetQueue().LastBackupID
+	isDue := time.Since(l.rounds.startedAt) >= interval || lastBackupID != l.rounds.lastBackupID
+	if interval == 0 || !isDue || l.getRepositoryLocation(policy) == "" || time.Since(l.heartbeats.createdAt) < contactWindow {
 		return nil
 	}
-	l.rounds.startedAt = time.Now()
+	l.rounds.startedAt, l.rounds.lastBackupID = time.Now(), lastBackupID
 	store, err := l.openStore(policy)
 	if err != nil {
 		return err

@@ -235,7 +235,12 @@ func TestLossOfEveryStorageNodeLosesAtMostAMinuteAndSplitsNoBatch(t *testing.T) 
 		const writerID, erasedID = "batch-writer", "erased-later"
 		testutil.RequireValue(c.admin.CreateUsers(ctx, writerID, erasedID))
 		c.setContinuousBackup(15 * time.Second)
+		time.Sleep(5 * time.Second) // The first round finds no backup.
 		c.runJob(client.BackupRequest{Operation: client.BackupCreate})
+		time.Sleep(time.Second)
+		if status := testutil.RequireValue(c.admin.GetStatus(ctx)).Backup.Continuous; status.Error != "" {
+			c.t.Errorf("continuous backup = %+v after the first backup, expected no error", status)
+		}
 		c.requireProgress()
 		testutil.RequireNoError(c.t, s3Client.Put(ctx, erasedID, "photo", bytes.Repeat([]byte("x"), photoBytes)))
 		number := 0

@@ -1,0 +1,53 @@
+# Continuous backup and restore points
+
+**Problem.** The loss of all replicas of a partition lost up to a day of writes, and a faulty release of the application could not be undone.
+
+**Decision.** Every 15 s each leader writes the current state of the keys that have changed, as one more layer of the backup format. A restore point is a manifest whose entries name a backup's index and
+the newest such delta. `Reader.ReadIndex` joins the two, so fills, adoption, repairs, drills and verification work unchanged.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| `backup create` every 15 s | It scans every index, and rewrites all records after 24 layers |
+| Archiving the Raft log | A replay needs the whole partition, and an outage of the repository would block truncation |
+| A set of changed keys, filled by each write | The [change index](change-index.md) gives the same without a cost in `Apply`, and survives a change of leader |
+| A file for each partition and round | A node's partitions share bundles of 16 MiB instead |
+| Merging an hour of deltas in the repository | It reads 31 TB a day, or $620 of egress. A rollup reads the cluster instead. |
+| The whole chain in each delta, or in the manifests | Up to 52 KB for each partition and round, or 120 MB of manifests to restore one user. Each delta names the 16 before it. |
+| Blobs by their ID alone, resolved at the restore | Nothing would show that the blob is missing until then. The writer resolves them from memory, and reads a user's catalog only for old records or above 8 chunks. |
+
+## What the first design got wrong
+
+- **A delta from the new backup's index** would take as long as that backup did. The chain instead keeps the deltas that overlap the new base, and a rollup lands in the same way.
+- **A deferred user** must not be newer in the base than in the deltas, so the change of base waits for that user.
+- **Sparing all files since the oldest base** misses a blob that a rollup took over from a dropped delta. A prune takes the inventory of the oldest restore point, with the blobs of replaced records.
+- **A fill recorded the ID of its restore point.** Repeating `restore latest` would then start every user afresh, because other partitions keep adding points. Each entry has the ID of its last change.
+- **A rollback of only the objects that later deltas name** misses what changed during an outage, or in a lost lineage. It compares the partition with the source instead.
+
+## What failed
+
+- A task for each listed user read a block of every layer: a dry run for 10,000 users and 43 deltas had not ended after 4 minutes. One pass for all listed users of a partition takes 3.6 s.
+- A rollback to a partial restore point reverted those users to their older copies, and exited with 0.
+- The first model test let every backup end between two rounds, so it never kept a delta across a change of base. Two of four planted faults survived until they got tests of their own.
+
+## Cost to the main job
+
+The app workload at 39,300 writes/s on a quiet 32-core machine, with the repository on tmpfs, which stands for another machine. Three runs of 30 s each, alternately:
+
+```sh
+SHREDSTORE_CONTINUOUS_BACKUP=15s SHREDSTORE_BACKUP_REPOSITORY=/dev/shm/repository \
+  scripts/benchmark.sh --workload app --rate 80000 --warmup 9s --duration 30s --photo-lifetime 60s
+```
+
+| | Off | Every 15 s |
+|---|---|---|
+| Write p99, ms | 42.0, 17.3, 17.5 | 18.4, 17.4, 17.8 |
+| Write p99.9, ms | 73.2, 20.9, 22.9 | 27.4, 23.7, 21.6 |
+| Cores that the cluster used | 15.5, 14.3, 15.0 | 14.8, 15.0, 15.4 |
+| Duration of a round | | 4.4 to 7.5 s, so the recovery point was at most 23 s old |
+
+The difference in CPU is within the spread of the runs. In profiles on a busy machine, deltas took 16% of the storage nodes' CPU, or about 15 µs for each write: a third to read the values,
+one system call each, a quarter to scan the index, and the rest to encode, hash and write. Keeping the entries of the scan for blobs, instead of scanning again for the records, saved about 12% of that in one pair of profiles.
+
+Not measured: a rollup beside the load, the TLS and MD5 of an S3 repository, and values that have left the page cache. A rollup reads the whole index of its partition once an hour, because the change index covers two minutes.
