@@ -1,6 +1,6 @@
 # Event loops with pooled coroutines
 
-**Rejected.** The gateway keeps one goroutine for each connection. The loops saved up to 9% of its CPU time below saturation, but they lowered the peak and let one
+**Rejected;** [loops with steps](request-cost.md) later won. These loops saved up to 9% of its CPU time below saturation, but they lowered the peak and let one
 user's flood delay the others. `experiments/eventloops/eventloops.patch` has the whole implementation, with HTTPS, timeouts, drain, a simulated poller, tests and docs.
 It applies to e72989ac. Only the trace's `socket` stage was kept.
 
