@@ -83,11 +83,12 @@ func TestRoutingSendsEachUserToOneEndpoint(t *testing.T) {
 	defer second.Close()
 	config := newTestConfig(t, httptest.NewServer(handler))
 	config.Client.Endpoints = append(config.Client.Endpoints, second.URL)
-	config.RoutesByUser, config.MaxConnections, config.PreloadCount = true, 1000, 1
+	// With at most one other request in flight, the bound on an endpoint's load diverts nothing.
+	config.RoutesByUser, config.MaxConnections, config.PreloadCount = true, 2, 1
 	runConfig(t, config)
-	// The preload is the first write of each user. The bound on the load diverts a few later ones.
-	if loadCount := writeCount.Load() - int32(config.UserCount); divertedCount.Load()*4 > loadCount {
-		t.Errorf("%d of %d writes went to another endpoint than their user's preload", divertedCount.Load(), loadCount)
+	// The preload is the first write of each user.
+	if loadCount := writeCount.Load() - int32(config.UserCount); loadCount <= 0 || divertedCount.Load() != 0 {
+		t.Errorf("%d of %d writes went to another endpoint than their user's preload, expected none", divertedCount.Load(), loadCount)
 	}
 	for _, endpoint := range config.Client.Endpoints {
 		if _, isUsed := hosts.Load(endpoint); !isUsed {

@@ -3,11 +3,14 @@ package sites
 import (
 	"context"
 	"encoding/binary"
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +46,53 @@ func waitUntilConnectionsAreClosed(t *testing.T, gateway *harness.Node) {
 		}
 		return err
 	})
+}
+
+// waitUntilBackendIsIdle returns once HAProxy counts no session at a gateway. socketPath is that of its stats socket.
+func waitUntilBackendIsIdle(t *testing.T, socketPath string) {
+	const sessionCountColumn, anyProxy, serverType, anyServer = 4, -1, 4, -1
+	harness.WaitUntil(t, "HAProxy counts no session at a gateway", func() error {
+		connection, err := net.Dial("unix", socketPath)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		if _, err := fmt.Fprintln(connection, "show stat", anyProxy, serverType, anyServer); err != nil {
+			return err
+		}
+		rows, err := csv.NewReader(connection).ReadAll()
+		if err != nil || len(rows) < 2 || rows[0][sessionCountColumn] != "scur" {
+			t.Fatalf("show stat: rows = %q, error = %v, expected servers with the column scur", rows, err)
+		}
+		for _, row := range rows[1:] {
+			if row[sessionCountColumn] != "0" {
+				return fmt.Errorf("%s has %s sessions", row[1], row[sessionCountColumn])
+			}
+		}
+		return nil
+	})
+}
+
+func TestHAProxyDivertsNoSequentialRequestAtTheShippedBound(t *testing.T) {
+	t.Parallel()
+	// A path of t.TempDir may exceed the length of a socket address.
+	directory, err := os.MkdirTemp("", "haproxy-")
+	harness.RequireNoError(t, err)
+	defer os.RemoveAll(directory)
+	socketPath := filepath.Join(directory, "stats")
+	b := startBalancer(t, startRoutedCluster(t, 3), "maxconn 8000\n", "maxconn 8000\n    stats socket "+socketPath+"\n")
+	clients, userIDs, body := []harness.S3Client{b.newClient(true), b.newClient(false)}, createUsers(b.Cluster, 60), generateBody(noteBytes)
+	for _, userID := range userIDs {
+		for _, client := range clients {
+			waitUntilBackendIsIdle(t, socketPath)
+			harness.RequireNoError(t, client.Put(t.Context(), userID, "note", body))
+			waitUntilBackendIsIdle(t, socketPath)
+			harness.RequireNoError(t, checkObject(t.Context(), client, userID, "note", body))
+		}
+	}
+	if keyCount := b.sumMetric(cachedKeysMetric); keyCount != float64(len(userIDs)) {
+		t.Errorf("the gateways cache %v keys, expected one for each of %d users", keyCount, len(userIDs))
+	}
 }
 
 func TestHAProxyRoutesEachBucketToOneGateway(t *testing.T) {
