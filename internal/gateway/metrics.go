@@ -28,6 +28,8 @@ func (b *backend) registerMetrics(registerer prometheus.Registerer) {
 		func() float64 { return float64(b.ChunkCache.GetStatistics().HitCount) })
 	registerCounter("chunk_cache_misses_total", "Chunk reads that the chunk cache passed to storage.",
 		func() float64 { return float64(b.ChunkCache.GetStatistics().MissCount) })
+	registerCounter("overlapping_write_batches_total", "Batches of writes sent while another was in flight to the same partition.",
+		func() float64 { return float64(b.Storage.GetOverlappingWriteCount()) })
 	registerGauge("stream_buffer_bytes", "Memory reserved by uploads, downloads and large documents.",
 		func() float64 { return float64(b.Memory.GetUsedBytes()) })
 }

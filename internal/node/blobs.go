@@ -30,6 +30,8 @@ type StorageOptions struct {
 	IsBlobsOnly bool
 	// IsRecordsOnly means that the node has no blob disk.
 	IsRecordsOnly bool
+	// SegmentBytes is as in partition.Config. Only tests set it.
+	SegmentBytes int64
 }
 
 // Validate makes the directories absolute, and refuses one that is empty or repeated.

@@ -47,5 +47,6 @@ func (n *instance) runRecordStore(ctx context.Context, repositories *backup.Repo
 	return agent.Run(ctx, agent.Config{
 		DataDirectory: n.DataDirectory, Endpoint: n.endpoint, Placement: n.watcher, Volumes: n.blobs, Settings: n.Token.Settings,
 		Repositories: repositories, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, FS: n.Environment.FS, Exit: n.Environment.Exit,
+		SegmentBytes: n.Storage.SegmentBytes,
 	})
 }

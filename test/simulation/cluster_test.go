@@ -48,6 +48,8 @@ type layout struct {
 	keyNodeCount, storageNodeCount, gatewayCount, partitionCount int
 	// retainedKeyLogBytes, if small, makes a returning key node need a snapshot.
 	retainedKeyLogBytes int64
+	// storageSegmentBytes, if small, makes the logs of storage nodes change segments often.
+	storageSegmentBytes int64
 	// startDelay is the time after midnight UTC of 1 January 2000 at which the cluster is created.
 	startDelay time.Duration
 }
@@ -124,7 +126,8 @@ func (c *cluster) createMachines(layout layout) {
 	testutil.RequireNoError(c.t, os.WriteFile(c.getAccessKeyPath(), accessKey, 0o600))
 	for _, role := range []wire.Role{wire.RoleKey, wire.RoleStorage, wire.RoleGateway} {
 		for range counts[role] {
-			c.addMachine(role).config.Key.RetainedLogBytes = layout.retainedKeyLogBytes
+			config := &c.addMachine(role).config
+			config.Key.RetainedLogBytes, config.Storage.SegmentBytes = layout.retainedKeyLogBytes, layout.storageSegmentBytes
 		}
 	}
 }

@@ -234,6 +234,13 @@ func (m *machine) setSyncDelay(delay time.Duration) {
 	m.disk.UpdateCondition(func(condition *simdisk.Condition) { condition.SyncDelay = delay })
 }
 
+// reportLogWrite tells the running node's I/O scheduler of a write that a log on its device has made.
+func (m *machine) reportLogWrite(sizeBytes int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.process.files.GetScheduler().RecordLogWrite(sizeBytes)
+}
+
 // logWriter drops the lines of a killed process.
 type logWriter struct {
 	cluster *cluster

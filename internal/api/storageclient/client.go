@@ -29,10 +29,11 @@ type Client struct {
 	endpoint  *transport.Endpoint
 	placement *placement.Watcher
 	// routes maps a wire.PartitionID to its *route.
-	routes      sync.Map
-	pacer       pacer
-	userCosts   [classCount]admission.OwnerTable
-	queueGroups [classCount]admission.Group
+	routes                sync.Map
+	pacer                 pacer
+	userCosts             [classCount]admission.OwnerTable
+	queueGroups           [classCount]admission.Group
+	overlappingWriteCount atomic.Int64
 	// observer is nil except on a gateway. hasLostHistory means that its lostHistories is not empty.
 	observer       *observer
 	hasLostHistory atomic.Bool

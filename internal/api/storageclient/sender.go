@@ -97,6 +97,9 @@ func (p *pipeline[Reply]) sendOldestBatch(group *transport.FlushGroup, keptCount
 
 func (p *pipeline[Reply]) takeSenderLocked() *batchSender[Reply] {
 	p.inFlightCount++
+	if p.inFlightCount > 1 && p.limits == writeLimits {
+		p.route.client.overlappingWriteCount.Add(1)
+	}
 	if len(p.idleSenders) == 0 {
 		return &batchSender[Reply]{pipeline: p, session: clientSession{id: max(rand.Uint64(), 1)}}
 	}

@@ -9,12 +9,14 @@ import (
 // hostMetrics is one prometheus.Collector, so that a host can unregister all
 // its metrics when it closes.
 type hostMetrics struct {
-	syncDuration  prometheus.Histogram
-	writtenBytes  prometheus.Counter
-	electionsWon  prometheus.Counter
-	snapshotsSent prometheus.Counter
-	snapshotBytes prometheus.Counter
-	collectors    []prometheus.Collector
+	syncDuration      prometheus.Histogram
+	writtenBytes      prometheus.Counter
+	electionsWon      prometheus.Counter
+	snapshotsSent     prometheus.Counter
+	snapshotBytes     prometheus.Counter
+	appendsDuringSync prometheus.Counter
+	relayedReads      prometheus.Counter
+	collectors        []prometheus.Collector
 }
 
 func newHostMetrics(host *Host) *hostMetrics {
@@ -28,6 +30,11 @@ func newHostMetrics(host *Host) *hostMetrics {
 	metrics.electionsWon = metrics.addCounter("shredstore_raft_elections_won_total", "Times that a replica became leader.")
 	metrics.snapshotsSent = metrics.addCounter("shredstore_raft_snapshots_sent_total", "Snapshots that a peer installed.")
 	metrics.snapshotBytes = metrics.addCounter("shredstore_raft_snapshot_sent_bytes_total", "Snapshot bytes sent.")
+	metrics.appendsDuringSync = metrics.addCounter("shredstore_raft_appends_during_sync_total", "Appends of a leader whose earlier entries were not yet synced.")
+	metrics.relayedReads = metrics.addCounter("shredstore_raft_relayed_reads_total", "Batches of reads that a follower's relay confirmed.")
+	metrics.collectors = append(metrics.collectors, prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "shredstore_wal_preloaded_segments_total", Help: "New segments that were loaded into the page cache."},
+		func() float64 { return float64(host.log.GetPreloadCount()) }))
 	metrics.addGauge("shredstore_raft_unreachable_peers", "Peers that do not answer pings.", host.detector.CountSuspected)
 	metrics.addGauge("shredstore_wal_unretired_segments", "Segments that a restart would replay.", func() int {
 		first, active := host.log.GetReplayRange()

@@ -53,10 +53,12 @@ func (r *relayedRead) ObserveConfirmation(isConfirmed bool) {
 	r.settle(isConfirmed)
 }
 
-func (r *relayedRead) settle(isConfirmed bool) {
-	if !r.isSettled.Swap(true) {
-		r.ParallelRead.ObserveConfirmation(isConfirmed)
+func (r *relayedRead) settle(isConfirmed bool) (isFirst bool) {
+	if r.isSettled.Swap(true) {
+		return false
 	}
+	r.ParallelRead.ObserveConfirmation(isConfirmed)
+	return true
 }
 
 // addPart takes a slot with either read or voter, and confirms the read once both are known.
@@ -77,8 +79,9 @@ func (t *relayTable) addPart(part relaySlot) {
 		return
 	}
 	state := part.read.group.getTermState()
-	if state.Term == part.key.term && state.IsServing() && state.IsConfirmedBy([]wire.ReplicaID{part.voter}) {
-		part.read.settle(true)
+	isConfirmed := state.Term == part.key.term && state.IsServing() && state.IsConfirmedBy([]wire.ReplicaID{part.voter})
+	if isConfirmed && part.read.settle(true) {
+		part.read.group.host.metrics.relayedReads.Inc()
 	}
 }
 

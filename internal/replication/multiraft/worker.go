@@ -170,6 +170,9 @@ func (g *Group) deliverProposals() {
 	g.proposals, g.proposalBytes = g.spareProposals, 0
 	g.mutex.Unlock()
 	g.host.pacer.recordProposals(dataBytes)
+	if !g.replica.CanAcceptProposals(false) {
+		g.host.metrics.appendsDuringSync.Inc()
+	}
 	g.replica.Propose(proposals)
 	clear(proposals)
 	g.spareProposals = proposals[:0]

@@ -291,3 +291,6 @@ func (l *Log) EndBatchInterval() {
 	default:
 	}
 }
+
+// GetPreloadCount returns how many new segments have been preloaded since Open.
+func (l *Log) GetPreloadCount() int64 { return l.segments.preloadCount.Load() }

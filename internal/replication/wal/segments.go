@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -65,9 +66,10 @@ func (f *segmentFile) closeReader(readErr error) {
 
 // segmentSet tracks the files in the log directory.
 type segmentSet struct {
-	fs        vfs.FS
-	directory string
-	preloads  sync.WaitGroup
+	fs           vfs.FS
+	directory    string
+	preloads     sync.WaitGroup
+	preloadCount atomic.Int64
 
 	mutex    sync.RWMutex
 	files    map[SegmentID]*segmentFile
@@ -177,6 +179,7 @@ func (s *segmentSet) startPreload(file vfs.File, path string, sizeBytes int64) {
 	if err != nil {
 		return
 	}
+	s.preloadCount.Add(1)
 	s.preloads.Go(func() {
 		defer reader.Close()
 		for buffer := make([]byte, stepBytes); err == nil; {

@@ -36,6 +36,8 @@ type Config struct {
 	Repositories *backup.Repositories
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer
+	// SegmentBytes is as in partition.Config.
+	SegmentBytes int64
 	// SetReady is told whether the node is registered and runs its replicas.
 	SetReady func(bool)
 	// FS is the operating system's filesystem, which is the default, or a wrapper of it.
