@@ -45,6 +45,7 @@ func TestRepeatedStepsCommitOnce(t *testing.T) {
 			}}},
 		}))
 		for index := range 6 {
+			key += "-due" // A delete marker would move the write to a worker before its commit.
 			putVersion(index % 2)
 		}
 		var actual []string
