@@ -122,3 +122,23 @@ is newer than the request. `blobclient`'s cooldown describes disks, not nodes. T
 ## Cost
 
 The old rule also moved leadership for a lasting difference of 40% and 2 ms, as with stolen CPU time. The smallest difference that counts is now 10 ms. The gain of the old rule was never measured.
+
+## Faster under saturation, and with TLS
+
+| Change | Outcome |
+|---|---|
+| Looser rules under saturation: 9 of 10 probes at 150 ms, or 12 of 16 at 50 ms; 3.5 s for a gateway | Rejected. `TestOversubscribedHostsBlameNoNodeInTenMinutes` blamed every node 4 to 10 times. No rule can react within 2 s and also ignore the stalls of 1.5 s that such hosts have. |
+| The same rule, but ten rounds a second until a late node is judged | Chosen. The rounds had slowed down after 12 late probes, halfway to the verdict. |
+| 3 s for a delayed gateway, with gaps of up to 0.5 s in the comparison; 6 s for one that only stalls | Chosen. Without the gaps, one round without an answer restarted the time, and the gateway stayed ready in 1 of 5 seeds. |
+
+In the simulation, a delayed key leader hands over within 4 s and a delayed gateway is unready within 5 s, in 6 of 6 seeds. On real processes that had just been saturated, gateways took 3.3 to 3.8 s.
+
+**TLS.** With a new connection for each waiting request, the first hiccup started a storm of handshakes on HAProxy's two threads. All health checks timed out, and every request failed from then on, without any fault.
+The benchmark now opens 1,024 connections gradually and leaves HAProxy all its threads. A load balancer that is short of CPU for handshakes still amplifies a stall, as in the two runs above 6 s.
+
+**The unexplained 421 and 1,245 ms** did not recur in two runs of each case (28 and 54 ms; 24 and 37 ms), so their cause is not established. The benchmark now logs the p99 of each second. That showed two ways
+to such figures: a stall of the shared host, which hit two clusters in the same second, and a backlog from the first 2 s, which drains slowly at 70% of the peak. A node delayed by 500 ms missed the target in both runs, with such a backlog.
+One of three runs of a returning zone had 1,767 ms for 6 s, which is unexplained.
+
+The other users' p99 is not measured apart from the total. The remaining trackers were reviewed again and [stay](#trackers-that-stay); the key leader's `isolationMonitor` tests the archive and the root, which no probe of a node covers.
+Admission's own tracker of stalled partitions is deleted.
