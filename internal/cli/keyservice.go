@@ -136,7 +136,7 @@ func addRecoveryAdvice(err error) error {
 		return fmt.Errorf("%w; pass --mirror for each copy of a storage node's %s directory or, if those are gone for good, --storage-lost",
 			err, mirrorapi.DirectoryName)
 	case errors.Is(err, keyservice.ErrForked):
-		return fmt.Errorf("%w; mount the repository that was in use since then or, to give up the changes since that recovery, pass --storage-lost", err)
+		return fmt.Errorf("%w; mount the repository that was in use since then or, to give up the mirror's changes, pass --storage-lost", err)
 	case errors.Is(err, keyservice.ErrUnsigned):
 		return fmt.Errorf("%w; if you trust the repository, pass --allow-unsigned", err)
 	case errors.Is(err, wire.ErrUnavailable) || errors.Is(err, wire.ErrCorrupt):
@@ -202,7 +202,7 @@ func (o *recoverOptions) printRecovery(command *cobra.Command, recovery keyservi
 		fmt.Fprintln(output, "Warning: the key service found this repository rolled back. Check that no newer one exists.")
 	}
 	if recovery.ForkedMirror != "" {
-		fmt.Fprintf(output, "Warning: the mirror at %s continues a recovery from an outdated archive. The changes since that recovery are lost.\n", recovery.ForkedMirror)
+		fmt.Fprintf(output, "Warning: the mirror at %s continues a rollback, or a recovery from an outdated archive. Its changes since then are lost.\n", recovery.ForkedMirror)
 	}
 	if recovery.NeedsAdoption {
 		fmt.Fprintln(output, "No partition will run until you run `shredstore partition adopt`, once all storage nodes run.")

@@ -80,11 +80,11 @@ func (p *mirrorPlanner) areMirrorsRequired(view *state.View) bool {
 
 // hasOutageBeforeMirrors reports whether the repository has failed since before the first choice of mirrors, as
 // in an upgrade from release 0.5.0. It may then lack users that were acknowledged without any mirror.
+// An unverified history is no exception, because only the repository could verify it.
 func (p *mirrorPlanner) hasOutageBeforeMirrors(view *state.View) bool {
 	record := &view.Archive.Mirrors
-	isArchived := max(view.Archive.Sequence, p.term.logic.GetArchivedSequence()) >= record.Sequence
-	return record.Generation == view.GetFirstMirrorGeneration() && !isArchived && view.UserCount > 0 &&
-		p.term.replica.logic.IsHistoryVerified.Load() && p.term.archiver.isFailing()
+	isArchived := max(view.Archive.Sequence, p.term.logic.GetArchivedSequence()) >= record.FirstSequence
+	return record.Generation >= view.GetFirstMirrorGeneration() && !isArchived && view.UserCount > 0 && p.term.archiver.isFailing()
 }
 
 // isRepositoryCurrent reports whether the repository works, and has all that earlier mirrors were written for.

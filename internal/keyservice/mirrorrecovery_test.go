@@ -33,23 +33,32 @@ func listSegments(root string) []string {
 	return testutil.RequireValue(filepath.Glob(filepath.Join(root, "keys", "*", "000001", "segment-*")))
 }
 
-// rollBackKeyNodes creates halina during an outage, and restarts the key nodes on older copies while the mirrors are stopped.
-func (c *mirroredCluster) rollBackKeyNodes(isCopyInOutage bool) wire.StorageID {
-	mount, snapshots := c.unmountRepository(), c.t.TempDir()
-	if isCopyInOutage {
-		c.createUser("marek")
-	}
+// saveKeyDirectories returns a function that stops the key nodes and rolls their data directories back.
+func (c *mirroredCluster) saveKeyDirectories() (rollBack func()) {
+	snapshots := c.t.TempDir()
 	time.Sleep(maxTailCheckAge)
 	synctest.Wait() // No node writes until the virtual clock advances.
 	for _, node := range c.nodes {
 		copyDirectory(c.t, node.dataDirectory, filepath.Join(snapshots, node.name))
 	}
-	storageID := c.createUser("halina")
-	c.loseKeyDirectories()
-	stopMirrors(c.mirrors...)
-	for _, node := range c.nodes {
-		copyDirectory(c.t, filepath.Join(snapshots, node.name), node.dataDirectory)
+	return func() {
+		c.loseKeyDirectories()
+		for _, node := range c.nodes {
+			copyDirectory(c.t, filepath.Join(snapshots, node.name), node.dataDirectory)
+		}
 	}
+}
+
+// rollBackKeyNodes creates halina during an outage, and restarts the key nodes on older copies while the mirrors are stopped.
+func (c *mirroredCluster) rollBackKeyNodes(isCopyInOutage bool) wire.StorageID {
+	mount := c.unmountRepository()
+	if isCopyInOutage {
+		c.createUser("marek")
+	}
+	rollBack := c.saveKeyDirectories()
+	storageID := c.createUser("halina")
+	rollBack()
+	stopMirrors(c.mirrors...)
 	mount()
 	c.startNodes(c.nodes...)
 	return storageID

@@ -112,7 +112,7 @@ type Recovery struct {
 	NeedsMirrorComparison bool `json:"needs_mirror_comparison,omitempty"`
 	// NeedsAdoption means that the state may lack a restore or recovery of a partition.
 	NeedsAdoption bool `json:"needs_adoption,omitempty"`
-	// ForkedMirror names a mirror of a recovery from an outdated archive, whose changes are given up.
+	// ForkedMirror names a mirror of a rollback or of a recovery from an outdated archive, whose changes are given up.
 	ForkedMirror string `json:"forked_mirror,omitempty"`
 }
 
@@ -203,8 +203,9 @@ func prepareDirectory(ctx context.Context, search *archiveSearch) (Recovery, err
 	})
 }
 
-// restoreDatabase returns a state of which only the view remains usable.
-func restoreDatabase(ctx context.Context, config RecoveryConfig, source *archive.Archive, directory string) (restored restoredCopy, _ error) {
+// restoreDatabase returns a state of which only the view remains usable. repositoryView may be nil.
+func restoreDatabase(ctx context.Context, config RecoveryConfig, source *archive.Archive, directory string, repositoryView *state.View,
+) (restored restoredCopy, _ error) {
 	cachedUserCount := database.GetDefaultCachedUserCount()
 	if config.IsDrill {
 		cachedUserCount /= drillCacheDivisor
@@ -221,6 +222,9 @@ func restoreDatabase(ctx context.Context, config RecoveryConfig, source *archive
 	if err == nil {
 		restored.controller, err = restored.State.GetControllerState()
 	}
+	if err == nil && repositoryView != nil {
+		restored.hasDiverged, err = hasDivergedFrom(restored.State, repositoryView)
+	}
 	if err == nil && restored.controller.Document == nil {
 		err = checkControllerState(ctx, config.Settings)
 	}
@@ -228,6 +232,12 @@ func restoreDatabase(ctx context.Context, config RecoveryConfig, source *archive
 		return restored, err
 	}
 	return restored, opened.Flush(ctx)
+}
+
+// hasDivergedFrom reports whether restored has other commands than the history of view, as after a rollback of every key node.
+func hasDivergedFrom(restored *state.State, view *state.View) (bool, error) {
+	mark, isKnown, err := restored.GetMark(view.Mark.Sequence)
+	return restored.View().Incarnation == view.Incarnation && isKnown && mark != view.Mark, err
 }
 
 // checkControllerState fails if a recovered controller without an archived state would wait for the initial

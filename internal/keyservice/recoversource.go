@@ -17,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/mirrors"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 const (
@@ -31,7 +32,7 @@ var ErrMirrorsMissing = fmt.Errorf("the repository is unusable, or users were cr
 	"a majority of the key archive's mirrors on storage nodes: %w", wire.ErrUnavailable)
 
 // ErrForked means that the repository and a mirror each have changes that the other lacks.
-var ErrForked = fmt.Errorf("it continues a recovery that lacked the last changes of this repository: %w", wire.ErrConflict)
+var ErrForked = fmt.Errorf("it continues a recovery or rollback that lacked the last changes of this repository: %w", wire.ErrConflict)
 
 // restoredCopy is the state of one copy of the archive. It is zero if there is none.
 type restoredCopy struct {
@@ -41,6 +42,8 @@ type restoredCopy struct {
 	directory string
 	// mirror is empty for the repository.
 	mirror string
+	// hasDiverged means that it contradicts the repository within one incarnation.
+	hasDiverged bool
 }
 
 func (c *restoredCopy) removeDirectory(config RecoveryConfig) error {
@@ -65,6 +68,8 @@ type archiveSearch struct {
 	newest        restoredCopy
 	repository    *archive.Archive
 	repositoryErr error
+	// repositoryView is nil unless the repository was restored.
+	repositoryView *state.View
 	// repositoryExtent is zero if the repository could not be listed. Its Latest may be set only if the restore was incomplete.
 	repositoryExtent archive.Extent
 	listed           []*listedMirror
@@ -116,8 +121,11 @@ func (s *archiveSearch) findNewest(ctx context.Context) error {
 	return nil
 }
 
-// measureRepository sets s.repositoryExtent. It must precede the restore of any mirror.
+// measureRepository sets s.repositoryView and s.repositoryExtent. It must precede the restore of any mirror.
 func (s *archiveSearch) measureRepository(ctx context.Context) {
+	if s.newest.State != nil {
+		s.repositoryView = s.newest.State.View()
+	}
 	if s.repositoryErr == nil && s.newest.UnusedFile == "" {
 		s.repositoryExtent = archive.Extent{End: archive.GetEnd(s.newest.State.View()), IsUnconfirmed: s.newest.IsUnconfirmed}
 	} else if s.repository != nil {
@@ -160,12 +168,12 @@ func (s *archiveSearch) checkLaterFiles() error {
 func (s *archiveSearch) restoreCopy(ctx context.Context, source *archive.Archive, mirror string, options archive.RestoreOptions) error {
 	config, directory := s.RecoveryConfig, generateDirectoryName()
 	config.RestoreOptions = options
-	restored, err := restoreDatabase(ctx, config, source, filepath.Join(s.DataDirectory, directory))
+	restored, err := restoreDatabase(ctx, config, source, filepath.Join(s.DataDirectory, directory), s.repositoryView)
 	restored.directory, restored.mirror = directory, mirror
 	if err == nil && restored.IsUnconfirmed && !s.AllowsRollback {
 		err = archive.ErrRolledBack
 	}
-	if err == nil && s.repositoryExtent.End.IsBeyondOrigin(restored.State.View()) {
+	if err == nil && (restored.hasDiverged || s.repositoryExtent.End.IsBeyondOrigin(restored.State.View())) {
 		err, s.isForkAbandoned = ErrForked, restored.State.View().Archive.Conflict != ""
 	}
 	if err == nil {

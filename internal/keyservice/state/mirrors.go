@@ -33,6 +33,8 @@ type MirrorRecord struct {
 	// with a later generation has every user that was acknowledged under this one.
 	Generation uint64 `json:"generation"`
 	Sequence   uint64 `json:"sequence"`
+	// FirstSequence is that of the incarnation's first RecordMirrors. Earlier creations did not wait for its mirrors.
+	FirstSequence uint64 `json:"first_sequence,omitempty"`
 	// A base from before MinBaseSequence may have a signer that SignersHash, which follows
 	// ArchiveRecord.SignersHash, no longer accepts.
 	SignersHash     receipt.Hash `json:"signers_hash,omitzero"`
@@ -60,6 +62,9 @@ func (c *RecordMirrors) apply(tx *transaction) (any, error) {
 	}
 	archive := &tx.editControl().Archive
 	record := &archive.Mirrors
+	if record.Generation < tx.next.GetFirstMirrorGeneration() {
+		record.FirstSequence = tx.next.Mark.Sequence
+	}
 	record.MirrorPlan, record.Generation, record.Sequence = c.MirrorPlan, c.Generation, tx.next.Mark.Sequence
 	if record.SignersHash != archive.SignersHash {
 		record.SignersHash, record.MinBaseSequence = archive.SignersHash, record.Sequence
