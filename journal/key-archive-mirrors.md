@@ -129,6 +129,22 @@ limit, and a marker file, whose deletion would have to precede each first acknow
 The refusal recurred, because the guess that only a new writer lacks a base was wrong. A storage node can restart with an empty disk between two writes. Its writer then stored the next segment, and only afterwards checked the
 previous file. Now the storage node checks that file first, in the same request, for each segment and manifest (`TestMirrorsThatWereEmptiedBetweenTwoWritesDoNotPreventARecovery`). A separate request would add a round trip to each sign-up.
 
+## An outage that began before the first mirrors
+
+`TestUsersOfAnOutageBeforeTheFirstMirrorsSurviveARecovery` failed in 4 of 40 runs. Its rolling restart takes a few virtual milliseconds, and sometimes no node passes on that the history is verified.
+Only the repository can then verify it, and the leader required the first mirrors only for a verified history. `firstmirrors_test.go` forces that state with a cold start, and two related ones.
+
+| Fault | Result | Fix |
+|---|---|---|
+| An unverified history never required its first mirrors | `recover` succeeded without the user, which left only the later comparison. Rolled-back key nodes served without a conflict. | The condition is gone. |
+| Only the first generation could become required. A repository that hangs counts as failing after 10 s, and a change of the mirrors could come first. | The same `recover` | The state keeps the sequence of the first generation, and any generation is required while the repository lacks it. |
+| Key nodes that were rolled back during the outage wrote the first mirrors, which then reached further than the repository | `recover` chose the mirror, and lost the repository's users without a warning | It compares the mirror's checksum at the repository's end, and treats a difference as a fork. |
+
+Rejected: requiring the mirrors whenever a failing repository lacks the current generation. It needs no new field, but a mirror replaced in an outage without sign-ups would cost a TPM write and two mirrors in each recovery.
+
+Two costs remain, both refusals. Rolled-back key nodes now mark the seal stores, so the recovery from the repository needs `--storage-lost`, which then loses nothing.
+And a recovered leader can take the wait for its comparison for an outage, and require the mirrors for one generation.
+
 ## Cost
 
 The leader signs, sends and reads back each file four times instead of once, and each key node keeps 32 MiB more. The mirrors get as many segments as the repository. Sign-ups need no mirror while the repository works
