@@ -66,3 +66,55 @@ I had expected the key lookups to set the tail, as the earlier run guessed. They
 
 **Questions.** Did shorter rounds, event loops, admission by queues and routing around slow gateways move the typical request and the tail toward the floor, although they send more packets?
 Does the continuous backup keep its minute with 40 million users? One machine has shown neither.
+
+**Differences.** The machines were new ones, and about as busy. Twelve of them were a MinIO repository, so the 600 storage nodes had 386. The continuous backup was on in the main run.
+The generator followed `/readyz` with HAProxy's bounded load, and the preload had **warmed the key caches**. All changes were made together, and each figure is from one run, so only ratios to the floor compare.
+
+| Phase | Limit | Half; 90%; last | Before | Why the last were last |
+|---|---|---|---|---|
+| Create 40 million users | As before | 320; 321; 321 s | 249; 249; 249 s | No tail. The slowdown is unexplained: another leader machine, or four times as many bases of the key archive |
+| Write one note each | 55 s | 111; 151; **350 s** | 114; 128; 145 s | Users were now bound to gateways. One lost 60% of its CPU time, and gave 2.3 million 503s to a closed loop of 512 connections |
+| Full backup, 67 GiB | Not counted | 244 s in all | | The repository: for the first minute all traffic passed through one of its machines |
+| A write, at 199,500/s | 20 ms typical, 161 ms for the slowest 1% | **35 ms; 367 ms (1.7 and 2.3 times the limit).** The generators' p99: 240; 565 ms; over 1% refused | 2.4 and 2.6 times | Slower machines: three gateways, which lost 16 to 45% of their CPU time, had 68% of the traces above 200 ms |
+| A read, at 187,100/s | The same | 32 ms; 322 ms | 39; 688 ms | The same, and one record node with slow reads |
+| A receipt, at 3,600/s | Not counted | 1.1 s; 2.2 s | 2.0; 4.5 s | Not traced |
+| A sign-up | Not counted | 101 ms; 363 ms | 214; 705 ms | Not traced |
+| Read back 960,000 objects | Not counted | 3.3; 4.4; 4.5 s | 2.3; 3.1; 3.4 s | |
+
+| In the main run | Computing | Sending | Disk busy | TCP segments/s |
+|---|---|---|---|---|
+| Gateway | 27% (was 31) | 25% (25) | | 73,000 (70,000) |
+| Record node | 31% (26) | 22% (17) | 22% (16) | 59,000 (45,000) |
+| Key leader | 45% (44) | 18% (16) | | 119,000 (130,000) |
+
+| Stage | Mean, ms | Before | Traces above 200 ms |
+|---|---|---|---|
+| `socket` | 2.8 | 5.4 | 90 |
+| `key` | 0.3; 1.8% of the requests wait | 3.8; 11.6% | 3 |
+| `batch` | 4.0 | 5.5 | 32 |
+| `network` | 12.5 | 19.2 | 65 |
+| `raft` | 8.9 | 9.8 | 19 |
+| `sync` | 2.1 | 4.6 | 5 |
+| `reply` | 1.6 | 2.0 | 18 |
+| The others | 0.9 | 1.1 | 22 |
+
+No answer of the main run was wrong, all 468,000 receipts verified, and 0.2% of the writes got 503. The continuous backup needed about a minute to catch up with the five minutes since the full one.
+In nine samples after that, the recovery point was 15 to 30 s old, and the repository's disks wrote 220 MB/s. No restore was run.
+
+| Offered writes/s | Served (before) | Write p50 | Refused or failed | Gateways busy | Receipt p99 |
+|---|---|---|---|---|---|
+| 200,000, no wave, no backup | 201,900 (203,300) | 40 ms | **1.4%** (0.5%) | | |
+| 400,000 | 388,000 (368,600) | 84 ms | 2.0% (5.8%) | 68% | 1.5 s |
+| 600,000 | 444,600 (426,300) | 4.3 s | 18% (20%) | 78% | 2.3 s |
+
+- **The new admission refused more at the normal rate.** Two record nodes were slow during the first row, and the median refusal took 21 ms.
+- **One photo upload at 600,000 writes/s got 400 `RequestTimeout`,** which the generator counts as a wrong answer. Whether its own machine or the gateway had stalled is unknown.
+- The three mirrors of the key archive awaited a new base for at least three minutes after the bulk creation. The repository's archive was current.
+- A further run beside the backup is void. I started it before four generators had finished their preload, and they rightly missed the notes that they had yet to write. The later runs found every note.
+
+### What stands in the way
+
+- **The network and the hosts.** Three round trips of 6 to 7 ms are the floor's 20 ms, and its p99 of 161 ms is already three times the target. These machines cannot show 50 ms.
+- **The typical write is within twice the limit.** What remains above it is `batch`, `socket`, `sync` and `reply`, 10 ms together. Removing the pacing costs packets, of which a record node already sends a third more.
+- **The tail is still a few slow gateways.** A bound on the requests in flight moves load only once a queue exists, and a gateway with over 1% of the requests sets the p99. Repeating a slow read on another gateway would need the load balancer or the client; that was not built.
+- **The rate** ends near 440,000 writes/s on 192 gateway cores, of which the tunnel and other guests take about as much as the gateways.

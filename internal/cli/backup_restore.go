@@ -88,8 +88,11 @@ func checkRestoreSource(request *client.BackupRequest, arguments []string, momen
 	if _, err := time.Parse(time.RFC3339, moment); hasMoment && moment != client.LatestBackupID && err != nil {
 		return newUsageError("--at is %q, expected latest or a time with its zone, such as 2027-01-08T14:30:00Z", moment)
 	}
-	if hasMoment == (len(arguments) > 0) || cmp.Or(moment, cmp.Or(arguments...)) == "" {
+	if hasMoment == (len(arguments) > 0) {
 		return newUsageError("give either an ID or --at")
+	}
+	if !hasMoment && arguments[0] == "" {
+		return newUsageError("the ID is empty")
 	}
 	if request.Rollback && (request.Prefix != "" || request.LostOnly || request.DiscardMinority) {
 		return newUsageError("--rollback excludes --prefix, --lost-only and --discard-minority")

@@ -33,6 +33,8 @@ func listExportedMetrics(t *testing.T, cluster *harness.Cluster) map[string]bool
 func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})
+	cluster.RunCLI("backup", "create") // The recovery point exists only once the continuous backup has started.
+	cluster.RunCLI("policy", "--continuous-backup", "1s")
 	for _, path := range []string{"../../deploy/prometheus/alerts.yml", "../../deploy/grafana/dashboard.json"} {
 		content, err := os.ReadFile(path)
 		harness.RequireNoError(t, err)
