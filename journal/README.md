@@ -29,6 +29,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Stopping a key node whose seal store is unreadable](seal-store-stop-guard.md)
 - [The NV indexes of a TPM store](tpm-nv-indexes.md)
 - [The gateway lease as a policy](gateway-lease.md)
+- [Deepening the key tree online](tree-deepening.md)
 
 ## Evidence and credentials
 
@@ -76,6 +77,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Permission does not outlive an incarnation](permission-and-incarnations.md)
 - [Repository errors: one classification and one retry policy](repository-errors.md)
 - [Four caveats of the manual that hid faults under defaults](restore-caveats.md)
+- [Continuous backup and restore points](restore-points.md)
+- [The repository's price and permissions](repository-price.md)
 
 ## Replication
 
@@ -110,6 +113,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The change feed and KMS calls](change-feed.md)
 - [Atomic batches and RenameObject](batches.md)
 - [Request tracing](request-tracing.md)
+- [The feed of changed users](changed-users.md)
+- [Quotas and usage counters](quotas.md)
 
 ## Speed
 
@@ -133,6 +138,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Background work and stalls of the storage nodes](background-pacing.md)
 - [The key service at 14,000 erasures/s, and its cost at 556/s](key-service-speed.md)
 - [The first speed changes of 0.6.0, measured together](speed-changes-together.md)
+- [Where the time goes at full size](time-at-full-size.md)
+- [Why the log's syncs stall, and what can yield to them](device-congestion.md)
+- [The cost of a request, and event loops with steps](request-cost.md)
+- [Waits between machines](waits-between-machines.md)
+- [Recovering 40 million keys, and the return of a stale member](key-recovery-speed.md)
 
 ## Checks and releases
 
@@ -258,6 +268,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-37: one wrong clock in a bare majority decided the time](KEY-37-wrong-clock-in-bare-majority.md)
 - [KEY-38: a wrong agreed time outlasts the correction of a clock](KEY-38-wrong-time-outlasts-correction.md)
 - [KEY-39: append-only credentials made the leader rewrite its archive](KEY-39-append-only-archive.md)
+- [KEY-40: A revoked storage token passes the comparison with the mirrors (partly fixed)](KEY-40-revoked-storage-token.md)
 - [LOAD-1: requests with a wrong signature starved a gateway](LOAD-1-quadratic-authentication.md)
 - [LOAD-2: one user's idle connections made a gateway refuse other users](LOAD-2-stalled-empty-uploads.md)
 - [LOAD-3: temporary credentials drove a gateway past its memory limit](LOAD-3-unreserved-memory.md)
@@ -391,6 +402,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-58: a second `returned recover` ended the migration of an unwritten user](RESTORE-58-second-recover-ends-migration.md)
 - [RESTORE-59: a restore undid requests that followed its start by up to 30 s](RESTORE-59-start-precedes-the-job.md)
 - [RESTORE-65: a restore undoes writes that precede its late start](RESTORE-65-writes-before-a-late-start.md)
+- [RESTORE-66: a restore or a merge can split a batch](RESTORE-66-restore-splits-batch.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

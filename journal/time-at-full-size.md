@@ -110,7 +110,7 @@ In nine samples after that, the recovery point was 15 to 30 s old, and the repos
 - **The new admission refused more at the normal rate.** Two record nodes were slow during the first row, and the median refusal took 21 ms.
 - **One photo upload at 600,000 writes/s got 400 `RequestTimeout`,** which the generator counts as a wrong answer. Whether its own machine or the gateway had stalled is unknown.
 - The three mirrors of the key archive awaited a new base for at least three minutes after the bulk creation. The repository's archive was current.
-- A further run beside the backup is void. I started it before four generators had finished their preload, and they rightly missed the notes that they had yet to write. The later runs found every note.
+- A further run beside the backup is void. I started it before four generators had finished their preload, and they rightly missed the notes that they had yet to write. The later runs missed none.
 
 ### What stands in the way
 
