@@ -23,8 +23,8 @@ recycled ring of 768 MiB did not. That left open whether reuse or the small size
 | `-ring 16`, and `-new-rate` of 250 MB/s | 3.2, and new ones | 700 | 33 | 545 to 570 |
 | `-ring 4`, and `-new-rate` of 250 MB/s | 0.8, and new ones | 700 | 29 | 515 to 615 |
 
-**An episode starts once about 8.5 GB of distinct blocks have been written, whether they are new or reused.** The two rows with a ring of 16 and a fourth writer reached 8.6 and 11 GB.
-It lasts 12 to 25 s, and limits the bytes, not the requests: direct writes and writes of 2 MiB change nothing. Only a block that was written a few seconds earlier stays cheap.
+**An episode starts once about 8.5 GB of distinct blocks have been written, whether they are new or reused.** The three rows with a fourth writer reached 8.6, 11 and 8 GB.
+It mostly lasts 12 to 25 s at these rates, and limits the bytes, not the requests: direct writes and writes of 2 MiB change nothing. Only a block that was written a few seconds earlier stays cheap.
 That fits a write cache of about 8 GB in the host, which is an inference. The earlier guess of a timer of 30 s was wrong: at 1,200 MB/s the first episode came after 7 s.
 
 So recycling packs, index tables and chunk files would gain nothing, and was not built. The product, which also sends 4,000 small requests a second, got 330 to 390 MB/s in episodes, with stalls of 50 to 90 ms.
@@ -36,7 +36,7 @@ The run on a machine that had just started shows a second cause. Writing 512 KiB
 | Change | Its own effect |
 |---|---|
 | A busy log loads each new segment into the page cache in the background | On a machine that had just started, a write with its sync took 1.8 to 2.6 ms between episodes at 50,000 writes/s. Without it, it took 3.2 to 6.7 ms at 60,000; on used memory the two rates take 1.0 to 1.2 and 1.3 to 2.6 ms. The device's bytes did not rise: 383 against 388 MB/s. |
-| Reclamation and compactions of the index stop while the log's syncs are slow, and in bursts | They wrote nothing in most 200 ms of an episode. The disk's load there fell from 320–450 to 320–370 MB/s. **The p99 at 50,000 writes/s did not improve**: 150 and 234 ms on new machines, against 185 on a used one without it. |
+| Reclamation and compactions of the index stop while the log's syncs are slow, and in bursts | They wrote nothing in most 200 ms of an episode. **The p99 at 50,000 writes/s did not improve**: 150 and 234 ms on new machines, against 185 on a used one without it. |
 | Chunks are written 256 KiB at a time, with pauses while the log is slow | Not timed by itself |
 | Flushes of the index wait before each step while the log is slow | Not timed by itself. Before, each flush took 30 to 60 MB/s of an episode for about a second. |
 

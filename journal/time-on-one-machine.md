@@ -1,0 +1,77 @@
+# Where the time goes on one machine
+
+The main job is the app workload: the most writes/s at a p99 of 50 ms. The cluster and the generator share 32 EPYC cores and one virtual disk. Every column is one run of
+`scripts/measure-stalls.sh --workload app --rate RATE --warmup 9s --photo-lifetime 60s`, without touching memory beforehand. No answer was wrong. **Nothing ran for more than 120 s.**
+
+## The limit
+
+| Resource | How it is counted | Limit |
+|---|---|---|
+| Disk, between episodes | 1,200 MB/s, at 5,541 bytes of log for each write (measured, three replicas) and a burst of 1.5 times the rate | About 135,000 writes/s |
+| Disk, in [an episode](device-congestion.md), which is a third of the time | 390 MB/s, less 20 to 50 for photos, flushes and keys. A burst may leave a backlog of 30 ms. | **44,000 to 47,000 writes/s** |
+| Cores | 27 usable ones, at the prototype's 75 µs for each request, in a burst | 115,000 writes/s |
+| One write | A write of the log with its sync takes 1.2 ms, and the gateway and the leader compute for 0.2 ms | 1.4 ms |
+
+41,700 writes/s met the p99 in the one run of three whose host was quiet. That is about nine tenths of the disk's limit, and a third of the cores'. The typical write takes nine times its limit, because it waits for rounds.
+
+## Before and after
+
+"Before" lacks [the log's priority and preloading](device-congestion.md#what-was-changed) and the gateways' event loops. "After" is c1beee3e, which has both. The rates differ, so the columns show causes and are no comparison.
+
+| | Before, new machine | Before | Before, on tmpfs | After, new machine | After | After, on tmpfs |
+|---|---|---|---|---|---|---|
+| Offered writes/s; seconds | 60,000; 48 | 50,000; 96 | 60,000; 24 | 41,700; 60 | 41,700; 60 | 60,000; 30 |
+| Cores that the host took | 0.0 | 0.0 | 0.6 | 2.1 | 0.7 | 2.6 |
+| **Typical write, ms** | 260 | 13.2 | 13.0 | 16.0 | **12.1** | 13.3 |
+| **Write p99, ms** | 1,745 | 185 | 220 | 115 | **37** | 1,655 |
+| Typical read; p99, ms | 138; 1,335 | 10.7; 24 | 12.5; 197 | 12.5; 53 | 10.8; 19 | 12.9; 1,671 |
+| Writes refused | 27,067 | 0 | 0 | 0 | 0 | 17,002 |
+| Seconds with a write p99 above 50 ms | 36 | 25 | 4 | 29 | 4 | 8 |
+| *The mean request, ms* | | | | | | |
+| Computing: `queue`, `gateway`, `apply`, `read` | 0.9 | 0.3 | 0.3 | 0.3 | 0.2 | 0.5 |
+| Waiting for a gateway's core: `socket`, `reply` | 9.9 | 0.7 | 2.7 | 2.1 | 0.7 | 11.9 |
+| Waiting for a key | 0.5 | 0.1 | 0.2 | 0.2 | 0.1 | 0.2 |
+| Waiting for the next batch: `batch` | 14.1 | 3.3 | 2.4 | 2.4 | 1.9 | 3.1 |
+| Sending, and the reply's round: `network` | 8.0 | 2.5 | 3.8 | 3.1 | 2.4 | 3.4 |
+| The followers' round and disk: `raft` | 8.9 | 3.7 | 4.7 | 3.8 | 3.6 | 5.1 |
+| On the leader's disk: `sync` | 34.6 | 5.4 | 0.7 | 4.7 | 1.8 | 0.5 |
+| *Requests above 50 ms, by longest stage* | | | | | | |
+| `sync`; `batch`; `raft` | 55; 7; 8% | 83; 15; 2% | 2; 7; 2% | 69; 6; 4% | 87; 6; 4% | 0; 4; 2% |
+| `socket`; `network` | 20; 9% | 0; 0% | 61; 24% | 11; 5% | 0; 0% | 84; 2% |
+| *The machine* | | | | | | |
+| Cores of gateways; storage; keys; generator | 11.8; 5.6; 1.9; 4.7 | 10.6; 4.7; 1.9; 3.9 | 12.6; 4.7; 1.7; 4.9 | 8.5; 5.5; 2.1; 3.5 | 8.8; 4.6; 2.2; 3.5 | 10.3; 4.8; 1.7; 4.6 |
+| The nodes' cores in the kernel: sockets, files, page faults | 7.0 | 5.6 | 5.2 | 6.3 | 5.3 | 5.4 |
+| Idle cores; the nodes' threads that wait for one | 7.0; 11.1 | 10.0; 6.1 | 7.3; 7.7 | 10.8; 6.9 | 11.9; 5.3 | 8.2; 7.8 |
+| Disk, MB/s; busy | 408; 65% | 388; 63% | | 318; 79% | 328; 64% | |
+
+In the quiet run after the changes, the mean request spends 2% of its time computing, 17% on the leader's disk, 7% waiting for a core, and 73% waiting for batches and rounds, which includes sending and the followers' disks.
+The stages are those of reads and writes together, because the histograms do not separate them. In the latest writes above 50 ms of that run, `sync` had 74% of the time and `batch` 14%.
+
+## Why the slowest were slowest
+
+1. **A slower disk.** Between episodes each second's write p99 is 18 to 33 ms, at 41,700 and mostly at 50,000 writes/s, bursts included. In the quiet runs nearly every second above 50 ms lies in an episode. A burst in one exceeds the disk's bandwidth, and the device also stalls for 50 to 90 ms.
+2. **A slower machine.** When the host takes two cores or more, syncs take twice as long, and reads are slow too. The first run on a new machine was also slow between episodes in all three trials of the changes, although its log no longer was.
+   The first use of memory by the other processes is suspected, but the host took CPU time in each, so that is not established.
+3. **More work.** Without the disk, 60,000 writes/s have a p99 of about 20 ms between bursts. Two of the bursts took 96 and 317 ms before the changes, mostly in the gateways' sockets. The run after them was overloaded for 6 s; its host was busy, and it was not repeated.
+
+## Against 0.5.0
+
+Alternating runs of 60 s at 41,700 writes/s, each version with its own generator. The first run of c1beee3e was the first on that machine. None had a 503.
+
+| Each run | c1beee3e | 0.5.0 |
+|---|---|---|
+| Write p99, ms | 115; 106; 37 | 142; 221; 113 |
+| Write median, ms | 16; 17; 12 | 15; 21; 13 |
+| Read p99, ms | 53; 48; 19 | 46; 69; 59 |
+| Read median, ms | 12; 13; 11 | 6; 8; 7 |
+| CPU seconds, with the setup | 2,138; 1,913; 1,997 | 2,101; 2,056; 2,110 |
+| Seconds that the cores waited for the host | 182; 354; 56 | 157; 270; 315 |
+
+**This does not prove a gain.** The write p99 was lower in each pair, but the ranges just overlap, and the only quiet run was one of c1beee3e. Long rounds have nearly doubled the median read.
+
+With four times the photos and bursts that double the rate, 31,200 writes/s had a write p99 of 54 ms and a read p99 of 20 ms (one run of 40 s, quiet host). Its three slow seconds were in one episode.
+
+## What stands in the way
+
+The target of 60,000 writes/s is **missed**. Its bursts put 500 MB/s of log on a disk that takes 390 for a third of the time, because all three replicas share it.
+[The ways around that](device-congestion.md#a-small-ring-lost) write more on every other disk, or keep fewer copies. With a disk for each replica, the gateways' CPU time in bursts comes next, while seven cores idle beside as many waiting threads.
