@@ -104,7 +104,12 @@ func (r *replica) readFoundRecord(found *lookup, scratch *[]byte) (record storag
 	if err := found.checkLostSpans(r.server.config.Endpoint.GetClock()); err != nil {
 		return record, err
 	}
-	return r.readRecord(&found.Item, true, scratch)
+	record, err = r.readRecord(&found.Item, true, scratch)
+	// The scrub reports the damage in the status. Once it has, further reads must not keep it running.
+	if errors.Is(err, wire.ErrCorrupt) && r.server.CountDamagedRecords() == 0 {
+		r.server.RequestScrub()
+	}
+	return record, err
 }
 
 func classifyLookup(result *storageapi.GetReply) storageapi.Status {

@@ -2,11 +2,13 @@ package partition
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/partition/maintenance"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
@@ -38,6 +40,25 @@ func TestScrubResumesAfterARestart(t *testing.T) {
 		if actual := restarted.scrubber.LoadProgress().LastDamagedCount; actual != earlierDamagedCount+1 {
 			t.Fatalf("damaged count = %d, expected the earlier %d and the record after the cursor", actual, earlierDamagedCount)
 		}
+	})
+}
+
+func TestReadWithoutAnIntactCopyStartsAScrub(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c, user, value := newTestCluster(t, 1, newSmallConfig()), newUser(1), newValue(1, 100)
+		c.commit(newPut(user, newKey(1), value))
+		c.retireLog()
+		for _, node := range c.nodes {
+			c.damageFiles(node, func(contents []byte) []byte { return bytes.ReplaceAll(contents, value, newValue(2, 100)) })
+		}
+		hasCountedDamage := func(node *testNode) bool { return node.server.CountDamagedRecords() == 1 }
+		if time.Sleep(time.Minute); slices.ContainsFunc(c.nodes, hasCountedDamage) {
+			t.Fatal("a scrub ran before the read")
+		}
+		if _, err := c.client.Get(t.Context(), user, newKey(1)); !errors.Is(err, wire.ErrCorrupt) {
+			t.Fatalf("error = %v, expected %v", err, wire.ErrCorrupt)
+		}
+		testutil.WaitUntil(t, waitTimeout, "a scrub has counted the record", func() bool { return slices.ContainsFunc(c.nodes, hasCountedDamage) })
 	})
 }
 
