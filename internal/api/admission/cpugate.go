@@ -9,6 +9,9 @@ import (
 const (
 	// No overload starts while fewer than minWaitingRequests wait for the CPU, however busy the host is.
 	minWaitingRequests = 256
+	// Nothing is refused while clients have at most maxUnrefusedRequests outstanding, because so few would only send again.
+	// It leaves a closed loop of 512 connections a margin for the error of the estimate.
+	maxUnrefusedRequests = 768
 	// During an overload, an owner with maxOwnerRequests is refused after a wait of dominantOwnerWait, so that the others need not be.
 	maxOwnerRequests  = 128
 	dominantOwnerWait = 2 * time.Millisecond
@@ -19,15 +22,18 @@ const (
 // CPUGate refuses the requests that have waited too long for the CPU of an overloaded gateway. The kernel's time of
 // arrival measures that wait, so a slow partition or key service never counts. It is safe for concurrent use.
 type CPUGate struct {
-	// allowedWait is the shedder's, in nanoseconds.
+	// allowedWait is the result of computeAllowedWait, in nanoseconds.
 	allowedWait atomic.Int64
 	// These counters become the next sample.
-	arrivals     completionCounter
-	refusedCount atomic.Int64
-	pacer        refusalPacer
+	arrivals              completionCounter
+	refusedCount          atomic.Int64
+	totalDelayNanoseconds atomic.Int64
+	pacer                 refusalPacer
 	// These fields belong to the goroutine of Run. The refusals so far will have been sent after remainingDelay.
 	shedder        shedder
 	remainingDelay time.Duration
+	// outstandingCount is the smoothed number of requests that wait, are being served, or await a delayed refusal.
+	outstandingCount float64
 }
 
 // RefuseRequest counts a request that has waited in its socket for wait, and whose owner has ownerCount admitted ones.
@@ -43,7 +49,13 @@ func (g *CPUGate) RefuseRequest(wait time.Duration, ownerCount *atomic.Int32) (i
 }
 
 // RecordResponse counts a response, and returns how long the caller must delay it. refusal is nil unless the response is one.
-func (g *CPUGate) RecordResponse(refusal error) time.Duration { return g.pacer.recordResponse(refusal) }
+func (g *CPUGate) RecordResponse(refusal error) time.Duration {
+	delay := g.pacer.recordResponse(refusal)
+	if delay > 0 {
+		g.totalDelayNanoseconds.Add(int64(delay))
+	}
+	return delay
+}
 
 // Run takes samples until ctx ends. getAdmittedCount returns the number of requests that are being served.
 func (g *CPUGate) Run(ctx context.Context, getAdmittedCount func() int64) {
@@ -66,5 +78,17 @@ func (g *CPUGate) takeSample(admittedCount int64) {
 		isStanding: isStanding, isDrained: isDrained && g.remainingDelay <= 0, isLong: isStanding && waitingCount >= minWaitingRequests,
 		hasRefused: g.remainingDelay > 0,
 	})
-	g.allowedWait.Store(int64(g.shedder.allowedWait))
+	delayedCount := g.totalDelayNanoseconds.Swap(0) / int64(sampleInterval)
+	g.outstandingCount += (float64(waitingCount+admittedCount+delayedCount) - g.outstandingCount) / float64(samplesPerSecond)
+	g.allowedWait.Store(int64(g.computeAllowedWait()))
+}
+
+// computeAllowedWait leaves a slow gateway the time to serve minWaitingRequests. One that is descheduled for longer
+// than the shedder's allowedWait would otherwise refuse most requests, and then be idle.
+func (g *CPUGate) computeAllowedWait() time.Duration {
+	if g.shedder.allowedWait == 0 || g.outstandingCount <= maxUnrefusedRequests {
+		return 0
+	}
+	servingTime := minWaitingRequests * time.Second / time.Duration(max(g.shedder.getThroughput(time.Second), 1))
+	return max(g.shedder.allowedWait, min(servingTime, MaxAllowedWait))
 }

@@ -32,9 +32,9 @@ type clientGroup struct {
 }
 
 type modelGateway struct {
-	gate   CPUGate
-	step   int
-	groups []*clientGroup
+	gate                CPUGate
+	step, eventsPerStep int
+	groups              []*clientGroup
 	// runnable holds the events that wait for the CPU, and delayed the refusals that have been decided, by step.
 	runnable []modelEvent
 	delayed  map[int][]*clientGroup
@@ -45,7 +45,7 @@ type modelGateway struct {
 }
 
 func newModelGateway(groups ...*clientGroup) *modelGateway {
-	return &modelGateway{groups: groups, delayed: map[int][]*clientGroup{}}
+	return &modelGateway{groups: groups, eventsPerStep: eventsPerStep, delayed: map[int][]*clientGroup{}}
 }
 
 func (g *modelGateway) runSteps(stepCount int) {
@@ -69,7 +69,7 @@ func (g *modelGateway) runSteps(stepCount int) {
 		if time.Duration(g.step)*time.Millisecond%sampleInterval == 0 {
 			g.gate.takeSample(g.admittedCount)
 		}
-		for range min(eventsPerStep, len(g.runnable)) {
+		for range min(g.eventsPerStep, len(g.runnable)) {
 			g.runEvent(g.runnable[0])
 			g.runnable = g.runnable[1:]
 		}
@@ -105,8 +105,12 @@ func (g *clientGroup) getP99Steps() int {
 }
 
 func TestRefusalsDoNotStarveASaturatedGateway(t *testing.T) {
-	const warmupSteps, measuredSteps, maxLatencySteps = 5_000, 20_000, 250
+	const warmupSteps, measuredSteps = 5_000, 20_000
 	for name, ownerCount := range map[string]*atomic.Int32{"many users": nil, "one user": new(atomic.Int32)} {
+		maxLatencySteps := 100
+		if ownerCount != nil {
+			maxLatencySteps = 10
+		}
 		clients := &clientGroup{rate: 2 * modelCapacity, idleCount: 8192, ownerCount: ownerCount}
 		gateway := newModelGateway(clients)
 		gateway.runSteps(warmupSteps)
@@ -156,11 +160,60 @@ func TestRefusalsAreDelayedOnlyIfTheCPULimitsTheThroughput(t *testing.T) {
 	} {
 		var pacer refusalPacer
 		for range 100 {
+			pacer.recordResponse(nil) // This is twice the capacity.
 			pacer.recordResponse(test.refusal)
 			pacer.updateDelay(test.isCPUSaturated)
 		}
 		if delay := pacer.recordResponse(test.refusal); delay > 0 != test.isDelayed {
 			t.Errorf("%s: delay = %s, expected a delay: %t", name, delay, test.isDelayed)
 		}
+	}
+}
+
+func TestClosedLoopOnASlowGatewayIsNotRefused(t *testing.T) {
+	const connectionCount, slowEventsPerStep = 512, 4
+	for name, initialFloodRate := range map[string]int{"calm start": 0, "after an overload": 10} {
+		clients, flood := &clientGroup{rate: 100, idleCount: connectionCount}, &clientGroup{rate: initialFloodRate, idleCount: 8192}
+		gateway := newModelGateway(clients, flood)
+		gateway.eventsPerStep = slowEventsPerStep
+		gateway.runSteps(10_000)
+		flood.rate, flood.unsentCount = 0, 0
+		gateway.runSteps(10_000)
+		if gateway.runSteps(60_000); clients.refusedCount > 0 {
+			t.Errorf("%s: refused %d requests and served %d, expected no refusal", name, clients.refusedCount, len(clients.latencySteps))
+		}
+	}
+}
+
+func TestRetriesOfASaturatedResourceAreDelayedWithoutSpareCPU(t *testing.T) {
+	var pacer refusalPacer
+	pacer.recordResponse(nil)
+	for range 5 {
+		pacer.recordResponse(errSaturated)
+	}
+	if delay := pacer.updateDelay(true); delay == 0 {
+		t.Error("delay = 0 after 5 refusals for each served request, expected a delay")
+	}
+}
+
+// Every request of a gateway that is descheduled for longer than minAllowedWait seems overdue, however short its queue is.
+func TestRefusalsLeaveADescheduledGatewayBusy(t *testing.T) {
+	const pauseSteps, runSteps, cycleCount = 70, 10, 500
+	clients := &clientGroup{rate: 100, idleCount: 1024}
+	gateway := newModelGateway(clients)
+	runCycles := func() (servedCount, refusedCount int) {
+		for range cycleCount {
+			gateway.eventsPerStep = 0
+			gateway.runSteps(pauseSteps)
+			gateway.eventsPerStep = eventsPerStep / 3
+			gateway.runSteps(runSteps)
+			servedCount, refusedCount = servedCount+len(clients.latencySteps), refusedCount+clients.refusedCount
+		}
+		return servedCount, refusedCount
+	}
+	runCycles()
+	minCount := cycleCount * runSteps * (eventsPerStep / 3) / eventsPerCompletion * 85 / 100
+	if servedCount, refusedCount := runCycles(); servedCount < minCount {
+		t.Errorf("served %d requests and refused %d, expected to serve at least %d", servedCount, refusedCount, minCount)
 	}
 }

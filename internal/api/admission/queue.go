@@ -54,9 +54,10 @@ type Queue struct {
 	// These counters become the next sample.
 	completed, fresh completionCounter
 
-	mutex   sync.Mutex
-	window  window
-	shedder shedder
+	mutex     sync.Mutex
+	window    window
+	shedder   shedder
+	retryLoop retryLoopDetector
 	// ordinary has priority over dominant, which holds the requests of owners who exceed their share.
 	ordinary, dominant waitList
 	// ordinaryLimitedAt delays the limits of ordinary, which may only have to work off the delay that a flood has caused.
@@ -142,14 +143,27 @@ func (q *Queue) enqueueLocked(ticket Ticket) (*waiter, error) {
 		q.refusedAt = ticket.admittedAt
 		return nil, ErrRefused
 	}
-	if list.maxCost > 0 && list.cost >= list.maxCost {
+	if q.isFullLocked(list) {
 		q.hasRefused = true
 		if list == &q.ordinary {
+			q.retryLoop.refusedCost += int64(ticket.cost)
 			return nil, errSaturated
 		}
 		return nil, ErrRefused
 	}
 	return list.addWaiter(ticket, list == &q.ordinary), nil
+}
+
+func (q *Queue) isFullLocked(list *waitList) bool {
+	if list.maxCost == 0 || list.cost < list.maxCost {
+		return false
+	}
+	return !q.holdsRetryLoopLocked(list) || q.isContended() || list.cost >= q.shedder.getThroughput(MaxAllowedWait)
+}
+
+// holdsRetryLoopLocked reports that the requests of list may wait for MaxAllowedWait, unless the queue is contended.
+func (q *Queue) holdsRetryLoopLocked(list *waitList) bool {
+	return q.retryLoop.isSuspected && list == &q.ordinary
 }
 
 // dispatchLocked admits waiters while the window has room.
@@ -238,6 +252,7 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	} else if hasTrial && q.window.limit == unlimitedWindow {
 		q.shedder.restartBacklog(float64(waitingCost)/float64(runningTrial.sampleCount), float64(waitingCost))
 	}
+	q.retryLoop.addSample(completed.cost, q.shedder.allowedWait > 0 && !q.window.isDegraded)
 	q.updateWaitLimitsLocked(now)
 	q.longestWait, q.hasRefused, q.hasDrained = 0, false, false
 }
@@ -279,9 +294,12 @@ func (q *Queue) isContended() bool { return q.config.IsContended == nil || q.con
 func (q *Queue) refuseOverdueLocked(now time.Duration) {
 	for _, list := range [...]*waitList{&q.ordinary, &q.dominant} {
 		timeout := maxWait + q.window.getExpectedLatency()
-		if q.hasOutage {
+		switch {
+		case q.hasOutage:
 			timeout = 0
-		} else if list.maxCost > 0 {
+		case q.holdsRetryLoopLocked(list):
+			timeout = MaxAllowedWait + sampleInterval/2
+		case list.maxCost > 0:
 			timeout = q.shedder.allowedWait + sampleInterval/2 // maxCost normally suffices.
 		}
 		for list.cost > 0 && list.getLongestWait(now) >= timeout {

@@ -13,7 +13,7 @@ func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	if completed != 1000*capacity || refused < 990*capacity {
 		t.Errorf("completed %d and refused %d in a second, expected about %d of each", completed, refused, 1000*capacity)
 	}
-	if queued, limit := model.clients[0].pendingCount, capacity*(90*time.Millisecond).Milliseconds(); queued > limit {
+	if queued, limit := model.clients[0].pendingCount, capacity*(80*time.Millisecond).Milliseconds(); queued > limit {
 		t.Errorf("requests in flight = %d, expected at most %d", queued, limit)
 	}
 	if _, refused := model.runLoad(2*time.Second, capacity/2, capacity); refused > 0 || model.isOverloaded() {
@@ -23,6 +23,7 @@ func TestOverloadKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 
 // A busy disk pauses for longer than minAllowedWait, although its mean capacity suffices.
 func TestOverloadEndsDespitePauses(t *testing.T) {
+	t.Parallel()
 	const offeredRate = 50
 	for cycle, maxRecoveryTime := range map[pauseCycle]time.Duration{
 		{50 * time.Millisecond, 160 * time.Millisecond, 75}:   5 * time.Second,
@@ -35,7 +36,7 @@ func TestOverloadEndsDespitePauses(t *testing.T) {
 			t.Fatal("isOverloaded = false at twice the capacity")
 		}
 		model.runCycles(maxRecoveryTime, offeredRate, cycle)
-		if _, refused := model.runCycles(30*time.Second, offeredRate, cycle); refused > 0 {
+		if _, refused := model.runCycles(5*time.Minute, offeredRate, cycle); refused > 0 {
 			t.Errorf("cycle %+v: refused %d requests after the capacity had returned, expected none", cycle, refused)
 		}
 	}
@@ -51,7 +52,7 @@ func TestOverloadEndsDespiteJitterOfASlowBackend(t *testing.T) {
 		t.Fatal("isOverloaded = false at twice the capacity")
 	}
 	model.runCycles(5*time.Second, offeredRate, cycle)
-	if _, refused := model.runCycles(30*time.Second, offeredRate, cycle); refused > 0 {
+	if _, refused := model.runCycles(time.Minute, offeredRate, cycle); refused > 0 {
 		t.Errorf("refused %d requests after the demand had fallen, expected none", refused)
 	}
 }
@@ -66,6 +67,7 @@ func TestOverloadWithPausesKeepsThroughputAndBoundsTheQueue(t *testing.T) {
 	if capacity := cycleCount * cycle.burst.Milliseconds() * cycle.burstCapacity; completed < capacity*99/100 {
 		t.Errorf("completed %d requests, expected at least 99%% of %d", completed, capacity)
 	}
+	model.runLoad(cycle.pause, offeredRate, 0) // The queue is longest at the end of a pause.
 	if pendingCount, maxCount := model.clients[0].pendingCount, offeredRate*cycle.pause.Milliseconds(); pendingCount > maxCount {
 		t.Errorf("requests in flight = %d, expected at most %d", pendingCount, maxCount)
 	}
@@ -122,7 +124,7 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 // With a bounded connection pool, arrivals level off at the capacity.
 func TestRisingDemandIsAnOverload(t *testing.T) {
 	const capacity = 50
-	for stepDuration, maxDelay := range map[time.Duration]time.Duration{sampleInterval: 14 * time.Second, time.Second: maxCatchUpTime + 6*time.Second} {
+	for stepDuration, maxDelay := range map[time.Duration]time.Duration{sampleInterval: 13 * time.Second, time.Second: maxCatchUpTime + 5*time.Second} {
 		model := newLoadModel(1, 8192)
 		for offeredRate := range capacity + int64(maxDelay/stepDuration) {
 			model.runLoad(stepDuration, offeredRate, capacity)
@@ -137,13 +139,20 @@ func TestRisingDemandIsAnOverload(t *testing.T) {
 func TestHighUnloadedLatencyIsNotAnOverload(t *testing.T) {
 	const maxRate = 50
 	for name, stepsPerIncrease := range map[string]int64{"gradual load": 500, "sudden load": 1} {
-		for _, warmupTime := range []time.Duration{0, 10 * time.Millisecond} {
-			model := newLoadModel(1, 0)
-			model.runLoad(warmupTime, 1, maxRate) // A few requests that need no backend.
+		for _, test := range []struct {
+			warmupTime       time.Duration
+			isRoundTripKnown bool
+		}{{0, true}, {10 * time.Millisecond, true}, {0, false}, {10 * time.Millisecond, false}} {
+			model, capacity := newLinkModel(), int64(maxRate)
+			if !test.isRoundTripKnown {
+				model, capacity = newLoadModel(1, 0), maxRate*11/10 // Only spare capacity works off the delay of a trial.
+			}
+			model.minLatency = 0
+			model.runLoad(test.warmupTime, 1, maxRate) // A few requests that need no backend.
 			model.minLatency = 200 * time.Millisecond
 			for step := range int64(60_000) {
-				if _, refused := model.runLoad(time.Millisecond, min(maxRate, step/stepsPerIncrease), maxRate*11/10); refused > 0 {
-					t.Fatalf("%s, warmupTime %s: refused a request after %d ms", name, warmupTime, step)
+				if _, refused := model.runLoad(time.Millisecond, min(maxRate, step/stepsPerIncrease), capacity); refused > 0 {
+					t.Fatalf("%s, %+v: refused a request after %d ms", name, test, step)
 				}
 			}
 		}
@@ -197,7 +206,11 @@ func TestBurstBehindADelayedLinkRefusesNothing(t *testing.T) {
 
 func TestLastingDelayOfALinkRefusesNothing(t *testing.T) {
 	const offeredRate, capacity = 20, 40
-	for _, latency := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 700 * time.Millisecond, 1200 * time.Millisecond, 1800 * time.Millisecond} {
+	// A trial precedes the overload, and its requests wait behind those that the backend already holds.
+	for latency, maxDelay := range map[time.Duration]time.Duration{
+		100 * time.Millisecond: 4 * time.Second, 400 * time.Millisecond: 8 * time.Second, 700 * time.Millisecond: 12 * time.Second,
+		1200 * time.Millisecond: 15 * time.Second, 1800 * time.Millisecond: 17 * time.Second,
+	} {
 		model := newLoadModel(1, 0)
 		model.minLatency = 5 * time.Millisecond
 		model.runLoad(10*time.Second-latency/2, offeredRate, capacity)
@@ -205,8 +218,13 @@ func TestLastingDelayOfALinkRefusesNothing(t *testing.T) {
 		if _, refused := model.runLoad(2*maxCatchUpTime, offeredRate, capacity); refused > 0 {
 			t.Errorf("latency %s: refused %d requests, expected none", latency, refused)
 		}
-		if _, refused := model.runLoad(4*time.Second+16*latency, 2*capacity, capacity); refused == 0 {
+		if _, refused := model.runLoad(maxDelay, 2*capacity, capacity); refused == 0 {
 			t.Errorf("latency %s: refused nothing at twice the capacity", latency)
+		}
+		for end := model.elapsed + maxCatchUpTime; !model.isOverloaded(); model.runLoad(time.Second, 2*capacity, capacity) {
+			if latency < time.Second || model.elapsed >= end {
+				t.Fatalf("latency %s: isOverloaded = false at twice the capacity", latency)
+			}
 		}
 	}
 }

@@ -11,6 +11,8 @@ const (
 	// A refusalPacer delays refusals by up to maxRefusalDelay, until there are responsesPerRefusal other responses for each.
 	responsesPerRefusal = 8
 	maxRefusalDelay     = 2 * time.Second
+	// A saturated resource may refuse maxSaturatedRefusals requests for each served one without that delay.
+	maxSaturatedRefusals = retryLoopFactor + 1
 )
 
 // refusalPacer delays the refusals of a gateway that has no spare CPU. A refusal costs almost
@@ -40,10 +42,11 @@ func (p *refusalPacer) recordResponse(refusal error) time.Duration {
 
 // updateDelay returns the longest delay of the next interval.
 func (p *refusalPacer) updateDelay(isCPUSaturated bool) time.Duration {
-	servedCount := p.servedCount.Swap(0)
+	servedCount, saturatedCount := p.servedCount.Swap(0), p.saturatedCount.Swap(0)
 	hasManyRefusals := p.refusedCount.Swap(0)*responsesPerRefusal > servedCount
 	// While the gateway admits more than storage can serve, a delay gains nothing, and only exhausts the clients' connections.
-	isStorageSaturated := p.saturatedCount.Swap(0)*responsesPerRefusal > servedCount
+	// Far more refusals take most of the CPU, however, and the resulting latency makes storage seem saturated.
+	isStorageSaturated := saturatedCount*responsesPerRefusal > servedCount && saturatedCount <= maxSaturatedRefusals*servedCount
 	delay := time.Duration(p.delayNanoseconds.Load())
 	if isCPUSaturated && hasManyRefusals && !isStorageSaturated {
 		delay = min(2*delay+time.Millisecond, maxRefusalDelay)

@@ -129,8 +129,11 @@ func TestRisingRoundTripTimeDelaysNothing(t *testing.T) {
 			t.Fatalf("refused %d requests at a p99 of %s, expected none at %s", refusedCount, model.getP99(), model.minLatency)
 		}
 	}
-	if _, refusedCount := model.runLoad(15*time.Second, 4*capacity, capacity); refusedCount == 0 {
+	if _, refusedCount := model.runLoad(13*time.Second, 4*capacity, capacity); refusedCount == 0 {
 		t.Error("refused nothing at four times the capacity")
+	}
+	if model.runLoad(13*time.Second, 4*capacity, capacity); !model.isOverloaded() {
+		t.Error("isOverloaded = false at four times the capacity")
 	}
 }
 

@@ -18,8 +18,8 @@ const (
 	maxLookupBatchCount   = 256
 	maxInFlightBatchCount = 16
 	maxQueuedLookupCount  = 1 << 16
-	// Admission limits nothing while fewer than minContendedLookupCount lookups are pending.
-	minContendedLookupCount = 512
+	// Admission limits nothing while at most maxUncontendedLookupCount lookups are pending.
+	maxUncontendedLookupCount = 512
 )
 
 var errLeaderSilent = fmt.Errorf("no key leader answers lookups: %w", wire.ErrUnavailable)
@@ -67,7 +67,7 @@ type lookupQueue struct {
 
 func newLookupQueue(sendBatch batchSender) *lookupQueue {
 	q := &lookupQueue{sendBatch: sendBatch, inFlight: make(chan struct{}, maxInFlightBatchCount), batchFilled: make(chan struct{}, 1)}
-	q.admission = admission.NewQueue(admission.Config{IsContended: func() bool { return q.pendingCount.Load() >= minContendedLookupCount }})
+	q.admission = admission.NewQueue(admission.Config{IsContended: func() bool { return q.pendingCount.Load() > maxUncontendedLookupCount }})
 	return q
 }
 

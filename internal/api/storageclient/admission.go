@@ -13,9 +13,9 @@ import (
 const (
 	// A request has a cost of 1, and 1 more for each costUnitBytes that it writes.
 	costUnitBytes = 4 << 10
-	// No queue limits its partition while the whole client has fewer than minContendedRequests pending,
+	// No queue limits its partition while the whole client has at most maxUncontendedRequests pending,
 	// because so few leave enough connections for the users of other partitions.
-	minContendedRequests = 512
+	maxUncontendedRequests = 512
 )
 
 // requestClass selects one of a partition's admission queues. The classes wait for
@@ -30,7 +30,7 @@ const (
 )
 
 func (r *route) newAdmissionQueues() (queues [classCount]*admission.Queue) {
-	isContended := func() bool { return r.client.pacer.pendingCount.Load() >= minContendedRequests }
+	isContended := func() bool { return r.client.pacer.pendingCount.Load() > maxUncontendedRequests }
 	for class := range queues {
 		isStallShared := func() bool { return r.client.areAllQueuesStalled(requestClass(class)) }
 		queues[class] = admission.NewQueue(admission.Config{

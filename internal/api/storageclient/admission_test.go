@@ -64,13 +64,13 @@ func TestStalledPartitionHoldsFewRequests(t *testing.T) {
 			t.Errorf("refused %d requests within the time of a failover, expected none", refusedCount)
 		}
 		for second := range 3 * requestTimeout / time.Second {
-			if runLoad(r, time.Second); r.client.pacer.pendingCount.Load() > minContendedRequests {
-				t.Errorf("%d requests are pending in second %d of the stall, expected at most %d", r.client.pacer.pendingCount.Load(), second, minContendedRequests)
+			if runLoad(r, time.Second); r.client.pacer.pendingCount.Load() > maxUncontendedRequests {
+				t.Errorf("%d requests are pending in second %d of the stall, expected at most %d", r.client.pacer.pendingCount.Load(), second, maxUncontendedRequests)
 			}
 		}
 		close(recovered)
 		time.Sleep(maxTickInterval)
-		r.client.pacer.pendingCount.Add(minContendedRequests) // Those of other partitions.
+		r.client.pacer.pendingCount.Add(maxUncontendedRequests + 1) // Those of other partitions.
 		if refusedCount := runLoad(r, 2*failoverTime); refusedCount > 0 {
 			t.Errorf("refused %d requests after the partition recovered, expected none", refusedCount)
 		}
