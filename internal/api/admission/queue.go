@@ -30,6 +30,8 @@ var errSaturated = fmt.Errorf("%w", ErrRefused)
 type Config struct {
 	// Group, unless nil, is shared with the queues of similar resources.
 	Group *Group
+	// MinWindow is the cost that always passes, except during an outage.
+	MinWindow int64
 	// IsContended must return true for the window to close, and for an outage to start.
 	IsContended func() bool
 	// IsStallShared reports that all resources of this kind have stalled, so that refusals would help no other.
@@ -131,7 +133,7 @@ func (q *Queue) getLimitLocked() int64 {
 	if q.hasOutage {
 		return 1
 	}
-	return q.window.limit
+	return max(q.window.limit, q.config.MinWindow)
 }
 
 func (q *Queue) enqueueLocked(ticket Ticket) (*waiter, error) {
@@ -340,7 +342,7 @@ func (t *Ticket) releaseAt(now time.Duration, err error) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		q.hasOutage = q.hasOutage && !hasSucceeded
-		hasRoom := q.ordinary.cost+q.dominant.cost == 0 && q.window.trial == nil && q.activeCost.Load() < q.window.limit/2
+		hasRoom := q.ordinary.cost+q.dominant.cost == 0 && q.window.trial == nil && q.activeCost.Load() < q.getLimitLocked()/2
 		q.hasDrained = q.hasDrained || hasRoom && latency < q.window.targetLatency/3
 		q.dispatchLocked(now)
 	}

@@ -18,6 +18,9 @@ const (
 	maxLookupBatchCount   = 256
 	maxInFlightBatchCount = 16
 	maxQueuedLookupCount  = 1 << 16
+	// A smaller window than minLookupWindow would not lower the latency of so few batches. It would shrink
+	// to one lookup if the latency were the gateway's own, and then refuse nearly all of them.
+	minLookupWindow = 4 * maxLookupBatchCount
 	// Admission limits nothing while at most maxUncontendedLookupCount lookups are pending.
 	maxUncontendedLookupCount = 512
 )
@@ -67,7 +70,9 @@ type lookupQueue struct {
 
 func newLookupQueue(sendBatch batchSender) *lookupQueue {
 	q := &lookupQueue{sendBatch: sendBatch, inFlight: make(chan struct{}, maxInFlightBatchCount), batchFilled: make(chan struct{}, 1)}
-	q.admission = admission.NewQueue(admission.Config{IsContended: func() bool { return q.pendingCount.Load() > maxUncontendedLookupCount }})
+	q.admission = admission.NewQueue(admission.Config{
+		MinWindow: minLookupWindow, IsContended: func() bool { return q.pendingCount.Load() > maxUncontendedLookupCount },
+	})
 	return q
 }
 

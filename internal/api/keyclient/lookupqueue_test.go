@@ -130,3 +130,37 @@ func TestLateBatchesAreHedgedWithinTheBudget(t *testing.T) {
 		}
 	})
 }
+
+// The latency is that of a gateway which is descheduled for most of the time. A smaller window does not lower it.
+func TestDescheduledGatewayRefusesNoLookupOfAClosedLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectionCount, pause, period, retryDelay = 1000, 190 * time.Millisecond, 200 * time.Millisecond, 200 * time.Millisecond
+		var refusedCount atomic.Int64
+		startedAt := time.Now()
+		queue := newLookupQueue(func(_ context.Context, batch []*lookup, _ bool) error {
+			time.Sleep(5 * time.Millisecond)
+			if elapsed := time.Since(startedAt); elapsed > time.Second {
+				time.Sleep(pause - elapsed%period)
+			}
+			for _, request := range batch {
+				request.deliverResult(KeyInfo{}, nil)
+			}
+			return nil
+		})
+		var connections sync.WaitGroup
+		for range connectionCount {
+			connections.Go(func() {
+				for time.Since(startedAt) < 20*time.Second {
+					if _, err := queue.lookupKey(t.Context(), "halina"); err != nil {
+						refusedCount.Add(1)
+						time.Sleep(retryDelay)
+					}
+				}
+			})
+		}
+		if connections.Wait(); refusedCount.Load() > 0 {
+			t.Errorf("refused %d lookups, expected none", refusedCount.Load())
+		}
+		time.Sleep(time.Second)
+	})
+}
