@@ -19,6 +19,13 @@ const (
 	notableRefusalDivisor = 100
 )
 
+// maxSchedulingDelay keeps the target latency of a window below 250 ms.
+const maxSchedulingDelay = 100 * time.Millisecond
+
+// schedulingDelay is the smoothed time, in nanoseconds, for which this process leaves a socket unread. Replies wait
+// as long as requests do, so it is part of every latency that a Queue measures, and no window can lower it.
+var schedulingDelay atomic.Int64
+
 // CPUGate refuses the requests that have waited too long for the CPU of an overloaded gateway. The kernel's time of
 // arrival measures that wait, so a slow partition or key service never counts. It is safe for concurrent use.
 type CPUGate struct {
@@ -34,6 +41,8 @@ type CPUGate struct {
 	remainingDelay time.Duration
 	// outstandingCount is the smoothed number of requests that wait, are being served, or await a delayed refusal.
 	outstandingCount float64
+	// meanWait is the smoothed wait in a socket.
+	meanWait time.Duration
 }
 
 // RefuseRequest counts a request that has waited in its socket for wait, and whose owner has ownerCount admitted ones.
@@ -61,6 +70,7 @@ func (g *CPUGate) RecordResponse(refusal error) time.Duration {
 func (g *CPUGate) Run(ctx context.Context, getAdmittedCount func() int64) {
 	for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
 		g.takeSample(getAdmittedCount())
+		schedulingDelay.Store(int64(min(g.meanWait, maxSchedulingDelay)))
 	}
 }
 
@@ -78,6 +88,7 @@ func (g *CPUGate) takeSample(admittedCount int64) {
 		isStanding: isStanding, isDrained: isDrained && g.remainingDelay <= 0, isLong: isStanding && waitingCount >= minWaitingRequests,
 		hasRefused: g.remainingDelay > 0,
 	})
+	g.meanWait += (arrivals.getMeanLatency() - g.meanWait) / smoothingSampleCount
 	delayedCount := g.totalDelayNanoseconds.Swap(0) / int64(sampleInterval)
 	g.outstandingCount += (float64(waitingCount+admittedCount+delayedCount) - g.outstandingCount) / float64(samplesPerSecond)
 	g.allowedWait.Store(int64(g.computeAllowedWait()))

@@ -47,6 +47,8 @@ type Config struct {
 type Queue struct {
 	config    Config
 	createdAt time.Time
+	// schedulingDelay is the variable of that name, except in tests.
+	schedulingDelay *atomic.Int64
 	// activeCost has passed the window and has not been released.
 	activeCost atomic.Int64
 	// isOpen means that the window is unlimited, and that there is no outage.
@@ -79,7 +81,7 @@ type Queue struct {
 // NewQueue returns an empty Queue.
 func NewQueue(config Config) *Queue {
 	config.Group = cmp.Or(config.Group, new(Group))
-	q := &Queue{config: config, createdAt: time.Now(), window: newWindow()}
+	q := &Queue{config: config, createdAt: time.Now(), schedulingDelay: &schedulingDelay, window: newWindow()}
 	q.isOpen.Store(true)
 	q.intervalEnd.Store(int64(sampleInterval))
 	return q
@@ -249,6 +251,7 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	if q.config.GetRoundTripTime != nil && max(completed.getMeanLatency(), q.window.baseLatency) > minTargetLatency {
 		sample.roundTripTime = q.config.GetRoundTripTime()
 	}
+	sample.roundTripTime = max(sample.roundTripTime, time.Duration(q.schedulingDelay.Load()))
 	if q.window.addSample(sample) {
 		q.trialStart.Store(int64(now))
 	} else if hasTrial && q.window.limit == unlimitedWindow {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -192,5 +193,23 @@ func TestResourceFarSlowerThanItsPeersHoldsFewRequests(t *testing.T) {
 	runBoth(time.Second)
 	if refusedCount := runBoth(5 * time.Second); refusedCount > 0 {
 		t.Errorf("refused %d requests after the recovery, expected none", refusedCount)
+	}
+}
+
+// The gateway reads replies for 10 ms in every 150, so some latencies are low, and no window lowers the others.
+func TestWindowOfADescheduledGatewayDoesNotCollapse(t *testing.T) {
+	const offeredRate, pause, burst = 2, 140 * time.Millisecond, 10 * time.Millisecond
+	model := newLoadModel(6, 0)
+	delay := new(atomic.Int64)
+	delay.Store(int64(pause / 2))
+	for _, client := range model.clients {
+		client.queue.schedulingDelay = delay
+	}
+	model.minLatency = 5 * time.Millisecond
+	model.runLoad(5*time.Second, offeredRate, offeredRate/2)
+	cycle := pauseCycle{pause, burst, 1000}
+	model.runCycles(15*time.Second, offeredRate, cycle)
+	if completed, refused := model.runCycles(time.Minute, offeredRate, cycle); refused > 0 {
+		t.Errorf("completed %d requests and refused %d, expected no refusal", completed, refused)
 	}
 }
