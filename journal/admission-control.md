@@ -192,3 +192,40 @@ storage refuses. The remaining refusals of `stall` came when one partition resum
   The first seconds, in which thousands of connections open and nothing is refused yet, already serve only 45 to 71% of the peak.
 - **Throttled disks** pause for 100 ms at a time. A closed loop of 512 has a p99 of 200 to 227 ms on them, and a shorter queue leaves them idle.
 - **One user's flood** that keeps the CPU's queue under 30 ms is no overload. The others then have its latency: a p99 of 75 to 136 ms, against 18 ms under the old limit.
+
+## A descheduled gateway refused a closed loop
+
+At full size, a gateway that lost 60% of its CPU refused five requests for each that it served to 512 connections, for five minutes. Stopping a gateway of one core for 20 to 120 ms
+after every 4 to 12 ms gave the same pattern, and a log of its queues gave the cause: **the window of key lookups had shrunk to 1**. A window is throughput times target latency, so it shrinks
+in every interval while the latency exceeds the target. A trial should find that latency to be no queue, but one lucky sample made the base latency 3 ms. The refusals counted as those of
+saturated storage, and so were not delayed. The windows of partitions collapsed likewise, later.
+
+| Change | Its own gain, in a model |
+|---|---|
+| The window of lookups is at least 1,024 | 58,586 refusals become none. |
+| The mean wait in a socket counts like a round trip, up to 100 ms | 110,490 refusals of 120,000 requests become none. |
+| The CPU gate needs over 768 outstanding requests | 23,054 refusals a minute of 512 connections become none. |
+| It allows the time to serve 256 requests | A descheduled gateway serves over 85% of its capacity, against 79%. |
+| `retryLoopDetector` | 1,056,570 refusals a minute become none. An open loop above three times the capacity pays with up to 4 slow seconds a minute. |
+| Over three refusals of storage for each served request are delayed | Not measured alone. |
+
+The last four came first, from wrong guesses about the cause. On real processes they left 34,000 to 41,000 refusals, and the detector was never seen to act, because a collapsed window has no throughput.
+
+| Real processes, 44 s, of which 40 s throttled | Before: refusals, writes/s | After |
+|---|---|---|
+| 512 connections, and 512 more for 12 s | 21,126, 1,321. Another run had no refusal, and one of 55 s had 99,758. | 0, 1,823 |
+| 1,024 connections | 35,777, 1,454 | 0, 1,846 |
+
+"After" is a single run. The CPU gate can still refuse a closed loop of over 768 connections: without the second change it refused 15% at 1,024, and 42% at 2,048.
+
+### What trials cost against the earlier limiter
+
+| Model | Earlier test's bound | Now |
+|---|---|---|
+| Work in flight at twice the capacity | 30 ms | 79 ms: the window and the wait |
+| Demand that rises by 20% or 2% of the capacity a second is an overload after | 8 s, 33 s | 12.8 s, 35 s |
+| First refusal at twice the capacity behind a link of 0.1, 0.4, 0.7, 1.2 or 1.8 s | 4 s | 3.2, 7.3, 11.6, 14 and 16.1 s. The last two are an overload after 20 and 39 s. |
+| The same at four times the capacity behind a known round trip of 1.2 s | 5 s | 12.3 s, and an overload after 26 s, with a p99 of up to 17 s |
+| A latency of 200 ms that is no round trip, at exactly the capacity | No refusal | 99,282 of 3 million refused, and each trial delays requests by 1 to 1.8 s |
+
+A trial's requests wait behind all that the open window has let through. Treating a wait of 2 s beyond the latency as a long queue gained at most 4 s, and was dropped.
