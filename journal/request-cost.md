@@ -42,6 +42,25 @@ the medians of three alternating runs. The prototype serves only notes, and has 
 
 The last column includes all other changes between the two commits, among them the new admission, quotas and usage counters.
 
+### On 32 cores
+
+**Both targets are missed, and the loops gain less here than on the Xeon.** These are three alternating runs on an otherwise idle virtual machine of 32 EPYC cores, on its disk:
+`scripts/measure-request-cost.sh --workload app --users 100000 --concurrency 6144 --warmup 3s --duration 6s`. 6b15adf7 precedes the loops, and already has huge pages and the leaner generator.
+The CPUs waited for the host for 13, 8 and 9 s in its runs, and for 32, 12 and 23 s in those of 70190fd1. Runs this short include the move to huge pages, and cold key caches.
+
+| Shape | Figure | 6b15adf7 | 70190fd1 |
+|---|---|---|---|
+| Default | µs for each request (target: 95) | 152, 147, 148 | 145, 142, 129 |
+| | Gateways, µs | 80, 76, 77 | 72, 71, 65 |
+| | Storage nodes; key nodes; generator, µs | 29–30; 11; 30–31 | 26–30; 10–12; 29–32 |
+| | Thousand requests/s | 168, 172, 174 | 165, 178, 195 |
+| 8 gateways, 9 record nodes | µs for each request | 226, 173, 180 | 180, 166, 173 |
+| | Thousand requests/s | 107, 143, 137 | 136, 146, 136 |
+| | Behind the default shape (target: 8%) | 36%, 16%, 21% | 17%, 18%, 30% |
+
+The larger shape costs 7 to 15 µs more in gateways, 14 to 18 in storage nodes and 4 to 7 in key nodes. It makes 2.5 times the log syncs and twice the packets between nodes for each request,
+and each gateway fills its own key and listing caches. Nothing here addressed that. No profile was taken on this machine, so its smaller gain is unexplained.
+
 ## Design
 
 A loop owns its connections, and a small request is a sequence of steps on it, with no goroutine, timer or derived context
