@@ -138,6 +138,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Background work and stalls of the storage nodes](background-pacing.md)
 - [The key service at 14,000 erasures/s, and its cost at 556/s](key-service-speed.md)
 - [The first speed changes of 0.6.0, measured together](speed-changes-together.md)
+- [Where the time goes on one machine](time-on-one-machine.md)
 - [Where the time goes at full size](time-at-full-size.md)
 - [Why the log's syncs stall, and what can yield to them](device-congestion.md)
 - [The cost of a request, and event loops with steps](request-cost.md)
