@@ -91,7 +91,7 @@ in a run whose p99 was 499 ms before the fault: the cluster counted as saturated
 
 The first three rows are from the simulation. A margin that grows with the jitter was rejected, because it would hide a real delay for as long as the load lasts. The kernel's pressure
 figures were rejected, because the simulation has none. The first fix for shared disks only required a recent figure of the peers, and still failed 4 of 68 runs: that figure lacked the latest stall.
-The cost is a reaction of up to 10 s while the cluster is saturated.
+The cost was a reaction of up to 10 s while the cluster is saturated, which [later changes](#faster-under-saturation-and-with-tls) shortened.
 
 ## Lost partitions and paused gateways
 
@@ -129,7 +129,9 @@ The old rule also moved leadership for a lasting difference of 40% and 2 ms, as 
 |---|---|
 | Looser rules under saturation: 9 of 10 probes at 150 ms, or 12 of 16 at 50 ms; 3.5 s for a gateway | Rejected. `TestOversubscribedHostsBlameNoNodeInTenMinutes` blamed every node 4 to 10 times. No rule can react within 2 s and also ignore the stalls of 1.5 s that such hosts have. |
 | The same rule, but ten rounds a second until a late node is judged | Chosen. The rounds had slowed down after 12 late probes, halfway to the verdict. |
-| 3 s for a delayed gateway, with gaps of up to 0.5 s in the comparison; 6 s for one that only stalls | Chosen. Without the gaps, one round without an answer restarted the time, and the gateway stayed ready in 1 of 5 seeds. |
+| 3 s for a delayed gateway, with gaps of up to 0.5 s in the comparison; 6 s for one that only stalls; one timer for both | Replaced. Without the gaps, one round without an answer restarted the time, and the gateway stayed ready in 1 of 5 seeds. With them, the same test blamed a healthy gateway in 8 of 64 runs. A stall of 1.5 s keeps the stall count high for 3 s more, chance prolonged that, and one late round then met the limit of 3 s. |
+| One timer for each kind of evidence. Gaps do not count toward the 3 s, and restart the time for stalls | Chosen. A healthy gateway reached at most 1.7 s of the 3 s, but up to 7 s of stalls in 96 runs: an undecided gateway probes more often than the others, so it counts more stalls. |
+| The same, with 8 stalls instead of 5 under saturation | Chosen. Under 4 s of the 6 s in 160 runs. A saturated gateway that loses few packets stays in service. |
 
 In the simulation, a delayed key leader hands over within 4 s and a delayed gateway is unready within 5 s, in 6 of 6 seeds. On real processes that had just been saturated, gateways took 3.3 to 3.8 s.
 

@@ -318,16 +318,17 @@ func (m *Monitor) compareGatewaysLocked(own connectivity) comparison {
 			isSaturated = isSaturated || other.isSaturated
 		}
 	}
+	isSaturated = isSaturated && !result.lacksMajority
+	if isSaturated {
+		result.stallReason, stalls = stalls, ""
+	}
 	result.reason = cmp.Or(describeImpairment(own, summaries), stalls)
 	if lostPartitions := describeLostPartitions(own, summaries); result.reason == "" && lostPartitions != "" {
 		// The other gateways must have had time to probe the same nodes.
 		result.reason, result.delay = lostPartitions, impairmentDelay+m.groups[wire.RoleStorage].getRotationDuration()
 	}
-	if isSaturated && !result.lacksMajority {
+	if isSaturated {
 		result.delay, result.maxGap = max(result.delay, saturatedImpairmentDelay), saturatedGap
-		if result.reason == stalls {
-			result.delay = saturatedStallDelay
-		}
 	}
 	return result
 }

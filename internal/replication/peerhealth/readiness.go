@@ -27,11 +27,14 @@ const (
 	reconnectionDelay = 3 * time.Second
 	// saturatedImpairmentDelay replaces impairmentDelay while most gateways are saturated. Each of
 	// them then stalls now and then, and removing one takes capacity from a cluster that lacks it. The delay outlasts
-	// the time that admission needs to shorten the queue of an overloaded gateway, and saturatedStallDelay the
-	// time for which one series of stalls is counted. The comparison may then fail for saturatedGap at a time.
+	// the time that admission needs to shorten the queue of an overloaded gateway.
+	// The comparison may fail for saturatedGap at a time, which does not count toward the delay.
 	saturatedImpairmentDelay = 3 * time.Second
-	saturatedStallDelay      = 2 * stallWindow
 	saturatedGap             = 500 * time.Millisecond
+	// saturatedStallDelay applies to the stall count instead, without gaps. That count stays high for stallWindow
+	// after one series of stalls. minSaturatedStallCount replaces minGatewayStallCount, which saturated hosts reach by chance.
+	saturatedStallDelay    = 2 * stallWindow
+	minSaturatedStallCount = 8
 	// For returnDuration after it is ready again, a gateway has too little load to show what a typical one sees.
 	returnDuration = 15 * time.Second
 	// maxUnreadyHoldDuration is short, because an unready gateway's capacity is missing.
@@ -149,7 +152,11 @@ func (t voteTable) summarizeConnectivity() (summary connectivity, exists bool) {
 // describeStalls returns the empty string unless the answers of role stall much more often for own than for other.
 // A delay that has just begun for all gateways also counts as stalls, so other must have none.
 func describeStalls(role wire.Role, own, other pathQuality) string {
-	if own.stallCount < minGatewayStallCount || int(own.stallCount) <= stallRatio*int(other.stallCount) || other.delay >= roundDuration {
+	minCount := uint8(minGatewayStallCount)
+	if other.isSaturated {
+		minCount = minSaturatedStallCount
+	}
+	if own.stallCount < minCount || int(own.stallCount) <= stallRatio*int(other.stallCount) || other.delay >= roundDuration {
 		return ""
 	}
 	return fmt.Sprintf("answers of %s nodes to this gateway stalled %d times in %s, compared with %d for other gateways",
@@ -191,8 +198,10 @@ func describeImpairment(own connectivity, summaries []connectivity) string {
 
 // impairmentTimer turns the results of describeImpairment into a gateway's readiness.
 type impairmentTimer struct {
-	// since is zero unless the results from then until impairedAt were impairments.
-	since, impairedAt time.Time
+	// since is zero unless the results until impairedAt were impairments. Each gap between them advances it.
+	since, impairedAt, updatedAt time.Time
+	// stallingSince is zero unless every result since then had a stallReason.
+	stallingSince time.Time
 	// outageSince is zero unless the gateway has lacked a partition, or a majority of one role, since then.
 	outageSince time.Time
 	reason      string
@@ -204,6 +213,8 @@ type comparison struct {
 	// reason is empty unless the gateway is impaired. It must hold for delay, with interruptions of under maxGap.
 	reason        string
 	delay, maxGap time.Duration
+	// stallReason holds the result of describeStalls, instead of reason, while most gateways are saturated.
+	stallReason string
 	// A gateway that lacksMajority of one role cannot serve, so it is unready however many others are.
 	lacksMajority, lacksPartition bool
 }
@@ -219,16 +230,14 @@ func (t *impairmentTimer) update(result comparison, counts gatewayCounts, now ti
 	case t.since.Sub(t.outageSince) > impairmentDelay:
 		delay = max(delay, reconnectionDelay)
 	}
-	if reason != "" {
-		t.impairedAt = now
+	t.recordComparison(result, now)
+	if now.Sub(t.since) < delay {
+		reason = ""
 	}
-	switch {
-	case reason == "" && now.Sub(t.impairedAt) < result.maxGap:
-	case reason == "":
-		t.since = time.Time{}
-	case t.since.IsZero():
-		t.since = now
-	case now.Sub(t.since) >= delay && (result.lacksMajority || counts.canSpare(t.getState(now))):
+	if reason == "" && now.Sub(t.stallingSince) >= saturatedStallDelay {
+		reason = result.stallReason
+	}
+	if reason != "" && (result.lacksMajority || counts.canSpare(t.getState(now))) {
 		t.reason = reason
 		t.hold.recordEvidence(maxUnreadyHoldDuration, now)
 	}
@@ -238,9 +247,29 @@ func (t *impairmentTimer) update(result comparison, counts gatewayCounts, now ti
 	return t.reason
 }
 
+// recordComparison starts, continues or ends the periods that begin at since and at stallingSince.
+func (t *impairmentTimer) recordComparison(result comparison, now time.Time) {
+	switch {
+	case result.reason != "" && t.since.IsZero():
+		t.since, t.impairedAt = now, now
+	case result.reason != "":
+		t.impairedAt = now
+	case !t.since.IsZero() && now.Sub(t.impairedAt) < result.maxGap:
+		t.since = t.since.Add(now.Sub(t.updatedAt))
+	default:
+		t.since = time.Time{}
+	}
+	if result.stallReason == "" {
+		t.stallingSince = time.Time{}
+	} else if t.stallingSince.IsZero() {
+		t.stallingSince = now
+	}
+	t.updatedAt = now
+}
+
 // isUndecided reports whether the gateway will be unready if the latest comparison keeps holding.
 func (t *impairmentTimer) isUndecided(now time.Time) bool {
-	return !t.since.IsZero() && !t.hold.isHeld(now)
+	return (!t.since.IsZero() || !t.stallingSince.IsZero()) && !t.hold.isHeld(now)
 }
 
 // isLeaving is isUndecided for a gateway without which enough others remain.
