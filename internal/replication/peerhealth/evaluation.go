@@ -101,7 +101,7 @@ func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration
 		case baseline != unansweredLatency:
 			t.history.addSample(computeExcess(latencies[index], baseline), now)
 		}
-		t.opinion = t.history.formOpinion(findUpperMedian(omitIndex(stallCounts, index)), g.quality.isSaturated)
+		t.opinion = t.history.formOpinion(findUpperMedian(omitIndex(stallCounts, index)), g.isSaturatedLocked())
 	}
 	g.unreachableNodes = nil
 	// While most nodes are failing one after the other, it is not yet known which the prober keeps.
@@ -120,6 +120,13 @@ func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration
 			g.unreachableNodes = append(g.unreachableNodes, t.id)
 		}
 	}
+}
+
+// isSaturatedLocked reports whether opinions need saturatedRule. A storage node probes the key nodes only every
+// idleInterval, so its own jitterLog fills late, and it also accepts what most gateways report about them.
+func (g *probeGroup) isSaturatedLocked() bool {
+	m := g.monitor
+	return g.quality.isSaturated || g.role != m.config.Role && m.summary[slices.Index(gatewayTargetRoles[:], g.role)].isSaturated
 }
 
 // omitIndex returns a copy of values without the element at index, which may be out of range.
