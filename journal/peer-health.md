@@ -132,7 +132,7 @@ The old rule also moved leadership for a lasting difference of 40% and 2 ms, as 
 | 3 s for a delayed gateway, with gaps of up to 0.5 s in the comparison; 6 s for one that only stalls; one timer for both | Replaced. Without the gaps, one round without an answer restarted the time, and the gateway stayed ready in 1 of 5 seeds. With them, the same test blamed a healthy gateway in 8 of 64 runs. A stall of 1.5 s keeps the stall count high for 3 s more, chance prolonged that, and one late round then met the limit of 3 s. |
 | One timer for each kind of evidence. Gaps do not count toward the 3 s, and restart the time for stalls | Chosen. A healthy gateway reached at most 1.7 s of the 3 s, but up to 7 s of stalls in 96 runs: an undecided gateway probes more often than the others, so it counts more stalls. |
 | The same, with 8 stalls instead of 5 under saturation | Chosen. Under 4 s of the 6 s in 160 runs. A saturated gateway that loses few packets stays in service. |
-| A storage node also counts as saturated if most gateways say so about the key nodes | Chosen. It probes those only every 2 s, so a stall 3 s after the start of saturation met the normal rules: a key node was blamed in 48 of 1,600 such runs. |
+| A key or storage node also counts as saturated toward a role if most gateways do | Chosen. A storage node probes the key nodes only every 2 s, so a stall of one 3 s after the start of saturation met the normal rules in 48 of 1,600 runs. Applied to those probes alone, 3 of 2,395 runs still blamed a storage node with two peers. Applied to all, none of 5,050 did. |
 
 In the simulation, a delayed key leader hands over within 4 s and a delayed gateway is unready within 5 s, in 6 of 6 seeds. On real processes that had just been saturated, gateways took 3.3 to 3.8 s.
 

@@ -122,11 +122,10 @@ func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration
 	}
 }
 
-// isSaturatedLocked reports whether opinions need saturatedRule. A storage node probes the key nodes only every
-// idleInterval, so its own jitterLog fills late, and it also accepts what most gateways report about them.
+// isSaturatedLocked reports whether opinions need saturatedRule. The jitterLog of a key or storage node fills
+// late if it probes rarely or has few peers, so such a node also accepts what most gateways report about the role.
 func (g *probeGroup) isSaturatedLocked() bool {
-	m := g.monitor
-	return g.quality.isSaturated || g.role != m.config.Role && m.summary[slices.Index(gatewayTargetRoles[:], g.role)].isSaturated
+	return g.quality.isSaturated || g.monitor.summary[slices.Index(gatewayTargetRoles[:], g.role)].isSaturated
 }
 
 // omitIndex returns a copy of values without the element at index, which may be out of range.
