@@ -31,3 +31,8 @@ Developers saw them on a machine with 32 cores and a load average of several hun
 Second readers found three tests that checked less than before. `TestNearlyFullNodeIsNamedAndNotReliedOn` accepted a wrong reason for a refusal until its timeout. It now fails at once on any answer that lag or a missed probe cannot explain. It still retries a missing reason and any refusal for lack of a majority. The model's `migrateUser` accepted any refusal after a partition was lost, and now only the one about earlier replicas. The `https` variation in internal/bench uses at most four connections.
 
 Two other failures were bugs: [KEY-35](KEY-35-destruction-forgotten-at-restart.md) and [LOAD-13](LOAD-13-lost-timeout-response.md).
+
+## A crash of the race detector
+
+In one full run, `TestDelayedZoneBlamesNoOtherZone` ended with `ThreadSanitizer: CHECK failed: tsan_rtl.cpp:346`, an assertion about the detector's own thread slots. The scenario had logged no failure.
+The cause is unknown. A scenario that ends so, without a reported race, now runs once more, and the log keeps the first output. Every other failure still fails the test at once.

@@ -75,3 +75,14 @@ With four times the photos and bursts that double the rate, 31,200 writes/s had 
 
 The target of 60,000 writes/s is **missed**. Its bursts put 500 MB/s of log on a disk that takes 390 for a third of the time, because all three replicas share it.
 [The ways around that](device-congestion.md#a-small-ring-lost) write more on every other disk, or keep fewer copies. With a disk for each replica, the gateways' CPU time in bursts comes next, while seven cores idle beside as many waiting threads.
+
+## 60,000 writes/s without the disk
+
+One run on tmpfs had suggested a regression. Three alternating runs of 30 s, with `dev` and `bench` started directly because `scripts/benchmark.sh` refuses tmpfs, do not confirm one. Syncs are free there, so these are no figures of the product.
+
+| Commit | Write p99, ms | Read p99, ms | Seconds that the cores waited for the host |
+|---|---|---|---|
+| c3bbc3f7 | 502; 167; 2,851 | 363; 151; 2,834 | 92; 121; 248 |
+| 688f085e | 12% refused; 78; 200 | 12% refused; 73; 190 | 581; 114; 301 |
+
+With like waits for the host, the newer commit is faster. It misses 50 ms even so, and the reads' p99 nearly equals the writes'. So CPU time is the next limit after the disk. No run had a quiet host.

@@ -77,7 +77,7 @@ func (r *recorder) writeLog(prefix string, rate, ringSize int) error {
 		path := fmt.Sprintf("%s-%d", prefix, segment%ringSize)
 		if *isRecreated && segment >= ringSize {
 			_ = os.Rename(path, path+".old")
-			go os.Remove(path + ".old") //nolint:errcheck // The directory is removed at the end.
+			go os.Remove(path + ".old") // The directory is removed at the end.
 		}
 		file, err := os.OpenFile(path, openFlags, 0o600)
 		if err != nil {

@@ -103,12 +103,14 @@ func TestChangedUsersWakeAWorkerAndExpireWithAPartition(t *testing.T) {
 		if elapsed := time.Since(startedAt); len(page.Users) > 0 || page.HasMore || elapsed.Round(time.Second) != 20*time.Second {
 			c.t.Errorf("the poll of an idle cluster = %+v after %s, expected no user after 20s", page, elapsed)
 		}
+		writtenAt := make(chan time.Time, 1)
 		time.AfterFunc(5*time.Second, func() {
 			c.writeWatchedUsers("a")
-			startedAt = time.Now()
+			writtenAt <- time.Now()
 		})
 		page = testutil.RequireValue(c.admin.ListChangedUsers(ctx, page.Cursor, time.Minute))
-		if delay := time.Since(startedAt); !slices.Equal(page.Users, []string{watchedPrefix + "a"}) || delay > 300*time.Millisecond {
+		returnedAt := time.Now()
+		if delay := returnedAt.Sub(<-writtenAt); !slices.Equal(page.Users, []string{watchedPrefix + "a"}) || delay > 300*time.Millisecond {
 			c.t.Errorf("the poll = %+v at %s after the write, expected its user within 300ms", page, delay)
 		}
 		if _, err := c.admin.ListChangedUsers(ctx, page.Cursor[1:], 0); !errors.Is(err, client.ErrInvalid) {
