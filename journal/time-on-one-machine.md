@@ -86,3 +86,17 @@ One run on tmpfs had suggested a regression. Three alternating runs of 30 s, wit
 | 688f085e | 12% refused; 78; 200 | 12% refused; 73; 190 | 581; 114; 301 |
 
 With like waits for the host, the newer commit is faster. It misses 50 ms even so, and the reads' p99 nearly equals the writes'. So CPU time is the next limit after the disk. No run had a quiet host.
+
+## All changes together, on a quiet host
+
+`scripts/benchmark.sh --workload app --rate 85000 --warmup 9s --duration 60s --photo-lifetime 60s --read-back 20000`, three alternating runs at 41,700 writes/s. No run's cores waited over 12 s for the host, and all checks passed.
+
+| | 0.5.0 | 60a2cd24 |
+|---|---|---|
+| Write p99, ms | 297; 113; 98 | 30; 165; 23 |
+| Read p99, ms | 34; 19; 15 | 18; 20; 17 |
+| Median write; median read, ms | 6 to 11; 5 | 11 to 12; 10 |
+| Refused writes | 12,541; 0; 0 | 0 |
+| CPU time with the set-up, s | 2,196; 2,109; 2,124 | 1,899; 1,875; 1,877 |
+
+The worst of three runs still misses 50 ms. Its reads were unaffected, which fits a slow period of the disk; that run was not traced.
