@@ -69,6 +69,9 @@ func TestRoutingSendsEachUserToOneEndpoint(t *testing.T) {
 	var hostByBucket, hosts sync.Map
 	var writeCount, divertedCount atomic.Int32
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" {
+			return // The store would refuse it, and the endpoints would become unready one after the other.
+		}
 		if r.Method == http.MethodPut {
 			bucket := strings.Split(r.URL.Path, "/")[1]
 			writeCount.Add(1)

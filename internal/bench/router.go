@@ -41,7 +41,10 @@ func (r *router) chooseEndpoint(userNumber uint64) int {
 		if totalWeight == 0 {
 			weight, totalWeight = fullWeight, int64(fullWeight*len(r.endpoints))
 		}
-		hasCapacity := 100*endpoint.inFlightCount.Load()*totalWeight < balanceFactorPercent*(r.totalCount.Load()+1)*weight
+		inFlightCount := endpoint.inFlightCount.Load()
+		// A request that ends between the two loads would otherwise make an idle endpoint look overloaded.
+		totalCount := max(r.totalCount.Load(), inFlightCount)
+		hasCapacity := 100*inFlightCount*totalWeight < balanceFactorPercent*(totalCount+1)*weight
 		if weight >= minWeight && hasCapacity {
 			return index
 		}
