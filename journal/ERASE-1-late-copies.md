@@ -18,7 +18,7 @@ Clients repeated requests that do not commute, and no state machine could tell a
 A new key service command, three record prefixes and a field of controller commands, all from cluster version 4; until an upgrade is complete only the socket check applies. Two callers that share a key, send identical requests without the header and have different clocks can get 503.
 
 ## What remains
-A request that never got an answer may still take effect later, as docs/promises.md says. [ERASE-25](ERASE-25-late-delete-bucket.md) keeps it from undoing a later one, and covers DeleteBucket, rebuilt controllers and `damage delete`.
+A request that never got an answer may still take effect later, as docs/design/promises.md says. [ERASE-25](ERASE-25-late-delete-bucket.md) keeps it from undoing a later one, and covers DeleteBucket, rebuilt controllers and `damage delete`.
 
 ## A failed attempt
 The first version had only the header. The original case still erased all six held users, because it releases holds with plain curl.

@@ -33,7 +33,7 @@ A fix must therefore bring the gateway something that was made after the real cl
 | A separate file creates the cluster | Moves the same power to that file |
 | The first node signs the cluster's key with its token, and later ones require that signature | A node cannot know that it is not the first. Requiring the signature after 7 days refuses a first gateway on day 8, and leaves those days open. |
 
-[Replacing the tokens from `init`](../docs/credentials.md#the-tokens-from-init) is that further step, and closes the gap today.
+[Replacing the tokens from `init`](../docs/operations/credentials.md#the-tokens-from-init) is that further step, and closes the gap today.
 
 ## Asking every key node
 

@@ -1,14 +1,14 @@
 # Independent check of the promises
 
 The other fault tests use the product's client and verifier, so a shared mistake would pass. `test/promises` was
-written from the documents by someone who had not written the product ([usage](../docs/independent-check.md)).
+written from the documents by someone who had not written the product ([usage](../docs/design/independent-check.md)).
 
 ## Method
 
 - Each write to an object has a distinct body, and an object is deleted at most once. A read therefore names its write,
   and the zone test of Gibbons and Korach decides linearizability exactly, without a search. A listing counts as one
   read of each object.
-- The receipt verifier follows `docs/receipts.md` alone. It agreed with the published vectors at its first run, not
+- The receipt verifier follows `docs/reference/receipts.md` alone. It agreed with the published vectors at its first run, not
   counting those about JSON strictness and `require_tpm`, which it does not implement.
 - It can fail: `TestCheckerReportsBrokenAssumptions` copies the seal stores, plants a Base64 body in a log and rolls the
   whole cluster back, and requires violations of all of P1 to P5. `TestObjectHistories` has ten invalid histories.

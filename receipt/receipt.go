@@ -3,7 +3,7 @@
 //
 // A receipt proves that the removal of a user is in the cluster's append-only
 // log, and that a majority of key nodes afterwards destroyed every seal key from
-// which the user's key could be recovered. docs/receipts.md specifies the format.
+// which the user's key could be recovered. docs/reference/receipts.md specifies the format.
 package receipt
 
 import (

@@ -12,7 +12,7 @@ import (
 func printMirrors(output io.Writer, archive keyapi.ArchiveStatus) {
 	for _, address := range archive.NewerMirrors {
 		fmt.Fprintf(output, "Newer mirror:\t%s has changes that the last recovery lacked; before the next erasure, recover from it as "+
-			"docs/disaster-recovery.md#a-mirror-that-returns-late says, or give them up by deleting its directory %s\n", address, mirrorapi.DirectoryName)
+			"docs/operations/disaster-recovery.md#a-mirror-that-returns-late says, or give them up by deleting its directory %s\n", address, mirrorapi.DirectoryName)
 	}
 	if len(archive.Mirrors) == 0 {
 		return

@@ -170,7 +170,7 @@ func TestLateNewerMirrorRecoversItsUsers(t *testing.T) {
 		c := startMirroredCluster(t, 3)
 		storageID := c.recoverWithoutTheNewerMirror()
 		c.loseKeyDirectories()
-		// These are the steps of docs/disaster-recovery.md.
+		// These are the steps of docs/operations/disaster-recovery.md.
 		c.deleteArchive()
 		earlier := filepath.Dir(listSegments(c.mirrors[0].getPath())[0])
 		copyDirectory(t, earlier, filepath.Join(c.settings.BackupRepository, strings.TrimPrefix(earlier, c.mirrors[0].getPath())))

@@ -16,7 +16,7 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-// recoveryDrill is a cluster that has suffered the loss of one row of docs/disaster-recovery.md.
+// recoveryDrill is a cluster that has suffered the loss of one row of docs/operations/disaster-recovery.md.
 type recoveryDrill struct {
 	*dataset
 	backup savedBackup
@@ -189,7 +189,7 @@ func (d *recoveryDrill) runCommand(command string) {
 
 func TestEachRowOfTheRecoveryTable(t *testing.T) {
 	t.Parallel()
-	page, err := os.ReadFile("../../docs/disaster-recovery.md")
+	page, err := os.ReadFile("../../docs/operations/disaster-recovery.md")
 	harness.RequireNoError(t, err)
 	_, table, _ := strings.Cut(string(page), "|---|---|---|---|\n")
 	table, _, _ = strings.Cut(table, "\n\n")

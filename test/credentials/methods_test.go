@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// methodGroup is one row of the RPC table in docs/threat-model.md.
+// methodGroup is one row of the RPC table in docs/design/threat-model.md.
 type methodGroup struct {
 	name string
 	// server is the role that serves methods, and callers are the roles that may call them.

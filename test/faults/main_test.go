@@ -1,5 +1,5 @@
 // Package faults injects faults into clusters of real processes under load, records
-// every request and reply, and checks the history against docs/promises.md.
+// every request and reply, and checks the history against docs/design/promises.md.
 package faults
 
 import (

@@ -47,7 +47,7 @@ func TestDocumentedRecoveryFitsTheDocumentedDeployment(t *testing.T) {
 		return readDocumentedCommand(t, page, prefix, node, filepath.Join(hosts, node.Name))
 	}
 	for _, node := range keyNodes {
-		serve := readCommand(node, "deployment.md", "serve --role key")
+		serve := readCommand(node, "operations/deployment.md", "serve --role key")
 		node.DataDirectory = serve[slices.Index(serve, "--data-dir")+1]
 		node.Command[slices.Index(node.Command, "--data-dir")+1] = node.DataDirectory
 	}
@@ -62,13 +62,13 @@ func TestDocumentedRecoveryFitsTheDocumentedDeployment(t *testing.T) {
 	cluster.EraseUsers("halina")
 
 	for _, node := range keyNodes {
-		cluster.RunCLI(readCommand(node, "disaster-recovery.md", "key-service recover --check")...)
+		cluster.RunCLI(readCommand(node, "operations/disaster-recovery.md", "key-service recover --check")...)
 	}
-	cluster.RunCLI(append(readCommand(keyNodes[0], "disaster-recovery.md", "key-service confirm-archive"), "--yes")...)
+	cluster.RunCLI(append(readCommand(keyNodes[0], "operations/disaster-recovery.md", "key-service confirm-archive"), "--yes")...)
 	stopNodes(cluster, wire.RoleKey)
 	for _, node := range keyNodes {
 		harness.RequireNoError(t, os.Rename(node.DataDirectory, node.DataDirectory+".old"))
-		cluster.RunCLI(readCommand(node, "disaster-recovery.md", "key-service recover --token-file")...)
+		cluster.RunCLI(readCommand(node, "operations/disaster-recovery.md", "key-service recover --token-file")...)
 	}
 	cluster.StartNodes(keyNodes...)
 	requireUsers(t, cluster, "marek", "halina")

@@ -145,7 +145,7 @@ func (u *plaintextUser) decodeNames(t *testing.T, client harness.S3Client) {
 }
 
 // startGateway turns preemption signals off, because they save the vector registers with
-// whatever was last copied through them. docs/threat-model.md states that limit.
+// whatever was last copied through them. docs/design/threat-model.md states that limit.
 func startGateway(t *testing.T, isHTTPS bool) (*harness.Cluster, *harness.Node, *plaintextUser) {
 	t.Setenv("GODEBUG", "asyncpreemptoff=1")
 	cluster, user := harness.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, HTTPS: isHTTPS, ExtraArguments: smallCacheArguments}), newPlaintextUser("user")

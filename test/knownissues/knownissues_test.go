@@ -1,4 +1,4 @@
-// Package knownissues runs one script for each case of the README's known issues, and expects it to fail.
+// Package knownissues runs one script for each case of docs/reference/known-issues.md, and expects it to fail.
 // A script starts real processes, and ends with the line "FAULT:" and exit code 1 while its bug exists.
 package knownissues
 
@@ -26,7 +26,7 @@ const (
 
 var (
 	verdictPattern = regexp.MustCompile(`(?m)^(OK|FAULT|SETUP ERROR):.*`)
-	readmePattern  = regexp.MustCompile(`(?m)^\| ([A-Z]+-[0-9]+) \|`)
+	issuePattern   = regexp.MustCompile(`(?m)^\| ([A-Z]+-[0-9]+) \|`)
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
@@ -48,9 +48,9 @@ func readCases() (cases []knownCase) {
 	return cases
 }
 
-func TestReadmeListsExactlyTheIssuesThatHaveACase(t *testing.T) {
+func TestManualListsExactlyTheIssuesThatHaveACase(t *testing.T) {
 	var listedIDs, testedIDs []string
-	for _, match := range readmePattern.FindAllSubmatch(testutil.RequireValue(os.ReadFile("../../README.md")), -1) {
+	for _, match := range issuePattern.FindAllSubmatch(testutil.RequireValue(os.ReadFile("../../docs/reference/known-issues.md")), -1) {
 		listedIDs = append(listedIDs, string(match[1]))
 	}
 	for _, known := range readCases() {
@@ -59,7 +59,7 @@ func TestReadmeListsExactlyTheIssuesThatHaveACase(t *testing.T) {
 	slices.Sort(listedIDs)
 	slices.Sort(testedIDs)
 	if testedIDs = slices.Compact(testedIDs); !slices.Equal(listedIDs, testedIDs) {
-		t.Errorf("the README lists %v, but testdata/cases.txt has %v", listedIDs, testedIDs)
+		t.Errorf("docs/reference/known-issues.md lists %v, but testdata/cases.txt has %v", listedIDs, testedIDs)
 	}
 }
 
@@ -98,6 +98,6 @@ func (c knownCase) expectFault(t *testing.T, basePort int) {
 	case err != nil || !strings.HasPrefix(verdict, "OK:"):
 		t.Errorf("%s failed for another reason than its bug: %v\n%s", c.script, err, output)
 	case !c.isRace:
-		t.Errorf("%s passes; if %s is fixed, remove its case and its row in the README", c.script, c.id)
+		t.Errorf("%s passes; if %s is fixed, remove its case and its row in docs/reference/known-issues.md", c.script, c.id)
 	}
 }

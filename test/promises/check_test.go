@@ -124,7 +124,7 @@ func TestHistoriesAfterAcknowledgedErasure(t *testing.T) {
 	}
 }
 
-// TestVerifierAgreesWithPublishedVectors also shows that docs/receipts.md suffices
+// TestVerifierAgreesWithPublishedVectors also shows that docs/reference/receipts.md suffices
 // to write a verifier.
 func TestVerifierAgreesWithPublishedVectors(t *testing.T) {
 	paths, _ := filepath.Glob("../../receipt/testdata/vectors/*.json")

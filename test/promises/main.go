@@ -1,4 +1,4 @@
-// Command promises checks the promises P1 to P5 of docs/promises.md against a
+// Command promises checks the promises P1 to P5 of docs/design/promises.md against a
 // running test cluster, while someone else injects faults.
 //
 // It shares no code with the product or its other tests: it has its own request

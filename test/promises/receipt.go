@@ -16,7 +16,7 @@ import (
 	"time"
 )
 
-// This file follows docs/receipts.md, except that it does not enforce the JSON rules.
+// This file follows docs/reference/receipts.md, except that it does not enforce the JSON rules.
 
 const receiptDeadline = 24 * time.Hour
 

@@ -1,5 +1,5 @@
 // Package simulation runs whole clusters of real nodes in virtual time, with production timers and
-// syncs, injects faults, and checks what clients saw and what the disks hold. See docs/simulation.md.
+// syncs, injects faults, and checks what clients saw and what the disks hold. See docs/design/simulation.md.
 package simulation
 
 import (

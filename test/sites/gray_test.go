@@ -252,7 +252,7 @@ func (c *grayCluster) findMemberOfLaggingZone() *harness.Node {
 	return c.findFirstGateway()
 }
 
-// BenchmarkGrayFaults reports what clients see during each fault, at 70% of the rate of a closed loop. docs/health.md has the results.
+// BenchmarkGrayFaults reports what clients see during each fault, at 70% of the rate of a closed loop. docs/operations/health.md has the results.
 func BenchmarkGrayFaults(b *testing.B) {
 	keyLeader, storageLeader, gateway := (*grayCluster).FindKeyLeader, (*grayCluster).findStorageLeader, (*grayCluster).findFirstGateway
 	loseEveryTwentiethWrite := degradeLinks(wire.AllRoles, harness.Degradation{LossPercent: 5})

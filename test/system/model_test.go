@@ -316,7 +316,7 @@ func (m *model) readBackup(u *user, saved *bucket) *bucket {
 	return restored
 }
 
-// restoreBucket applies the table in docs/backups.md to u, whose partition is intact.
+// restoreBucket applies the table in docs/operations/backups.md to u, whose partition is intact.
 func (m *model) restoreBucket(u *user, source backup, options restoreOptions) {
 	saved := source.getBucket(u)
 	b, restored := u.bucket, m.readBackup(u, saved)

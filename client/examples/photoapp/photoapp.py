@@ -1,4 +1,4 @@
-"""The storage layer of a photo app. docs/app-guide.md explains each method.
+"""The storage layer of a photo app. docs/guide/integration.md explains each method.
 
 It reads AWS_ENDPOINT_URL, AWS_REGION and the access key from the environment.
 """

@@ -1,4 +1,4 @@
-// Package admission decides which requests a gateway serves. See docs/gateway.md and journal/admission-control.md.
+// Package admission decides which requests a gateway serves. See docs/design/gateway.md and journal/admission-control.md.
 //
 // A request is refused because of a wait that the gateway has measured, never because of its latency:
 //

@@ -23,7 +23,7 @@ func runOnEachShape(t *testing.T, check func(t *testing.T, model *loadModel)) {
 	}
 }
 
-// requireControlledOverload checks the targets of docs/gateway.md in each of 6 periods.
+// requireControlledOverload checks the targets of docs/design/gateway.md in each of 6 periods.
 func requireControlledOverload(t *testing.T, model *loadModel, capacity int64) {
 	t.Helper()
 	const period, maxLatency = 5 * time.Second, 250 * time.Millisecond

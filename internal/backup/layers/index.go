@@ -1,5 +1,5 @@
 // Package layers reads and writes the files of repository format 2, which
-// docs/backups.md specifies.
+// docs/operations/backups.md specifies.
 //
 // An Entry of a manifest names the Index of a range of users. The index lists layers
 // of changes, each a sorted sequence of Segment files. A record names the files of

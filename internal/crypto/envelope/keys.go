@@ -1,5 +1,5 @@
 // Package envelope defines how a user's objects are named and encrypted on
-// storage nodes. docs/gateway.md specifies the formats.
+// storage nodes. docs/design/gateway.md specifies the formats.
 //
 // No function retains the user key or anything derived from it. A ciphertext
 // that is malformed or fails authentication gives an error that matches

@@ -1,6 +1,6 @@
 // Package pki issues and checks the certificates with which nodes
 // authenticate each other, and the join tokens that obtain them.
-// docs/credentials.md describes the design.
+// docs/operations/credentials.md describes the design.
 package pki
 
 import (

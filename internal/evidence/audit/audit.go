@@ -1,5 +1,5 @@
 // Package audit attempts to recover users from files, as the adversary of
-// docs/threat-model.md would. It ignores tombstones, fences and whether anything
+// docs/design/threat-model.md would. It ignores tombstones, fences and whether anything
 // was committed, so it tests the cryptography alone. It modifies no file, and its
 // report contains no key or plaintext.
 package audit

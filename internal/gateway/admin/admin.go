@@ -1,4 +1,4 @@
-// Package admin implements the routes of the admin API, which docs/http-api.md describes. Package s3api
+// Package admin implements the routes of the admin API, which docs/reference/http-api.md describes. Package s3api
 // authenticates each request and checks the route's permission before a handler runs.
 package admin
 

@@ -1,4 +1,4 @@
-// Package changedusers implements the feed of changed users, which docs/changed-users.md describes.
+// Package changedusers implements the feed of changed users, which docs/guide/changed-users.md describes.
 //
 // The feed runs in passes over all storage IDs. A pass draws a number, commits it to each partition as a feed
 // mark, and then reports the partition's users who have changed since the mark of the previous pass. The

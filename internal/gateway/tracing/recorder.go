@@ -2,7 +2,7 @@
 // of each second, the busiest users and partitions, and a histogram of each stage. All of it is in bounded memory.
 //
 // Nothing here holds an object name. A user is a keyed hash of the ID, and the ID itself is kept only until the key
-// service has returned its subject. docs/tracing.md is the manual.
+// service has returned its subject. docs/operations/tracing.md is the manual.
 package tracing
 
 import (

@@ -7,7 +7,7 @@
 //   - raftlog: each group's records in the shared log, and their format.
 //   - statemachine: the interfaces that a replicated service implements.
 //
-// docs/replication.md describes the protocol and the log format.
+// docs/design/replication.md describes the protocol and the log format.
 package multiraft
 
 import (

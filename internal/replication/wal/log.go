@@ -3,7 +3,7 @@
 //
 // A segment is first active, then retired once no record in it needs to be
 // replayed, and finally freed. Between the last two steps it serves as the
-// store for the values that its records contain. docs/replication.md specifies
+// store for the values that its records contain. docs/design/replication.md specifies
 // the format.
 package wal
 

@@ -1,5 +1,5 @@
 // Package history records what clients send and receive, and checks the record
-// against the promises in docs/promises.md. It imports no server package.
+// against the promises in docs/design/promises.md. It imports no server package.
 package history
 
 import (

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise (docs/batches.md): a batch takes effect at one instant or not at all.
+# Promise (docs/guide/batches.md): a batch takes effect at one instant or not at all.
 # Trigger: after a backup, one batch deletes a note and updates the index. The user is then restored.
 # Expected: the note and the index are both from before the batch, or both from after it.
 . "$(dirname "$0")/case.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: a revoked token admits no node and grants nothing (docs/credentials.md, Join tokens).
+# Promise: a revoked token admits no node and grants nothing (docs/operations/credentials.md, Join tokens).
 # Trigger: key.token from `init` is revoked. While the key nodes are stopped, key nodes with a copy of that token and empty directories
 # run on their addresses. New storage nodes and a gateway start with the tokens from `init`, which are still valid,
 # and cannot read the backup repository.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: a revoked token admits no node and grants nothing (docs/credentials.md, Join tokens).
+# Promise: a revoked token admits no node and grants nothing (docs/operations/credentials.md, Join tokens).
 # Trigger: the repository is copied under release 0.5.0. After the upgrade, storage.token is revoked. The key service is recovered from the copy
 # while the storage nodes are stopped. Nodes with that token, the old names and empty disks start at other addresses.
 # Expected: they do not enroll. CONTROL=1 copies the repository after the upgrade.
