@@ -154,6 +154,8 @@ func (h *Handler) ServeProtocolError(err error, response *httpserver.Response) {
 		failure = model.ErrIncompleteBody
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		failure = model.ErrRequestTimeout
+	case errors.Is(err, httpserver.ErrReadInterrupted):
+		failure = model.ErrSlowDown
 	}
 	writeErrorXML(response, failure, "")
 	h.metrics.observeRequest("Unknown", failure.Status, 0)

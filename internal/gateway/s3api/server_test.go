@@ -121,6 +121,43 @@ func TestIdleAndSlowConnectionsCannotExcludeOthers(t *testing.T) {
 	}
 }
 
+// The clients keep within ClientTimeout, so the gateway ends their requests for its own sake.
+func TestRequestsEndedAtTheConnectionLimitGet503(t *testing.T) {
+	t.Parallel()
+	const formHeaders = "Content-Type: multipart/form-data; boundary=b\r\n" + largeLength
+	for name, sendPartialRequest := range map[string]func(*testing.T, rawConnection){
+		"head": func(t *testing.T, conn rawConnection) { conn.sendText(t, "PUT /user/key HTTP/1.1\r\nHo") },
+		"small body": func(t *testing.T, conn rawConnection) {
+			conn.sendHead(t, "PUT", "/user/key", "Content-Length: 100\r\n")
+		},
+		"large body": func(t *testing.T, conn rawConnection) { conn.sendHead(t, "PUT", "/user/key", largeLength) },
+		"document":   func(t *testing.T, conn rawConnection) { conn.sendHead(t, "POST", "/user?delete", largeLength) },
+		"form": func(t *testing.T, conn rawConnection) {
+			conn.sendText(t, "POST /user HTTP/1.1\r\nHost: gateway\r\n"+formHeaders+"\r\n--b\r\nContent-Dispo")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := startServer(t, withLimits(s3api.Limits{MaxConnections: 1, ClientTimeout: time.Hour}))
+			conn := server.openConnection(t)
+			sendPartialRequest(t, conn)
+			conn.receiveReply(t).expectStatus(t, 503, "SlowDown")
+		})
+	}
+}
+
+func TestInterruptedUploadGets503(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, withPutHook(func(_ context.Context, input model.PutInput) error {
+		input.Body.Interrupt()
+		_, err := io.Copy(io.Discard, input.Body)
+		return err
+	}))
+	conn := server.openConnection(t)
+	conn.sendHead(t, "PUT", "/user/key", largeLength)
+	conn.receiveReply(t).expectStatus(t, 503, "SlowDown")
+}
+
 func TestStalledBackendGives503(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, withLimits(s3api.Limits{StallTimeout: 2 * time.Second}),

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ type connection struct {
 	isReading, isWriting atomic.Bool
 	// isInterrupted is set once a deadline has been made to expire.
 	isInterrupted atomic.Bool
+	// isClientTooSlow is set before that if the cause is Config.ClientTimeout.
+	isClientTooSlow atomic.Bool
 
 	// The fields up to mutex belong to the connection's owner. state is nil while the connection is idle.
 	state *requestState
@@ -81,6 +84,8 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	if count > 0 {
 		c.arrivedAt = arrivedAt
 		c.progress.Add(int64(count))
+	} else if c.isInterrupted.Load() && !c.isClientTooSlow.Load() && errors.Is(err, os.ErrDeadlineExceeded) {
+		err = ErrReadInterrupted
 	}
 	return count, err
 }

@@ -23,13 +23,17 @@ const MaxHeadBytes = 16 << 10
 // ErrHeadTooLarge means that a request exceeds MaxHeadBytes.
 var ErrHeadTooLarge = errors.New("request head too large")
 
+// ErrReadInterrupted means that the server has stopped reading a request for a reason of its own:
+// Control.InterruptRead, or the connection limit. The client has kept within Config.ClientTimeout.
+var ErrReadInterrupted = errors.New("the server has interrupted the read of the request")
+
 // Handler answers requests. Its methods are called concurrently.
 type Handler interface {
 	// ServeRequest fills in response, which is empty. If ctx is a *steps.Context, the whole body has arrived, and after
 	// an interrupted step the call is repeated with request and response as that step has left them.
 	ServeRequest(ctx context.Context, request *Request, response *Response)
 	// ServeProtocolError fills in the response to a request that could not be
-	// read. err matches ErrHeadTooLarge, io.ErrUnexpectedEOF or
+	// read. err matches ErrHeadTooLarge, io.ErrUnexpectedEOF, ErrReadInterrupted or
 	// os.ErrDeadlineExceeded, or else the request is malformed.
 	ServeProtocolError(err error, response *Response)
 }
@@ -47,8 +51,8 @@ type Request struct {
 	// LacksFraming reports a PUT or POST with neither Content-Length nor
 	// Transfer-Encoding. Its body is empty, and its connection is closed.
 	LacksFraming bool
-	// Body fails with io.ErrUnexpectedEOF if it is truncated, and with
-	// os.ErrDeadlineExceeded if the client is too slow.
+	// Body fails with io.ErrUnexpectedEOF if it is truncated, with os.ErrDeadlineExceeded
+	// if the client has exceeded Config.ClientTimeout, and with ErrReadInterrupted.
 	Body io.Reader
 	// BufferedBody, unless empty, is the whole content of Body, which arrived with
 	// the head.
@@ -67,7 +71,7 @@ type Request struct {
 
 // Control acts on a request in flight, from any goroutine.
 type Control interface {
-	// InterruptRead makes reads of the body fail once they reach the network.
+	// InterruptRead makes reads of the body fail with ErrReadInterrupted once they reach the network.
 	InterruptRead()
 	// InterruptWrite makes writes of the response fail.
 	InterruptWrite()

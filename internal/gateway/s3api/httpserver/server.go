@@ -23,8 +23,8 @@ import (
 const (
 	// idleTimeout exceeds that of common clients, so that they close first.
 	idleTimeout = 120 * time.Second
-	// reducedTimeout replaces the idle timeout after the drain delay, and also
-	// the client timeout while the connection limit is nearly reached.
+	// reducedTimeout replaces the idle timeout after the drain delay, and also bounds
+	// a client's lag while the connection limit is nearly reached.
 	reducedTimeout = time.Second
 	// downloadCreditFactor times the client timeout is how far ahead of 1 KiB/s a
 	// download may get. By default that covers 500 KiB: a receiver with a full 6 MiB
@@ -209,14 +209,14 @@ func (s *Server) sampleConnections(stop <-chan struct{}) {
 		s.updateDate()
 		s.workers.Trim()
 		connections := s.listConnections()
-		limits := timeouts{idle: idleTimeout, client: s.config.ClientTimeout, stall: s.config.StallTimeout}
+		limits := timeouts{idle: idleTimeout, client: s.config.ClientTimeout, toleratedLag: s.config.ClientTimeout, stall: s.config.StallTimeout}
 		if len(connections) >= s.config.MaxConnections*9/10 {
-			limits.idle, limits.client = reducedTimeout, min(limits.client, reducedTimeout)
+			limits.idle, limits.toleratedLag = reducedTimeout, min(limits.client, reducedTimeout)
 		} else if s.isPastDrainDelay.Load() {
 			limits.idle = reducedTimeout
 		}
 		if isBusy := s.config.IsBusy; isBusy == nil || !isBusy() {
-			limits.downloadCredit = downloadCreditFactor * limits.client
+			limits.downloadCredit = downloadCreditFactor * limits.toleratedLag
 		}
 		for _, open := range connections {
 			open.checkTimeouts(samplingInterval, limits)

@@ -57,12 +57,18 @@ func (echoHandler) ServeProtocolError(_ error, response *Response) {
 
 func startEchoServer(t *testing.T) (address string) {
 	t.Helper()
+	_, address = startServer(t, echoHandler{})
+	return address
+}
+
+func startServer(t *testing.T, handler Handler) (_ *Server, address string) {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := New(Config{
-		Handler: echoHandler{}, Logger: slog.Default(), MaxConnections: 100,
+		Handler: handler, Logger: slog.Default(), MaxConnections: 1000,
 		ClientTimeout: testTimeout, StallTimeout: testTimeout, ShutdownTimeout: testTimeout,
 	})
 	result := make(chan error)
@@ -72,7 +78,7 @@ func startEchoServer(t *testing.T) (address string) {
 			t.Error(err)
 		}
 	})
-	return listener.Addr().String()
+	return server, listener.Addr().String()
 }
 
 // exchangeText sends input in writes of stepBytes, and returns the status and body

@@ -32,6 +32,16 @@ func (c *connection) HasClientClosed() (hasClosed bool) {
 	return hasClosed
 }
 
+// isSocketReady reports whether the kernel has any of the poll events ready, so that a read or a write would not wait for the client.
+func (c *connection) isSocketReady(events int16) (isReady bool) {
+	c.controlSocket(func(descriptor int) {
+		descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: events}}
+		readyCount, err := unix.Poll(descriptors, 0)
+		isReady = err == nil && readyCount > 0 && descriptors[0].Revents&events != 0
+	})
+	return isReady
+}
+
 // controlSocket calls action unless the connection is closed or has no descriptor.
 func (c *connection) controlSocket(action func(descriptor int)) {
 	c.UseSocket(func(socket eventloop.Socket) { socket.Control(action) })

@@ -25,6 +25,9 @@ type phase struct {
 // timeouts are the limits for the three durations of a phase.
 type timeouts struct {
 	idle, client, stall time.Duration
+	// toleratedLag is below client while the connection limit is nearly reached. A clientLag between them ends
+	// the request too, but as a refusal of the server.
+	toleratedLag time.Duration
 	// downloadCredit bounds a negative clientLag.
 	downloadCredit time.Duration
 }
@@ -53,27 +56,40 @@ func (c *connection) checkTimeouts(interval time.Duration, limits timeouts) {
 	switch {
 	case !current.isActive:
 		current.idleTime += interval
-	case isWriting || c.isReading.Load():
+	case c.isWaitingForClient(isWriting):
 		current.clientLag += interval
 	default:
 		current.stallTime += interval
 	}
+	if current.stallTime > limits.stall {
+		c.cancelRequestLocked()
+	}
 	switch {
-	case current.idleTime > limits.idle:
+	case current.idleTime > limits.idle && !c.isSocketReady(unix.POLLIN):
 		// The end of the last response may still be on its way to a slow client.
 		if acknowledgedBytes, isEmpty := c.sampleSendQueue(); isEmpty || acknowledgedBytes == 0 {
 			_ = c.Close()
 		}
 		current.idleTime = 0
-	case current.clientLag > limits.client:
+	case current.clientLag > limits.toleratedLag:
+		if current.clientLag > limits.client {
+			c.isClientTooSlow.Store(true)
+		}
 		// Only a write that blocks fails, which lets an error response out however late the handler runs.
 		if c.isInterrupted.Load() && isWriting {
 			c.InterruptWrite()
 		}
 		c.InterruptRead()
-	case current.stallTime > limits.stall:
-		c.cancelRequestLocked()
 	}
+}
+
+// isWaitingForClient asks the kernel, because a read or a write also stays blocked while a server that is short of
+// CPU has yet to run its event loop or its goroutine.
+func (c *connection) isWaitingForClient(isWriting bool) bool {
+	if isWriting {
+		return !c.isSocketReady(unix.POLLOUT)
+	}
+	return c.isReading.Load() && !c.isSocketReady(unix.POLLIN)
 }
 
 // sampleSendQueue returns the bytes that the client has acknowledged since the last

@@ -1,16 +1,19 @@
 package payload
 
 import (
+	"errors"
 	"io"
 	"math"
 	"mime/multipart"
 	"net/http"
+	"os"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/formpolicy"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/incoming"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
@@ -29,9 +32,21 @@ type Form struct {
 	// Fields has names in lower case.
 	Fields   []model.Field
 	Policy   *formpolicy.Policy
+	body     recordingReader
 	source   io.LimitedReader
 	file     *multipart.Part
 	FileName string
+}
+
+// recordingReader keeps the error of source, because the multipart parser reports a header that it truncates as malformed.
+type recordingReader struct {
+	source io.Reader
+	err    error
+}
+
+func (r *recordingReader) Read(buffer []byte) (count int, _ error) {
+	count, r.err = r.source.Read(buffer)
+	return count, r.err
 }
 
 // GetField returns the value of the field with the lower-case name, or the empty string.
@@ -41,12 +56,12 @@ func (f *Form) GetField(name string) string {
 }
 
 // classifyFormError explains a failure of the multipart parser.
-func (f *Form) classifyFormError(err error) error {
+func (f *Form) classifyFormError() error {
 	switch {
 	case f.source.N == 0:
 		return errFormTooLarge
-	case ClassifyReadError(err) == model.ErrRequestTimeout: //nolint:errorlint // It returns this value unwrapped.
-		return model.ErrRequestTimeout
+	case errors.Is(f.body.err, os.ErrDeadlineExceeded), errors.Is(f.body.err, httpserver.ErrReadInterrupted):
+		return ClassifyReadError(f.body.err)
 	}
 	return errMalformedForm
 }
@@ -60,7 +75,8 @@ func ReadForm(r *incoming.Request) (*Form, error) {
 	case r.HTTP.LacksFraming:
 		return nil, model.ErrMissingLength
 	}
-	f := &Form{source: io.LimitedReader{R: r.HTTP.Body, N: maxFormFieldBytes}}
+	f := &Form{body: recordingReader{source: r.HTTP.Body}}
+	f.source = io.LimitedReader{R: &f.body, N: maxFormFieldBytes}
 	var parts *multipart.Reader
 	// The parser's buffer, which the file passes through, is then zeroed when it is collected.
 	keymem.Protect(func() { parts = multipart.NewReader(&f.source, parameters["boundary"]) })
@@ -69,7 +85,7 @@ func ReadForm(r *incoming.Request) (*Form, error) {
 		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF means a truncated form.
 			return nil, model.ErrInvalidArgument.WithMessage("The form has no field named file.")
 		} else if err != nil {
-			return nil, f.classifyFormError(err)
+			return nil, f.classifyFormError()
 		}
 		_, disposition := parseFormHeader(part.Header.Get("Content-Disposition"))
 		name := strings.ToLower(disposition["name"])
@@ -80,7 +96,7 @@ func ReadForm(r *incoming.Request) (*Form, error) {
 		}
 		value, err := io.ReadAll(part)
 		if err != nil {
-			return nil, f.classifyFormError(err)
+			return nil, f.classifyFormError()
 		}
 		if model.IndexField(f.Fields, name) >= 0 || !utf8.Valid(value) {
 			return nil, model.ErrInvalidArgument.WithMessage("The form field %.64q is repeated or is not UTF-8.", name)

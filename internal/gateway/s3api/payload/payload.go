@@ -20,6 +20,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/auth"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/checksum"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/incoming"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
@@ -247,7 +248,7 @@ func IsChunkedEncoding(encoding string) bool {
 	return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
 }
 
-// ClassifyReadError attributes a failed read of the body to the client.
+// ClassifyReadError attributes a failed read of the body to the client, unless the server has interrupted it.
 func ClassifyReadError(err error) error {
 	switch {
 	case err == nil:
@@ -256,6 +257,8 @@ func ClassifyReadError(err error) error {
 		return model.ClassifyError(err)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return model.ErrRequestTimeout
+	case errors.Is(err, httpserver.ErrReadInterrupted):
+		return model.ErrSlowDown
 	}
 	return model.ErrIncompleteBody
 }
