@@ -26,6 +26,7 @@ linters:
       forbid:
         - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: 'use timing.Clock, driver.Scheduler or core.Environment' }
         - { pattern: '^context\.With(Timeout|Deadline)', msg: timeouts belong to the implementations of driver's interfaces }
+        - { pattern: '^synctest\.Test$', msg: 'it can crash the race detector; use virtualtime.RunInProcess' }
     funlen:
       lines: 70
       statements: -1
@@ -124,9 +125,11 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - { path: _test\.go, linters: [funlen, forbidigo] }
+      - { path: _test\.go, linters: [funlen] }
+      - { path: _test\.go, linters: [forbidigo], text: 'use of `(time|context)\.' }
       - path-except: internal/(keyservice/(accesskeys|driver|erasure|leases|lookup|membership|pacing|pending|schedule|events|state)|replication/multiraft/core)/
         linters: [forbidigo]
+        text: 'use of `(time|context)\.'
 
 formatters:
   enable: [gofmt]

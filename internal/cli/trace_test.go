@@ -5,15 +5,15 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestFollowPrintsEachTraceOnceAcrossAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const requestCount = 90
 		start := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*requestCount*time.Second)

@@ -2,8 +2,9 @@ package clustertime
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestDelayedReplyDoesNotSetTheFollowerBack(t *testing.T) {
@@ -14,7 +15,7 @@ func TestDelayedReplyDoesNotSetTheFollowerBack(t *testing.T) {
 		"step ahead in a slow reply": {4 * time.Second, time.Second, time.Second},
 		"drift":                      {20 * time.Millisecond, -time.Millisecond, -time.Millisecond},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			var clock Follower
 			requestedAt := time.Now()
 			clock.SetInterval(NewPoint(requestedAt), requestedAt)
@@ -28,7 +29,7 @@ func TestDelayedReplyDoesNotSetTheFollowerBack(t *testing.T) {
 }
 
 func TestFollowerKeepsAnEstimateOnlyBetweenTheBounds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		var clock Follower
 		for _, step := range []struct {
 			name                                         string

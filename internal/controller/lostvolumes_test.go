@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
@@ -12,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/controller/volumes"
 	"github.com/harbornote/shredstore/internal/replication/transport/transporttest"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestUnavailablePartitionDoesNotDelayTheNextReferenceScan(t *testing.T) {
@@ -23,7 +23,7 @@ func TestUnavailablePartitionDoesNotDelayTheNextReferenceScan(t *testing.T) {
 	m, err := openMachine(t.TempDir(), 1)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, m.applyVolumeCommand(1, &volumes.Command{Changes: []volumes.Record{volumes.NewLostRecord(lostVolume, time.Now())}}))
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		startedAt, finishedAt := time.Now(), time.Time{}
 		config.ListReferencedVolumes = func(context.Context, wire.StorageID) ([]blobapi.VolumeID, wire.StorageID, error) {
 			if time.Sleep(pageDuration); time.Since(startedAt) < outageDuration {

@@ -12,10 +12,11 @@ import (
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/volumes"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestSweepVisitsEveryVolumeDailyDespiteFailures(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		listings, visits := make(chan []blobapi.VolumeID, 3), make(chan blobapi.VolumeID, 100)
 		listings <- []blobapi.VolumeID{1, 2, 3}
@@ -54,7 +55,7 @@ func TestSweepVisitsEveryVolumeDailyDespiteFailures(t *testing.T) {
 
 // Each volume has 5,000 uploads. At 500 a second, with a grace period and a second listing, that takes 80 s.
 func TestSweepOfTwoPetabytesEndsWithinAWeekAcrossHourlyLeaders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const volumeCount = 200_000
 		ids, sweepCounts := make([]blobapi.VolumeID, volumeCount), make([]atomic.Int32, volumeCount)
 		for index := range ids {

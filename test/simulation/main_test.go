@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -43,24 +42,16 @@ func simulate(t *testing.T, layout layout, scenario func(*cluster)) {
 	for seed := firstSeed; seed < firstSeed+readCount(seedCountVariable, 1); seed++ {
 		directory := testutil.RequireValue(os.MkdirTemp("", "shredstore-simulation-"))
 		seedSetting := fmt.Sprint(seedVariable, "=", seed)
-		output, err := virtualtime.RunChild(t, seedSetting, directoryVariable+"="+directory)
-		if hasRaceDetectorCrashed(output) {
-			t.Logf("%s: the race detector crashed, so the scenario runs once more\n%s", seedSetting, output)
+		output, err := virtualtime.RepeatAfterDetectorCrash(t.Logf, func() ([]byte, error) {
 			testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
-			output, err = virtualtime.RunChild(t, seedSetting, directoryVariable+"="+directory)
-		}
+			return virtualtime.RunChild(t, seedSetting, directoryVariable+"="+directory)
+		})
 		if err != nil {
 			t.Fatalf("%s: %v; the history, the files and nodes.log are in %s\n%s", seedSetting, err, directory, output)
 		}
 		t.Logf("%s\n%s", seedSetting, output)
 		testutil.RequireNoError(t, os.RemoveAll(directory))
 	}
-}
-
-// hasRaceDetectorCrashed reports whether an assertion within the detector's own runtime ended a child that had reported no
-// race. Such a child has no result.
-func hasRaceDetectorCrashed(output []byte) bool {
-	return bytes.Contains(output, []byte("ThreadSanitizer: CHECK failed")) && !bytes.Contains(output, []byte("DATA RACE"))
 }
 
 func simulateInChild(t *testing.T, directory string, seed uint64, layout layout, scenario func(*cluster)) {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestFloodOfOneBucketLeavesSlotsForOthers(t *testing.T) {
@@ -67,7 +67,7 @@ func TestOverloadEndsForAPopularOwnerDespitePauses(t *testing.T) {
 }
 
 func TestWaiterThatLeavesHoldsNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		queue, ownerCost := NewQueue(Config{}), new(atomic.Int32)
 		queue.window.limit, queue.window.trial = 1, new(trial)
 		queue.isOpen.Store(false)

@@ -2,12 +2,13 @@ package blobclient
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestHedgesStayWithinTheirBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const readCount = 10_000
 		var budget hedgeBudget
 		hedgeCount := 0

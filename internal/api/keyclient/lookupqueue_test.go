@@ -13,11 +13,12 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 func TestStalledLeaderGetsBoundedBatchesAndEveryLookupItsOwnResult(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		var batchCount atomic.Int64
 		resumed := make(chan struct{})
 		queue := newLookupQueue(func(_ context.Context, batch []*lookup, _ bool) error {
@@ -73,7 +74,7 @@ func (l *delayedLeader) sendBatch(ctx context.Context, batch []*lookup, isHedge 
 
 // runWithLeader passes a function that looks up one key and returns how long that took.
 func runWithLeader(t *testing.T, test func(t *testing.T, leader *delayedLeader, lookUpKey func() (time.Duration, error))) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		var leader delayedLeader
 		queue := newLookupQueue(leader.sendBatch)
 		test(t, &leader, func() (time.Duration, error) {
@@ -133,7 +134,7 @@ func TestLateBatchesAreHedgedWithinTheBudget(t *testing.T) {
 
 // The latency is that of a gateway which is descheduled for most of the time. A smaller window does not lower it.
 func TestDescheduledGatewayRefusesNoLookupOfAClosedLoop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const connectionCount, pause, period, retryDelay = 1000, 190 * time.Millisecond, 200 * time.Millisecond, 200 * time.Millisecond
 		var refusedCount atomic.Int64
 		startedAt := time.Now()

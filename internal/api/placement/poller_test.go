@@ -5,14 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestPollerFetchesFrequentlyOnlyWhileACallerWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		poller, startedAt := NewPoller(0), time.Now()

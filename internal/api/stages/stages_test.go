@@ -2,8 +2,9 @@ package stages
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestCallIsDividedAmongItsStages(t *testing.T) {
@@ -21,7 +22,7 @@ func TestCallIsDividedAmongItsStages(t *testing.T) {
 			expected: Durations{Key: 1, Batch: 2, Retry: 3, Raft: 2, Sync: 18, Reply: 4},
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			var record Record
 			start := time.Now()
 			record.Start(start)

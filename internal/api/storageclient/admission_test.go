@@ -5,10 +5,10 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // failoverTime is the longest stall that must cause no refusal.
@@ -50,7 +50,7 @@ func runLoad(r *route, duration time.Duration) int64 {
 }
 
 func TestStalledPartitionHoldsFewRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		recovered := make(chan struct{})
 		r := newModelRoute(new(Client), func(ctx context.Context, _ int) error {
 			select {
@@ -79,7 +79,7 @@ func TestStalledPartitionHoldsFewRequests(t *testing.T) {
 }
 
 func TestSlowPartitionRefusesOnlyItsExcessAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const measuredTime, maxPendingCount = 20 * time.Second, 300
 		var requestTime, servedCount atomic.Int64
 		requestTime.Store(int64(2 * time.Millisecond)) // The partition serves half of the load.
@@ -125,7 +125,7 @@ func newDiskRoute(client *Client, requestTime time.Duration) *route {
 
 // With so few connections, no request ever waits at the partition for as long as a failover.
 func TestSlowPartitionLeavesConnectionsForTheOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const connectionCount = 800
 		client := new(Client)
 		slow := newDiskRoute(client, 2*time.Millisecond)
@@ -146,7 +146,7 @@ func TestSlowPartitionLeavesConnectionsForTheOthers(t *testing.T) {
 
 // The abusive user sends as many requests as the others together, but much larger ones.
 func TestLargeWritesOfOneUserCauseNoRefusalOfOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		r := newDiskRoute(new(Client), 700*time.Microsecond)
 		abusive, costs := wire.StorageID{0, 0, 1}, &r.client.userCosts[classWrite]
 		var abusiveRefusalCount, otherRefusalCount atomic.Int64

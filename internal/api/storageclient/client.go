@@ -8,7 +8,6 @@
 package storageclient
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/clock"
+	"github.com/harbornote/shredstore/internal/sys/cpus"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -50,7 +50,7 @@ type Client struct {
 
 // New returns a client that finds partitions through watcher.
 func New(endpoint *transport.Endpoint, watcher *placement.Watcher) *Client {
-	return &Client{endpoint: endpoint, placement: watcher, pacer: pacer{delayPerRequest: getDelayPerRequest(runtime.GOMAXPROCS(0))}}
+	return &Client{endpoint: endpoint, placement: watcher, pacer: pacer{delayPerRequest: getDelayPerRequest(cpus.GetCount())}}
 }
 
 // GetClock returns this node's clock.

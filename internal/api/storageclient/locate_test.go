@@ -4,12 +4,12 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestCompleteReferenceSelectsAnUploadWithEveryChunk(t *testing.T) {
@@ -29,7 +29,7 @@ func TestCompleteReferenceSelectsAnUploadWithEveryChunk(t *testing.T) {
 
 func TestBlobCopyFailsIfDisksStayFull(t *testing.T) {
 	for cause, expected := range map[error]error{wire.ErrDiskFull: wire.ErrQuota, wire.ErrOverloaded: nil} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			startedAt := time.Now()
 			err := retryBlobWrite(t.Context(), func() error {
 				if time.Since(startedAt) > 2*fullDiskTimeout {

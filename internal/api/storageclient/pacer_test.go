@@ -2,10 +2,10 @@ package storageclient
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // tickRecorder receives the time of each tick.
@@ -21,7 +21,7 @@ func TestTickIntervalFollowsLoadAndStorageNodes(t *testing.T) {
 		{1, 0, 0}, {24, 0, 0}, {50, 0, 2 * time.Millisecond}, {100_000, 0, maxTickInterval},
 		{1, 5 * time.Millisecond, 0}, {24, 5 * time.Millisecond, 5 * time.Millisecond},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			p, ticks := pacer{delayPerRequest: getDelayPerRequest(2)}, make(tickRecorder)
 			p.pendingCount.Store(test.pendingCount)
 			p.recordFlushInterval(test.flushInterval)
@@ -38,7 +38,7 @@ func TestTickIntervalFollowsLoadAndStorageNodes(t *testing.T) {
 }
 
 func TestPacedBatchesAreSentTogether(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const pipelineCount = 3
 		start := time.Now()
 		p, ticks := pacer{delayPerRequest: getDelayPerRequest(64), lastTickAt: start}, make(tickRecorder, pipelineCount)

@@ -4,16 +4,16 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestKeepAliveRenewsAnUploadWithoutChunks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const minuteCount = 17
 		client := New(nil, placement.NewStaticWatcher(1, placement.Assignment{}))
 		var commandCount atomic.Int32

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // damageNewRecords flips a bit in the first block of the records file that the last backup wrote.
@@ -88,7 +88,7 @@ func (hungFirstCopy) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func TestSecondCopyIsReadWhileTheFirstDoesNotAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*duplicateHedgeDelay)
 		defer cancel()
 		if _, err := ReadDuplicated(ctx, hungFirstCopy{}, "index.json", false, func(string, []byte) error { return nil }); err != nil {

@@ -10,12 +10,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository/s3mock"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 const photoName = "blobs/00/00/photo"
@@ -48,7 +48,7 @@ func openWithTransport(t *testing.T, location string, transport http.RoundTrippe
 // runWithMock runs a subtest in virtual time, with the product's own timeouts. The bucket has a marker and a photo.
 func runWithMock(t *testing.T, name string, test func(*testing.T, *s3mock.Bucket, Repository)) {
 	t.Run(name, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			mock, listener := &s3mock.Bucket{}, make(pipeListener)
 			server := &http.Server{Handler: mock}
 			go func() { _ = server.Serve(listener) }()

@@ -5,10 +5,10 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // stubTransport answers requests without a connection or a name lookup.
@@ -55,7 +55,7 @@ func TestRedirectOfTheGlobalEndpointSelectsTheRegion(t *testing.T) {
 
 func TestListingThatCannotEndFails(t *testing.T) {
 	for _, token := range []string{"", "same"} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			files := openWithTransport(t, "s3://backups?region=test&endpoint=http://127.0.0.1", stubTransport(func(writer http.ResponseWriter, _ *http.Request) {
 				_, _ = writer.Write([]byte("<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>" + token +
 					"</NextContinuationToken></ListBucketResult>"))

@@ -16,10 +16,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -199,7 +199,7 @@ func TestHotOperationsDoNotAllocate(t *testing.T) {
 }
 
 func TestExchangeTransfersKeysAndWipesEphemeralKeys(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		var clientExchange, serverExchange Exchange
 		client, server, key := clientExchange.Acquire(), serverExchange.Acquire(), GenerateKey()
 		time.Sleep(2 * ephemeralKeyLifetime)

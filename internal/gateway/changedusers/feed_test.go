@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -20,6 +19,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/sliceutil"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 type fakePartition struct {
@@ -157,7 +157,7 @@ func TestUnavailablePartitionDelaysOnlyItsUsers(t *testing.T) {
 }
 
 func TestWaitingReaderStartsFivePassesASecond(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		feed, storage := newFakeFeed(1, time.Now)
 		cursorText, startedAt := testutil.RequireValue(feed.ReadPage(t.Context(), "", 0)).Cursor, time.Now()
 		for range 5 {

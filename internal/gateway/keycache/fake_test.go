@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -52,7 +53,7 @@ type serviceState struct {
 }
 
 func runWithCache(t *testing.T, capacity int, test func(*fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		f, start := &fixture{t: t, feedChanged: make(chan struct{}, 1)}, time.Now()
 		f.cache = New(Config{
 			KeyService: f, Plaintext: f, Capacity: capacity, SetReady: f.isReady.Store, Logger: slog.New(slog.DiscardHandler),

@@ -6,12 +6,12 @@ import (
 	"iter"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/progress"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestListingsThatWaitForLongScansDoNotStall(t *testing.T) {
@@ -21,7 +21,7 @@ func TestListingsThatWaitForLongScansDoNotStall(t *testing.T) {
 
 // testLongScans lists from a slowSource.
 func testLongScans(t *testing.T, readsPerPage int) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const nameCount, listingsPerUser = 30, 2
 		cache, store := NewCache(1<<20), newModelStore(1)
 		for index := range nameCount {

@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
+	"github.com/harbornote/shredstore/internal/sys/cpus"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -49,7 +50,7 @@ func (s *listingSource) SupportsKeyPrefixes() bool {
 // requests do not wait for one.
 func (s *listingSource) GetWorkerCount() int {
 	const minBusyRequestCount, maxWorkerCount = 16, 16
-	processorCount := runtime.GOMAXPROCS(0)
+	processorCount := cpus.GetCount()
 	if s.request.Storage.GetPendingCount() >= minBusyRequestCount {
 		return min(max((processorCount+2)/4, 1), maxKeyRanges)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 const traceParent = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"
@@ -47,7 +48,7 @@ func newFixture() *fixture {
 }
 
 func runWithRecorder(t *testing.T, test func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		f := newFixture()
 		go f.Run(t.Context())
 		test(t, f)
@@ -176,7 +177,7 @@ func recordFastWrite(recorder *Recorder, record *stages.Record, userID string, p
 }
 
 func TestFastRequestNeedsNoAllocationAndNoLock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		f, record := newFixture(), new(stages.Record)
 		f.load.offerCount.Store(maxOfferedUsers)
 		f.mutex.Lock()

@@ -3,14 +3,14 @@ package userdata
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestObjectLockBlocksOnlyItsOwnObject(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		locks := newObjectLocks()

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -14,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 const (
@@ -75,7 +75,7 @@ func TestLargeFilesOverlapAndAreAllReadBack(t *testing.T) {
 			expectedDuration: (fileCount + 1) * transferTime,
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			leader := startArchive(t)
 			slow := &slowRepository{Repository: leader.archive.Repository}
 			leader.archive.Repository = slow
@@ -108,7 +108,7 @@ func TestLargeFilesOverlapAndAreAllReadBack(t *testing.T) {
 }
 
 func TestBackpressureEndsWithTheNextStoredSegmentOrAFailure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		leader := startArchive(t)
 		leader.mountRepository(&slowRepository{Repository: leader.mountRepository(nil)})
 		checkBackpressure := func(description string, writer *Writer, expected bool) {

@@ -11,13 +11,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 const crashKeyCount = 300
@@ -106,7 +106,7 @@ func TestCrashAtEveryOperationKeepsWholeWritesAndConfirmedFlushes(t *testing.T) 
 
 // A key node discards a corrupt database, and a full disk may affect all of them at once.
 func TestFailureAtEveryOperationOfAFlushIsRetried(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		var remainingCount atomic.Int64
 		opened := openOnFilesystem(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			// A failed write to the manifest ends the process.

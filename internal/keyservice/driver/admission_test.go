@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/keyservice/pacing"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // frozenScheduler waits for a single event, and lets no time pass.
@@ -24,7 +25,7 @@ func (frozenScheduler) Wait(ctx context.Context, _ time.Duration, events ...<-ch
 }
 
 func TestEpochWakesOnlyTheNextRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const requestCount = 1000
 		replica := &Replica{Environment: Environment{Scheduler: frozenScheduler{}}, ControlChanged: new(Signal)}
 		var backlog pacing.RemovalBacklog

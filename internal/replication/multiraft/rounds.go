@@ -1,13 +1,13 @@
 package multiraft
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/cpus"
 )
 
 const (
@@ -111,7 +111,7 @@ func (s *roundScheduler) updateInterval(workPerSecond float64) time.Duration {
 	if requestCount > 0 || workPerSecond > 0 {
 		gatewayCount = max(endpoint.CountCallers(wire.RoleGateway, maxCountedGateways), 1)
 	}
-	minRate := float64(minLongRoundRate*min(runtime.GOMAXPROCS(0), maxCoreCount)) / float64(min(gatewayCount, maxGatewayCount))
+	minRate := float64(minLongRoundRate*min(cpus.GetCount(), maxCoreCount)) / float64(min(gatewayCount, maxGatewayCount))
 	isLong := s.tuner.recordTick(time.Now(), requestCount, minRate)
 	plan := planRounds(isLong, s.tuner.latestRate, workPerSecond, gatewayCount)
 	if isLong {

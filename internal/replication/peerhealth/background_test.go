@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // queuedLink transmits at a fixed rate, in the order of arrival.
@@ -32,7 +32,7 @@ func TestBackgroundTransfersUseALinkWithoutFillingItsQueue(t *testing.T) {
 	const transferCount, transferBytes, duration = 64, 1 << 20, 30 * time.Second
 	const minUsedShare, maxDelay = 0.7, 100 * time.Millisecond
 	for _, linkRate := range []float64{50e6, 100e6, 1250e6} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			link := &queuedLink{bytesPerSecond: linkRate}
 			var goroutines sync.WaitGroup
 			m := NewMonitor(MonitorConfig{

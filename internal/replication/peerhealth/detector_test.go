@@ -2,10 +2,10 @@ package peerhealth
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 const testPeer = wire.NodeID(1)
@@ -39,7 +39,9 @@ func (d *testDetector) measureDetection(isUsed bool) (elapsed time.Duration) {
 	return elapsed
 }
 
-func TestBusyPeerGetsLongerTimeout(t *testing.T) { synctest.Test(t, testBusyPeerGetsLongerTimeout) }
+func TestBusyPeerGetsLongerTimeout(t *testing.T) {
+	virtualtime.RunInProcess(t, testBusyPeerGetsLongerTimeout)
+}
 
 func testBusyPeerGetsLongerTimeout(t *testing.T) {
 	detector := newTestDetector()

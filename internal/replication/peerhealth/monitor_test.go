@@ -10,10 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -165,7 +165,7 @@ func testFaults(t *testing.T, storageNodeCount, gatewayCount int, timeout time.D
 		{"delayed gateway", selectGateway, wire.AllRoles, delay},
 	} {
 		t.Run(fault.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunInProcess(t, func(t *testing.T) {
 				c := startTestCluster(t, storageNodeCount, gatewayCount)
 				for _, node := range c.nodes {
 					node.receivedCount.Store(0)
@@ -198,7 +198,7 @@ func TestOnlyTheFaultyNodeIsBlamedAmong1805(t *testing.T) {
 }
 
 func TestOneDelayedLinkBetweenPeersBlamesNeither(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		c := startTestCluster(t, 3, 2)
 		c.degradeLinks(time.Second, func(a, b *testNode) bool { return a == c.storageNodes[0] && b == c.storageNodes[1] })
 		c.requireBlame(nil, time.Minute)
@@ -208,7 +208,7 @@ func TestOneDelayedLinkBetweenPeersBlamesNeither(t *testing.T) {
 // The latencies of a saturated process vary widely, in the same way for all nodes.
 func TestSaturatedClusterBlamesNoNodeInTenMinutes(t *testing.T) {
 	const meanLatency = 10 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		c := startTestCluster(t, 6, 3)
 		c.setLatency(func(_, _ *testNode) time.Duration { return time.Duration(rand.ExpFloat64() * float64(meanLatency)) })
 		c.requireBlame(nil, 10*time.Minute)
@@ -218,7 +218,7 @@ func TestSaturatedClusterBlamesNoNodeInTenMinutes(t *testing.T) {
 // Every node stalls at random, and often enough to answer several probes in a row late.
 func TestOversubscribedHostsBlameNoNodeInTenMinutes(t *testing.T) {
 	const meanLatency = 30 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		c := startTestCluster(t, 3, 3)
 		var isStalled sync.Map
 		c.setLatency(func(source, destination *testNode) time.Duration {
@@ -266,7 +266,7 @@ func TestSlownessIsInheritedOnlyWithALeadershipFromANodeThatRecovers(t *testing.
 
 // The ready gateways share more load than they can carry, and the first of them suffers most.
 func TestOverloadRemovesAtMostOneOfThreeGateways(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		c := startTestCluster(t, 3, 3)
 		isReady := func(gateway *testNode) bool { return gateway.GetImpairment() == "" }
 		c.setLatency(func(source, _ *testNode) time.Duration {
@@ -285,7 +285,7 @@ func TestOverloadRemovesAtMostOneOfThreeGateways(t *testing.T) {
 }
 
 func TestFailedProbesAddNoRoundTrips(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		c := startTestCluster(t, 3, 2)
 		c.degradeLinks(cutLatency, func(a, b *testNode) bool { return a == c.gateways[0] && b == c.storageNodes[0] })
 		time.Sleep(2 * time.Second)

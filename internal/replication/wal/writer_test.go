@@ -6,13 +6,13 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // shortWriteFS stores only the first block of a longer write, and then returns ENOSPC.
@@ -77,7 +77,7 @@ func TestBusyLogReplaysPreloadedSegments(t *testing.T) {
 	var expected []storedRecord
 	for bootCount := range 4 {
 		// In virtual time the log stays busy however slow the disk is.
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			filesystem := scheduledFS{FS: vfs.Default, scheduler: new(iosched.Scheduler)}
 			for range 3 {
 				time.Sleep(100 * time.Millisecond)

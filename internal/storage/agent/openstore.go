@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/returned"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/storage/partition"
+	"github.com/harbornote/shredstore/internal/sys/cpus"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 )
 
@@ -209,7 +209,7 @@ func (s *openStore) waitForMap(ctx context.Context, required placement.Version) 
 func (s *openStore) sendHeartbeat(ctx context.Context) (placement.Version, error) {
 	heartbeat, usage := s.replicas.buildReport(ctx), s.server.GetUsage()
 	heartbeat.Session, heartbeat.Position = s.id, s.server.Host().GetPosition()
-	heartbeat.Usage, heartbeat.CPUCount = s.server.TakeUsage(time.Now()), runtime.GOMAXPROCS(0)
+	heartbeat.Usage, heartbeat.CPUCount = s.server.TakeUsage(time.Now()), cpus.GetCount()
 	heartbeat.DiskBytes, heartbeat.FreeBytes = usage.DiskTotalBytes, usage.DiskFreeBytes
 	heartbeat.Disk, heartbeat.Returned = s.disk.GetHealth(), s.returned.ListReplicas()
 	heartbeat.KeptCopyCount = int(s.stores.retiredCount.Load()) + s.replicas.undecidedCount

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestReplacedDirectoryFailsTheProbe(t *testing.T) {
@@ -42,7 +43,7 @@ func TestReplacedDirectoryFailsTheProbe(t *testing.T) {
 }
 
 func TestHealthFollowsTheProbes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		results := make(chan error)

@@ -3,6 +3,8 @@ package eventloop
 import (
 	"testing"
 	"testing/synctest"
+
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 type blockedJob chan struct{}
@@ -11,7 +13,7 @@ func (j blockedJob) RunJob() { <-j }
 
 // The bubble also fails if a worker outlives Stop.
 func TestIdleWorkersAreReusedAndThenEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		var workers Workers
 		defer workers.Stop()
 		runJobs := func(count int) {

@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // runBesideLog calls task at start, beside a log that writes batchBytes every 5 ms until the task returns. Its syncs
 // take 1 ms, and slowSyncDuration from congestionStart on.
 func runBesideLog(t *testing.T, batchBytes int, slowSyncDuration, start time.Duration, task func(*Scheduler)) {
-	synctest.Test(t, func(*testing.T) {
+	virtualtime.RunInProcess(t, func(*testing.T) {
 		var scheduler Scheduler
 		startedAt, isTaskDone := time.Now(), make(chan struct{})
 		go func() {

@@ -3,14 +3,15 @@ package iosched
 import (
 	"math"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // measureComputeShare runs a task beside a log whose rate, in bytes per millisecond, is getLogRate of the time.
 // It returns the part of the time from start to end in which the task did not pause.
 func measureComputeShare(t *testing.T, urgency float64, getLogRate func(time.Duration) int, start, end time.Duration) (share float64) {
-	synctest.Test(t, func(*testing.T) {
+	virtualtime.RunInProcess(t, func(*testing.T) {
 		const itemDuration = 100 * time.Microsecond
 		var scheduler Scheduler
 		startedAt, isLogDone := time.Now(), make(chan struct{})
@@ -59,7 +60,7 @@ func TestPacerFollowsLoadAndBacklog(t *testing.T) {
 }
 
 func TestPacerDoesNotChargeExcludedTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		var scheduler Scheduler
 		scheduler.RecordForeground()
 		startedAt, pacer := time.Now(), scheduler.NewPacer(nil)

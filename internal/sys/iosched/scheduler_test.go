@@ -5,10 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -17,7 +17,7 @@ const operationBytes = 1 << 20
 // measureShares runs 16 callers of each of classes against a device that serves one operation
 // per millisecond, for 10 s of virtual time. It returns each class's share of the device.
 func measureShares(t *testing.T, hasReads bool, classes ...Class) (shares [classCount]float64) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		var scheduler Scheduler
@@ -87,7 +87,7 @@ func TestCancelledCallerRunsNothing(t *testing.T) {
 // The device serves any number of operations at once, so only their latency can bound the repair.
 func TestRepairOverlapsOperationsDuringForegroundIO(t *testing.T) {
 	const latency, duration, callerCount, expectedOverlap = 4 * time.Millisecond, 8 * time.Second, 16, 8
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
 		var scheduler Scheduler

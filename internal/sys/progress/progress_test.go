@@ -2,12 +2,13 @@ package progress
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestReportRestartsEveryStallTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		outer, cancelOuter := WithStallTimeout(t.Context(), 2*time.Second)
 		defer cancelOuter()
 		inner, cancelInner := WithStallTimeout(outer, 3*time.Second)

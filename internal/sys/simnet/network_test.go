@@ -7,10 +7,10 @@ import (
 	"net/netip"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 var clientIP, serverIP = netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2")
@@ -22,7 +22,7 @@ type fixture struct {
 }
 
 func runWithConnection(t *testing.T, test func(*testing.T, fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		f := fixture{network: New()}
 		f.client, f.server = f.network.StartProcess(clientIP), f.network.StartProcess(serverIP)
 		listener := testutil.RequireValue(f.server.Listen("10.0.0.2:80"))

@@ -12,13 +12,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -49,7 +47,7 @@ func Run(t *testing.T, test func(*testing.T)) {
 		return
 	}
 	t.Parallel()
-	switch output, err := RunChild(t); {
+	switch output, err := RepeatAfterDetectorCrash(t.Logf, func() ([]byte, error) { return RunChild(t) }); {
 	case err != nil:
 		t.Fatalf("%v\n%s", err, output)
 	case bytes.Contains(output, []byte("--- SKIP")):
@@ -88,7 +86,7 @@ var getChildBinary = sync.OnceValues(func() (*os.File, error) {
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "child.test")
 	build := exec.Command("go", append([]string{"test", "-c", "-vet=off", "-o", path}, ListBuildFlags()...)...)
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if usesRaceDetector() {
 		build.Args, build.Env = append(build.Args, "-race"), append(os.Environ(), "CGO_ENABLED=1")
 	}
 	if output, err := build.CombinedOutput(); err != nil {
@@ -97,7 +95,7 @@ var getChildBinary = sync.OnceValues(func() (*os.File, error) {
 	return os.Open(path)
 })
 
-// RunBubble is synctest.Test in a child process, but accepts that goroutines stay blocked after test.
+// RunBubble is RunInProcess in a child process, but accepts that goroutines stay blocked after test.
 func RunBubble(t *testing.T, test func(*testing.T)) {
 	var hasReturned bool
 	defer func() {
@@ -107,7 +105,7 @@ func RunBubble(t *testing.T, test func(*testing.T)) {
 			}
 		}
 	}()
-	synctest.Test(t, func(t *testing.T) {
+	RunInProcess(t, func(t *testing.T) {
 		t.Cleanup(func() { hasReturned = true })
 		test(t)
 	})

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestDelayDoublesUpToMaxDelay(t *testing.T) {
@@ -68,7 +69,7 @@ func TestRetryReturnsTheResultOfTheLastAttempt(t *testing.T) {
 		"permanent error": {[]error{errTransient, errPermanent}, isTransient, time.Second},
 		"timeout":         {slices.Repeat([]error{errPermanent}, 4), nil, 10 * time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunInProcess(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
 			startedAt, attemptCount := time.Now(), 0

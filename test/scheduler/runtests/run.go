@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/test/scheduler"
 )
 
@@ -20,8 +21,7 @@ const (
 	outputDelay = 10 * time.Second
 )
 
-// runPackage prints one line as go test does, and before it the output of a package that fails.
-func (r *runner) runPackage(tested testPackage) {
+func (r *runner) buildCommand(tested testPackage) *exec.Cmd {
 	timeout := packageTimeout * time.Duration(max(fullCoreCount/runtime.NumCPU(), 1))
 	command := exec.Command(tested.executable, "-test.paniconexit0", "-test.timeout="+timeout.String())
 	command.Dir, command.WaitDelay = tested.directory, outputDelay
@@ -32,8 +32,20 @@ func (r *runner) runPackage(tested testPackage) {
 		parallelTestCount := min(int(math.Ceil(scheduler.GetCost(tested.getName()).Cores)), runtime.NumCPU())
 		command.Args = append(command.Args, fmt.Sprint("-test.parallel=", max(parallelTestCount, minParallelTestCount)))
 	}
+	return command
+}
+
+// runPackage prints one line as go test does, and before it the output of a package that fails.
+func (r *runner) runPackage(tested testPackage) {
 	startTime := time.Now()
-	output, err := command.CombinedOutput()
+	var command *exec.Cmd
+	logf := func(format string, arguments ...any) {
+		fmt.Printf("%s: %s\n", tested.getName(), fmt.Sprintf(format, arguments...))
+	}
+	output, err := virtualtime.RepeatAfterDetectorCrash(logf, func() ([]byte, error) {
+		command = r.buildCommand(tested)
+		return command.CombinedOutput()
+	})
 	seconds := time.Since(startTime).Seconds()
 	r.usage.addPackage(tested, command.ProcessState, seconds)
 

@@ -11,8 +11,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // generateKeyPair returns a certificate and its key in PEM.
@@ -30,7 +31,7 @@ func generateKeyPair(t *testing.T, serialNumber int64) []byte {
 }
 
 func TestCertificateIsReloaded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
 		file, logger := filepath.Join(t.TempDir(), "gateway.pem"), slog.New(slog.DiscardHandler)
 		writeFile := func(content []byte) {
 			if err := os.WriteFile(file, content, 0o600); err != nil {

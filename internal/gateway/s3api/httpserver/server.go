@@ -9,13 +9,13 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/sys/clock"
+	"github.com/harbornote/shredstore/internal/sys/cpus"
 	"github.com/harbornote/shredstore/internal/sys/eventloop"
 	"github.com/harbornote/shredstore/internal/sys/rawsocket"
 )
@@ -109,7 +109,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		newPoller = func() (eventloop.Poller, error) { return source.NewPoller(), nil }
 	}
 	var err error
-	if s.loops, err = eventloop.StartGroup(runtime.GOMAXPROCS(0), newPoller); err != nil {
+	if s.loops, err = eventloop.StartGroup(cpus.GetCount(), newPoller); err != nil {
 		return errors.Join(fmt.Errorf("start the event loops for %s: %w", listener.Addr(), err), listener.Close())
 	}
 	defer s.workers.Stop()

@@ -1,0 +1,42 @@
+package virtualtime
+
+import (
+	"bytes"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/harbornote/shredstore/internal/sys/cpus"
+)
+
+var usesRaceDetector = sync.OnceValue(func() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+})
+
+// RunInProcess is synctest.Test, made safe for the race detector.
+//
+// Go 1.26 runs all timers of a bubble in one context of the detector, and a goroutine runs an expired timer itself.
+// Two threads that do so at once corrupt that context (golang.org/issue/78156), so the process has one thread
+// meanwhile. The detector still finds races, because it checks the order that synchronization establishes.
+func RunInProcess(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	if usesRaceDetector() {
+		defer cpus.SerializeGoroutines()()
+	}
+	synctest.Test(t, test) //nolint:forbidigo // This is the replacement.
+}
+
+// RepeatAfterDetectorCrash calls runProcess, and once more if an assertion within the race detector ended the test process
+// before any race or failed test was reported. Such a process has no result. logf gets its output.
+func RepeatAfterDetectorCrash(logf func(string, ...any), runProcess func() ([]byte, error)) (output []byte, err error) {
+	output, err = runProcess()
+	contains := func(text string) bool { return bytes.Contains(output, []byte(text)) }
+	if err == nil || !contains("ThreadSanitizer: CHECK failed") || contains("DATA RACE") || contains("--- FAIL") {
+		return output, err
+	}
+	logf("the race detector crashed, so the process runs once more; its output was:\n%s", output)
+	return runProcess()
+}
