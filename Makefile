@@ -11,7 +11,7 @@ GO_BUILD = go build -trimpath -ldflags '-X github.com/harbornote/shredstore/inte
 export GOEXPERIMENT = runtimesecret
 export CGO_ENABLED = 0
 
-.PHONY: build build-offline demo test-tools test simulate-long lint receipt-page release
+.PHONY: build build-offline demo test-tools test simulate-long lint command-reference receipt-page release
 
 build:
 	$(GO_BUILD) -o bin/shredstore ./cmd/shredstore
@@ -48,6 +48,9 @@ lint: test-tools
 	$(WITH_TOOLS) with-node-tools tsc --noEmit --checkJs --strict --target es2022 web/verify/page.js web/verify/globals.d.ts
 	$(WITH_TOOLS) ruff check --no-cache .
 	$(WITH_TOOLS) mypy --strict --ignore-missing-imports --cache-dir /dev/null client/examples experiments/fullsize
+
+command-reference:
+	go run ./cmd/commandreference > docs/reference/commands.md
 
 receipt-page:
 	mkdir -p bin

@@ -52,3 +52,15 @@ and two overlapped the young process's third garbage collection. None took 8 ms,
 - If all clocks step back after the leader's announcement of an expiry, a device's cursor would pass the record before it is due. The gateway therefore withdraws such an announcement, and the leader repeats it.
   The device gets the unchanged object once more (`TestFeedReportsAnExpiryThatWasAnnouncedBeforeTheClocksSteppedBack`).
 - A deleted version's size and ETag stay with its name, because storage nodes cannot split the ciphertext.
+
+## Speed of single requests
+
+`go test ./test/gateway -run none -bench 'FeedOfLargeUser|WaitingDevices' -benchtime 1x`, on a 32-core Xeon that other work kept busy. CPU times are those of whole processes.
+
+| Case | Result |
+|---|---|
+| 20 changes among 200,000 objects, after a restart of the storage nodes | One request of 1.4 ms, with 0.6 ms of CPU on the gateway and 1.0 ms on storage nodes |
+| The same as a user's first request to a new, idle gateway | 3.8 ms of CPU on the gateway (1.5 to 9.8 ms) and 1.7 ms on storage nodes; medians of nine |
+| The first pass over 200,000 notes | 4.4 s |
+| 13,333 waiting devices on one gateway, the most that this machine's limit on open files allows | Gateways and storage nodes use 57 ms of CPU a second, against 50 ms without devices |
+| From the acknowledgement of a write to the answer of its device, among those | 0.4 ms at the median, and 0.7 ms at most, in 500 writes |

@@ -78,3 +78,15 @@ Three alternating runs with 100,000 versions, at a load average of 30 to 50, in 
 
 - If a recovery loses a change of the defaults that a partition has, the next refused expiry starts a new generation with the recovered rules. No test covers that.
 - Below cluster version 5 an expiry retains nothing for missing replicas, and 0.5.0 gateways still have their races.
+
+## Speed of rule changes
+
+`go test ./test/gateway -run none -bench 'Operations/expiring|DefaultRules' -benchtime 1x`, with versions of 1 KiB, on a 32-core EPYC that other work overloaded (load average 30 to 50). The figures are the worst of three runs.
+
+| Operation on one user | 10 versions | 100,000 versions |
+|---|---|---|
+| A rule change that affects every version | 8 ms | 2.8 s |
+| A rule change that affects none | 4 ms | 0.65 s |
+| A tag rule, which reads every version | 6 ms | 1.4 s |
+
+One pass of a new default rule over users with 10 objects each takes 0.2 s for 10 users and 2.1 s for 20,000. At that rate, 40 million such users take a little over an hour.

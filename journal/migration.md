@@ -23,3 +23,14 @@ A bucket with `users/ID/` prefixes must become one bucket for each user, with me
 | Equal ETags in both listings | Chosen. Multipart objects are copied part by part so that this holds for them too. A repeated run over 100,000 objects takes 2.8 s, against 39 s for the copy. |
 
 An object that differs may be an old copy or the app's new write, and nothing tells which. So the default reports it, and only `--sync` replaces it.
+
+## Speed
+
+From MinIO into a local cluster, at the default `--concurrency` of 64. One object in 200 has 1 MiB and the others 1 KiB, each with metadata and two tags. Measured with `SHREDSTORE_LONG_TESTS=1 go test ./test/migration -run Large -v`, on a 32-core Xeon that other work overloaded (load average about 100):
+
+| Run | 1,000 objects, 10 users | 100,000 objects, 901 users |
+|---|---|---|
+| First copy | 0.65 s | 39 s |
+| `--check` | 0.49 s | 27 s |
+
+A repeated copy compares each existing object as `--check` does.

@@ -42,3 +42,7 @@ Without quotas the difference is within the noise of 6%. A default quota costs a
 - Creating a counter scans the user in `Apply`, which holds up the partition for 38 to 39 ms for each 100,000 records (`BenchmarkCreateUsageCounter`, with the index in memory). It happens once.
 - A counter is never removed.
 - With lifecycle rules or versioning, a usage request still lists the user, because a due version counts until its expiry is committed.
+
+## Speed of a usage request
+
+With `go test ./test/gateway -run none -bench UsageOfLargeUser -benchtime 1x` on the same machine, the usage of 100,000 objects took 0.5 s the first time, and then 3 ms.

@@ -32,3 +32,9 @@ A synthetic log of 4 million entries, with closure times and 1 million schedules
 
 The collector target accounts for all of the memory saved. The hash table removes a sort and 4 million binary searches,
 but the machine was too busy to time that by itself.
+
+## Speed and screenshots
+
+The memory of `reconcile` grows with the list and not with the log. For 2 million accounts with closure times, half of them scheduled, `reconcile --html` took 14 to 15 s and 510 MiB, and wrote 280 KB (three runs on a shared 32-core machine under load).
+
+`make receipt-page` builds `bin/verify.html`, which has 1.5 MB. With `SHREDSTORE_SCREENSHOTS=DIRECTORY`, `go test -count 1 ./web/verify` saves screenshots at phone and desktop sizes.

@@ -43,3 +43,15 @@ CORS rules are encrypted under the user's key, and a preflight has no signature.
 | Verify the preflight of a presigned URL | Impossible in general: it lacks the values of the signed headers, and an SDK in a browser signs no URL. |
 | Allow every preflight, and enforce the rules on the signed request | Rejected: a forbidden origin's write would then be executed, since non-browser clients send `Origin` too. |
 | Answer from cached keys and the cluster default; otherwise 10 lookups a second that bypass the cache | Chosen. A flood can delay preflights only for uncached users who rely on rules of their own. |
+
+## Speed of forms and temporary credentials
+
+One client on loopback, with `go test ./test/gateway -run none -bench Operations/form -benchtime 1x`, on a 32-core Xeon that other work overloaded (load average about 60):
+
+| Milliseconds | 1 KiB | 2 MiB | 128 MiB |
+|---|---|---|---|
+| POST form | 3.9 | 23 | 750 |
+| PutObject, for comparison | 2.6 | 25 | 775 |
+| GetObjectAttributes | 1.1 | 0.9 | 1.1 |
+
+`AssumeRole` takes 0.1 to 0.3 ms.

@@ -21,3 +21,7 @@ Only the third was built; the first two fail on paper. It covers `DeleteBucket` 
 - **Lease renewals woke only for tombstones.** Every test passed, but `erase --suspend` took 0.9 s for one user and 20 s for 100,000, because each batch waited out a 2 s long poll. With the wake-up it took 0.04 to 0.07 s (three runs) and 4.5 s (one run), on a local cluster on an overloaded machine. With one gateway killed it took 31 s.
 
 The price is one more point read in each key lookup, while the cluster has any schedule or hold. With 200,000 users on one in-process member, 400,000 lookups cost 20.3, 18.4 and 17.9 µs of CPU each without schedules, and 20.1, 21.3 and 21.1 µs with 8,000, client included: 14% more at the median. The runs alternated, and the state fitted in memory; a state larger than memory was not measured.
+
+## Speed
+
+On one busy 32-core machine, suspending 10 users took 0.1 s and 10,000 took 0.6 s. Cancelling took as long.

@@ -1,6 +1,22 @@
 // Package migration splits one S3 bucket whose keys have the form PREFIX/ID/NAME into
 // Shredstore users. A repeated run compares both sides and continues. The gateways refuse
 // its writes to a user to whom another client has written since the first run.
+//
+// The source needs only ListObjects and GetObject. If it denies reading tags or withholds metadata, the content is
+// copied and the object is reported. If it serves no single parts, sends no Content-Length, or has an ETag that is
+// not the content's MD5, the object is read twice, committed only if both reads agree, and gets a new ETag.
+//
+// These rules keep a run from undoing what the app has written:
+//
+//   - For a user who had objects before the first run, a run adds missing objects, and replaces or deletes none.
+//   - Of two runs that visit one user, only the later can write.
+//   - A run empties only a bucket that has the tag of its source. Once a run with a list of users has visited the
+//     user, only such a run does.
+//   - A user to whom an earlier run copied another prefix or server is refused. If the tag is removed, later runs
+//     only add objects.
+//   - After a restore or recovery of a partition, only its lost replicas may know that the app has switched. Its
+//     users are refused until those are recovered or given up, and then until a run states that they are unused. That
+//     never reopens a migration that is known to have ended.
 package migration
 
 import (

@@ -142,7 +142,7 @@ func TestKilledMigrationResumes(t *testing.T) {
 	f.expectCopy("0", "0", "0")
 }
 
-// TestLargeMigration logs the times in docs/guide/migration.md.
+// TestLargeMigration logs the times in journal/migration.md.
 func TestLargeMigration(t *testing.T) {
 	if !harness.IsLongRun() {
 		t.Skip("set SHREDSTORE_LONG_TESTS=1")

@@ -175,7 +175,7 @@ func (b *bucket) addVersion(v version, isHeld bool) {
 	}
 }
 
-// expireVersions applies the table in docs/guide/lifecycle.md. Every version of b still existed at previous.
+// expireVersions applies the rules of docs/guide/lifecycle.md. Every version of b still existed at previous.
 // The expired ones become heldVersions.
 func (b *bucket) expireVersions(r rule, previous, now time.Time) {
 	const isHeld = true

@@ -4,7 +4,7 @@
 // A stream is a header, items in strictly ascending order, and a trailer. The
 // chunks of a record's blobs follow the record. Every frame has a checksum that
 // also covers its sequence number, so damage, reordering and truncation all give
-// wire.ErrCorrupt. docs/design/storage.md specifies the bytes.
+// wire.ErrCorrupt. docs/reference/storage-formats.md specifies the bytes.
 package export
 
 import (

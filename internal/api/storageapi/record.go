@@ -1,5 +1,3 @@
-// Package storageapi defines the records, commands and messages of the storage
-// tier, which both storage nodes and their client use.
 package storageapi
 
 import (

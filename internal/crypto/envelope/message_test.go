@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
-// Apps keep messages for years, so this opens one by the description in docs/guide/kms.md alone.
+// Apps keep messages for years, so this opens one by the description in docs/reference/storage-formats.md alone.
 func TestMessageHasTheDocumentedFormat(t *testing.T) {
 	userKey := keymem.UserKey{Key: keymem.GenerateKey()}
 	defer userKey.Destroy()

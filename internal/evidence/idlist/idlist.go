@@ -1,6 +1,31 @@
 // Package idlist reads lists of user IDs as people export them: one ID per
 // line, or one column of a delimited table. Erasure is irreversible, so it
 // validates the whole input and refuses whatever has two plausible readings.
+//
+// The separator is the one that a first line such as "sep=;" names, or else the one beside the ID column's name in
+// the header, or else the only one that occurs outside quotes. Duplicates, blank rows, lines that start with "# ",
+// titles above the header and repeated headers are skipped.
+//
+// These are always refused:
+//
+//   - An invalid ID, an empty ID cell, an unclosed quote, or a row with more or fewer cells than the first.
+//   - Several columns without Options.Column, or two kinds of separator in a table without a header.
+//   - A first line such as "user_id" that Options.Column does not name, or a second header with the columns in
+//     another order.
+//   - Rows such as "481,190,700", which could be one number or several columns.
+//   - A quoted cell of several lines that has enough separators to hide a row.
+//
+// These are refused unless Options.Literal is set:
+//
+//   - A first line that is the only one without a digit, has another form than all other IDs, or is a column name in
+//     another language or from an export tool.
+//   - A row that starts with "#" but not "# ", with "//" or with "--".
+//   - "null", "none", "nan", "undefined", "total", or a reformatted number such as "1234.0".
+//   - A first or last ID that equals the number of rows.
+//   - A last ID that has no line break after it and is shorter than another, as in a truncated file.
+//
+// A closure date is RFC 3339, or a date such as "2027-01-04", "20270104" or "4 Jan 2027" with an optional time. An
+// empty cell, a two-digit year, a serial number, a year outside 1990 to 2098, and two dates for one ID are refused.
 package idlist
 
 import (

@@ -3,6 +3,10 @@
 //
 // An export stores each receipt as its user ID and salt. The complete log and
 // its checkpoints supply the other fields and replace the inclusion proofs.
+//
+// The operator's statement explains only the time that its schedules and holds cover. An account is unexplained if
+// more than the deadline is left uncovered between its closure and its receipt, its last cancellation or the export.
+// So is a held account whose erasure nobody requested, and one whose request was cancelled before its closure.
 package reconcile
 
 import (

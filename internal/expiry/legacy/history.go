@@ -3,6 +3,15 @@
 //
 // It concerns only records without storageapi.Expiry.IsHint, and clusters below wire.ClusterVersion5. A release
 // that requires a completed sweep at that version can delete it.
+//
+// At cluster version 5, one sweep deletes the hidden versions, and converts the stored times of the others. Until
+// then:
+//
+//   - Below that version, a change of the rules gets 503 if 64 generations are stored and 30 of them are still being
+//     applied. The removal of all rules is never refused.
+//   - While defaults that were changed around the upgrade are being swept, a restore first expires the hidden
+//     versions of its users, for up to 5 s. If that does not suffice, and for a dry run or a restore of a range with
+//     more than 2,000 users, it fails if it skips an object that may be hidden.
 package legacy
 
 import (

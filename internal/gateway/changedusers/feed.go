@@ -1,8 +1,19 @@
-// Package changedusers implements the feed of changed users, which docs/guide/changed-users.md describes.
+// Package changedusers implements the feed of changed users, which docs/guide/change-feed.md describes.
 //
 // The feed runs in passes over all storage IDs. A pass draws a number, commits it to each partition as a feed
 // mark, and then reports the partition's users who have changed since the mark of the previous pass. The
 // cluster stores nothing about a reader, so one that stalls delays nothing.
+//
+//  1. Each partition keeps the log index of up to 128 marks. A mark that was dropped stands for the one before it.
+//  2. A partition finds the users with an entry after the previous mark in its change index. For a mark that is older
+//     than two minutes, it reads its whole index.
+//  3. The key leader turns the storage IDs into user IDs with the user index, which maps each to that user's
+//     encrypted entry in the listing. An erasure request deletes the mapping. The key service builds that index at
+//     the first request in a cluster, and extends it when a request needs newer users. A request gets 503 if that
+//     takes over 5 s.
+//  4. A cursor holds a mark for each of up to 28 ranges of storage IDs, and no user ID. A partition without a
+//     majority keeps its old mark, and delays each page by 3 s. With more than 13 such partitions, ranges are joined,
+//     which may delay the other users too.
 package changedusers
 
 import (

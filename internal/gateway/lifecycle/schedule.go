@@ -8,6 +8,18 @@
 //  4. A change of the rules voids the hints, and a pass stores new ones (pass.go).
 //
 // Outdated rules or a slow clock can therefore delay an expiry, but cannot cause or undo one.
+//
+// A version is due once the lower bound of the cluster time has reached its time. These commit its expiry:
+//
+//   - A read, listing, copy, or conditional or versioned write that finds it due, before it answers.
+//   - A write or tag change that makes it due at once, before it answers, if that takes under 3 s.
+//   - The partition's leader, about 15 s after the due time. It cannot write a delete marker, so with versioning it
+//     acts when the version below the marker is due.
+//   - A change of the bucket's rules or versioning, or the sweep of changed defaults, as it visits the version.
+//
+// An expiry is delayed while a gateway has not heard of a new default rule, which lasts until the end of its lease if
+// it is cut off from the key nodes. It is also delayed if the version must become noncurrent and its content is
+// damaged.
 package lifecycle
 
 import (

@@ -1,5 +1,3 @@
-// Package objects implements the S3 operations on objects, versions, multipart uploads and listings. Each write
-// is a plan of conditions and mutations, which userdata.Request.Transact commits.
 package objects
 
 import (

@@ -1,5 +1,9 @@
 // Package sweeper runs lifecycle passes in the background: over all users after a change of the default rules or
 // a restore, and over one bucket whose change of rules was interrupted.
+//
+// One gateway sweeps, and another continues a minute after it stops. A sweep starts over once after the longest
+// gateway lease, to cover a gateway that was cut off, and again if a user was unavailable. Until it has ended, a rule
+// with a tag makes a user's first listing read each version that the rest of its filter selects.
 package sweeper
 
 import (

@@ -1,13 +1,3 @@
-// Package engine stores the replicas of one storage node.
-//
-// A value is written once, by the Raft log. The index, a Pebble database, holds its address and
-// checksums, and a copy of its meta. Applied changes collect in a write buffer per partition, and a
-// flush ingests all buffers as one sorted table, so the database is always durable and consistent
-// with a Raft index.
-//
-// This package holds the index, its buffers and its views. Package values reads and compacts the
-// payloads, and package chunkfiles holds the blobs of earlier releases. Reclamation (reclaim.go)
-// reads the entries of changed users, and tells both packages what is still referenced.
 package engine
 
 import (

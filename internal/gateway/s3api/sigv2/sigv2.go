@@ -4,6 +4,10 @@
 //
 // The string to sign joins unescaped values, so different requests could share a
 // signature. Verify accepts only requests from which that string can be parsed back.
+//
+// docs/reference/s3-compatibility.md lists what a gateway therefore refuses. versionId is refused together with a
+// response-* override, because a file name that ends in "&versionId=ID" has the same signature. Range and conditions
+// apply although they are unsigned, because they can only shorten the response or refuse the request.
 package sigv2
 
 import (

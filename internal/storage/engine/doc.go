@@ -1,0 +1,88 @@
+// Package engine stores the replicas of one storage node.
+//
+// A value is written once, by the Raft log. The index, a Pebble database, holds its address and
+// checksums, and a copy of its meta. Applied changes collect in a write buffer per partition, and a
+// flush ingests all buffers as one sorted table, so the database is always durable and consistent
+// with a Raft index.
+//
+// This package holds the index, its buffers and its views. Package values reads and compacts the
+// payloads, and package chunkfiles holds the blobs of earlier releases. Reclamation (reclaim.go)
+// reads the entries of changed users, and tells both packages what is still referenced.
+//
+// # Index format
+//
+// The notation is that of docs/reference/storage-formats.md, and package storageapi defines the fields of a record.
+// These are the keys and their values:
+//
+//	0x01 partition:u32            applied_index×1024:uvarint version:u8 [history blob_state [incarnation:uvarint fill]]
+//	                              tombstone_horizon:uvarint eviction_index:uvarint list(session) list(open upload) extension*
+//	0x02 user[16]                 revision:uvarint is_fenced:u8 config
+//	0x03 user[16] key             revision:uvarint flags:u8 [pointer] [expiry] [attributes] [list(blob reference)] [meta]
+//	0x04 user[16] retained_key    as a record
+//	0x05 user[16] upload_id[16]   revision:uvarint flags:u8(8) phase:u8 upload_flags:u8 owner_key:bytes list(volume:u64),
+//	                              or a tombstone
+//	0x06 user[16] suffix          revision:uvarint flags:u8(8) content
+//
+// The suffix of a key of section 0x06 selects its content:
+//
+//   - No suffix: is_held:u8 sequence:uvarint.
+//   - "c": the stamps of the config at that revision, if they do not follow from it.
+//   - "d" group:u8: 0x00. In a partition that was recovered or has been the target of a restore, the revision is that
+//     of the user's last deletion of a key whose first four bits are group.
+//   - "t" object_id[16]: date:uvarint, the latest future modified_at that the object has lost by a deletion. Its next
+//     write follows that date.
+//   - "n": 0x00. The revision is that of the user's last deletion whose name this replica no longer has.
+//   - "u": the usage counter. It has a uvarint each for the objects, their bytes, noncurrent versions, their bytes,
+//     delete markers, open uploads, the bytes of parts, and records without a size.
+//   - "w": backup_id. The revision is that of the user's first write during a restore of lost partitions.
+//
+// The values have these parts:
+//
+//	session     = id:u64 sequence:uvarint entry_index:uvarint statuses:bytes
+//	open upload = handle:uvarint user[16]                  (to chunk files)
+//	extension   = 0x01                                     (the partition records deletions)
+//	            | 0x02 time:uvarint (session_id:u64 time:uvarint)* 0x00 × 8
+//	            | 0x03 defaults_generation:uvarint | 0x04 history
+//	            | 0x05 latest_date:uvarint lead:uvarint second_index:uvarint before_step:date_range skipped:date_range  (future dates)
+//	            | 0x06 list(ancestor:u32 incarnation:uvarint term:uvarint index:uvarint)  (the splits that created the partition)
+//	            | 0x07 incarnation:uvarint list(number:uvarint index:uvarint)  (feed marks)
+//	blob_state  = chunk_file_phase:u8 list(pin_id:u64 revision:uvarint renewal_revision:uvarint)
+//	fill        = flags:u8(1 active, 2 recovering, 4 replicas abandoned, 8 sources have terms, 16 has lost spans,
+//	                       32 sources have coverage)
+//	              backup_id:bytes revision:uvarint has_leftovers:u8 report:bytes
+//	              start_revision:uvarint end_revision:uvarint list(done: start[16] end[16])
+//	              list(source: start[16] end[16] incarnation:uvarint index:uvarint [term:uvarint] [coverage])
+//	              [list(lost span: first_user[16] first_object[16] last_user[16] last_object[16])]
+//	pointer     = address:uvarint meta_length:uvarint value_length:uvarint
+//	              meta_checksum:u32 value_checksum:u32
+//
+// In a record, flag 1 marks a tombstone, which has no pointer. Flag 2 announces an expiry, or in a tombstone only its
+// payload_revision; 4 blobs; 16 a copy of the meta; and 32 attributes. From cluster version 5, a tombstone with flag
+// 8 ends with deleted_at:uvarint meta: the Unix time in seconds, and the meta of the current version that it has
+// replaced. A snapshot has that as the tombstone's value.
+//
+// An upload's phase is 1 (open), 2 (owned by the record at owner_key) or 3 (released), and its flags are 1 (found by
+// a sweep), 2 (adopted) and 4 (inherited). The phase of chunk files is 0 (in use), 1 (closed) or 2 (migrated). An
+// address is segment × 2³² + offset, and is local to the node. A segment number with bit 31 set names values that
+// arrived in a snapshot or a repair.
+//
+// A state of version 1 has no history, and its partition has the range with which the cluster was created. From
+// version 2, the history holds the range, the entries that split the partition, and the start of the log of a replica
+// that a split or a recovery has just created:
+//
+//	start[16] end[16] generation:uvarint list(term:uvarint index:uvarint)
+//	has_origin:u8 [term:uvarint replica:u64 list(voter:u64)]
+//
+// Version 3 is the state of a partition that was re-created or recovered. Its incarnation is key service incarnation
+// × 2⁴⁴ + controller log index × 2, so a later one is higher. Its fill says where its first contents came from.
+//
+// # Earlier index formats
+//
+// Up to release 0.2.0, a key was partition:u32, a section byte (0, 1 or 2) and the rest. A node converts those keys
+// when it starts, one partition in each atomic ingestion, so it needs spare space for one partition's index, and
+// continues after a crash. Those releases refuse a converted index.
+//
+// Up to release 0.3.0, an entry had no copy of the meta. A node adds the copies while it serves, which takes about 90
+// bytes for each record, and pauses while less than 512 MiB of the disk is free. The state of partition 2³² − 1 is
+// 0x00 0x03 has_all_metas:u8, which makes 0.3.0 refuse the index.
+package engine
