@@ -13,8 +13,13 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/offheap"
 )
 
-// pagesPerRange is the number of consecutive pages that one scan of the store loads.
-const pagesPerRange = 128
+const (
+	// pagesPerRange is the number of consecutive pages that are loaded together on demand.
+	pagesPerRange = 128
+	// rangesPerBulkScan divides the scans that load a whole table, most of whose ranges are empty in a deep tree.
+	// A reader of one of these ranges waits for the scan.
+	rangesPerBulkScan = 32
+)
 
 // A page holds the wrapped keys of an interior node's children, by child index.
 // The element of a missing child is zero.
@@ -57,7 +62,7 @@ func newNodeTable(shape Shape, store Store, first NodeIndex, depth uint8) (*node
 	}
 	table := &nodeTable{
 		shape: shape, store: store, first: first, limit: limit,
-		ranges:      make([]pageRange, pageCount/pagesPerRange+1),
+		ranges:      make([]pageRange, (pageCount+pagesPerRange-1)/pagesPerRange),
 		slotIndexes: make([]uint32, pageCount),
 		slots:       slots,
 	}
@@ -98,31 +103,45 @@ func (t *nodeTable) assignSlot(parent NodeIndex) page {
 	return t.getPage(parent)
 }
 
-// loadRange loads the page of parent and its neighbors, unless they are loaded.
-func (t *nodeTable) loadRange(parent NodeIndex) error {
-	pages := &t.ranges[(parent-t.first)/pagesPerRange]
-	if pages.isLoaded.Load() {
+func (t *nodeTable) locateRange(parent NodeIndex) int { return int(parent-t.first) / pagesPerRange }
+
+// loadRanges loads those of the ranges in [firstIndex, endIndex) that are not loaded, with one scan.
+func (t *nodeTable) loadRanges(firstIndex, endIndex int) error {
+	ranges, needsScan := t.ranges[firstIndex:endIndex], false
+	for index := range ranges {
+		ranges[index].loadMutex.Lock()
+		needsScan = needsScan || !ranges[index].isLoaded.Load()
+	}
+	defer func() {
+		for index := range ranges {
+			ranges[index].loadMutex.Unlock()
+		}
+	}()
+	if !needsScan {
 		return nil
 	}
-	pages.loadMutex.Lock()
-	defer pages.loadMutex.Unlock()
-	if pages.isLoaded.Load() {
-		return nil
-	}
-	first := parent - (parent-t.first)%pagesPerRange
-	end := min(first+pagesPerRange, t.limit)
+	first, end := t.first+NodeIndex(firstIndex*pagesPerRange), min(t.first+NodeIndex(endIndex*pagesPerRange), t.limit)
 	err := t.store.Scan(appendPageKey(nil, first), appendPageKey(nil, end), func(key, value []byte) error {
-		return t.assignSlot(NodeIndex(binary.BigEndian.Uint32(key[1:]))).decodeFrom(value)
+		parent := NodeIndex(binary.BigEndian.Uint32(key[1:]))
+		if t.ranges[t.locateRange(parent)].isLoaded.Load() {
+			return nil // The page is in use, and may be newer than the scan.
+		}
+		return t.assignSlot(parent).decodeFrom(value)
 	})
-	pages.isLoaded.Store(err == nil)
-	return err
+	if err != nil {
+		return err
+	}
+	for index := range ranges {
+		ranges[index].isLoaded.Store(true)
+	}
+	return nil
 }
 
 // loadAllRanges stops when ctx ends.
 func (t *nodeTable) loadAllRanges(ctx context.Context) (err error) {
 	for table := t; table != nil; table = table.deeper.Load() {
-		for parent := table.first; parent < table.limit && err == nil; parent += pagesPerRange {
-			err = cmp.Or(table.loadRange(parent), ctx.Err())
+		for index := 0; index < len(table.ranges) && err == nil; index += rangesPerBulkScan {
+			err = cmp.Or(table.loadRanges(index, min(index+rangesPerBulkScan, len(table.ranges))), ctx.Err())
 		}
 	}
 	return err
@@ -135,8 +154,10 @@ func (t *nodeTable) readPage(parent NodeIndex) (page, error) {
 	if table == nil {
 		return nil, nil
 	}
-	if err := table.loadRange(parent); err != nil {
-		return nil, err
+	if index := table.locateRange(parent); !table.ranges[index].isLoaded.Load() {
+		if err := table.loadRanges(index, index+1); err != nil {
+			return nil, err
+		}
 	}
 	return table.getPage(parent), nil
 }

@@ -351,3 +351,38 @@ func FuzzCheckUpdate(f *testing.F) {
 		}
 	})
 }
+
+type scanCountingStore struct {
+	keytree.Store
+	pageScanCount int
+}
+
+func (s *scanCountingStore) Scan(lower, upper []byte, visit func(key, value []byte) error) error {
+	if lower[0] == keytree.PageRecordPrefix {
+		s.pageScanCount++
+	}
+	return s.Store.Scan(lower, upper, visit)
+}
+
+func TestLoadNodesReadsASparseTreeWithFewScans(t *testing.T) {
+	const maxScanCount = 400
+	f := newFixture(t, keytree.Config{Shape: keytree.DefaultShape})
+	subjects, live := makeSubjects(200), map[wire.Subject]wire.StorageID{}
+	f.insertUsers(subjects)
+	f.recordNewUsers(live, subjects[20:])
+	store := &scanCountingStore{Store: f.store}
+	f.config.Store = store
+	f.reopenTree()
+	f.removeUsers(subjects[:20]) // This loads some ranges on demand.
+	store.pageScanCount = 0
+	testutil.RequireNoError(t, f.tree.LoadNodes(t.Context()))
+	bulkScanCount := store.pageScanCount
+	for subject, expected := range live {
+		if actual := f.lookupStorageID(subject); actual != expected {
+			t.Errorf("subject %x has storage ID %x, expected %x", subject, actual, expected)
+		}
+	}
+	if bulkScanCount > maxScanCount || store.pageScanCount > bulkScanCount {
+		t.Errorf("%d scans, and %d after the lookups, expected at most %d and no more", bulkScanCount, store.pageScanCount, maxScanCount)
+	}
+}
