@@ -41,6 +41,14 @@ func parseCosts(text string) (costTable, error) {
 	return table, nil
 }
 
+// FormatPackageName returns the name that costs.txt has for the test binary of directory.
+func FormatPackageName(directory string, usesRaceDetector bool) string {
+	if usesRaceDetector {
+		return directory + "+race"
+	}
+	return directory
+}
+
 // GetCost returns the row of costs.txt for name, or else for its parent test or its package.
 func GetCost(name string) Cost { return loadCosts().getCost(name) }
 

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 // SocketVariable names the socket of the machine's queue. Without it, each test binary has its own queue.
@@ -43,7 +45,7 @@ func ReserveAtLeast(t testing.TB, minimumCores float64) {
 	if _, hasReserved := reservingTests.LoadOrStore(t, struct{}{}); hasReserved {
 		return
 	}
-	request := Request{Name: packageDirectory + ":" + t.Name(), ProcessID: os.Getpid()}
+	request := Request{Name: FormatPackageName(packageDirectory, virtualtime.UsesRaceDetector()) + ":" + t.Name(), ProcessID: os.Getpid()}
 	request.Cost = GetCost(request.Name)
 	request.Cores = max(request.Cores, minimumCores)
 	path := os.Getenv(SocketVariable)

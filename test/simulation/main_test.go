@@ -4,6 +4,7 @@ package simulation
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"strconv"
@@ -21,6 +22,14 @@ const (
 	// directoryVariable tells the child process the cluster's directory.
 	directoryVariable = "SHREDSTORE_SIM_DIRECTORY"
 )
+
+// TestMain lets every scenario wait in the scheduler's queue at once, so that the longest starts first.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "1000"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 func readCount(variable string, defaultValue uint64) uint64 {
 	if text := os.Getenv(variable); text != "" {

@@ -11,7 +11,8 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/cpus"
 )
 
-var usesRaceDetector = sync.OnceValue(func() bool {
+// UsesRaceDetector reports whether this binary was built with -race.
+var UsesRaceDetector = sync.OnceValue(func() bool {
 	info, _ := debug.ReadBuildInfo()
 	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 })
@@ -23,7 +24,7 @@ var usesRaceDetector = sync.OnceValue(func() bool {
 // meanwhile. The detector still finds races, because it checks the order that synchronization establishes.
 func RunInProcess(t *testing.T, test func(*testing.T)) {
 	t.Helper()
-	if usesRaceDetector() {
+	if UsesRaceDetector() {
 		defer cpus.SerializeGoroutines()()
 	}
 	synctest.Test(t, test) //nolint:forbidigo // This is the replacement.

@@ -86,7 +86,7 @@ var getChildBinary = sync.OnceValues(func() (*os.File, error) {
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "child.test")
 	build := exec.Command("go", append([]string{"test", "-c", "-vet=off", "-o", path}, ListBuildFlags()...)...)
-	if usesRaceDetector() {
+	if UsesRaceDetector() {
 		build.Args, build.Env = append(build.Args, "-race"), append(os.Environ(), "CGO_ENABLED=1")
 	}
 	if output, err := build.CombinedOutput(); err != nil {

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/harbornote/shredstore/test/scheduler"
 )
 
 const (
@@ -20,6 +22,15 @@ const (
 	buildTags = "-tags=durablemutex"
 )
 
+// raceFlags leave the standard library's public-key arithmetic uninstrumented. It shares no memory between goroutines,
+// and its instrumentation took a quarter of a simulation's time.
+var raceFlags = []string{
+	"-race",
+	"-gcflags=crypto/internal/fips140/edwards25519/...=-race=false",
+	"-gcflags=crypto/internal/fips140/mlkem=-race=false",
+	"-gcflags=crypto/internal/fips140/nistec/...=-race=false",
+}
+
 // testPackage is a built test binary.
 type testPackage struct {
 	// directory is relative to the module's root.
@@ -28,10 +39,7 @@ type testPackage struct {
 }
 
 func (p testPackage) getName() string {
-	if p.usesRaceDetector {
-		return p.directory + "+race"
-	}
-	return p.directory
+	return scheduler.FormatPackageName(p.directory, p.usesRaceDetector)
 }
 
 func (r *runner) buildPackages(patterns, racePatterns []string) ([]testPackage, error) {
@@ -84,7 +92,7 @@ func (r *runner) buildVariant(patterns []string, usesRaceDetector bool) ([]testP
 func runGo(usesRaceDetector bool, subcommand string, arguments ...string) ([]byte, error) {
 	command := exec.Command("go", subcommand)
 	if usesRaceDetector {
-		command.Args, command.Env = append(command.Args, "-race"), append(os.Environ(), "CGO_ENABLED=1")
+		command.Args, command.Env = append(command.Args, raceFlags...), append(os.Environ(), "CGO_ENABLED=1")
 	}
 	command.Args, command.Stderr = append(command.Args, arguments...), os.Stderr
 	output, err := command.Output()
