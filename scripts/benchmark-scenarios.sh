@@ -72,9 +72,13 @@ measure_kill() {
 	time_command "catch-up of $node" wait_until_healthy
 }
 
-scenario_app() {
-	measure --workload app --rate "${APP_RATE:-125000}" --warmup 9s --photo-lifetime 60s --max-total-note-bytes 5000000000
+measure_app() {
+	measure --workload app --rate "${APP_RATE:-125000}" --warmup 9s --photo-lifetime 60s --max-total-note-bytes 5000000000 "$@"
 }
+
+scenario_app() { measure_app; }
+scenario_app_many_photos() { measure_app --photo-rate 50 --photo-read-rate 500; }
+scenario_app_cold_users() { measure_app --background-fraction 0.8; }
 scenario_headline() { measure --rate "${HEADLINE_RATE:-125000}" --duration 60s; }
 scenario_closed_loop() { measure "${closed_loop[@]}"; }
 scenario_overload() { measure --rate $((peak_rate * 2)); }
@@ -151,6 +155,17 @@ scenario_full_listing() {
 		measure --user-prefix "bench-list-$object_count" --users 1 --distribution hot --preload "$object_count" \
 			--full-listing --rate 100 --warmup 0s --duration 1s "${no_wave[@]}"
 	done
+}
+
+list_first_page() {
+	time_command "first page" curl --silent --show-error --fail --aws-sigv4 "aws:amz:$AWS_REGION:s3" \
+		--user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --header "x-amz-content-sha256: UNSIGNED-PAYLOAD" \
+		"$AWS_ENDPOINT_URL/bench-first-listing-0?list-type=2"
+}
+
+scenario_first_listing() {
+	run_bench --user-prefix bench-first-listing --users 1 --distribution hot --preload 500000 --setup-only "${no_wave[@]}" >/dev/null 2>&1
+	measure_event list_first_page "${high_load[@]}"
 }
 
 print_disk_use() {

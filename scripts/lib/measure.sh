@@ -8,6 +8,24 @@ query_nodes() { jq -r ".nodes[] | $1" "$directory/cluster/cluster.json"; }
 # get_node_field NAME FIELD prints a field of one node.
 get_node_field() { query_nodes "select(.name == \"$1\") | .$2"; }
 
+# start_haproxy runs deploy/haproxy/haproxy.cfg before the gateways, which must serve HTTPS, and makes it the
+# only endpoint. It sets $haproxy_pid.
+start_haproxy() {
+	local address=127.0.0.1:19399 certificate=${AWS_CA_BUNDLE:?HAProxy needs SHREDSTORE_DEV_FLAGS=--https}
+	cat "$certificate" "${certificate%.crt}.key" >"$directory/s3.pem"
+	{
+		sed "/^    server /d; s|bind :443|bind $address|; s|s3.example.com|s3.localhost|g
+			s|/etc/haproxy/s3.pem|$directory/s3.pem|; s|/etc/haproxy/gateway-ca.pem|$certificate|" \
+			"$(dirname "${BASH_SOURCE[0]}")/../../deploy/haproxy/haproxy.cfg"
+		query_nodes 'select(.role == "gateway") | (.s3_url | ltrimstr("https://")) as $address
+			| "    server \(.name) \($address)", "    server fallback-\(.name) \($address) backup no-check"'
+	} >"$directory/haproxy.cfg"
+	PATH=$PATH:/usr/sbin haproxy -db -f "$directory/haproxy.cfg" &
+	haproxy_pid=$!
+	export SHREDSTORE_ENDPOINTS=https://$address
+	curl --silent --fail --retry 5 --retry-all-errors --cacert "$certificate" "$SHREDSTORE_ENDPOINTS/readyz" >/dev/null
+}
+
 # sample_resources prints, twice a second: the time; the CPU ticks of gateways,
 # storage nodes, key nodes and the idle task; and the KiB read from and written to disk.
 sample_resources() {
@@ -51,6 +69,7 @@ sample_counters() {
 				cat "/proc/$pid"/task/*/schedstat | awk -v role="$role" '{ sum += $2 } END { print role "_run_queue", sum / 1e9 }'
 				curl --silent "$url/metrics" | sed -En "s/^shredstore_(wal_|s3_stage_|storage_compaction_)/${role}_\1/p" | grep -v _bucket
 			done <<<"$nodes"
+			[[ -z ${haproxy_pid:-} ]] || awk '{ print "haproxy_cpu", ($14 + $15) / 100 }' "/proc/$haproxy_pid/stat"
 			awk '$1 == "cpu" { print "idle", ($5 + $6) / 100; print "stolen", $9 / 100 }' /proc/stat
 			awk '/^Tcp: [0-9]/ { print "segments", $12 }' /proc/net/snmp
 			awk '{ print "disk_writes", $5; printf "disk_bytes %.0f\n", $7 * 512; print "disk_busy", $10 / 1e3; print "disk_flushes", $16 }' "$device_path"
