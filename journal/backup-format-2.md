@@ -1,7 +1,7 @@
 # Backups: one file per blob, and record layers by user
 
 **Problem.** The [first format](backups.md) put photos inside each partition's stream. Calculated for 2 PB, its periodic full copies added 29 TB to each night's 20, restoring one
-user read 334 GB, and a deleted photo stayed for up to 128 days. One bad byte refused a whole restore and made the next backup full. [docs/capacity.md](../docs/capacity.md#backups)
+user read 334 GB, and a deleted photo stayed for up to 128 days. One bad byte refused a whole restore and made the next backup full. [The measurements](capacity-measurements.md#backups)
 has the measurements, and the last section here compares both formats.
 
 ## Packs or one file per blob
@@ -55,7 +55,7 @@ out of the old layers and written again), users whose layers outgrow them, and r
 
 ## Against the format of 0.2.0
 
-The method is in [capacity](../docs/capacity.md#measured-at-true-sizes). Each figure is the worst of five runs, or of three for 0.2.0.
+The method is in [capacity](capacity-measurements.md#measured-at-true-sizes). Each figure is the worst of five runs, or of three for 0.2.0.
 
 | Job | 0.3.0 | 0.2.0 |
 |---|---|---|

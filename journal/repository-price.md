@@ -1,7 +1,7 @@
 # The repository's price and permissions
 
 **Problem.** At 2 PB the repository cost about $725,000 a year, and $660,000 more where the monthly reading of every file pays for egress. Every storage node could also delete all of it.
-All prices here are calculated from the assumptions in [capacity](../docs/capacity.md#calculated-for-2-pb). None was measured against a real bill.
+All prices here are calculated from the assumptions in [capacity](capacity-measurements.md#calculated-for-2-pb). None was measured against a real bill.
 
 ## Price
 

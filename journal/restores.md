@@ -26,7 +26,7 @@ These were decided by reasoning. Only the chosen design was built.
 
 ## What failed
 
-The figures are from `BenchmarkRestoreOfEverything` on a busy machine, and the variants ran one after the other. [Capacity](../docs/capacity.md#backups) has the final ones.
+The figures are from `BenchmarkRestoreOfEverything` on a busy machine, and the variants ran one after the other. [Capacity](capacity-measurements.md#backups) has the final ones.
 
 | Attempt | Result | Change |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Round trips between machines and sites
 
 **Problem.** At 40 million users almost half of all writes first waited for the key leader. With three sites 20 ms apart, release 0.2.0
-took 58 ms for a write, 67 for a read and 152 for a photo. Current figures and methods are in [the docs](../docs/round-trips.md).
+took 58 ms for a write, 67 for a read and 152 for a photo. The figures of 0.6.0 and their methods are [at the end](#measurements-of-060).
 Other jobs kept the machine's load average between 20 and 375 throughout.
 
 ## Taking the key lookup off the path
@@ -63,3 +63,59 @@ rounds with the first answer fails 83 of the simulation's 200 seeds. The cost to
 | Without a preferred zone, a read from a remote leader takes 2.2 round trips | A [relayed confirmation](waits-between-machines.md#reads-across-sites) later made it one. |
 
 The first figures above are higher than those of 0.2.0 in the docs, because they come from another setup. The proxy has no congestion window, so it favours photos.
+
+## Measurements of 0.6.0
+
+The run with slow blob disks is of an earlier release.
+
+| Step | Between | Crosses sites |
+|---|---|---|
+| Key lookup, unless the key is cached | Gateway and key leader | Unless the key leader is in the gateway's zone |
+| Chunks of a large object, up to 8 MiB at once | Gateway and a volume's replicas | Always |
+| Commit or read | Gateway and partition leader | Unless that leader is in the gateway's zone |
+| Replication | Partition leader and one follower | Always |
+| The confirmation of a read | Partition leader and one follower | Always, but a `GET` to a leader in another site [overlaps it](../docs/design/replication.md) with its own trip |
+
+### Many gateways
+
+`experiments/delayline/measure.sh BINARY 17400 --users 40000 --erasure-rate 100` runs the app workload on 24 gateways and 3 storage nodes of one machine, with 6 ms between all nodes.
+Each link then carries as many requests as at [full size](../docs/scale.md), about 240 a second. Two round trips take 12 ms. The ranges cover three runs of 8 s.
+
+| Measure | Result |
+|---|---|
+| Median write; median read | 19.2 to 20.0 ms; 18.6 to 19.5 ms |
+| TCP segments to, from and between storage nodes, for each request | 1.5 with data, and 0.4 without |
+| Requests that wait for a key, with warm caches | 1.5 to 1.8% |
+
+The segments **miss** their target. A gateway has one request for a storage node every 4 ms, so only a longer wait could merge more of them. Fewer and larger gateways merge more at the same wait.
+
+### Key lookups
+
+With routing by bucket, the gateways' caches add up: 48 hold 40 million users in a fifth of their default capacity. Three kinds of requests still wait for a key:
+
+- **A user's first on a gateway.** After all gateways have restarted, that is nearly every request outside a session, a tenth of the app workload. With 40 million users at 417,000 requests/s,
+  this share falls below 2% after about 26 minutes (calculated).
+- **Those that the load balancer diverts** from a gateway with 1.5 times the mean requests in flight. With few requests in flight, that happens by chance. At 2,000 requests/s on 16 gateways that each cache a tenth of the users,
+  11% wait (one run of `go test ./test/sites -run none -bench KeyLookups -benchtime 1x`). `hash-balance-factor 300` gives about 3% there, but moves less load off a slow gateway. Round robin gives 18%.
+- **An erased user's,** once in 10 s.
+
+### Three sites
+
+`go test ./test/sites -run none -bench ThreeZones -benchtime 1x` puts 20 ms between three zones of one machine, through a proxy. The client and the gateway are in one zone, and keys are cached.
+Figures are medians in milliseconds, from three runs without a preferred zone and one with it. Other jobs overloaded the machine in the run with the highest figures, and in the one with a preferred zone.
+
+| Request | No preferred zone | Target | The client's zone preferred | Target |
+|---|---|---|---|---|
+| Write of 1 KiB, 20/s | **45, 46, 51** | 44 | 28 | 30 |
+| Write of 1 KiB, 2,000/s | **44, 45, 69** | 44 | 30 | 30 |
+| Read of 1 KiB, 20/s | 24, 24, 25 | 30 | 25 | 30 |
+| Read of 1 KiB, 2,000/s | 23, 23, **32** | 30 | 27 | 30 |
+| Upload of 2 MiB, 8/s | **95, 98, 139** | 70 | **77** | 70 |
+
+Bold figures miss their target. A write to a leader in another site needs two round trips, and an upload needs two such writes: its opening and its commit.
+
+### Slow blob disks
+
+[Virtual machines](../docs/scale.md) with one core each ran the app workload at 2,600 writes/s for 22 s, with the records on three `--records-only` nodes. With the three blob disks limited to 900 operations per second,
+or about 10 ms for a sync, notes had a write p99 of 62 ms and photo uploads a median of 95 ms. Without the limit the figures were 99 and 76 ms. So slow blob disks did not delay notes, but
+record nodes of one core miss the target of 50 ms either way.

@@ -2,7 +2,7 @@
 # Usage: scripts/benchmark-large-data.sh STEP...
 #
 # Measures a cluster whose records are larger than the memory of its storage nodes, as in
-# docs/capacity.md. It runs the steps in order: preload, unless SHREDSTORE_KEPT_DIR holds the data, then
+# journal/capacity-measurements.md. It runs the steps in order: preload, unless SHREDSTORE_KEPT_DIR holds the data, then
 # any of settle, listings, app, backup and rebuild. It needs root, jq, the memory and blkio controllers of
 # cgroup version 1, and `make build`. It reads the variables of lib/cluster.sh and these:
 #
