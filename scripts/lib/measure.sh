@@ -17,8 +17,8 @@ start_haproxy() {
 		sed "/^    server /d; s|bind :443|bind $address|; s|s3.example.com|s3.localhost|g
 			s|/etc/haproxy/s3.pem|$directory/s3.pem|; s|/etc/haproxy/gateway-ca.pem|$certificate|" \
 			"$(dirname "${BASH_SOURCE[0]}")/../../deploy/haproxy/haproxy.cfg"
-		query_nodes 'select(.role == "gateway") | (.s3_url | ltrimstr("https://")) as $address
-			| "    server \(.name) \($address)", "    server fallback-\(.name) \($address) backup no-check"'
+		query_nodes 'select(.role == "gateway") | "\(.name) \(.s3_url | ltrimstr("https://"))"
+			| "    server \(.)", "    server fallback-\(.) backup no-check"'
 	} >"$directory/haproxy.cfg"
 	PATH=$PATH:/usr/sbin haproxy -db -f "$directory/haproxy.cfg" &
 	haproxy_pid=$!
