@@ -17,6 +17,9 @@ const (
 	dominantOwnerWait = 2 * time.Millisecond
 	// An interval counts as one with refusals from one in this many requests. A busy gateway always has a few late ones.
 	notableRefusalDivisor = 100
+	// Delayed refusals drain the sockets too, so while they last, only a lasting drain raises the allowed wait,
+	// and only up to maxBridgedPause.
+	maxBridgedPause = 120 * time.Millisecond
 )
 
 // maxSchedulingDelay keeps the target latency of a window below 250 ms.
@@ -79,13 +82,15 @@ func (g *CPUGate) takeSample(admittedCount int64) {
 	// This is Little's law.
 	waitingCount := int64(arrivals.weightedLatency / sampleInterval)
 	isStanding, isDrained := arrivals.getMeanLatency() > minAllowedWait, arrivals.getMeanLatency() < minAllowedWait/3
-	delay := g.pacer.updateDelay(!isDrained || refusedCount > 0)
+	delay := g.pacer.updateDelay(!isDrained || refusedCount > 0, arrivals.getMeanLatency())
 	if g.remainingDelay -= sampleInterval; refusedCount*notableRefusalDivisor > arrivals.cost {
 		g.remainingDelay = max(g.remainingDelay, delay, 1)
 	}
+	isMostlyDrained := g.meanWait < minAllowedWait/2 && g.shedder.allowedWait < maxBridgedPause
+	hasSpareCPU := isDrained && (g.remainingDelay <= 0 || isMostlyDrained)
 	g.shedder.addSample(loadSample{
 		completedCost: arrivals.cost - refusedCount, pendingCost: waitingCount + admittedCount,
-		isStanding: isStanding, isDrained: isDrained && g.remainingDelay <= 0, isLong: isStanding && waitingCount >= minWaitingRequests,
+		isStanding: isStanding, isDrained: hasSpareCPU, isLong: isStanding && waitingCount >= minWaitingRequests,
 		hasRefused: g.remainingDelay > 0,
 	})
 	g.meanWait += (arrivals.getMeanLatency() - g.meanWait) / smoothingSampleCount
@@ -99,6 +104,10 @@ func (g *CPUGate) takeSample(admittedCount int64) {
 func (g *CPUGate) computeAllowedWait() time.Duration {
 	if g.shedder.allowedWait == 0 || g.outstandingCount <= maxUnrefusedRequests {
 		return 0
+	}
+	// The queues of storage refuse the excess. The wait here comes from the clients' backlog, which only quick refusals end.
+	if g.pacer.storageLimitedFor > 0 {
+		return MaxAllowedWait
 	}
 	servingTime := minWaitingRequests * time.Second / time.Duration(max(g.shedder.getThroughput(time.Second), 1))
 	return max(g.shedder.allowedWait, min(servingTime, MaxAllowedWait))

@@ -19,6 +19,10 @@ type modelEvent struct {
 	clients     *clientGroup
 	arrivedStep int
 	isAdmitted  bool
+	// These are used only with a queue. refusal is the outcome of waiter.
+	ticket  Ticket
+	waiter  *waiter
+	refusal error
 }
 
 // clientGroup sends rate requests in each step, as far as it has idle connections.
@@ -42,6 +46,12 @@ type modelGateway struct {
 	awaitingStorage  []modelEvent
 	isStorageStalled bool
 	admittedCount    int64
+	// storageCapacity, unless zero, bounds the replies of a step. queue then stands in front of storage, and holds queued.
+	storageCapacity int
+	queue           *Queue
+	queued          []modelEvent
+	// finished holds the replies and refusals of storage, which an event loop runs before new requests.
+	finished []modelEvent
 }
 
 func newModelGateway(groups ...*clientGroup) *modelGateway {
@@ -57,7 +67,9 @@ func (g *modelGateway) runSteps(stepCount int) {
 			group.idleCount++
 		}
 		delete(g.delayed, g.step)
-		if !g.isStorageStalled {
+		if g.queue != nil {
+			g.runStorage()
+		} else if !g.isStorageStalled {
 			g.runnable, g.awaitingStorage = append(g.runnable, g.awaitingStorage...), g.awaitingStorage[:0]
 		}
 		for _, group := range g.groups {
@@ -69,7 +81,12 @@ func (g *modelGateway) runSteps(stepCount int) {
 		if time.Duration(g.step)*time.Millisecond%sampleInterval == 0 {
 			g.gate.takeSample(g.admittedCount)
 		}
-		for range min(g.eventsPerStep, len(g.runnable)) {
+		finishedCount := min(g.eventsPerStep, len(g.finished))
+		for _, event := range g.finished[:finishedCount] {
+			g.runEvent(event)
+		}
+		g.finished = g.finished[finishedCount:]
+		for range min(g.eventsPerStep-finishedCount, len(g.runnable)) {
 			g.runEvent(g.runnable[0])
 			g.runnable = g.runnable[1:]
 		}
@@ -82,21 +99,70 @@ func (g *modelGateway) runEvent(event modelEvent) {
 		ownerCount = new(atomic.Int32)
 	}
 	switch {
+	case event.refusal != nil:
+		g.admittedCount--
+		g.sendRefusal(group, event.refusal)
 	case event.isAdmitted:
+		if g.queue != nil {
+			event.ticket.releaseAt(g.getTime(), nil)
+		}
 		g.gate.RecordResponse(nil)
 		ownerCount.Add(-1)
 		g.admittedCount, group.idleCount = g.admittedCount-1, group.idleCount+1
 		group.latencySteps = append(group.latencySteps, g.step-event.arrivedStep)
 	case g.gate.RefuseRequest(time.Duration(g.step-event.arrivedStep)*time.Millisecond, ownerCount):
-		group.refusedCount++
-		responseStep := g.step + 1 + int(g.gate.RecordResponse(wire.ErrOverloaded).Milliseconds())
-		g.delayed[responseStep] = append(g.delayed[responseStep], group)
+		g.sendRefusal(group, wire.ErrOverloaded)
+	case g.queue != nil:
+		g.enterQueue(event)
 	default:
 		ownerCount.Add(1)
 		g.admittedCount++
 		event.isAdmitted = true
 		g.awaitingStorage = append(g.awaitingStorage, event)
 	}
+}
+
+func (g *modelGateway) getTime() time.Duration { return time.Duration(g.step) * time.Millisecond }
+
+func (g *modelGateway) limitStorage(capacity int) {
+	g.storageCapacity, g.queue = capacity, NewQueue(Config{})
+	g.queue.createdAt, g.queue.schedulingDelay = time.Time{}, new(atomic.Int64)
+}
+
+func (g *modelGateway) enterQueue(event modelEvent) {
+	var err error
+	if event.ticket, event.waiter, err = g.queue.enterAt(g.getTime(), nil, 1); err != nil {
+		g.sendRefusal(event.clients, err)
+		return
+	}
+	g.admittedCount++
+	if event.isAdmitted = true; event.waiter == nil {
+		g.awaitingStorage = append(g.awaitingStorage, event)
+	} else {
+		g.queued = append(g.queued, event)
+	}
+}
+
+// runStorage advances the queue and the storage behind it by one step.
+func (g *modelGateway) runStorage() {
+	g.queue.schedulingDelay.Store(int64(min(g.gate.meanWait, maxSchedulingDelay)))
+	g.queue.closeIntervals(g.getTime())
+	for ; len(g.queued) > 0 && g.queued[0].waiter.list == nil; g.queued = g.queued[1:] {
+		event := g.queued[0]
+		if event.ticket, event.refusal = event.waiter.ticket, event.waiter.err; event.refusal == nil {
+			g.awaitingStorage = append(g.awaitingStorage, event)
+		} else {
+			g.finished = append(g.finished, event)
+		}
+	}
+	replyCount := min(len(g.awaitingStorage), g.storageCapacity)
+	g.finished, g.awaitingStorage = append(g.finished, g.awaitingStorage[:replyCount]...), g.awaitingStorage[replyCount:]
+}
+
+func (g *modelGateway) sendRefusal(group *clientGroup, refusal error) {
+	group.refusedCount++
+	responseStep := g.step + 1 + int(g.gate.RecordResponse(refusal).Milliseconds())
+	g.delayed[responseStep] = append(g.delayed[responseStep], group)
 }
 
 func (g *clientGroup) getP99Steps() int {
@@ -162,7 +228,7 @@ func TestRefusalsAreDelayedOnlyIfTheCPULimitsTheThroughput(t *testing.T) {
 		for range 100 {
 			pacer.recordResponse(nil) // This is twice the capacity.
 			pacer.recordResponse(test.refusal)
-			pacer.updateDelay(test.isCPUSaturated)
+			pacer.updateDelay(test.isCPUSaturated, 0)
 		}
 		if delay := pacer.recordResponse(test.refusal); delay > 0 != test.isDelayed {
 			t.Errorf("%s: delay = %s, expected a delay: %t", name, delay, test.isDelayed)
@@ -191,7 +257,7 @@ func TestRetriesOfASaturatedResourceAreDelayedWithoutSpareCPU(t *testing.T) {
 	for range 5 {
 		pacer.recordResponse(errSaturated)
 	}
-	if delay := pacer.updateDelay(true); delay == 0 {
+	if delay := pacer.updateDelay(true, 0); delay == 0 {
 		t.Error("delay = 0 after 5 refusals for each served request, expected a delay")
 	}
 }
@@ -215,5 +281,63 @@ func TestRefusalsLeaveADescheduledGatewayBusy(t *testing.T) {
 	minCount := cycleCount * runSteps * (eventsPerStep / 3) / eventsPerCompletion * 85 / 100
 	if servedCount, refusedCount := runCycles(); servedCount < minCount {
 		t.Errorf("served %d requests and refused %d, expected to serve at least %d", servedCount, refusedCount, minCount)
+	}
+}
+
+// Storage refuses nothing at first, which leaves a backlog in the clients. Refusing that backlog saturates the gateway for a while.
+func TestBacklogOfSaturatedStorageIsRefusedWithoutDelay(t *testing.T) {
+	// Serving storageCapacity and refusing as much takes 90% of the gateway's events.
+	const storageCapacity, slowEventsPerStep, catchUpSteps, measuredSteps, maxLatencySteps = 15, 50, 12_000, 10_000, 250
+	clients := &clientGroup{rate: storageCapacity / 2, idleCount: 8192}
+	gateway := newModelGateway(clients)
+	gateway.eventsPerStep = slowEventsPerStep
+	gateway.limitStorage(storageCapacity)
+	gateway.runSteps(5_000)
+	clients.rate = 2 * storageCapacity
+	if gateway.runSteps(catchUpSteps); clients.unsentCount > 0 {
+		t.Errorf("%d requests wait in the clients, expected none", clients.unsentCount)
+	}
+	gateway.runSteps(measuredSteps)
+	if minCount := measuredSteps * storageCapacity * 99 / 100; len(clients.latencySteps) < minCount || clients.getP99Steps() > maxLatencySteps {
+		t.Errorf("served %d requests at a p99 of %d ms, expected at least %d at %d ms", len(clients.latencySteps), clients.getP99Steps(), minCount, maxLatencySteps)
+	}
+}
+
+// At the first refusal, every waiting request is overdue, and each connection that is answered sends again.
+func TestStartOfAnOverloadKeepsTheThroughput(t *testing.T) {
+	const connectionCount, slowEventsPerStep = 8192, 30
+	clients := &clientGroup{rate: slowEventsPerStep / eventsPerCompletion / 2, idleCount: connectionCount}
+	gateway := newModelGateway(clients)
+	gateway.eventsPerStep = slowEventsPerStep
+	gateway.runSteps(5_000)
+	clients.rate = slowEventsPerStep
+	for _, period := range []struct{ stepCount, minPercent int }{{5_000, 85}, {20_000, 88}} {
+		capacity := period.stepCount * slowEventsPerStep / eventsPerCompletion
+		if gateway.runSteps(period.stepCount); len(clients.latencySteps) < capacity*period.minPercent/100 {
+			t.Errorf("until step %d: served %d requests, expected %d%% of %d", gateway.step, len(clients.latencySteps), period.minPercent, capacity)
+		}
+	}
+}
+
+// Each pause exceeds minAllowedWait, but the CPU suffices for the load that remains.
+func TestRefusalsEndDespitePausesOfTheGateway(t *testing.T) {
+	const pauseSteps, runSteps = 50, 250
+	clients := &clientGroup{rate: 2 * modelCapacity, idleCount: 8192}
+	gateway := newModelGateway(clients)
+	gateway.runSteps(5_000)
+	clients.rate, clients.unsentCount = modelCapacity/2, 0
+	runCycles := func(cycleCount int) (refusedCount int) {
+		for range cycleCount {
+			gateway.eventsPerStep = 0
+			gateway.runSteps(pauseSteps)
+			gateway.eventsPerStep = eventsPerStep
+			gateway.runSteps(runSteps)
+			refusedCount += clients.refusedCount
+		}
+		return refusedCount
+	}
+	runCycles(6)
+	if refusedCount := runCycles(100); refusedCount > 0 {
+		t.Errorf("refused %d requests from 2 s after the overload, expected none", refusedCount)
 	}
 }

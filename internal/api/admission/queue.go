@@ -298,7 +298,10 @@ func (q *Queue) isContended() bool { return q.config.IsContended == nil || q.con
 
 func (q *Queue) refuseOverdueLocked(now time.Duration) {
 	for _, list := range [...]*waitList{&q.ordinary, &q.dominant} {
-		timeout := maxWait + q.window.getExpectedLatency()
+		timeout, refusal := maxWait+q.window.getExpectedLatency(), ErrRefused
+		if list == &q.ordinary && list.maxCost > 0 && !q.hasOutage {
+			refusal = errSaturated
+		}
 		switch {
 		case q.hasOutage:
 			timeout = 0
@@ -308,7 +311,7 @@ func (q *Queue) refuseOverdueLocked(now time.Duration) {
 			timeout = q.shedder.allowedWait + sampleInterval/2 // maxCost normally suffices.
 		}
 		for list.cost > 0 && list.getLongestWait(now) >= timeout {
-			list.getOldest().finish(ErrRefused)
+			list.getOldest().finish(refusal)
 			q.hasRefused = true
 		}
 	}
