@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"slices"
 	"strconv"
 	"sync"
@@ -41,15 +42,17 @@ const (
 // grayCluster is a cluster behind HAProxy, with TLS on both sides. Its clients do not retry.
 type grayCluster struct {
 	balancer
-	client       harness.S3Client
-	userIDs      []string
-	requestCount atomic.Int64
+	client               harness.S3Client
+	userIDs              []string
+	uncachedRequestCount atomic.Int64
+	// meteredTime follows the reactionTime of the fault.
+	meteredTime time.Duration
 }
 
 type requestSample struct {
 	// scheduledAt is relative to the start of the fault.
-	scheduledAt, latency time.Duration
-	hasFailed            bool
+	scheduledAt, latency  time.Duration
+	isUncached, hasFailed bool
 }
 
 func startGrayCluster(b *testing.B) *grayCluster {
@@ -57,7 +60,8 @@ func startGrayCluster(b *testing.B) *grayCluster {
 		StorageNodeCount: 6, GatewayCount: 3, PartitionCount: 12, Partitionable: true, HTTPS: true, Executable: os.Getenv(executableVariable),
 		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--domain=" + gatewayDomain}},
 	})
-	c := &grayCluster{balancer: startBalancer(b, cluster, "global\n", "global\n")} // It keeps all its threads.
+	c := &grayCluster{meteredTime: meteredDuration}
+	c.balancer = startBalancer(b, cluster, "global\n", "global\n") // It keeps all its threads.
 	c.client = c.newClient(true)
 	connections := c.client.Options().HTTPClient.(*http.Client).Transport.(*http.Transport)
 	connections.MaxConnsPerHost, connections.MaxIdleConnsPerHost, connections.MaxIdleConns = connectionCount, connectionCount, 0
@@ -88,10 +92,10 @@ func (c *grayCluster) openConnections(b *testing.B) {
 }
 
 // sendRequest writes or reads a note, with equal probability.
-func (c *grayCluster) sendRequest(ctx context.Context, allowsUncached bool) error {
+func (c *grayCluster) sendRequest(ctx context.Context, isUncached bool) error {
 	userID := c.userIDs[rand.IntN(cachedUserCount)]
-	if number := int(c.requestCount.Add(1)); allowsUncached && number%uncachedRequestDivisor == 0 {
-		userID = c.userIDs[cachedUserCount+number/uncachedRequestDivisor%uncachedUserCount]
+	if isUncached {
+		userID = c.userIDs[cachedUserCount+int(c.uncachedRequestCount.Add(1))%uncachedUserCount]
 	}
 	if rand.IntN(2) == 0 {
 		return c.client.Put(ctx, userID, "note", make([]byte, noteBytes))
@@ -104,7 +108,7 @@ func (c *grayCluster) sendRequest(ctx context.Context, allowsUncached bool) erro
 
 // measurePeakRate returns the requests per second of a closed loop. It also fills the gateways' key caches.
 func (c *grayCluster) measurePeakRate(b *testing.B) float64 {
-	const clientCount, duration = 32, 3 * time.Second
+	const clientCount, duration = 128, 3 * time.Second
 	var successCount atomic.Int64
 	var clients sync.WaitGroup
 	deadline := time.Now().Add(duration)
@@ -124,16 +128,17 @@ func (c *grayCluster) measurePeakRate(b *testing.B) float64 {
 // runOpenLoop sends rate requests per second from baselineDuration before faultAt until the metered time has ended.
 func (c *grayCluster) runOpenLoop(b *testing.B, rate float64, faultAt time.Time) []requestSample {
 	const requestTimeout = 15 * time.Second
-	samples := make([]requestSample, int(rate*(baselineDuration+reactionTime+meteredDuration).Seconds()))
+	samples := make([]requestSample, int(rate*(baselineDuration+reactionTime+c.meteredTime).Seconds()))
 	var requests sync.WaitGroup
 	for index := range samples {
 		sample := &samples[index]
 		sample.scheduledAt = time.Duration(float64(index)/rate*float64(time.Second)) - baselineDuration
+		sample.isUncached = index%uncachedRequestDivisor == 0
 		time.Sleep(time.Until(faultAt.Add(sample.scheduledAt)))
 		requests.Go(func() {
 			ctx, cancel := context.WithTimeout(b.Context(), requestTimeout)
 			defer cancel()
-			sample.hasFailed = c.sendRequest(ctx, true) != nil
+			sample.hasFailed = c.sendRequest(ctx, sample.isUncached) != nil
 			sample.latency = time.Since(faultAt) - sample.scheduledAt
 		})
 	}
@@ -159,7 +164,7 @@ func summarizeSamples(samples []requestSample, start, end time.Duration) (p99Mil
 // logSlowSeconds shows when the slowest requests were scheduled.
 func logSlowSeconds(b *testing.B, samples []requestSample) {
 	var p99s []int
-	for start := -baselineDuration; start < reactionTime+meteredDuration; start += time.Second {
+	for start := -baselineDuration; start < samples[len(samples)-1].scheduledAt; start += time.Second {
 		p99, _ := summarizeSamples(samples, start, start+time.Second)
 		p99s = append(p99s, int(p99))
 	}
@@ -180,6 +185,42 @@ func (c *grayCluster) logVerdicts(b *testing.B, faultAt time.Time) {
 			}
 		}
 	}
+}
+
+// readElectionCounts returns how often the replicas of each running node have become leaders.
+func (c *grayCluster) readElectionCounts() map[*harness.Node]float64 {
+	counts := map[*harness.Node]float64{}
+	for _, node := range c.ListNodes(wire.RoleKey | wire.RoleStorage) {
+		if node.IsRunning() {
+			counts[node] = node.ReadMetric("shredstore_raft_elections_won_total")
+		}
+	}
+	return counts
+}
+
+// reportSamples reports the worst meteredDuration that follows the reactionTime.
+func (c *grayCluster) reportSamples(b *testing.B, samples []requestSample) {
+	baselineP99, _ := summarizeSamples(samples, -baselineDuration, -time.Second)
+	_, earlyFailureCount := summarizeSamples(samples, 0, reactionTime)
+	var worstP99, failureCount, slowestFailure float64
+	for start := reactionTime; start < reactionTime+c.meteredTime; start += meteredDuration {
+		p99, count := summarizeSamples(samples, start, start+meteredDuration)
+		worstP99, failureCount = max(worstP99, p99), failureCount+count
+	}
+	for _, sample := range samples {
+		if sample.hasFailed && sample.scheduledAt >= reactionTime {
+			slowestFailure = max(slowestFailure, float64(sample.latency.Milliseconds()))
+		}
+	}
+	cachedSamples := slices.DeleteFunc(slices.Clone(samples), func(sample requestSample) bool { return sample.isUncached })
+	cachedP99, cachedFailureCount := summarizeSamples(cachedSamples, reactionTime, reactionTime+c.meteredTime)
+	b.ReportMetric(baselineP99, "p99-ms-before")
+	b.ReportMetric(cachedP99, "cached-p99-ms-after-2s")
+	b.ReportMetric(worstP99, "p99-ms-after-2s")
+	b.ReportMetric(earlyFailureCount, "failed-in-2s")
+	b.ReportMetric(failureCount, "failed-after-2s")
+	b.ReportMetric(cachedFailureCount, "cached-failed-after-2s")
+	b.ReportMetric(slowestFailure, "slowest-failure-ms-after-2s")
 }
 
 func (c *grayCluster) findStorageLeader() *harness.Node {
@@ -229,6 +270,29 @@ func pauseNode(ctx context.Context, _ *grayCluster, node *harness.Node) {
 	_ = wait.Sleep(ctx, reactionTime+meteredDuration)
 }
 
+// delaySyncs makes each sync of node take 50 ms longer. Tracing also slows its other system calls.
+func delaySyncs(b *testing.B) grayFault {
+	return func(ctx context.Context, _ *grayCluster, node *harness.Node) {
+		tracer := exec.CommandContext(ctx, "strace", "--follow-forks", "--output=/dev/null", "--attach", strconv.Itoa(node.PID),
+			"--trace=fsync,fdatasync", "--inject=fsync,fdatasync:delay_exit=50ms")
+		if output, err := tracer.CombinedOutput(); ctx.Err() == nil {
+			b.Errorf("strace ended before the measurement: %v: %s", err, output)
+		}
+	}
+}
+
+// findKeyLeaderUnderLongLease extends the measurement beyond the default lease of 30 s.
+func (c *grayCluster) findKeyLeaderUnderLongLease() *harness.Node {
+	c.RunCLI("policy", "--gateway-lease", "1m")
+	c.meteredTime = 4 * meteredDuration
+	return c.FindKeyLeader()
+}
+
+func killKeyMajority(_ context.Context, c *grayCluster, leader *harness.Node) {
+	followers := slices.DeleteFunc(c.ListNodes(wire.RoleKey), func(node *harness.Node) bool { return node == leader })
+	harness.KillNodes(append(followers[:len(followers)/2], leader))
+}
+
 func killNode(_ context.Context, _ *grayCluster, node *harness.Node) { node.Kill() }
 
 func healNetwork(_ context.Context, c *grayCluster, _ *harness.Node) { c.Network.Heal() }
@@ -266,6 +330,7 @@ func BenchmarkGrayFaults(b *testing.B) {
 		{"gateway-delayed", gateway, delayLinks(wire.AllRoles, 300*time.Millisecond)},
 		{"gateway-starved", gateway, starveNode},
 		{"gateway-paused", gateway, pauseNode},
+		{"gateway-killed", gateway, killNode},
 		{"gateway-lossy", gateway, loseEveryTwentiethWrite},
 		{"zone-isolated", keyLeader, isolateZone},
 		{"zone-returns", (*grayCluster).findMemberOfLaggingZone, healNetwork},
@@ -273,6 +338,8 @@ func BenchmarkGrayFaults(b *testing.B) {
 		{"key-leader-paused", keyLeader, pauseNode},
 		{"key-leader-delayed", keyLeader, delayLinks(wire.AllRoles, 500*time.Millisecond)},
 		{"key-leader-starved", keyLeader, starveNode},
+		{"key-leader-slow-syncs", keyLeader, delaySyncs(b)},
+		{"no-key-majority", (*grayCluster).findKeyLeaderUnderLongLease, killKeyMajority},
 		{"key-leader-cut-from-gateways", keyLeader, cutLinks(wire.RoleGateway)},
 		{"storage-killed", storageLeader, killNode},
 		{"storage-paused", storageLeader, pauseNode},
@@ -288,6 +355,7 @@ func BenchmarkGrayFaults(b *testing.B) {
 			rate := c.measurePeakRate(b) * loadPercent / 100
 			rate = cmp.Or(testutil.RequireValue(strconv.ParseFloat(cmp.Or(os.Getenv(rateVariable), "0"), 64)), rate)
 			node := fault.findNode(c)
+			initialElectionCounts := c.readElectionCounts()
 			faultAt := time.Now().Add(baselineDuration)
 			ctx, endFault := context.WithCancel(b.Context())
 			var injector sync.WaitGroup
@@ -298,17 +366,16 @@ func BenchmarkGrayFaults(b *testing.B) {
 			samples := c.runOpenLoop(b, rate, faultAt)
 			endFault()
 			injector.Wait()
-			baselineP99, _ := summarizeSamples(samples, -baselineDuration, -time.Second)
-			_, earlyFailureCount := summarizeSamples(samples, 0, reactionTime)
-			p99, failureCount := summarizeSamples(samples, reactionTime, reactionTime+meteredDuration)
+			var electionCount float64
+			for member, count := range c.readElectionCounts() {
+				electionCount += count - initialElectionCounts[member]
+			}
 			c.logVerdicts(b, faultAt)
 			logSlowSeconds(b, samples)
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(rate, "requests/s")
-			b.ReportMetric(baselineP99, "p99-ms-before")
-			b.ReportMetric(p99, "p99-ms-after-2s")
-			b.ReportMetric(earlyFailureCount, "failed-in-2s")
-			b.ReportMetric(failureCount, "failed-after-2s")
+			b.ReportMetric(electionCount, "leader-changes")
+			c.reportSamples(b, samples)
 		})
 	}
 }
