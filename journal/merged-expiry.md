@@ -73,6 +73,14 @@ The rules are encrypted, so stricter ones undo the expiries too, and then repeat
 
 It had forgotten the replaced order, and took that for zero, so a majority's version expired at once. An unknown order now gives the 7 days.
 
+## A write after a restore expired by the rule of the backup
+
+A client relaxed a rule after the backup, the partition was lost, and a PUT after the restore got 404 at its first read. Only the restored versions had the 7 days.
+A restore now sets the same time in the config as a merge does, if the config has a generation of rules. While replicas are missing, later expiries in that bucket are therefore retained for a merge too.
+`TestWriteAfterARestoreOutlivesTheRuleOfTheBackup` failed before, and the model test has the rule.
+
+The price is that a rule which a client sets after the restore also waits for the end of the 7 days. Ending them at the next change of the rules would let a client that rewrites the backup's rules with one more lose its objects.
+
 ## Evidence
 
 Each of these cases has a test in test/simulation/merge_test.go or merge_late_test.go that failed before its fix. The busy test then passed 48 of 48 runs, which alone would prove little.
@@ -80,4 +88,5 @@ Each of these cases has a test in test/simulation/merge_test.go or merge_late_te
 ## Limits
 
 - A majority gets the 7 days even if the later incarnation has been merged, or if a rebuilt controller only cannot exclude one.
-- Between the restore and the merge, new writes expire by the backup's rules, which clients can read and change.
+- If a bucket's first rules were lost, the backup has no config or no generation to mark. Its new writes then expire by the cluster's default rules without the 7 days. The same holds for a restore below cluster version 5.
+- A restored rule aborts new multipart uploads without the 7 days.

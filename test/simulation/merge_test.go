@@ -311,3 +311,23 @@ func TestRestoreAfterADeletionKeepsTheReturnedDeletionOfAnotherVersion(t *testin
 		}
 	})
 }
+
+// The client has relaxed the rule after the backup, so it expects no expiry of what it writes after the restore.
+func TestWriteAfterARestoreOutlivesTheRuleOfTheBackup(t *testing.T) {
+	const userID, name = "halina", "thesis"
+	simulate(t, layout{storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		ctx, s3Client := c.t.Context(), c.newS3Client(0)
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		c.setExpirationYear(userID, pastYear)
+		backupID := c.createQuietBackup()
+		c.setExpirationYear(userID, futureYear)
+		c.loseAndRestorePartitions(backupID)
+		testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, []byte("text")))
+		time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.
+		head, err := s3Client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(userID), Key: new(name)})
+		if expected := "08 Jan 2000"; err != nil || head.Expiration == nil || !strings.Contains(*head.Expiration, expected) {
+			c.t.Fatalf("HEAD of the new object = %+v, %v, expected an expiration on %s", head, err, expected)
+		}
+		c.passGracePeriod(userID, name)
+	})
+}

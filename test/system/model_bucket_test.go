@@ -93,6 +93,10 @@ type bucket struct {
 	settings
 	// hasSettings means that a setting was written, even if it has been removed since.
 	hasSettings bool
+	// hasRuleHistory means that the rule or the versioning state has changed. A restore of such settings sets graceEnd,
+	// before which no version expires.
+	hasRuleHistory bool
+	graceEnd       time.Time
 	// objects holds the versions of each key, oldest first.
 	objects map[string][]version
 	// heldVersions were replaced, deleted or expired during the user's hold.
@@ -106,11 +110,18 @@ func newBucket() *bucket {
 }
 
 func (b *bucket) clone() *bucket {
-	clone := &bucket{b.settings, b.hasSettings, map[string][]version{}, slices.Clone(b.heldVersions), maps.Clone(b.changeCounts)}
+	clone := new(*b)
+	clone.objects, clone.heldVersions, clone.changeCounts = map[string][]version{}, slices.Clone(b.heldVersions), maps.Clone(b.changeCounts)
 	for key, versions := range b.objects {
 		clone.objects[key] = slices.Clone(versions)
 	}
 	return clone
+}
+
+// copySettings applies a restore or a merge of the settings of source.
+func (b *bucket) copySettings(source *bucket) {
+	b.settings, b.hasSettings = source.settings, true
+	b.hasRuleHistory, b.graceEnd = source.hasRuleHistory, getLaterTime(b.graceEnd, source.graceEnd)
 }
 
 func (b *bucket) listKeys() []string { return slices.Sorted(maps.Keys(b.objects)) }
@@ -181,11 +192,11 @@ func (b *bucket) expireVersions(r rule, previous, now time.Time) {
 	const isHeld = true
 	hasExpired := func(v version, isCurrent bool) bool {
 		expiry := r.getExpiry(v, isCurrent)
-		return !expiry.IsZero() && !expiry.After(now)
+		return !expiry.IsZero() && !expiry.After(now) && !b.graceEnd.After(now)
 	}
 	for _, key := range b.listKeys() {
 		if current := b.getCurrentVersion(key); current != nil && hasExpired(*current, true) {
-			expiredAt := getLaterTime(r.getExpiry(*current, true), previous)
+			expiredAt := getLaterTime(r.getExpiry(*current, true), getLaterTime(previous, b.graceEnd))
 			b.addVersion(version{key: key, isExpiryMarker: true, writtenAt: expiredAt, writeNumber: -current.writeNumber}, isHeld)
 		}
 		if len(b.objects[key]) == 0 {

@@ -183,7 +183,7 @@ func (m *model) recoverReturnedRecords() (expected outcome) {
 			returned.isRecovered[key] = true
 			u.changeCounts[key]++
 			if key == settingsKey {
-				u.settings, u.hasSettings = returned.settings, true
+				u.copySettings(returned.bucket)
 			} else if !hasSameVersions(versions, u.objects[key]) {
 				u.storeRecoveredVersions(key, versions, m.now)
 			}

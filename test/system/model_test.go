@@ -310,6 +310,9 @@ func (m *model) readBackup(u *user, saved *bucket) *bucket {
 	for _, v := range restored.listVersions() {
 		v.earliestExpiry = m.now.Add(restoreGracePeriod)
 	}
+	if restored.hasRuleHistory {
+		restored.graceEnd = m.now.Add(restoreGracePeriod)
+	}
 	if !u.isHeld {
 		u.unreclaimed, restored.heldVersions = append(u.unreclaimed, restored.heldVersions...), nil
 	}
@@ -330,7 +333,7 @@ func (m *model) restoreBucket(u *user, source backup, options restoreOptions) {
 		}
 	}
 	if !b.hasSettings && saved.hasSettings && !options.isLostOnly && options.prefix == "" {
-		b.settings, b.hasSettings = saved.settings, true
+		b.copySettings(restored)
 		u.recordChange(settingsKey)
 	}
 	if options.prefix != "" {

@@ -274,7 +274,7 @@ func tagObject(r *run) {
 func (r *run) changeSettings(u *user, request s3Request) {
 	r.logf("%s: %+v", u.id, u.settings)
 	r.sendRequest(request)
-	u.hasSettings = true
+	u.hasSettings, u.hasRuleHistory = true, u.hasRuleHistory || u.versioning != "" || u.rule != rule{}
 	u.recordChange(settingsKey)
 }
 

@@ -34,8 +34,8 @@ type ConfigValue struct {
 	// NeedsPass means that a merge, which cannot decrypt Settings, has replaced the bucket's lifecycle rules or versioning
 	// state, and that no gateway has stored the new expiry hints yet. It needs wire.ClusterVersion5.
 	NeedsPass bool
-	// GraceEnd, unless zero, is the Unix time before which no rule expires a version of the bucket. A merge sets it if
-	// a missing replica may have replaced the merged rules. It needs wire.ClusterVersion5.
+	// GraceEnd, unless zero, is the Unix time before which no rule expires a version of the bucket. A restore or a merge sets it
+	// if a lost or missing replica may have replaced the rules. It needs wire.ClusterVersion5.
 	GraceEnd int64
 }
 

@@ -186,11 +186,15 @@ func (im *importer) commitConfig(ctx context.Context, item *Item) error {
 	if im.options.DryRun {
 		return nil
 	}
-	commit := &storageapi.Commit{User: item.User, NewConfig: item.Record.Value}
+	value, err := im.addGracePeriod(ctx, item.Record.Value)
+	if err != nil {
+		return err
+	}
+	commit := &storageapi.Commit{User: item.User, NewConfig: value}
 	if stamps := item.Record.Attributes.Stamps; !stamps.IsZero() && im.client.StoresStamps() {
 		commit.Mutations, commit.IsInternal = []storageapi.Mutation{storageapi.NewConfigStamp(stamps)}, true
 	}
-	err := im.commit(ctx, commit)
+	err = im.commit(ctx, commit)
 	if _, exists := errors.AsType[*storageapi.ConfigChangedError](err); exists || errors.Is(err, wire.ErrErased) {
 		return nil
 	}

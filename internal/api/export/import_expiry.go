@@ -13,8 +13,8 @@ import (
 	"github.com/harbornote/shredstore/internal/clustertime"
 )
 
-// RestoreGracePeriod is how long no lifecycle rule expires a restored version. It leaves
-// time to correct the rule that made the restore necessary.
+// RestoreGracePeriod is how long no lifecycle rule expires a restored version, or any version under a restored
+// config. It leaves time to correct the rule that made the restore necessary.
 const RestoreGracePeriod = 7 * 24 * time.Hour
 
 // userRuleHistory is the history of one bucket's lifecycle rules.
@@ -72,6 +72,27 @@ func (im *importer) getClusterTime(ctx context.Context) (clustertime.Interval, e
 	return im.client.GetClusterInterval()
 }
 
+// getGraceEnd returns the Unix time at which a RestoreGracePeriod ends that begins at the cluster time now.
+func (im *importer) getGraceEnd(now clustertime.Interval) int64 {
+	// The cluster time follows a step of all clocks only after seconds, so the local clock may be the later one.
+	return max(now.Latest.Unix(), im.client.GetClock().Now().Unix()) + int64(RestoreGracePeriod/time.Second)
+}
+
+// addGracePeriod sets ConfigValue.GraceEnd in the value of a restored config that has a generation of rules.
+// A client may have replaced those rules after the backup, and they also apply to the writes that follow the restore.
+func (im *importer) addGracePeriod(ctx context.Context, value []byte) ([]byte, error) {
+	config := ParseConfigValue(value)
+	if config.GetGeneration() == 0 || !im.client.StoresStamps() {
+		return value, nil
+	}
+	now, err := im.getClusterTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	config.GraceEnd = max(config.GraceEnd, im.getGraceEnd(now))
+	return config.Encode(), nil
+}
+
 // restoreExpiry keeps the times of record that had passed under their rules when the backup was taken,
 // and leaves the others to the current rules. It reports whether the record was due for deletion then.
 func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, record *storageapi.Record) (wasExpired bool, _ error) {
@@ -91,8 +112,6 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 		im.ruleHistory = &userRuleHistory{user, histories.Bucket}
 		supersededAt = max(min(supersededAt, histories.GetSupersededAt(expiry, now.Earliest.Unix())), 1)
 	}
-	// The cluster time follows a step of all clocks only after seconds, so the local clock may be the later one.
-	graceEnd := max(now.Latest.Unix(), im.client.GetClock().Now().Unix()) + int64(RestoreGracePeriod/time.Second)
 	switch {
 	case storageapi.HasPassed(expiry.At, supersededAt) && !expiry.IsMarker:
 		return true, nil
@@ -103,7 +122,7 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 		}
 		expiry.ClearTimesAfter(supersededAt)
 		expiry.BucketGeneration, expiry.DefaultsGeneration = 0, 0
-		expiry.SupersededAt, expiry.NotBefore = supersededAt, graceEnd
+		expiry.SupersededAt, expiry.NotBefore = supersededAt, im.getGraceEnd(now)
 	}
 	return false, nil
 }
