@@ -31,6 +31,21 @@ the newest such delta. `Reader.ReadIndex` joins the two, so fills, adoption, rep
 - A rollback to a partial restore point reverted those users to their older copies, and exited with 0.
 - The first model test let every backup end between two rounds, so it never kept a delta across a change of base. Two of four planted faults survived until they got tests of their own.
 
+## A time selected a much older restore point
+
+`--at TIME --rollback` took the last restore point before TIME, however old: after an outage of the repository, with the continuous backup off, or past a backup of 0.5.0, whose end is unknown.
+It then undid the writes in between, and only the ID in the question showed that.
+
+| Option | Outcome |
+|---|---|
+| State the gap in the question | Not enough: `--yes` and the HTTP API have no question. The command now prints the gap as well. |
+| Refuse if the restore point is over a minute older than TIME | Wrong for an idle cluster, whose rounds write no restore point. |
+| The same, counted from the last round that found no change | Chosen, also for `--overwrite` and dry runs. The archiver has that time for the newest restore point, and the next one stores it. An ID instead of the time accepts any gap. |
+| Select a backup of 0.5.0 by its start | Rejected: it may have writes from after TIME, which are those that the operator is undoing. |
+
+A controller that fails over forgets the rounds without changes. If its first round has a change, a time in that idle period is refused, although nothing is missing.
+`TestRollbackToATimeIsRefusedOnlyIfEarlierWritesMayBeUndone` fails with a limit of an hour.
+
 ## Cost to the main job
 
 The app workload at 39,300 writes/s on a quiet 32-core machine, with the repository on tmpfs, which stands for another machine. Three runs of 30 s each, alternately:

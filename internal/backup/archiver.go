@@ -189,6 +189,7 @@ func (a *Archiver) runRound(ctx context.Context, coordinator *Coordinator, polic
 
 	a.mutex.Lock()
 	point := &Manifest{ClusterID: coordinator.Settings.ClusterID, StartedAt: startedAt, RoundID: r.id, BaseID: state.base.ID, Entries: slices.Clone(state.entries)}
+	point.PreviousID, point.PreviousRecoveryPoint = a.status.PointID, a.status.RecoveryPoint
 	a.mutex.Unlock()
 	if state.point != nil && !point.isChangedFrom(state.point) {
 		point.ID = state.point.ID

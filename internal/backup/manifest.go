@@ -48,6 +48,9 @@ type Manifest struct {
 	// Only a restore point has RoundID, the round that began at StartedAt, and BaseID, the newest backup then.
 	RoundID string `json:"round_id,omitempty"`
 	BaseID  string `json:"base_id,omitempty"`
+	// PreviousID and PreviousRecoveryPoint are the ArchiveStatus before a restore point. They record the rounds that found no change.
+	PreviousID            string    `json:"previous_id,omitempty"`
+	PreviousRecoveryPoint time.Time `json:"previous_recovery_point,omitzero"`
 	// ListingChunkCount is that of keyapi.ArchivedUsers after the last user was copied. Releases up to 0.4.0 wrote none.
 	ListingChunkCount *uint64 `json:"listing_chunk_count,omitempty"`
 	// LostObjects counts the records of which no replica had an intact copy.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -20,6 +22,9 @@ const (
 	// pointSuffix also ends the IDs of rounds, after which the files of deltas are named.
 	pointSuffix = "P"
 )
+
+// maxSelectionGap is the recovery point objective of the continuous backup.
+const maxSelectionGap = time.Minute
 
 func formatPointID(moment time.Time) string { return moment.UTC().Format(idLayout) + pointSuffix }
 
@@ -100,7 +105,7 @@ func IsIndirect(selector string) bool {
 
 // SelectBackup describes the backup or restore point that selector names: by its ID, as adminapi.LatestBackupID, or as the
 // last one that ended by a time in RFC 3339. A listing may omit lastPointID, which is Queue.LastPointID. now is the cluster time.
-func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, now time.Time) (adminapi.Backup, error) {
+func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, status ArchiveStatus, now time.Time) (adminapi.Backup, error) {
 	s = s.copyForRequest()
 	if isID(selector) {
 		stored, err := s.findBackup(ctx, selector)
@@ -116,7 +121,15 @@ func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, 
 		return adminapi.Backup{}, fmt.Errorf("time %s is after the cluster time, %s: %w", selector, now.Format(time.RFC3339), wire.ErrInvalid)
 	}
 	isLatest := selector == adminapi.LatestBackupID
-	selected, err := s.findLastPoint(ctx, lastPointID, func(id string) bool { return isLatest || !parseID(id).After(limit) })
+	pointIDs, err := s.ListPointIDs(ctx)
+	if err != nil {
+		return adminapi.Backup{}, err
+	}
+	if lastPointID != "" {
+		pointIDs = slices.Compact(slices.Sorted(slices.Values(append(pointIDs, lastPointID))))
+	}
+	eligibleCount := sort.Search(len(pointIDs), func(index int) bool { return !isLatest && parseID(pointIDs[index]).After(limit) })
+	selected, err := s.findFirstPoint(ctx, slices.Backward(pointIDs[:eligibleCount]))
 	if err != nil {
 		return adminapi.Backup{}, err
 	}
@@ -138,25 +151,54 @@ func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, 
 	case selected.err != nil:
 		return adminapi.Backup{}, fmt.Errorf("%s; choose an earlier ID or time: %w", selected.err.Error(), wire.ErrConflict)
 	}
-	return selected.describe(), nil
+	described := selected.describe()
+	if !isLatest {
+		described.RecoveryPoint, err = s.findRecoveryPoint(ctx, selected, pointIDs[eligibleCount:], status)
+	}
+	return described, err
 }
 
-// findLastPoint returns the newest restore point that isEligible accepts, which may be damaged, or the zero value.
-func (s *Store) findLastPoint(ctx context.Context, lastPointID string, isEligible func(id string) bool) (storedBackup, error) {
-	ids, err := s.ListPointIDs(ctx)
-	if err != nil {
-		return storedBackup{}, err
-	}
-	if lastPointID != "" {
-		ids = slices.Compact(slices.Sorted(slices.Values(append(ids, lastPointID))))
-	}
-	for _, id := range slices.Backward(ids) {
-		if !isEligible(id) {
-			continue
-		}
+// findFirstPoint returns the first of the restore points with ids that exists, which may be damaged, or the zero value.
+func (s *Store) findFirstPoint(ctx context.Context, ids iter.Seq2[int, string]) (storedBackup, error) {
+	for _, id := range ids {
 		if stored, err := s.readBackup(ctx, id); err != nil || !stored.isAbsent() {
 			return stored, err
 		}
 	}
 	return storedBackup{}, nil
+}
+
+// findRecoveryPoint returns the adminapi.Backup.RecoveryPoint of selected. A round without changes writes no
+// restore point, so only status or the first of the restore points with laterIDs has the time of the last such round.
+func (s *Store) findRecoveryPoint(ctx context.Context, selected storedBackup, laterIDs []string, status ArchiveStatus) (time.Time, error) {
+	confirmedAt := status.RecoveryPoint
+	if status.PointID != selected.id {
+		next, err := s.findFirstPoint(ctx, slices.All(laterIDs))
+		if err != nil || next.id == "" || next.err != nil || next.PreviousID != selected.id {
+			return selected.getTime(), err
+		}
+		confirmedAt = next.PreviousRecoveryPoint
+	}
+	return slices.MaxFunc([]time.Time{selected.getTime(), confirmedAt}, time.Time.Compare), nil
+}
+
+// GetSelectionGap returns the period before the time in selector whose writes selected, the result of SelectBackup, may lack.
+// It is zero if selector is not a time.
+func GetSelectionGap(selector string, selected adminapi.Backup) time.Duration {
+	moment, err := time.Parse(time.RFC3339, selector)
+	if err != nil {
+		return 0
+	}
+	return max(moment.Sub(selected.RecoveryPoint), 0)
+}
+
+// CheckSelectionGap fails if a restore that replaces objects with those of selected may undo writes from long before the time in selector.
+func CheckSelectionGap(selector string, selected adminapi.Backup) error {
+	gap := GetSelectionGap(selector, selected)
+	if gap <= maxSelectionGap {
+		return nil
+	}
+	return fmt.Errorf("%s is the last restore point or backup known to have ended by %s, but it may lack the writes of the %s before that time (limit %s), "+
+		"which would be undone too; to accept that, give its ID instead of the time, or choose another from `shredstore backup list`: %w",
+		selected.ID, selector, gap.Round(time.Second), maxSelectionGap, wire.ErrConflict)
 }

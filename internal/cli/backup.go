@@ -197,7 +197,8 @@ func newBackupVerifyCommand() *cobra.Command {
 // selectBackup returns the backup that arguments name, or else the newest.
 func selectBackup(command *cobra.Command, cluster *client.Client, arguments []string) (string, error) {
 	if len(arguments) > 0 {
-		return resolveBackupID(command, cluster, arguments[0])
+		selected, err := resolveBackup(command, cluster, arguments[0])
+		return selected.ID, err
 	}
 	backups, err := cluster.ListBackups(command.Context())
 	if len(backups) == 0 {
@@ -206,13 +207,13 @@ func selectBackup(command *cobra.Command, cluster *client.Client, arguments []st
 	return backups[len(backups)-1].ID, nil
 }
 
-// resolveBackupID returns the ID that selector stands for, so that a question and every later step concern the same backup.
-func resolveBackupID(command *cobra.Command, cluster *client.Client, selector string) (string, error) {
+// resolveBackup returns the backup that selector stands for, so that a question and every later step concern the same one.
+// If selector is an ID, the result has only that.
+func resolveBackup(command *cobra.Command, cluster *client.Client, selector string) (client.Backup, error) {
 	if !backup.IsIndirect(selector) {
-		return selector, nil
+		return client.Backup{ID: selector}, nil
 	}
-	selected, err := cluster.SelectBackup(command.Context(), selector)
-	return selected.ID, err
+	return cluster.SelectBackup(command.Context(), selector)
 }
 
 func newBackupPointsCommand() *cobra.Command {

@@ -58,7 +58,7 @@ func newBackupRestoreCommand() *cobra.Command {
 		},
 		fetch: func(cluster *client.Client, arguments []string) (_ client.BackupJob, err error) {
 			request.User = cmp.Or(*userIDs...)
-			if request.BackupID, err = resolveBackupID(command, cluster, cmp.Or(*moment, cmp.Or(arguments...))); err != nil {
+			if request.BackupID, err = selectRestoreSource(command, cluster, &request, cmp.Or(*moment, cmp.Or(arguments...))); err != nil {
 				return client.BackupJob{}, err
 			}
 			if flags.Changed("file") {
@@ -98,6 +98,19 @@ func checkRestoreSource(request *client.BackupRequest, arguments []string, momen
 		return newUsageError("--rollback excludes --prefix, --lost-only and --discard-minority")
 	}
 	return nil
+}
+
+// selectRestoreSource returns the ID that selector stands for. It prints the period before a selected time whose writes
+// the source may lack, and fails if that is too long for a request that replaces objects.
+func selectRestoreSource(command *cobra.Command, cluster *client.Client, request *client.BackupRequest, selector string) (string, error) {
+	selected, err := resolveBackup(command, cluster, selector)
+	if err == nil && (request.Overwrite || request.Rollback) {
+		err = backup.CheckSelectionGap(selector, selected)
+	}
+	if gap := backup.GetSelectionGap(selector, selected); err == nil && gap > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "%s may lack the writes of the %s before %s.\n", selected.ID, gap.Round(time.Millisecond), selector)
+	}
+	return selected.ID, err
 }
 
 func addUndoID(err error, undoID string) error {

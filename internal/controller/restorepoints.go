@@ -104,7 +104,7 @@ func (l *leader) selectBackup(ctx context.Context, selector string) (adminapi.Ba
 	if err != nil {
 		return adminapi.Backup{}, err
 	}
-	selected, err := store.SelectBackup(ctx, selector, l.GetQueue().LastPointID, l.getClusterTime())
+	selected, err := store.SelectBackup(ctx, selector, l.GetQueue().LastPointID, l.archiver.GetStatus(), l.getClusterTime())
 	return selected, preventRetry(err)
 }
 

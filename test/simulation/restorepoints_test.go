@@ -333,3 +333,39 @@ func TestRollbackLeavesTheUsersForWhomItsSourceIsPartial(t *testing.T) {
 		u.requireContents("after the rollback", maps.Clone(u.contents))
 	})
 }
+
+func TestRollbackToATimeIsRefusedOnlyIfEarlierWritesMayBeUndone(t *testing.T) {
+	simulate(t, layout{storageNodeCount: 3, gatewayCount: 1, partitionCount: 1}, func(c *cluster) {
+		c.load.StopLoad()
+		u, ctx := c.createArchivedUsers(2), c.t.Context()
+		c.setContinuousBackup(15 * time.Second)
+		c.runJob(client.BackupRequest{Operation: client.BackupCreate})
+		u.changeObjects(10)
+		pointID := c.waitForRestorePoint()
+		time.Sleep(2 * time.Minute) // These rounds find no change, and write no restore point.
+		idleTime, idleContents := time.Now().Format(time.RFC3339Nano), maps.Clone(u.contents)
+		u.rollBack(idleTime, true)
+
+		c.setContinuousBackup(0)
+		time.Sleep(time.Second) // A round may have begun.
+		u.changeObjects(10)
+		time.Sleep(time.Minute)
+		gapTime := time.Now().Format(time.RFC3339Nano)
+		requireRefusals := func() {
+			for _, request := range []client.BackupRequest{{Rollback: true}, {Rollback: true, DryRun: true}, {Overwrite: true}} {
+				request.Operation, request.BackupID, request.Users = client.BackupRestore, gapTime, u.userIDs
+				if _, err := c.admin.RunBackupJob(ctx, request, nil); err == nil || !strings.Contains(err.Error(), pointID+" is the last") {
+					c.t.Fatalf("request %+v: error = %v, expected a refusal that names %s", request, err, pointID)
+				}
+			}
+			u.requireContents("after the refusals", maps.Clone(u.contents))
+		}
+		requireRefusals()
+		c.setContinuousBackup(15 * time.Second)
+		c.waitForRestorePoint()
+		requireRefusals()
+		c.runJob(client.BackupRequest{Operation: client.BackupRestore, BackupID: gapTime, Users: u.userIDs, DryRun: true})
+		u.rollBack(idleTime, false)
+		u.requireContents("after the rollback to the idle period", idleContents)
+	})
+}

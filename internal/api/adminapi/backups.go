@@ -26,7 +26,8 @@ type BackupRequest struct {
 	RequestID string          `json:"request_id"`
 	Operation BackupOperation `json:"operation"`
 	// BackupID names the backup or restore point to verify or restore. It may also be LatestBackupID, or a time in RFC 3339
-	// for the last one that ended by then. A job reports the ID.
+	// for the last one that ended by then. With Overwrite or Rollback, a time is refused if it is over a minute after that
+	// one's Backup.RecoveryPoint. A job reports the ID.
 	BackupID string `json:"backup_id,omitempty"`
 	// DryRun makes a restore or prune count without changing anything. With FromReturned it is the comparison
 	// that precedes a discard: it changes no object, but stores which deletions the replicas had.
@@ -189,6 +190,9 @@ func (j *BackupJob) IsCanceled() bool { return j.Error == CanceledJobError }
 type Backup struct {
 	ID        string    `json:"id"`
 	StartedAt time.Time `json:"started_at"`
+	// RecoveryPoint is set only if a time has selected the backup. It has every write that was acknowledged before
+	// RecoveryPoint, except as Partial says. That follows StartedAt if later rounds of the continuous backup found no change.
+	RecoveryPoint time.Time `json:"recovery_point,omitzero"`
 	// TotalBytes is the size of the backup's records and blobs, and WrittenBytes what
 	// it added to the repository.
 	TotalBytes   int64 `json:"total_bytes"`

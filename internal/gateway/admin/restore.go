@@ -33,7 +33,7 @@ func (h *handlers) buildSubmission(ctx context.Context, adminRequest *model.Admi
 		return nil, fmt.Errorf("rollback excludes prefix: %w", wire.ErrInvalid)
 	}
 	request.Overwrite = request.Overwrite || request.Rollback
-	if request.BackupID, err = h.resolveBackupID(ctx, request.BackupID); err != nil {
+	if request.BackupID, err = h.resolveBackupID(ctx, request.BackupID, request.Overwrite); err != nil {
 		return nil, err
 	}
 	if request.Operation != adminapi.BackupRestore {
@@ -76,11 +76,14 @@ func (h *handlers) buildSubmission(ctx context.Context, adminRequest *model.Admi
 }
 
 // resolveBackupID returns the ID that selector stands for, if that is adminapi.LatestBackupID or a time.
-func (h *handlers) resolveBackupID(ctx context.Context, selector string) (string, error) {
+func (h *handlers) resolveBackupID(ctx context.Context, selector string, replacesObjects bool) (string, error) {
 	if !backup.IsIndirect(selector) || h.GetClusterVersion() < wire.ClusterVersion5 {
 		return selector, nil
 	}
 	selected, err := transport.CallJSON[adminapi.Backup](ctx, h.Controller, transport.LaneControl, placement.MethodSelectBackup, selector)
+	if err == nil && replacesObjects {
+		err = backup.CheckSelectionGap(selector, selected)
+	}
 	return selected.ID, err
 }
 
