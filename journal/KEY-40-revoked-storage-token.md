@@ -4,6 +4,7 @@
 - **Fix:** no token is accepted before the comparison, and an empty disk counts only at the address that the cluster has for its name ([mirrors](key-archive-mirrors.md#a-revoked-storage-token-enrolled-during-the-comparison)).
 - **What remains:** a copy that names no mirror, as one from before the upgrade from 0.5.0, accepts any address. The copy opens only if no seal round has followed it.
   With any copy, a process at the address of a stopped node can claim to have a mirror, and enroll until the second recovery. The script does not cover that.
+  One simulated run of each confirmed both ways to enroll at a stopped node's address with the revoked token: one new disk with a copy of the mirror, and two empty disks of three.
 - **Test:** `revoked-storage-token-passes-mirror-comparison.sh`. With `CONTROL=1`, which copies the repository after the upgrade, the nodes do not enroll.
 
 | Attempt | Result |

@@ -46,6 +46,11 @@ It then undid the writes in between, and only the ID in the question showed that
 A controller that fails over forgets the rounds without changes. If its first round has a change, a time in that idle period is refused, although nothing is missing.
 `TestRollbackToATimeIsRefusedOnlyIfEarlierWritesMayBeUndone` fails with a limit of an hour.
 
+## Damaged deltas and rollups
+
+`TestDamagedDeltaOrRollupRestoresNoWrongRecord` deletes, truncates or alters one file of a chain with rollups. In 300 seeds of 60 such files, each restore failed, or imported no outdated record and reported every user
+who lacked one. It fails if the restore does not report a damaged segment. A leader keeps extending a chain whose description is damaged, because it has that in memory: the next rollup or leader finds it, and starts from the base.
+
 ## Cost to the main job
 
 The app workload at 39,300 writes/s on a quiet 32-core machine, with the repository on tmpfs, which stands for another machine. Three runs of 30 s each, alternately:
