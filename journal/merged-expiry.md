@@ -89,4 +89,3 @@ Each of these cases has a test in test/simulation/merge_test.go or merge_late_te
 
 - A majority gets the 7 days even if the later incarnation has been merged, or if a rebuilt controller only cannot exclude one.
 - If a bucket's first rules were lost, the backup has no config or no generation to mark. Its new writes then expire by the cluster's default rules without the 7 days. The same holds for a restore below cluster version 5.
-- A restored rule aborts new multipart uploads without the 7 days.

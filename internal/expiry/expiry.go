@@ -29,7 +29,7 @@ type Rules struct {
 	Versioning Versioning
 	// NoncurrentDays, unless zero, applies to a noncurrent version for which no rule has a period.
 	NoncurrentDays int
-	// NotBefore is the earliest time that the rules give any version, like storageapi.Expiry.NotBefore for one.
+	// NotBefore is the earliest time that the rules give any version or upload, like storageapi.Expiry.NotBefore for one.
 	NotBefore int64
 	// Source and the generations name the rules in a hint. DefaultsGeneration is zero for a bucket's own rules.
 	Source                               storageapi.RuleSource
@@ -146,7 +146,7 @@ func IsSelected(lifecycle []Rule, version *envelope.Record) bool {
 // GetUploadExpiry returns when an upload expires. Without a rule, that is defaultLifetime after it began.
 func (r *Rules) GetUploadExpiry(upload *envelope.Record, initiated time.Time, defaultLifetime time.Duration) int64 {
 	expiresAt, _ := r.findEarliest(upload, func(rule *Rule) int64 { return addDays(initiated.Unix(), rule.AbortUploadDays) })
-	return cmp.Or(expiresAt, initiated.Add(defaultLifetime).Unix())
+	return cmp.Or(postponeTime(expiresAt, r.NotBefore), initiated.Add(defaultLifetime).Unix())
 }
 
 // findEarliest returns the least time other than zero that getRuleTime gives for a rule that selects version, and that rule's ID.

@@ -164,3 +164,11 @@ func TestChangesThatMayPostponeAnExpiry(t *testing.T) {
 		t.Error("a first rule must count exactly if it extends the cluster's period for noncurrent versions")
 	}
 }
+
+func TestRuleAbortsNoUploadDuringTheGracePeriod(t *testing.T) {
+	initiated := time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC)
+	rules := Rules{Lifecycle: []Rule{{Enabled: true, AbortUploadDays: 1}}, NotBefore: initiated.AddDate(0, 0, 5).Unix()}
+	if expiresAt := rules.GetUploadExpiry(&envelope.Record{}, initiated, 30*24*time.Hour); expiresAt != rules.NotBefore {
+		t.Errorf("expiry = %d, expected NotBefore %d", expiresAt, rules.NotBefore)
+	}
+}
