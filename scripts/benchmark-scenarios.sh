@@ -157,15 +157,34 @@ scenario_full_listing() {
 	done
 }
 
-list_first_page() {
-	time_command "first page" curl --silent --show-error --fail --aws-sigv4 "aws:amz:$AWS_REGION:s3" \
+# list_objects BUCKET PREFIX... requests the first page of each prefix, eight at a time.
+list_objects() {
+	local prefixes=("${@:2}")
+	curl --silent --show-error --fail --fail-early --parallel --parallel-max 8 --aws-sigv4 "aws:amz:$AWS_REGION:s3" \
 		--user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --header "x-amz-content-sha256: UNSIGNED-PAYLOAD" \
-		"$AWS_ENDPOINT_URL/bench-first-listing-0?list-type=2"
+		"${prefixes[@]/#/"$AWS_ENDPOINT_URL/$1?list-type=2&prefix="}"
 }
 
+# preload_large_user OBJECT_COUNT fills the bucket bench-$scenario-0 with shared-note-1000000000 and its successors.
+preload_large_user() {
+	run_bench --user-prefix "bench-$scenario" --users 1 --distribution hot --preload "$1" --setup-only "${no_wave[@]}" >/dev/null 2>&1
+}
+
+list_first_page() { time_command "first page" list_objects "bench-$scenario-0" ""; }
+
 scenario_first_listing() {
-	run_bench --user-prefix bench-first-listing --users 1 --distribution hot --preload 500000 --setup-only "${no_wave[@]}" >/dev/null 2>&1
+	preload_large_user 500000
 	measure_event list_first_page "${high_load[@]}"
+}
+
+# With SHREDSTORE_DEV_FLAGS=--gateway-arg=--listing-cache-bytes=8388608, the user exceeds the listing cache.
+scenario_prefix_listings() {
+	local prefixes
+	preload_large_user 100000
+	list_first_page
+	mapfile -t prefixes < <(seq --format shared-note-10000%03.0f 0 999 | shuf)
+	time_command "1,000 prefixes" list_objects "bench-$scenario-0" "${prefixes[@]}"
+	echo "  keys listed, of 100,000: $(grep --only-matching '<Key>' "$directory/command.txt" | wc -l)"
 }
 
 print_disk_use() {
