@@ -56,6 +56,8 @@ type run struct {
 	t     *testing.T
 	seed  uint64
 	steps []step
+	// script names the first steps, which are not drawn.
+	script []string
 	// random is seeded again for each step, so that one step's draws do not shift the next one's.
 	random *rand.Rand
 
@@ -109,7 +111,7 @@ func selectSeedSteps(seed uint64, steps []step) []step {
 }
 
 func startRun(t *testing.T, executable string, seed uint64, steps []step) *run {
-	r := &run{t: t, seed: seed, steps: selectSeedSteps(seed, steps), random: newRandom(seed), clock: harness.NewWallClock(t), directory: t.TempDir()}
+	r := &run{t: t, seed: seed, steps: steps, random: newRandom(seed), clock: harness.NewWallClock(t), directory: t.TempDir()}
 	r.model = model{accessKeys: map[accessKey]bool{}, tokens: map[string]bool{}, eventCounts: map[string]int{}, maxMovesPerNode: 4}
 	r.server = startS3Server(t, r.clock)
 	r.cluster = harness.New(t, harness.Options{
@@ -118,7 +120,7 @@ func startRun(t *testing.T, executable string, seed uint64, steps []step) *run {
 		// A cached chunk would hide its loss.
 		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--chunk-cache-bytes", "1"}},
 	})
-	fmt.Fprintf(t.Output(), "steps of -seeds %d:\n", seed)
+	fmt.Fprintf(t.Output(), "steps of %s:\n", t.Name())
 	r.recordNodes, r.blobNodes = r.cluster.ListNodes(wire.RoleStorage), r.cluster.ListNodes(wire.RoleStorage)
 	if r.random.IntN(4) == 0 && supportsCommand(executable, "serve --records-only") {
 		r.logf("records and blobs are on separate nodes")
@@ -175,10 +177,16 @@ func (r *run) prepareNode(node *harness.Node) {
 func (r *run) chooseStep(index int) (chosen step) {
 	leastDraw := math.Inf(1)
 	for _, s := range r.steps {
+		if index < len(r.script) && s.name != r.script[index] {
+			continue
+		}
 		draw := newRandom(r.seed, index, s.name).ExpFloat64() / s.weight
 		if draw < leastDraw && !slices.ContainsFunc(s.conditions, func(holds condition) bool { return !holds(r) }) {
 			chosen, leastDraw = s, draw
 		}
+	}
+	if chosen.execute == nil {
+		r.t.Fatalf("step %d of script %q does not exist, or its conditions do not hold", index+1, r.script)
 	}
 	return chosen
 }

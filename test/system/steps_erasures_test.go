@@ -21,6 +21,7 @@ import (
 var erasureSteps = []step{
 	{name: "erase a user", weight: 1.5, commands: []string{"erase"}, conditions: []condition{hasUser((*user).isLive)},
 		execute: func(r *run) { r.eraseUser(r.chooseUser((*user).isLive), 0, erasureRequest{}) }},
+	{name: "request concurrent erasures", weight: 0.5, conditions: []condition{hasRecords, hasUser((*user).isLive)}, execute: requestConcurrentErasures},
 	{name: "schedule an erasure", weight: 4, commands: []string{"erase --after"}, conditions: []condition{hasUser((*user).isLive)},
 		execute: func(r *run) { r.eraseUser(r.chooseUser((*user).isLive), r.chooseDelay(), erasureRequest{}) }},
 	{name: "suspend a user", weight: 2, commands: []string{"erase --suspend"}, conditions: []condition{hasUser((*user).isLive)},
@@ -79,6 +80,28 @@ func (r *run) eraseUser(u *user, delay time.Duration, request erasureRequest) {
 	r.waitForKeyNodeClocks()
 	r.runCLIWithKey(key, 0, "erase --yes", arguments...)
 	r.requestErasure(u, key.id, delay, request)
+}
+
+// requestConcurrentErasures sends one request for each user, so that the key leader merges some into one command.
+func requestConcurrentErasures(r *run) {
+	const newUserCount = 7
+	users := []*user{r.chooseUser((*user).isLive)}
+	for range newUserCount {
+		users = append(users, r.addUser(true))
+	}
+	r.runCLI(0, "user create", listUserIDs(users[1:])...)
+	key := chooseOne(r, r.adminKey, r.supportKey)
+	r.waitForKeyNodeClocks()
+	r.logf("POST erasures for each of %q", listUserIDs(users))
+	harness.RequireNoError(r.t, runConcurrently(users, func(u *user) error {
+		eraser := r.cluster.NewRecordingClient(key.id, key.secret)
+		eraser.GetTime = r.clock.GetTime
+		_, err := eraser.RequestErasures(r.t.Context(), u.id)
+		return err
+	}))
+	for _, u := range users {
+		r.requestErasure(u, key.id, 0, erasureRequest{})
+	}
 }
 
 func eraseUnknownID(r *run) {

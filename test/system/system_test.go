@@ -20,9 +20,23 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
+// defaultSeeds were chosen to cover the most kinds of steps in the least time.
+const defaultSeeds = "57,62,141"
+
+// keyServiceScript runs beside defaultSeeds, and has the steps of the key service that those never draw. The recoveries
+// replay a merged erasure and a deepening, and the audit looks for users who were erased before and after that.
+var keyServiceScript = []string{
+	"request concurrent erasures",
+	"deepen the key tree",
+	"erase a user",
+	"recover the key service while the storage nodes are stopped",
+	"recover from an outdated repository, and then from the mirrors",
+	"verify receipts",
+	"audit all files",
+}
+
 var (
-	// The default seeds were chosen to cover the most kinds of steps in the least time.
-	seedList        = flag.String("seeds", "57,62,141", "seeds to run, such as 7,100-199")
+	seedList        = flag.String("seeds", defaultSeeds, "seeds to run, such as 7,100-199")
 	stepCount       = flag.Int("steps", 70, "steps of each seed")
 	sourceDirectory = flag.String("source", "../..", "source tree to test; steps that it has no command for are left out")
 	executablePath  = flag.String("executable", "", "absolute path that keeps the built binary; an existing file is reused")
@@ -59,7 +73,15 @@ func TestClusterMatchesModel(t *testing.T) {
 	for _, seed := range parseSeeds(t, *seedList) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			startRun(t, executable, seed, steps).runSteps(*stepCount)
+			startRun(t, executable, seed, selectSeedSteps(seed, steps)).runSteps(*stepCount)
+		})
+	}
+	if *seedList == defaultSeeds && *sourceDirectory == "../.." {
+		t.Run("key-service", func(t *testing.T) {
+			t.Parallel()
+			r := startRun(t, executable, 1, steps)
+			r.script = keyServiceScript
+			r.runSteps(len(r.script))
 		})
 	}
 }
