@@ -41,7 +41,7 @@ type Request struct {
 	// Proof lets a recovery read the mirror while no key leader issues certificates. It is a
 	// reader's signing key and its signature of EncodeProofStatement.
 	Proof []byte
-	// RequiredName, if set, makes MethodPut fail with wire.ErrNotFound unless that file exists.
+	// RequiredName, if set, makes MethodPut fail with wire.ErrNotFound unless that file exists before and after the write.
 	RequiredName string
 	MaxBytes     uint64
 	Content      []byte

@@ -130,3 +130,59 @@ func TestBackpressureEndsWithTheNextStoredSegmentOrAFailure(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	})
 }
+
+// distantRepository takes transferTime for each request.
+type distantRepository struct{ repository.Repository }
+
+func (r distantRepository) Put(ctx context.Context, name string, content []byte) error {
+	time.Sleep(transferTime)
+	return r.Repository.Put(ctx, name, content)
+}
+
+func (r distantRepository) Get(ctx context.Context, name string) ([]byte, error) {
+	time.Sleep(transferTime)
+	return r.Repository.Get(ctx, name)
+}
+
+func (r distantRepository) GetRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	time.Sleep(transferTime)
+	return r.Repository.GetRange(ctx, name, offset, length)
+}
+
+// distantMirror makes its checks within the request that writes a file.
+type distantMirror struct{ distantRepository }
+
+func (distantMirror) ReadsBackEachPut() {}
+
+func (m distantMirror) PutIfExists(ctx context.Context, name string, content []byte, requiredName string) error {
+	if _, err := m.Repository.Get(ctx, requiredName); err != nil {
+		return err
+	}
+	return m.Put(ctx, name, content)
+}
+
+func TestSegmentTakesTwoRoundTripsInARepositoryAndOneInAMirror(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
+		for _, isMirror := range []bool{false, true} {
+			leader := startArchive(t)
+			distant, expectedDuration := distantRepository{leader.archive.Repository}, 2*transferTime
+			leader.archive.Repository = distant
+			if isMirror {
+				leader.archive.Repository, expectedDuration = distantMirror{distant}, transferTime
+			}
+			testutil.RequireNoError(t, leader.openWriter())
+			startedAt := time.Now()
+			leader.writeSegmentUpTo(8)
+			if duration := time.Since(startedAt); duration != expectedDuration {
+				t.Errorf("isMirror = %t: duration = %s, expected %s", isMirror, duration, expectedDuration)
+			}
+			leader.requireArchivedSequence(8)
+
+			testutil.RequireNoError(t, distant.Delete(t.Context(), leader.writer.tail.getName(leader.archive.Cluster)))
+			leader.applyUpTo(10)
+			_, _, err := leader.writer.WriteSegments(t.Context())
+			testutil.RequireError(t, err, wire.ErrNotFound)
+			leader.requireArchivedSequence(8)
+		}
+	})
+}

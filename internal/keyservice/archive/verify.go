@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/receipt"
@@ -16,18 +19,46 @@ var errConfirmed = errors.New("an administrator has confirmed the repository")
 func (w *Writer) moveTail(ctx context.Context, written file) error {
 	w.tailMutex.Lock()
 	defer w.tailMutex.Unlock()
-	if w.tail.kind != 0 && !w.isTailDamaged {
-		err := w.archive.classifyRead(ctx, func(ctx context.Context) error {
-			_, err := w.archive.Repository.GetRange(ctx, w.tail.getName(w.archive.Cluster), 0, 1)
-			return err
-		})
-		if w.isTailDamaged = errors.Is(err, wire.ErrCorrupt); w.isTailDamaged {
-			err = w.recordDamage(ctx, w.tail)
-		}
-		if err != nil {
-			return fmt.Errorf("read the end of the key archive: %w", err)
-		}
+	if err := w.readTailLocked(ctx); err != nil {
+		return err
 	}
+	return w.setTailLocked(ctx, written)
+}
+
+// moveTailAfterReadBack is moveTail for the first segment after the tail, while readers read it back. Creations wait
+// for each request to the repository, so the two reads overlap, and a ConditionalPutter has made both already.
+func (w *Writer) moveTailAfterReadBack(ctx context.Context, segment file, readers *errgroup.Group) (err error) {
+	w.tailMutex.Lock()
+	defer w.tailMutex.Unlock()
+	if _, isChecked := w.archive.Repository.(ConditionalPutter); !isChecked {
+		err = w.readTailLocked(ctx)
+	}
+	if err = cmp.Or(readers.Wait(), err); err != nil {
+		return err
+	}
+	return w.setTailLocked(ctx, segment)
+}
+
+// readTailLocked fails if the tail is missing, and records damage to it.
+func (w *Writer) readTailLocked(ctx context.Context) error {
+	if w.tail.kind == 0 || w.isTailDamaged {
+		return nil
+	}
+	err := w.archive.classifyRead(ctx, func(ctx context.Context) error {
+		_, err := w.archive.Repository.GetRange(ctx, w.tail.getName(w.archive.Cluster), 0, 1)
+		return err
+	})
+	if w.isTailDamaged = errors.Is(err, wire.ErrCorrupt); w.isTailDamaged {
+		err = w.recordDamage(ctx, w.tail)
+	}
+	if err != nil {
+		return fmt.Errorf("read the end of the key archive: %w", err)
+	}
+	return nil
+}
+
+// setTailLocked makes written the tail if it is the later file, unless the repository's identity has changed.
+func (w *Writer) setTailLocked(ctx context.Context, written file) error {
 	if err := w.checkIdentity(ctx); err != nil {
 		return err
 	}

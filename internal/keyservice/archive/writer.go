@@ -116,11 +116,14 @@ type sizedSegment struct {
 func (w *Writer) WriteSegments(ctx context.Context) (sequence uint64, isFull bool, err error) {
 	var readers errgroup.Group
 	segments, err := w.putSegments(ctx, &readers)
+	if err == nil && segments[0].bodyBytes > 0 {
+		err = w.moveTailAfterReadBack(ctx, segments[0].file, &readers)
+	}
 	if err := cmp.Or(readers.Wait(), err); err != nil {
 		return 0, false, err
 	}
-	for _, segment := range segments {
-		if segment.bodyBytes > 0 {
+	for index, segment := range segments {
+		if index > 0 && segment.bodyBytes > 0 {
 			if err := w.moveTail(ctx, segment.file); err != nil {
 				return 0, false, err
 			}
@@ -132,7 +135,7 @@ func (w *Writer) WriteSegments(ctx context.Context) (sequence uint64, isFull boo
 }
 
 // putSegments writes segments in order, since a crash would otherwise leave a gap that stops
-// a recovery. Each but the last is read back by one of readers while the next is written.
+// a recovery. Each is read back by one of readers while the next is written.
 func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segments []sizedSegment, _ error) {
 	for runStart, sequence := w.runStart, w.runEnd; ; {
 		start, end, body := w.source.Buffer.readSegment(sequence, maxSegmentBytes)
@@ -152,10 +155,10 @@ func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segm
 			return nil, err
 		}
 		w.recordStored(sequence)
-		if len(body) < maxSegmentBytes || len(segments) == maxPipelinedSegmentCount {
-			return segments, readBack()
-		}
 		readers.Go(readBack)
+		if len(body) < maxSegmentBytes || len(segments) == maxPipelinedSegmentCount {
+			return segments, nil
+		}
 	}
 }
 
@@ -225,7 +228,8 @@ func (w *Writer) putFile(ctx context.Context, described file, body []byte) (read
 
 // ConditionalPutter is a repository that can check for one file in the request that writes another.
 type ConditionalPutter interface {
-	// PutIfExists is Put, but fails with wire.ErrNotFound if requiredName is set and that file is missing.
+	// PutIfExists is Put, but fails with wire.ErrNotFound if requiredName is set and that file is missing,
+	// before or after the write.
 	PutIfExists(ctx context.Context, name string, content []byte, requiredName string) error
 }
 

@@ -47,7 +47,11 @@ func Serve(endpoint *transport.Endpoint, filesystem vfs.FS, dataDirectory string
 		if err := s.checkRequiredFile(request.RequiredName); err != nil {
 			return nil, err
 		}
-		return nil, s.files.writeFile(request.Name, request.Content)
+		if err := s.files.writeFile(request.Name, request.Content); err != nil {
+			return nil, err
+		}
+		// If the directory was emptied or replaced during the write, the new file follows a gap.
+		return nil, s.checkRequiredFile(request.RequiredName)
 	})
 	register(mirrorapi.MethodDelete, wire.RoleKey, func(request mirrorapi.Request) ([]byte, error) {
 		return nil, s.files.deleteFile(request.Name)

@@ -82,3 +82,28 @@ func TestFileThatReadsBackDifferentlyIsNotStored(t *testing.T) {
 		t.Errorf("files = %v, expected none", listed)
 	}
 }
+
+// erasingFS deletes erasedPath whenever a file is created.
+type erasingFS struct {
+	vfs.FS
+	erasedPath string
+}
+
+func (f erasingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.RemoveAll(f.erasedPath); err != nil {
+		return nil, err
+	}
+	return f.FS.Create(name, category)
+}
+
+func TestPutFailsIfTheRequiredFileDisappearsDuringTheWrite(t *testing.T) {
+	network := transporttest.NewNetwork(t)
+	storage, keyNode := network.AddEndpoint("storage-1", wire.RoleStorage), network.AddEndpoint("key-1", wire.RoleKey)
+	Serve(storage, erasingFS{FS: vfs.NewMem(), erasedPath: "/data/" + mirrorapi.DirectoryName + "/first"}, "/data")
+	putFile := func(request mirrorapi.Request) error {
+		_, err := keyNode.Call(t.Context(), storage.ID(), transport.LaneBulk, mirrorapi.MethodPut, request.Encode())
+		return err
+	}
+	testutil.RequireNoError(t, putFile(mirrorapi.Request{Name: "first"}))
+	testutil.RequireError(t, putFile(mirrorapi.Request{Name: "second", RequiredName: "first"}), wire.ErrNotFound)
+}
