@@ -124,7 +124,7 @@ type Services interface {
 // EpochSchedule paces the epochs of a term, as pacing.EpochSchedule does. Any answers are safe.
 type EpochSchedule interface {
 	GetDelay(work erasure.EpochWork, userCount uint64) time.Duration
-	GetRemovalLimit(userCount uint64) uint64
+	GetRemovalLimit(work erasure.EpochWork, userCount uint64) uint64
 	// GetSplitLimit returns the most leaves that a deepening may split, or zero if none is needed.
 	GetSplitLimit(userCount uint64) int
 	RecordEpoch(removalCount int)

@@ -119,7 +119,7 @@ func (l *sequencerLoop) proposeDueEpoch() time.Duration {
 		return delay
 	}
 	l.proposeCreations() // They would otherwise also wait while the epoch is built, sent and applied.
-	epoch, err := l.sequencer.BuildEpoch(view, l.schedule.GetRemovalLimit(view.UserCount))
+	epoch, err := l.sequencer.BuildEpoch(view, l.schedule.GetRemovalLimit(work, view.UserCount))
 	if err != nil {
 		l.reportProblem("build epoch", err)
 		return retryDelay

@@ -18,6 +18,9 @@ const (
 	minEpochInterval = 15 * time.Millisecond
 	// maxEpochBytes is small because lookups wait while an entry is sent and applied.
 	maxEpochBytes = 512 << 10
+	// Until minBacklogCount removals wait, an epoch has half that size. A creation waits less for it in each stage,
+	// but it shares fewer ancestors, which would lower the highest rate. See journal/key-service-speed.md.
+	minBacklogCount = 2048
 )
 
 // EpochSchedule decides when the next epoch is due and how large it may be. It is not
@@ -39,10 +42,14 @@ func NewEpochSchedule(clock timing.Clock, getShape func() keytree.Shape) *EpochS
 	return &EpochSchedule{RemovalPacer: NewRemovalPacer(clock), epochWindow: epochWindow{limit: maxInFlightEpochCount}, getShape: getShape}
 }
 
-// GetRemovalLimit returns the most removals of an epoch in a tree of userCount users.
-func (s *EpochSchedule) GetRemovalLimit(userCount uint64) uint64 {
+// GetRemovalLimit returns the most removals of an epoch that does work in a tree of userCount users.
+func (s *EpochSchedule) GetRemovalLimit(work erasure.EpochWork, userCount uint64) uint64 {
 	_, pacedLimit := s.getAllowance()
-	return min(pacedLimit, uint64(max(1, maxEpochBytes/s.getShape().EstimateRemovalBytes(userCount))))
+	epochBytes := maxEpochBytes
+	if work.RemovalCount < minBacklogCount {
+		epochBytes /= 2
+	}
+	return min(pacedLimit, uint64(max(1, epochBytes/s.getShape().EstimateRemovalBytes(userCount))))
 }
 
 // GetDelay returns the time until an epoch that does work is due.
@@ -55,7 +62,7 @@ func (s *EpochSchedule) GetDelay(work erasure.EpochWork, userCount uint64) time.
 		s.hasWork, s.dueSince = true, now
 	}
 	interval := epochInterval
-	if work.RemovalCount >= s.GetRemovalLimit(userCount) {
+	if work.RemovalCount >= s.GetRemovalLimit(work, userCount) {
 		interval = 0
 	} else if work.HasUnusedKey {
 		interval = minEpochInterval
