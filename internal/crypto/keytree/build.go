@@ -81,7 +81,11 @@ func (b *builder) buildChildren(parent subtree, childCount int, build func(b *bu
 		return err
 	}
 	builders := make([]*builder, childCount)
-	err := runTasks(childCount, len(parent.subjects)/minBuiltSubjectsPerWorker, func(index int) error {
+	minSubjectsPerWorker := minInsertedSubjectsPerWorker
+	if b.baseRoot.IsZero() {
+		minSubjectsPerWorker = minRotatedSubjectsPerWorker
+	}
+	err := runTasks(childCount, len(parent.subjects)/minSubjectsPerWorker, func(index int) error {
 		builders[index] = b.newBuilder(b.buildInput)
 		defer builders[index].scratch.Destroy()
 		return build(builders[index], index)

@@ -9,8 +9,9 @@ import (
 const (
 	maxWorkerCount = 8
 	// A worker gets at least about half a millisecond of work, so small batches stay on the calling goroutine.
-	minBuiltSubjectsPerWorker   = 32
-	minCheckedSubjectsPerWorker = 256
+	minInsertedSubjectsPerWorker = 32
+	minRotatedSubjectsPerWorker  = 12
+	minCheckedSubjectsPerWorker  = 256
 )
 
 // runTasks calls run for each index below taskCount and returns the error of

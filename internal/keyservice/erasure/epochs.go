@@ -16,7 +16,7 @@ const (
 	// maxInFlightCreationCount makes the requests of a burst share their commands.
 	maxInFlightCreationCount = 8
 	// The rotation of minParallelRemovalCount users takes as long as the encryption of the shares.
-	minParallelRemovalCount = 64
+	minParallelRemovalCount = 32
 )
 
 // Sequencer orders the changes to the key tree in one leadership term. Each epoch or
