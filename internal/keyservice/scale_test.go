@@ -40,7 +40,9 @@ func startBenchmarkNode(b *testing.B) benchmarkNode {
 	config := Config{
 		Name: "key-1", DataDirectory: filepath.Join(directory, "data"), Endpoint: network.AddEndpoint("key-1", wire.RoleKey),
 		Storage: &fakeStorage{}, Logger: slog.New(slog.DiscardHandler),
-		Settings:         wire.ClusterSettings{PartitionCount: testPartitionCount, KeyNodes: []wire.NamedAddress{{Name: "key-1"}}},
+		Settings: wire.ClusterSettings{
+			InitialVersion: wire.MaxClusterVersion, PartitionCount: testPartitionCount, KeyNodes: []wire.NamedAddress{{Name: "key-1"}},
+		},
 		InitialAccessKey: wire.AccessKey{ID: benchmarkAccessKeyID, Secret: "secret", Permissions: wire.AllPermissions},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
