@@ -13,6 +13,8 @@ import (
 const (
 	maxBufferBytes  = 128 << 20
 	maxSegmentBytes = 8 << 20
+	// maxDroppedUserCount bounds the creations that a Buffer remembers after their commands have left it.
+	maxDroppedUserCount = 1 << 18
 )
 
 type bufferedCommand struct {
@@ -20,6 +22,12 @@ type bufferedCommand struct {
 	end  state.HistoryPosition
 	// offset is the total size of the commands that were appended before this one.
 	offset int64
+}
+
+// createdUser is a user whom the command at sequence created.
+type createdUser struct {
+	sequence uint64
+	subject  wire.Subject
 }
 
 // Buffer holds the latest applied commands. Every replica keeps one, so that a
@@ -35,6 +43,10 @@ type Buffer struct {
 	limitBytes int
 	// archivedSequence is the largest argument of Trim.
 	archivedSequence uint64
+	// droppedUsers holds, in order, every unarchived creation after trackedSequence that an overflow has dropped.
+	// Without it, a new leader would have to withhold the keys of all users during an outage of the archive.
+	droppedUsers    []createdUser
+	trackedSequence uint64
 }
 
 // Reset empties the buffer of a state that is at mark.
@@ -42,6 +54,7 @@ func (b *Buffer) Reset(mark state.HistoryPosition) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.start, b.commands, b.sizeBytes = mark, nil, 0
+	b.droppedUsers, b.trackedSequence = nil, mark.Sequence
 }
 
 // Append retains the command that moved the state to end. A full buffer drops
@@ -52,7 +65,19 @@ func (b *Buffer) Append(data []byte, end state.HistoryPosition) {
 	b.commands = append(b.commands, bufferedCommand{data: data, end: end, offset: b.endOffset})
 	b.endOffset += int64(len(data))
 	for b.sizeBytes += len(data); b.sizeBytes > cmp.Or(b.limitBytes, maxBufferBytes); {
+		b.trackCreations(b.commands[0])
 		b.dropOldest()
+	}
+}
+
+// trackCreations adds the users that dropped has created to droppedUsers, and forgets the oldest beyond the limit.
+func (b *Buffer) trackCreations(dropped bufferedCommand) {
+	for _, subject := range state.DecodeCreatedSubjects(dropped.data) {
+		b.droppedUsers = append(b.droppedUsers, createdUser{sequence: dropped.end.Sequence, subject: subject})
+	}
+	if excessCount := len(b.droppedUsers) - maxDroppedUserCount; excessCount > 0 {
+		b.trackedSequence = b.droppedUsers[excessCount-1].sequence
+		b.droppedUsers = b.droppedUsers[excessCount:]
 	}
 }
 
@@ -67,6 +92,9 @@ func (b *Buffer) Trim(archivedSequence uint64) {
 	b.archivedSequence = max(b.archivedSequence, archivedSequence)
 	for len(b.commands) > 0 && b.start.Sequence < archivedSequence {
 		b.dropOldest()
+	}
+	for len(b.droppedUsers) > 0 && b.droppedUsers[0].sequence <= archivedSequence {
+		b.droppedUsers = b.droppedUsers[1:]
 	}
 }
 
@@ -89,7 +117,7 @@ func (b *Buffer) dropOldest() {
 type UnarchivedUsers struct {
 	Sequence uint64
 	subjects map[wire.Subject]bool
-	// isPartial means that some commands have left the buffer, so any user may be unarchived.
+	// isPartial means that the buffer does not know all creations after the archive's end, so any user may be unarchived.
 	isPartial bool
 }
 
@@ -102,19 +130,21 @@ func (u *UnarchivedUsers) MayContain(subject wire.Subject) bool {
 // are none. view must be that of the last appended command.
 func (b *Buffer) FindUnarchivedUsers(view *state.View) *UnarchivedUsers {
 	b.mutex.Lock()
-	startSequence, commands := b.start.Sequence, slices.Clone(b.commands)
+	trackedSequence, droppedUsers, commands := b.trackedSequence, slices.Clone(b.droppedUsers), slices.Clone(b.commands)
 	b.mutex.Unlock()
 	archivedSequence := b.getKnownSequence(view)
-	users := &UnarchivedUsers{Sequence: view.Mark.Sequence, subjects: map[wire.Subject]bool{}, isPartial: startSequence > archivedSequence}
+	users := &UnarchivedUsers{Sequence: view.Mark.Sequence, subjects: map[wire.Subject]bool{}, isPartial: trackedSequence > archivedSequence}
+	for _, dropped := range droppedUsers {
+		if dropped.sequence > archivedSequence {
+			users.subjects[dropped.subject] = true
+		}
+	}
 	for _, buffered := range commands {
 		if buffered.end.Sequence <= archivedSequence {
 			continue
 		}
-		command, _ := state.Decode(buffered.data) // An undecodable command has created no user.
-		if creation, isCreation := command.(*state.CreateUsers); isCreation {
-			for _, user := range creation.Update.Users {
-				users.subjects[user.Subject] = true
-			}
+		for _, subject := range state.DecodeCreatedSubjects(buffered.data) {
+			users.subjects[subject] = true
 		}
 	}
 	if !users.isPartial && len(users.subjects) == 0 {

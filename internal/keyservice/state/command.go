@@ -108,6 +108,22 @@ func Decode(data []byte) (Command, error) {
 	return command, decoder.Finish()
 }
 
+// DecodeCreatedSubjects returns the subjects of an encoded CreateUsers. It returns nil for any other
+// command without decoding it, and for an undecodable one, which has created no user.
+func DecodeCreatedSubjects(data []byte) (subjects []wire.Subject) {
+	const kindIndex = 1
+	if len(data) <= kindIndex || int(data[kindIndex]) != slices.Index(commandTypes, reflect.TypeFor[CreateUsers]()) {
+		return nil
+	}
+	command, err := Decode(data)
+	if creation, isCreation := command.(*CreateUsers); isCreation && err == nil {
+		for _, user := range creation.Update.Users {
+			subjects = append(subjects, user.Subject)
+		}
+	}
+	return subjects
+}
+
 func appendSubjects(buffer []byte, subjects []wire.Subject) []byte {
 	buffer = wire.AppendUvarint(buffer, uint64(len(subjects)))
 	for index := range subjects {
