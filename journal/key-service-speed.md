@@ -1,7 +1,7 @@
 # The key service at 14,000 erasures/s, and its cost at 556/s
 
 **Targets.** 14,000 erasures/s in batches of 1, 50 and 10,000 beside 60,000 requests/s, with a receipt p99 of 2 s and a sign-up p99 of 50 ms.
-At the normal wave, less CPU on key nodes, and a sign-up p99 at most 20 ms above the write p99. **The first pass met only the two for the normal wave.** A [second pass](#second-pass-where-the-time-goes) follows.
+At the normal wave, less CPU on key nodes, and a sign-up p99 at most 20 ms above the write p99. **The first pass met only the two for the normal wave.** A [second pass](#second-pass-where-the-time-goes) and a [third](#third-pass-tuning) follow.
 
 ## Method
 
@@ -140,3 +140,37 @@ In the quiet pass the median sign-up in batches of 50 fell from 30 to 24 ms, but
 - Batches of 1 cost the leader one core more than batches of 50, for each call's goroutine, JSON, clock agreement and wait for the archive. Requests from different addresses do not merge, because an event record has one actor.
 - With 100 storage processes on those 32 cores, every stage took two to ten times as long, the epoch's build included, which waits for no other node. Fences took 29 ms and did not delay receipts.
 - At 40 million users two members on a busy machine removed 9,300 and 14,100 users/s without other load ([key-recovery-speed.md](key-recovery-speed.md)), so the target has no margin at that size.
+
+## Third pass: tuning
+
+The profile of the leader was as flat as before. An execution trace and the code showed three waits that a constant or an order of calls had caused.
+
+**Method.** The app workload at 60,000 requests/s with 300,000 users, for 8 s after 2 s, on a fresh cluster and 32 quiet EPYC cores. The host withheld 4 to 27 s of CPU from each pass.
+Both builds had the first change below and logged the stages of each sign-up, and they alternated three times. The time ran out before the last pass of three rows, which have two runs.
+The deepened tree is that of `experiments/treedeepening/build.sh`, deepened while empty, with 1.3 million idle users besides. Its overload lasted 5 s. [The manual](../docs/capacity.md#the-key-service) has the final figures.
+
+| Change | Own effect |
+|---|---|
+| A segment's read-back overlaps the check of the previous file, and a mirror repeats that check inside its write | Requests in series for a segment: from three to two in the repository, and from two to one in a mirror, counted in virtual time. The second call had taken 20% of a mirror writer's time in a trace on a busy machine. Not timed between machines. |
+| An epoch has 256 KiB instead of 512 until 2,048 removals wait | At 14,000/s in batches of 50, the median sign-up went from 62, 20.2 and 20.9 ms to 17.3, 18.7 and 33.3, and the p99 from 360, 46 and 45 to 35, 45 and 62. **The ranges overlap, so no gain is shown.** In the two undisturbed runs of each build the median is about 2.5 ms lower. |
+| A rotation has a worker for every 12 removals instead of 32, and encrypts its shares in parallel from 32 | The deepened tree's highest rate rose from 8,460, 8,610 and 7,670 receipts/s to 8,980, 9,640 and 9,350. Its epochs have 122 removals, so three workers had shared the root's four subtrees, and one built half. |
+
+The last two rows were in one build, but each acts in only one of the two scenarios: an overload has full epochs, and a sparse epoch has four workers in both builds.
+
+| Stage of a sign-up: median; p99 in ms, second pass of the final build | 556/s | Batches of 50 | Of 10,000 | Of 1 | Deepened, 7,000/s | Deepened, overload |
+|---|---|---|---|---|---|---|
+| Queue | 4; 11 | 3; 10 | 3; 11 | 4; 24 | 2; 10 | 4; 12 |
+| Build, commit and apply | 2; 5 | 6; 16 | 6; 34 | 16; 57 | 10; 25 | 48; 83 |
+| Repository | 4; 7 | 5; 14 | 5; 15 | 9; 28 | 6; 15 | 8; 30 |
+| Mirrors, beyond that | 0; 2 | 2; 9 | 1; 11 | 6; 23 | 2; 10 | 5; 16 |
+| At the client | 11; 20 | 19; 45 | 20; 57 | 48; 151 | 25; 45 | 68; 107 |
+
+**Wrong guess.** The receipt p99 of 9.8 s and the deepened tree's 6,000/s had been taken for limits of the code. Both were those of a busy host: without the last two changes, a quiet one reached 7,700 to 8,600/s.
+At a load average of 100 a commit takes 80 ms, the window falls to two epochs, and the same build removes 4,400 users/s from a sparse tree.
+
+**What stands in the way.**
+
+- Batches of 10,000: the commit's p99 doubles, which matches the 36 ms for which such a request holds each member's Raft worker.
+- Batches of 1: writes have the same p99 as sign-ups, 160 to 177 ms, and they do not pass the key service's log. So the machine's cores or the gateways are the limit; which of them was not traced.
+- An overloaded deepened tree: the commit takes 48 ms, so epochs queue behind the serial apply or the log. Applying off the Raft worker remains the next step.
+- One of two runs at 7,000/s in the deepened tree fell to 4,700/s. A file of the repository took 126 ms instead of 6, and the write p99 was 184 ms, so the shared disk was slow. Whether a base or a compaction caused that is unknown.

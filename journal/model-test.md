@@ -74,6 +74,11 @@ The last sweep ran 210 seeds while fixes were still landing, and 205 passed. See
 - A volume without files takes chunks until the controller has sealed it, which follows the first heartbeats after the start. A node fetches the map before the first chunk of a replica, so it learns of the seal at once.
 - No step overlaps another, fills a disk, or leaves a multipart upload open.
 
+## A script beside the default seeds
+
+Seeds 57, 62 and 141 never drew the deepening or the two recoveries that involve the mirrors, and no step sent erasure requests at the same time, so none was merged. Seeds 14 and 53 deepen the tree, but each seed has 70 steps.
+A fixed script of seven steps has all four, and takes 60 s beside the seeds. The new step is in the mix of other seeds, and the default ones keep their sequences.
+
 ## No wait for the lifecycle sweep
 
 The model used to wait for the sweep after new defaults, after passing days and before each backup, which hid OBJECT-1 to OBJECT-4. Those waits are gone, so later steps race

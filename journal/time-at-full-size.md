@@ -72,7 +72,7 @@ The generator followed `/readyz` with HAProxy's bounded load, and the preload ha
 
 | Phase | Limit | Half; 90%; last | Before | Why the last were last |
 |---|---|---|---|---|
-| Create 40 million users | As before | 320; 321; 321 s | 249; 249; 249 s | No tail. The slowdown is unexplained: another leader machine, or four times as many bases of the key archive |
+| Create 40 million users | As before | 320; 321; 321 s | 249; 249; 249 s | No tail. [One machine shows no slowdown](#the-two-regressions-on-one-machine) |
 | Write one note each | 55 s | 111; 151; **350 s** | 114; 128; 145 s | Users were now bound to gateways. One lost 60% of its CPU time, and gave 2.3 million 503s to a closed loop of 512 connections |
 | Full backup, 67 GiB | Not counted | 244 s in all | | The repository: for the first minute all traffic passed through one of its machines |
 | A write, at 199,500/s | 20 ms typical, 161 ms for the slowest 1% | **35 ms; 367 ms (1.7 and 2.3 times the limit).** The generators' p99: 240; 565 ms; over 1% refused | 2.4 and 2.6 times | Slower machines: three gateways, which lost 16 to 45% of their CPU time, had 68% of the traces above 200 ms |
@@ -111,6 +111,24 @@ In nine samples after that, the recovery point was 15 to 30 s old, and the repos
 - **One photo upload at 600,000 writes/s got 400 `RequestTimeout`,** which the generator counts as a wrong answer. Whether its own machine or the gateway had stalled is unknown.
 - The three mirrors of the key archive awaited a new base for at least three minutes after the bulk creation. The repository's archive was current.
 - A further run beside the backup is void. I started it before four generators had finished their preload, and they rightly missed the notes that they had yet to write. The later runs missed none.
+
+### The two regressions, on one machine
+
+Both were examined by counts, because the machine's load average was 80 to 300.
+
+**Creating users costs no more CPU.** One run of each:
+
+| CPU seconds | c3bbc3f7 | 094a8eb5 | 36198394 |
+|---|---|---|---|
+| 1 million users in a `dev` cluster with the key archive and its mirrors: the leader; a follower | 27.7; 6.6 | 26.4; 6.3 | 26.8; 6.5 |
+| 10 million users in one member (`BenchmarkCreateUsers`), both builds at the same time | 220 | 223 | |
+
+The first guess, four times as many bases of the key archive, was wrong: that change came after both runs. The creation is serial on one leader, and these machines differ in speed by up to a factor of two,
+so the other leader machine remains the likely cause. That is not proved, and neither the mirrors' bases nor a real network were in these runs.
+
+**The packets come from the shorter rounds** of 9b2d36ff, which [trade them for latency](waits-between-machines.md#rounds) and had 45% more on a quieter machine. With `experiments/delayline`, 12 gateways and 8,700 requests/s,
+that commit alone took the storage nodes' segments with data from 1.41 and 1.16 for each request to 1.58 and 1.42. The two ends, c3bbc3f7 and 094a8eb5, had 1.26 and 1.22 in one run each.
+All of these runs were starved of CPU, which merges packets, so they agree with the earlier measurement only in direction and exclude no second cause. The second run at full size also sent its continuous backup.
 
 ### What stands in the way
 

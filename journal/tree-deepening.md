@@ -40,7 +40,7 @@ The threshold is 6 users per new leaf, so both fan-outs reach 2^24 leaves at 101
 | 95 | 2,707 | 59 s | 208 ms | 335 µs |
 | 24 | 5,810; 6,370; 5,810 | 7.2; 4.6; 7.2 s | 188; 203; 204 ms | 120 to 155 µs |
 
-**The target of 7,000/s was missed there,** and no quiet machine was measured. In a trace at a load average of 130, the removal pacer was idle. The sequencer took 15 ms to build each epoch of 122 removals,
+**The target of 7,000/s was missed there,** and a [quiet machine later reached 9,000/s](key-service-speed.md#third-pass-tuning). In a trace at a load average of 130, the removal pacer was idle. The sequencer took 15 ms to build each epoch of 122 removals,
 70% of its time, and a commit took 55 ms. A minimum of four epochs in flight gave 6,000/s instead of 5,533, and worse sign-ups. By profile, building takes 38% of the sequencer's
 goroutine and applying 43% of its own, so waits for cores and syncs make up the rest.
 
