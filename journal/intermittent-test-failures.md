@@ -34,5 +34,24 @@ Two other failures were bugs: [KEY-35](KEY-35-destruction-forgotten-at-restart.m
 
 ## A crash of the race detector
 
-In one full run, `TestDelayedZoneBlamesNoOtherZone` ended with `ThreadSanitizer: CHECK failed: tsan_rtl.cpp:346`, an assertion about the detector's own thread slots. The scenario had logged no failure.
-The cause is unknown. A scenario that ends so, without a reported race, now runs once more, and the log keeps the first output. Every other failure still fails the test at once.
+`TestDelayedZoneBlamesNoOtherZone` once ended with `ThreadSanitizer: CHECK failed: tsan_rtl.cpp:346`. The first answer was to repeat a scenario that ends so, without a search for the cause.
+The same crash then failed CI in `internal/replication/peerhealth`, which is no scenario.
+
+The cause is in Go 1.26 (`unlockAndRun` in runtime/time.go; the same symptom is Go's issue 78156). All timers of a `synctest` bubble run in one context of the detector, and a goroutine that
+finds its timer expired runs it on its own thread. Two threads then use that context at once. Eight goroutines that each wait 20,000 times for `time.After(0)` crashed in 10 of 10 runs with
+`GOMAXPROCS=2`, and in none of 10 with 1. Only five of the ten crashes printed `CHECK failed`, so repeating on that message would have missed half of them.
+
+| Option | Result |
+|---|---|
+| Avoid expired timers | Any `select` on a timer can find it expired, also in libraries. |
+| Patch the runtime with `-overlay` | Not tried. It breaks with each Go release, and `go test -race` by hand would lack it. |
+| `GOMAXPROCS=1` for each such test binary | It would also serialize the real-time tests of those packages, and give a simulated gateway one event loop. |
+| **One thread while a bubble exists, under the detector only** | Chosen (`virtualtime.RunInProcess`). `cpus.GetCount` keeps the sizes of pools. One scenario took 14.4 s instead of 15.0 s. |
+
+The detector checks the order that synchronization establishes, so it needs no second thread. Every test also runs without it, on several threads. The linter refuses `synctest.Test`.
+A package or scenario is still repeated once if the detector fails an assertion before any reported race or failed test.
+
+## Margins that were measured
+
+`TestOnlyTheFaultyNodeIsBlamed/small/delayed_gateway` allows 2 s. In 4,000 runs the verdict came after 1.2 to 1.6 s in 3,973, and before 1.9 s in the other 27. In 600 earlier runs the latest came after 1.9 s.
+None failed, so the test and the product are unchanged.
