@@ -75,6 +75,7 @@ type Queue struct {
 	// These describe the current interval.
 	longestWait            time.Duration
 	hasRefused, hasDrained bool
+	hasDominantOwner       bool
 	isTimerArmed           bool
 }
 
@@ -141,7 +142,7 @@ func (q *Queue) getLimitLocked() int64 {
 func (q *Queue) enqueueLocked(ticket Ticket) (*waiter, error) {
 	list, shareCost := &q.ordinary, max((q.window.limit+q.ordinary.cost)/ownerShareDivisor, 2*minActiveCost)
 	if ticket.ownerCost != nil && int64(ticket.ownerCost.Load()) >= shareCost {
-		list = &q.dominant
+		list, q.hasDominantOwner = &q.dominant, true
 	}
 	if q.hasOutage {
 		q.refusedAt = ticket.admittedAt
@@ -254,12 +255,16 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	sample.roundTripTime = max(sample.roundTripTime, time.Duration(q.schedulingDelay.Load()))
 	if q.window.addSample(sample) {
 		q.trialStart.Store(int64(now))
+		if q.hasDominantOwner && q.ordinary.cost < q.ordinary.maxCost/2 {
+			// The trial admits nothing until the flood's active requests have completed, which is no reason to refuse others.
+			q.ordinary.maxCost, q.ordinaryLimitedAt = 0, now+trialTimeout
+		}
 	} else if hasTrial && q.window.limit == unlimitedWindow {
 		q.shedder.restartBacklog(float64(waitingCost)/float64(runningTrial.sampleCount), float64(waitingCost))
 	}
 	q.retryLoop.addSample(completed.cost, q.shedder.allowedWait > 0 && !q.window.isDegraded)
 	q.updateWaitLimitsLocked(now)
-	q.longestWait, q.hasRefused, q.hasDrained = 0, false, false
+	q.longestWait, q.hasRefused, q.hasDrained, q.hasDominantOwner = 0, false, false, false
 }
 
 func (q *Queue) updateWaitLimitsLocked(now time.Duration) {
