@@ -61,6 +61,7 @@ func TestExportSavesOnlyTheReturnedObjectsThatHaveNoOrder(t *testing.T) {
 	d.putObject(erasedID, "overwritten", noteBytes)
 	d.deleteObject(conflicts[1])
 	d.putObject(userID, "recoverable", noteBytes)
+	nodes[2].Kill() // The next write then needs both replicas that return. One that lags would export older versions too.
 	d.tagBucket(userID)
 	video := d.expected[conflicts[0]]
 	remount := d.unmountDataDirectories(nodes...)
