@@ -117,6 +117,7 @@ func TestUnfinishedRestoreSurvivesKeyServiceRecovery(t *testing.T) {
 }
 
 func TestRestoreFromAnotherBackupStartsUsersAfresh(t *testing.T) {
+	t.Parallel()
 	for _, hasWriter := range []bool{false, true} {
 		t.Run(fmt.Sprint("writer=", hasWriter), func(t *testing.T) {
 			t.Parallel()

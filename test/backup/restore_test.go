@@ -42,6 +42,7 @@ func TestRestoreOfOneUser(t *testing.T) {
 }
 
 func TestRestoreThatRacesErasureBringsNothingBack(t *testing.T) {
+	t.Parallel()
 	for _, wipedCount := range []int{0, 3} {
 		t.Run(fmt.Sprint(wipedCount, " disks wiped"), func(t *testing.T) {
 			t.Parallel()

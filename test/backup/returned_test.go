@@ -58,6 +58,7 @@ func (d *dataset) waitForReturnedNodes(nodeCount int) {
 }
 
 func TestReturnedReplicasAreKeptAndUndoNoLaterChange(t *testing.T) {
+	t.Parallel()
 	for name, diskCount := range map[string]int{"one by one, some blobs survive": 2, "all at once, with their blobs": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

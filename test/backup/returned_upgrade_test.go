@@ -10,6 +10,7 @@ import (
 )
 
 func TestReturnedReplicaOfRelease050IsMergedOrExported(t *testing.T) {
+	t.Parallel()
 	const afterBackup, afterLoss, afterRestore = "upgrade after the backup", "upgrade after the loss", "upgrade after the restore"
 	for _, upgradeTime := range []string{afterBackup, afterLoss, afterRestore} {
 		t.Run(upgradeTime, func(t *testing.T) {

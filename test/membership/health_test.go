@@ -38,6 +38,7 @@ func findPeer(t *testing.T, cluster *harness.Cluster, node *harness.Node) *harne
 }
 
 func TestStorageNodeWithFailedDiskIsRebuiltElsewhere(t *testing.T) {
+	t.Parallel()
 	faults := []struct {
 		name, expectedProblem string
 		inject                func(*harness.LoopDisk)
@@ -74,6 +75,7 @@ func TestStorageNodeWithFailedDiskIsRebuiltElsewhere(t *testing.T) {
 // Without writes no sync times out, so in both faults the node goes on leading. On the hung
 // disk, the first finished move blocks its agent, which deletes that replica.
 func TestMovesFinishWithoutTheLeadersAgent(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*harness.Cluster, *harness.Node, *harness.LoopDisk){
 		"hung disk": func(_ *harness.Cluster, _ *harness.Node, disk *harness.LoopDisk) { disk.Freeze() },
 		"cut off from the controller": func(cluster *harness.Cluster, node *harness.Node, _ *harness.LoopDisk) {

@@ -5,6 +5,7 @@ package scheduler
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -15,6 +16,13 @@ type Request struct {
 	// ProcessID identifies the requesting test binary.
 	ProcessID int
 	Cost
+}
+
+// getTopLevelName returns Name without the names of subtests.
+func (r Request) getTopLevelName() string {
+	directory, testName, _ := strings.Cut(r.Name, ":")
+	testName, _, _ = strings.Cut(testName, "/")
+	return directory + ":" + testName
 }
 
 type reservation struct {
@@ -66,14 +74,18 @@ func (q *Queue) grantRequests() {
 	}
 }
 
-// selectNextRequest prefers the only request of a process, and then the longest. Package testing starts
-// no parallel test before the serial tests have ended, so a serial test delays its whole package.
+// selectNextRequest prefers a process whose requests all come from one top-level test, and then the longest request.
+// Package testing starts no parallel test before the serial tests have ended, so a serial test delays its whole package.
 func (q *Queue) selectNextRequest() *reservation {
-	requestCounts := map[int]int{}
+	firstTestNames, testCounts := map[int]string{}, map[int]int{}
 	for _, other := range slices.Concat(q.waiting, q.running) {
-		requestCounts[other.ProcessID] = min(requestCounts[other.ProcessID]+1, 2)
+		if name := other.getTopLevelName(); testCounts[other.ProcessID] == 0 {
+			firstTestNames[other.ProcessID], testCounts[other.ProcessID] = name, 1
+		} else if name != firstTestNames[other.ProcessID] {
+			testCounts[other.ProcessID] = 2
+		}
 	}
 	return slices.MinFunc(q.waiting, func(left, right *reservation) int {
-		return cmp.Or(cmp.Compare(requestCounts[left.ProcessID], requestCounts[right.ProcessID]), cmp.Compare(right.Seconds, left.Seconds))
+		return cmp.Or(cmp.Compare(testCounts[left.ProcessID], testCounts[right.ProcessID]), cmp.Compare(right.Seconds, left.Seconds))
 	})
 }

@@ -36,13 +36,14 @@ func TestLongestRequestStartsFirstAndIsNotOvertaken(t *testing.T) {
 func TestSerialTestPrecedesLongerParallelTests(t *testing.T) {
 	queue := NewQueue(1)
 	_, releaseFirst := queue.Submit(Request{ProcessID: 1, Cost: Cost{Cores: 1}})
-	for range 2 {
-		queue.Submit(Request{ProcessID: 1, Cost: Cost{Cores: 1, Seconds: 100}})
+	for _, name := range []string{"test/a:TestFirst", "test/a:TestSecond"} {
+		queue.Submit(Request{Name: name, ProcessID: 1, Cost: Cost{Cores: 1, Seconds: 100}})
 	}
-	serial, _ := queue.Submit(Request{ProcessID: 2, Cost: Cost{Cores: 1, Seconds: 1}})
+	serial, _ := queue.Submit(Request{Name: "test/b:TestSerial/first", ProcessID: 2, Cost: Cost{Cores: 1, Seconds: 1}})
+	queue.Submit(Request{Name: "test/b:TestSerial/second", ProcessID: 2, Cost: Cost{Cores: 1, Seconds: 1}})
 	releaseFirst()
 	if !isGranted(serial) {
-		t.Fatal("the only request of a process waits behind parallel tests")
+		t.Fatal("a subtest of a serial test waits behind parallel tests")
 	}
 }
 

@@ -120,6 +120,7 @@ func TestRenameOfAReturnedReplicaKeepsItsChunks(t *testing.T) {
 
 // Each subtest changes the owner or the revision of the photo's upload in the restored partition before the photo is removed.
 func TestRenameOfAReturnedReplicaSurvivesARewrittenSource(t *testing.T) {
+	t.Parallel()
 	const userID, source = "halina", "staged"
 	for name, removeSource := range map[string]func(*cluster){
 		"rename and delete": func(c *cluster) {
@@ -206,6 +207,7 @@ func (c *cluster) remountWithoutChunks(m *machine) {
 
 // No record that the merge replaces refers to the restored chunks.
 func TestRenameOfAReturnedReplicaUsesTheRestoredChunksOfARemovedSource(t *testing.T) {
+	t.Parallel()
 	const userID, source = "halina", "staged"
 	for name, removeSource := range map[string]func(*cluster){
 		"delete": func(c *cluster) { c.deleteNote(userID, source) },
@@ -262,6 +264,7 @@ func TestReadingBatchIgnoresWritesOfOtherObjects(t *testing.T) {
 }
 
 func TestReadingBatchEndsWhileAllOfItsObjectsChange(t *testing.T) {
+	t.Parallel()
 	reads := []client.BatchOperation{{Type: client.BatchGet, Key: "index"}}
 	for index := range 2 * writesPerBatch {
 		key := fmt.Sprint(index/writesPerBatch, "/", index%writesPerBatch)

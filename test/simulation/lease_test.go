@@ -37,6 +37,7 @@ func (c *cluster) readNoteOnce(userID string, overrides ...func(*s3.Options)) er
 }
 
 func TestCachedUsersAreServedForTheLeaseWithoutAKeyMajority(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*cluster, []*machine){
 		"killed":   func(_ *cluster, keyNodes []*machine) { forEach(keyNodes, (*machine).kill) },
 		"isolated": func(c *cluster, keyNodes []*machine) { c.isolate(keyNodes[0]); c.isolate(keyNodes[1]) },
@@ -64,6 +65,7 @@ func TestCachedUsersAreServedForTheLeaseWithoutAKeyMajority(t *testing.T) {
 }
 
 func TestRestrictionsSucceedOnlyAfterTheLeaseOfACutOffGateway(t *testing.T) {
+	t.Parallel()
 	for name, restrict := range map[string]func(c *cluster, admin *client.Client, accessKeyID string) error{
 		"revocation": func(c *cluster, admin *client.Client, accessKeyID string) error {
 			return admin.RevokeAccessKey(c.t.Context(), accessKeyID)

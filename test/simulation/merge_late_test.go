@@ -36,6 +36,7 @@ func (c *cluster) passGracePeriod(userID string, names ...string) {
 // The backup has "old", a lagging replica adds "new", and one of them has the rule. A client writes "later" after the restore.
 // The replica that has relaxed the rule returns eight days after the first merge.
 func TestLateReplicaUndoesTheExpiriesOfARuleThatItHadReplaced(t *testing.T) {
+	t.Parallel()
 	for variant := range 4 {
 		isVersioned, isRuleInBackup := variant%2 == 1, variant >= 2
 		t.Run(fmt.Sprint("versioned=", isVersioned, ",rule_in_backup=", isRuleInBackup), func(t *testing.T) {

@@ -234,6 +234,7 @@ func (c *cluster) expectExpirationAfterMerge(suffix, userID, name, expected stri
 
 // The first incarnation has an object and a rule that becomes due. The second, whose disks return last, has relaxed that rule.
 func TestVersionOfAMajorityOutlivesARuleThatALaterLostIncarnationHadReplaced(t *testing.T) {
+	t.Parallel()
 	const userID, name = "halina", "thesis"
 	const lateCase = "rule of the backup, and a return after the grace period"
 	for caseName, isRuleInBackup := range map[string]bool{"rule of the backup": true, "rule of the majority": false, lateCase: true} {

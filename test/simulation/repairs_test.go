@@ -61,6 +61,7 @@ func (c *cluster) runJobWithPowerLoss(request client.BackupRequest, failing []*m
 }
 
 func TestRestoreCountsTheRepairsBeforeAFailure(t *testing.T) {
+	t.Parallel()
 	for name, role := range map[string]wire.Role{"storage nodes": wire.RoleStorage, "controller": wire.RoleKey} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, layout{keyNodeCount: 3, storageNodeCount: 3, partitionCount: 1}, func(c *cluster) {

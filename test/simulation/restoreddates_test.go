@@ -13,6 +13,7 @@ import (
 )
 
 func TestFutureDateOfADeletedKeyValidatesNoVersionAfterARestore(t *testing.T) {
+	t.Parallel()
 	const userID, name = "halina", "note"
 	for caseName, steps := range map[string][]string{
 		"backup after the correction":   {"delete", "correct", "back up", "restore"},
