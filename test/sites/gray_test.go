@@ -31,7 +31,8 @@ const (
 	connectionCount = 1024
 	loadPercent     = 70
 
-	baselineDuration = 5 * time.Second
+	// baselineDuration lets the monitors of peer health forget the saturation that measurePeakRate has caused.
+	baselineDuration = 8 * time.Second
 	reactionTime     = 2 * time.Second
 	meteredDuration  = 10 * time.Second
 	// One in uncachedRequestDivisor requests is the first of its user, and needs a key lookup.
