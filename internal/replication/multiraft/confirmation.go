@@ -160,28 +160,34 @@ func (c *confirmer) handleQueries(request transport.Request) {
 		*buffer = wire.AppendBool(*buffer, isRunning && group.getTermState().ConfirmsLeader(leader, term))
 	}
 	if decoder.Err() == nil {
-		// With long rounds the answer leaves with the next appends, and so before the acknowledgment of the leader's round.
-		host.sendPayload(host.rounds.getReplyGroup(), leader, transport.LaneDefault, methodConfirmationAnswer, *buffer)
+		// A deferred answer leaves with the next appends, and so before the acknowledgment of the leader's round.
+		host.sendPayload(host.rounds.getConfirmationGroup(), leader, transport.LaneDefault, methodConfirmationAnswer, *buffer)
 	}
 }
 
 func (c *confirmer) handleAnswers(request transport.Request) {
 	c.host.detector.MarkHeard(request.Peer.ID)
-	decoder := wire.NewDecoder(request.Payload)
-	var outcomes readOutcomes
-	defer outcomes.deliverOutcomes()
+	outcomes := c.settleAnswers(request.Peer.ID, wire.NewDecoder(request.Payload))
+	outcomes.deliverOutcomes()
+	if len(outcomes.settled) > 0 {
+		c.host.rounds.flushConfirmedReads()
+	}
+}
+
+func (c *confirmer) settleAnswers(peer wire.NodeID, decoder *wire.Decoder) (outcomes readOutcomes) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	roundID := decoder.Uint64()
 	round := c.rounds[roundID]
 	if round == nil || decoder.Err() != nil {
-		return
+		return outcomes
 	}
-	outcomes.recordAnswers(round.queries[request.Peer.ID], decoder.Next(decoder.Remaining()))
-	delete(round.queries, request.Peer.ID)
+	outcomes.recordAnswers(round.queries[peer], decoder.Next(decoder.Remaining()))
+	delete(round.queries, peer)
 	if len(round.queries) == 0 {
 		delete(c.rounds, roundID)
 	}
+	return outcomes
 }
 
 // expireRounds ages the rounds by tickCount, and reports whether any remains.

@@ -33,6 +33,8 @@ const (
 	// waiting merges few of the gateways' packets, so rounds shrink in proportion, down to minSparseInterval.
 	fullPacketRequests = 5
 	minSparseInterval  = 2 * time.Millisecond
+	// From densePacketRequests requests in each gateway's packet, another packet in each round costs little for each request.
+	densePacketRequests = 16
 	// A gateway sends at least once in maxRoundsPerGatewayTick rounds. Its wait merges more packets than a round's.
 	maxRoundsPerGatewayTick = 2
 	// maxCountedGateways bounds the work of each tick. With so many, rounds have their least length at any rate.
@@ -45,6 +47,8 @@ type roundPlan struct {
 	interval time.Duration
 	// gatewayInterval is the least time between a gateway's packets. It is zero unless rounds are long.
 	gatewayInterval time.Duration
+	// isDense means that rounds are long, and that reads get a packet of replies of their own.
+	isDense bool
 }
 
 // planRounds takes the rate of clients' requests, and workPerSecond as in updateInterval.
@@ -55,7 +59,8 @@ func planRounds(isLong bool, requestsPerSecond, workPerSecond float64, gatewayCo
 	if !isLong {
 		return roundPlan{interval: min(interval, chooseRoundInterval(workPerSecond, gatewayCount))}
 	}
-	return roundPlan{interval: interval, gatewayInterval: min(maxRoundsPerGatewayTick*interval, fullInterval)}
+	gatewayInterval := min(maxRoundsPerGatewayTick*interval, fullInterval)
+	return roundPlan{interval: interval, gatewayInterval: gatewayInterval, isDense: requestsPerPacket >= densePacketRequests}
 }
 
 // chooseRoundInterval returns zero if requests should not wait.
@@ -78,6 +83,8 @@ type roundScheduler struct {
 	intervalNanos atomic.Int64
 	// isLong means that replies wait for their round too, and that gateways send once in each interval.
 	isLong atomic.Bool
+	// isDense is that of the current roundPlan.
+	isDense atomic.Bool
 	// readCount and requestCount count since the host's last tick.
 	readCount, requestCount atomic.Uint64
 	// tuner belongs to the clock's goroutine.
@@ -119,6 +126,7 @@ func (s *roundScheduler) updateInterval(workPerSecond float64) time.Duration {
 	}
 	s.intervalNanos.Store(int64(plan.interval))
 	s.isLong.Store(isLong)
+	s.isDense.Store(plan.isDense)
 	return plan.interval
 }
 
@@ -131,7 +139,8 @@ func (h *Host) CountRequests(count int) { h.rounds.requestCount.Add(uint64(count
 func (s *roundScheduler) isBatching() bool { return s.intervalNanos.Load() > 0 }
 
 // DeferReply makes the reply to a gateway's small request share one packet with all others of its round, if
-// rounds are long. Those leave once the round's proposals are applied, or else when the next round starts.
+// rounds are long. Those leave once the round's proposals are applied, or else when the next round starts. In dense
+// rounds they also leave once its reads are confirmed.
 func (h *Host) DeferReply(request *transport.Request) {
 	if request.Peer.Role == wire.RoleGateway {
 		request.DeferReply(h.rounds.getReplyGroup())
@@ -144,6 +153,21 @@ func (s *roundScheduler) getReplyGroup() *transport.FlushGroup {
 		return nil
 	}
 	return &s.replies
+}
+
+// getConfirmationGroup returns nil unless the answers to other leaders' confirmation queries wait for this host's round.
+func (s *roundScheduler) getConfirmationGroup() *transport.FlushGroup {
+	if s.isDense.Load() {
+		return nil
+	}
+	return s.getReplyGroup()
+}
+
+// flushConfirmedReads sends the replies of dense rounds without waiting for the round's proposals.
+func (s *roundScheduler) flushConfirmedReads() {
+	if s.isDense.Load() {
+		s.replies.Flush()
+	}
 }
 
 // addProposingGroup has the next round call group.releaseProposals.
@@ -159,7 +183,7 @@ func (s *roundScheduler) addProposingGroup(group *Group) {
 func (s *roundScheduler) addRead(read pendingRead, isApplied bool) {
 	s.readCount.Add(1)
 	isBatching := s.isBatching()
-	read.startsWithRound = isApplied && isBatching && s.isLong.Load()
+	read.startsWithRound = isApplied && isBatching && s.getConfirmationGroup() != nil
 	if isApplied && !read.startsWithRound {
 		defer read.ObserveApplied(true)
 	}

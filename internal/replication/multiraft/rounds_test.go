@@ -33,10 +33,11 @@ func TestRoundsShrinkWhileTheyMergeFewRequests(t *testing.T) {
 		gatewayCount      int
 		expected          roundPlan
 	}{
-		{true, 20_000, 2, roundPlan{3750 * time.Microsecond, 3750 * time.Microsecond}},
-		{true, 11_000, 8, roundPlan{6 * time.Millisecond, 6 * time.Millisecond}},
-		{true, 11_600, 48, roundPlan{minSparseInterval, 2 * minSparseInterval}},
-		{true, 40_000, 48, roundPlan{fullInterval, fullInterval}},
+		{true, 20_000, 2, roundPlan{3750 * time.Microsecond, 3750 * time.Microsecond, true}},
+		{true, 11_000, 8, roundPlan{6 * time.Millisecond, 6 * time.Millisecond, false}},
+		{true, 11_600, 48, roundPlan{minSparseInterval, 2 * minSparseInterval, false}},
+		{true, 40_000, 48, roundPlan{fullInterval, fullInterval, false}},
+		{false, 20_000, 2, roundPlan{interval: 1200 * time.Microsecond}},
 		{false, 11_600, 48, roundPlan{interval: minSparseInterval}},
 		{false, 11_000, 8, roundPlan{interval: maxRoundInterval}},
 		{false, 100, 48, roundPlan{}},
@@ -61,6 +62,7 @@ func TestBatchingHostAnswersEveryRequest(t *testing.T) {
 				for group := node.getGroup(); group.ctx.Err() == nil; {
 					node.host.rounds.intervalNanos.Store(int64(time.Millisecond))
 					node.host.rounds.isLong.Store(index%2 == 0)
+					node.host.rounds.isDense.Store(index%4 == 0)
 					_, err := group.ProposeAndWait(t.Context(), []byte("command"))
 					if startRead(group)() && err == nil {
 						confirmedCount.Add(1)
@@ -166,6 +168,59 @@ func TestGatewayGetsRepliesOncePerRound(t *testing.T) {
 		}
 		if calls.Wait(); len(replyTimes) > roundCount*5/4 {
 			t.Errorf("replies arrived at %d moments in %d rounds", len(replyTimes), roundCount)
+		}
+	})
+}
+
+// replyingRead replies to its request once the leader is confirmed.
+type replyingRead struct{ request transport.Request }
+
+func (*replyingRead) ObserveApplied(bool) {}
+
+func (r *replyingRead) ObserveConfirmation(isConfirmed bool) {
+	r.request.Reply(wire.AppendBool(nil, isConfirmed), nil)
+}
+
+// Every host runs rounds, so each could defer its answer to a confirmation query, and the leader its replies.
+func TestDenseRoundRepliesToReadsAfterTheirConfirmation(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		const interval, readCount, method = 4 * time.Millisecond, 400, wire.Method(1)
+		cluster := newTestCluster(t, 3, Config{})
+		cluster.commitCommands(1, cluster.nodes...)
+		leader, _ := cluster.waitForLeader(cluster.nodes...)
+		for _, node := range cluster.nodes {
+			keepBatching(t, node.host, interval)
+			go func() {
+				for ; t.Context().Err() == nil; time.Sleep(interval / 10) {
+					node.host.rounds.isDense.Store(true)
+					node.host.rounds.addProposingGroup(node.getGroup())
+				}
+			}()
+			time.Sleep(interval / 3)
+		}
+		leader.config.Endpoint.HandleInline(method, wire.RoleGateway, func(request transport.Request) {
+			leader.host.DeferReply(&request)
+			if !leader.getGroup().StartParallelRead(&replyingRead{request}, 0) {
+				request.Reply(nil, wire.ErrNotLeader)
+			}
+		})
+		gateway := cluster.network.AddEndpoint("gateway", wire.RoleGateway)
+		var calls sync.WaitGroup
+		var totalNanos atomic.Int64
+		for index := range readCount {
+			calls.Go(func() {
+				start := time.Now()
+				reply, err := gateway.Call(t.Context(), leader.replica.Node(), transport.LaneDefault, method, nil)
+				if err != nil || !wire.NewDecoder(reply).Bool() {
+					t.Errorf("read %d: reply = %v, error = %v, expected a confirmation", index, reply, err)
+				}
+				totalNanos.Add(int64(time.Since(start)))
+			})
+			time.Sleep(interval / 7)
+		}
+		calls.Wait()
+		if mean := time.Duration(totalNanos.Load()) / readCount; mean > interval*3/4 {
+			t.Errorf("the mean read took %s, expected half a round of %s", mean, interval)
 		}
 	})
 }
