@@ -18,8 +18,13 @@ import (
 
 var errUnsupportedVersion = errors.New("written by another release")
 
-// compactedSublevelCount is the number of overlapping flushes at which level 0 is compacted.
-const compactedSublevelCount = 4
+const (
+	// compactedSublevelCount is the number of overlapping flushes at which level 0 is compacted.
+	compactedSublevelCount = 4
+	// baseLevelBytes limits the level below level 0. Keys are random, so each compaction of level 0 rewrites
+	// all of that level, however little was flushed. See journal/disk-bytes.md.
+	baseLevelBytes = 128 << 20
+)
 
 func newIndexOptions(config Config, getCompactionUrgency func() float64) *pebble.Options {
 	const bloomBitsPerKey, maxCompactions = 10, 3
@@ -34,7 +39,7 @@ func newIndexOptions(config Config, getCompactionUrgency func() float64) *pebble
 		MemTableSize:               256 << 10,
 		L0CompactionThreshold:      2 * compactedSublevelCount,
 		L0StopWritesThreshold:      math.MaxInt32,
-		LBaseMaxBytes:              256 << 20,
+		LBaseMaxBytes:              baseLevelBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactions },
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			config.OnFailure(fmt.Errorf("index table %s: %w", info.Path, wire.ErrCorrupt))
