@@ -44,6 +44,7 @@ type appWorkload struct {
 	sessions  []*appUser
 	durations map[string]time.Duration
 	address   values.Address
+	note      Entry
 }
 
 func newAppWorkload(b *testing.B) *appWorkload {
@@ -56,7 +57,9 @@ func newAppWorkload(b *testing.B) *appWorkload {
 	w := &appWorkload{
 		B: b, engine: engine, random: rand.New(rand.NewPCG(1, 2)), users: make([]appUser, appUserCount),
 		durations: make(map[string]time.Duration), address: values.NewAddress(1000, 0),
+		note: Entry{Meta: make([]byte, 80), Pointer: values.Pointer{MetaLength: 80, ValueLength: 1700}},
 	}
+	w.note.Attributes.ModifiedMillis = 1 << 41
 	for id := range wire.PartitionID(appPartitionCount) {
 		testutil.RequireNoError(b, engine.OpenPartition(id).Bootstrap(engine.GetInitialDescriptor(id)))
 	}
@@ -64,6 +67,8 @@ func newAppWorkload(b *testing.B) *appWorkload {
 		user := &w.users[index]
 		binary.BigEndian.PutUint64(user.id[:], w.random.Uint64())
 		user.partition, _ = engine.findPartitionFrom(user.id)
+		user.objectCount = 1
+		testutil.RequireNoError(b, w.putNote(&appRequest{appUser: user}))
 	}
 	for range appSessionCount {
 		w.sessions = append(w.sessions, &w.users[w.random.IntN(appUserCount)])
@@ -123,17 +128,17 @@ func (w *appWorkload) applyEntry(request *appRequest, entry *Entry) error {
 	})
 }
 
+func (w *appWorkload) putNote(request *appRequest) error {
+	w.address += 1880
+	w.note.Pointer.Address = w.address
+	return w.applyEntry(request, &w.note)
+}
+
 func (w *appWorkload) runRound() {
 	for range appSessionCount / appSessionSeconds / appRoundsPerSecond {
 		w.sessions[w.random.IntN(appSessionCount)] = &w.users[w.random.IntN(appUserCount)]
 	}
-	entry := Entry{Meta: make([]byte, 80), Pointer: values.Pointer{MetaLength: 80, ValueLength: 1700}}
-	entry.Attributes.ModifiedMillis = 1 << 41
-	w.runRequests("put", appWritesPerSecond, false, func(request *appRequest) error {
-		w.address += 1880
-		entry.Pointer.Address = w.address
-		return w.applyEntry(request, &entry)
-	})
+	w.runRequests("put", appWritesPerSecond, false, w.putNote)
 	w.runRequests("delete", appDeletesPerSecond, false, func(request *appRequest) error {
 		return w.applyEntry(request, &Entry{Deleted: true})
 	})
@@ -150,7 +155,7 @@ func (w *appWorkload) runRound() {
 	})
 }
 
-// BenchmarkAppWorkload counts seconds of the workload, so run it with -benchtime 300x. It reports
+// BenchmarkAppWorkload counts seconds of the workload, so run it with -benchtime 600x. It reports
 // milliseconds of work, and megabytes written to the index, for each of them.
 func BenchmarkAppWorkload(b *testing.B) {
 	w := newAppWorkload(b)
