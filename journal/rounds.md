@@ -68,3 +68,24 @@ in one run of 10 s on tmpfs. In two runs of 3 s on the disk, while trials were s
 - Received frames are not pooled. Their entries stay referenced by Raft's log cache and by pending messages, and allocating them was 2.4% of a storage node's profile.
 - Aligning the ticks of gateways and rounds by the clock would save about half an interval, but a late timer would then cost a whole one. It was not built.
 - A trial cannot see a slowdown of under 8%, so a few waiting clients among many independent ones get long rounds.
+
+## Reads in dense rounds
+
+At 41,700 writes/s the median read rose from 5 ms in 0.5.0 to 10. With a round of 3.75 ms, it waited four times for half a round: at the gateway, for the leader's round, for the follower's round, which
+carried the confirmation, and for the leader's next packet of replies. The last two waits save packets only where packets are small, and each gateway's packet there holds about 50 requests.
+
+So from 16 requests in a packet, a read runs when it arrives, followers answer at once, and the leader sends the confirmed replies in a packet of their own. Sparser rounds, as on many machines, are unchanged.
+
+No quiet machine was available. Instead, one cluster switched between two variants every 3 s for 60 s, on 16 cores of an overloaded Xeon and a loop device in memory. Each cell is the median, and then the minimum, of the seconds.
+
+| Load | Variant | Median read, ms | Median write, ms | Storage; gateway, µs |
+|---|---|---|---|---|
+| 45,000 requests/s | Before | 14.1; 11.5 | 14.9; 12.3 | 44; 66 |
+| | **Kept** | **9.7; 7.6** | 13.2; 10.9 | 46; 67 |
+| The same, another run | Before | 13.5; 11.1 | 14.5; 12.1 | 46; 69 |
+| | Reads still run with the round | 11.7; 9.1 | 14.7; 11.9 | 45; 69 |
+
+The last variant gains half as much, probably because its reads end after the confirmation. Compared directly in two noisier runs, it took 2 and 5 µs less in storage nodes, and the median reads did not tell the two apart.
+In two closed loops the kept variant had 3% less and 12% more throughput than before, which is noise. Two runs at 55,000 requests/s overloaded that machine with either variant.
+
+Three alternating runs on 32 cores are no evidence, because their cores waited 308 to 1,178 s for the host in about 70 s. In those that held 41,700 writes/s, the median read was 20 ms before, and 10 and 12 ms after.

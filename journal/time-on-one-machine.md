@@ -100,3 +100,14 @@ With like waits for the host, the newer commit is faster. It misses 50 ms even s
 | CPU time with the set-up, s | 2,196; 2,109; 2,124 | 1,899; 1,875; 1,877 |
 
 The worst of three runs still misses 50 ms. Its reads were unaffected, which fits a slow period of the disk; that run was not traced.
+
+## What stands in the way of 0.6.0
+
+| Target | State | Limit, and the measurement that shows it |
+|---|---|---|
+| 60,000 writes/s | Missed | A burst at 41,700 writes/s puts 346 MB/s of log and about 50 of photos and keys on a disk that takes 330 to 390 in [an episode](device-congestion.md). Nine tenths of that log are the notes themselves, so no tuning moves this limit by more than a tenth. |
+| 1.2 disk bytes for each byte of notes and replica | Missed: 1.5 by estimate | [The account of ten minutes](disk-bytes.md): the log takes 1.09, reclamation 0.21, the index 0.18. |
+| The median read of 0.5.0 | [Two of its four waits are gone](rounds.md#reads-in-dense-rounds); not timed on a quiet machine | It still waits half a round at the gateway, and half a round at the leader. Rounds [save a quarter of the nodes' CPU time](rounds.md). |
+| 95 µs for each request | Missed: [129 to 145](request-cost.md) | No function stands out. In a closed loop on 16 busy cores, system calls were 28% of a gateway and 24% of a storage node. Next came `memmove`, at 4 and 10%, and hashes and ciphers. Key nodes took about one core at any rate, for the erasure wave, the archive and lookups; no task of their leader had more than 15%. |
+| 8 gateways and 9 record nodes within 8% | Missed: 17 to 30% behind | [2.5 times the syncs and twice the packets](request-cost.md) for each request. An attempt to profile that shape failed on an overloaded machine. |
+| Versioned writes | Unchanged | Each [writes its predecessor again](request-cost.md), and only another format would avoid that. |
