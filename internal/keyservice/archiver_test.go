@@ -14,7 +14,6 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/keytree/kvtest"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
-	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
@@ -49,11 +48,7 @@ func startWithBlockingRepository(t *testing.T) (c *testCluster, leader *term, fi
 		}
 	})
 	testutil.WaitUntil(t, testTimeout, "the archive is recoverable", func() bool { return c.getStatus().Archive.Recoverable })
-	testutil.RequireNoError(t, (<-started).current.Load().logic.Serve(c.ctx, withRoot, func(_ context.Context, current *driver.Term) error {
-		leader = current.Services.(*term)
-		return nil
-	}))
-	return c, leader, files
+	return c, getLeaderTerm(c, <-started), files
 }
 
 func TestArchiveWithAGapIsNotRecoverable(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 )
 
 // These limits apply to the repository and to each mirror.
@@ -21,20 +22,28 @@ const (
 	// Listings take at most 1/listingPauseRatio of the time, within these intervals.
 	listingPauseRatio  = 100
 	maxListingInterval = 5 * time.Minute
+	// baseBytesPerSecond takes about two cores. The concurrent bases of a leader share it.
 	baseBytesPerSecond = 200 << 20
 	// rebaseBytesPerSecond applies to a base for which nothing waits.
 	rebaseBytesPerSecond = 32 << 20
 	// archiveScrubBytesPerSecond reads 22 GB a day. A file counts as at least minScrubFileBytes.
 	archiveScrubBytesPerSecond = 256 << 10
 	minScrubFileBytes          = 16 << 10
+	// deletionGracePeriod lets a writer free space in a full location, where its first segment fails at once.
+	deletionGracePeriod = time.Second
 )
 
 func (t *term) newArchiveSource() archive.Source {
 	return archive.Source{
 		State: t.state, Buffer: t.machine.unarchived, Sign: t.signArchiveFile, Signatures: &t.segmentSignatures,
-		ListVoters: func() []wire.ReplicaID { return t.logic.GetGroupStatus().Voters },
+		ListVoters:        func() []wire.ReplicaID { return t.logic.GetGroupStatus().Voters },
+		ConfirmLeadership: t.confirmLeadership,
 		ReportUndeleted: func(fileCount int, err error) {
-			t.Logger.Warn("the key archive keeps files that a new base has replaced", "file_count", fileCount, "error", err)
+			// A writer that fails is opened several times a second.
+			if loggedAt := t.undeletedLoggedAt.Load(); loggedAt == nil || time.Since(*loggedAt) >= problemLogInterval {
+				t.undeletedLoggedAt.Store(new(time.Now()))
+				t.Logger.Warn("the key archive keeps files that no recovery needs", "file_count", fileCount, "error", err)
+			}
 		},
 	}
 }
@@ -111,23 +120,45 @@ func writeSegments(ctx context.Context, writer *archive.Writer, demand *segmentD
 	return nil
 }
 
+// deleteAbandonedParts ends deletionGracePeriod after ctx at the latest, and at once with the term.
+func (t *term) deleteAbandonedParts(ctx context.Context, writer *archive.Writer) error {
+	deletionCtx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() {
+		waitForEvent(deletionCtx, deletionGracePeriod, nil)
+		cancel()
+	})
+	defer stop()
+	return writer.DeleteAbandonedParts(deletionCtx)
+}
+
+// paceBase waits for as long as a part of partBytes takes at the rate that the base of writer may use.
+func (t *term) paceBase(ctx context.Context, writer *archive.Writer, partBytes int, isBehind bool) {
+	startedAt := time.Now()
+	select {
+	case t.basePacingSlot <- struct{}{}:
+		waitForEvent(ctx, time.Duration(partBytes)*time.Second/baseBytesPerSecond, nil)
+		<-t.basePacingSlot
+	case <-ctx.Done():
+	}
+	isSpareCopy := writer.IsMirror() && !t.archiver.isFailing()
+	if isSpareCopy || (!isBehind && writer.IsContiguous() && writer.CheckHealth() == nil) {
+		waitForEvent(ctx, max(time.Duration(partBytes)*time.Second/rebaseBytesPerSecond-time.Since(startedAt), 0), nil)
+	}
+}
+
 // maintainBase writes a base whenever writer needs one, and verifies its files meanwhile. advanced must follow its segments.
 func (t *term) maintainBase(ctx context.Context, writer *archive.Writer, advanced *signal, publish func() error) (err error) {
-	pace := func(partBytes int, isBehind bool) {
-		bytesPerSecond := baseBytesPerSecond
-		isSpareCopy := writer.IsMirror() && !t.archiver.isFailing()
-		if isSpareCopy || (!isBehind && writer.IsContiguous() && writer.CheckHealth() == nil) {
-			bytesPerSecond = rebaseBytesPerSecond
-		}
-		waitForEvent(ctx, time.Duration(partBytes)*time.Second/time.Duration(bytesPerSecond), nil)
-	}
+	err = t.deleteAbandonedParts(ctx, writer)
+	// A location that accepts no segment would only waste the export.
+	advanced.waitUntil(ctx, driver.NoTimeout, func() bool { return err != nil || writer.HasStoredSegments() })
 	nextListingAt := time.Now().Add(tailCheckInterval)
 	for delay := time.Duration(0); err == nil && ctx.Err() == nil; {
 		switch {
 		case advanced.waitUntil(ctx, delay, writer.NeedsBase):
 			if err = publish(); err == nil {
 				snapshot := t.machine.database.OpenSnapshot()
-				err = writer.WriteBase(ctx, snapshot, pace)
+				err = writer.WriteBase(ctx, snapshot, func(partBytes int, isBehind bool) { t.paceBase(ctx, writer, partBytes, isBehind) })
 				snapshot.Close()
 			}
 			if err == nil {

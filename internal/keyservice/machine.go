@@ -88,13 +88,7 @@ func (m *machine) Apply(entries []multiraft.Entry) error {
 			return err
 		}
 		entry.Result = result
-		if m.unarchived != nil && len(entry.Data) > 0 {
-			m.unarchived.Append(entry.Data, current.View().Mark)
-		}
-		if m.unmirrored != nil && len(entry.Data) > 0 {
-			// The buffer keeps a command for days, and the entry may be a part of a large message.
-			m.unmirrored.Append(slices.Clone(entry.Data), current.View().Mark)
-		}
+		m.bufferCommand(entry.Data, current.View())
 	}
 	after := current.View()
 	if after.Control != before.Control {
@@ -108,6 +102,23 @@ func (m *machine) Apply(entries []multiraft.Entry) error {
 		m.receiptsIssued.Broadcast()
 	}
 	return nil
+}
+
+// bufferCommand retains the command that led to view for the key archive. The two buffers share its bytes.
+func (m *machine) bufferCommand(data []byte, view *state.View) {
+	if len(data) == 0 {
+		return
+	}
+	if m.unmirrored != nil {
+		// That buffer keeps a command for days, and the entry may be a part of a large message.
+		data = slices.Clone(data)
+	}
+	for _, buffer := range [...]*archive.Buffer{m.unarchived, m.unmirrored} {
+		if buffer != nil {
+			buffer.GrowForUsers(view.UserCount)
+			buffer.Append(data, view.Mark)
+		}
+	}
 }
 
 func (m *machine) ObserveLeadership(leadership multiraft.Leadership) {

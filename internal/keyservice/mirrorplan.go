@@ -14,8 +14,9 @@ import (
 
 const (
 	mirrorChoiceInterval = time.Second
-	// mirrorFailureTimeout lets a storage node restart. While creations are refused, mirrorWaitTimeout replaces it.
+	// mirrorFailureTimeout lets a storage node restart. While creations are refused, getUrgentFailureTimeout replaces it.
 	mirrorFailureTimeout = time.Minute
+	baseBytesPerUser     = 100
 	// mirrorRetryTimeout is how long a failed node is not chosen again.
 	mirrorRetryTimeout = 10 * time.Minute
 	// minRequiredDuration keeps a repository that fails repeatedly from starting a generation each time.
@@ -92,11 +93,17 @@ func (p *mirrorPlanner) isRepositoryCurrent(view *state.View) bool {
 	return !p.term.archiver.isFailing() && p.term.logic.GetArchivedSequence() >= view.Archive.Mirrors.Sequence
 }
 
+// getUrgentFailureTimeout waits for a mirror for as long as the base of its replacement would take at least.
+func getUrgentFailureTimeout(userCount uint64) time.Duration {
+	baseDuration := time.Duration(userCount*baseBytesPerUser/baseBytesPerSecond) * time.Second
+	return min(max(baseDuration, mirrorWaitTimeout), mirrorFailureTimeout)
+}
+
 func (p *mirrorPlanner) chooseNodes(plan *state.MirrorPlan) {
 	p.chosenAt = time.Now()
 	current, timeout := listMirrorNodes(*plan), mirrorFailureTimeout
 	if p.checkAvailability() != nil {
-		timeout = mirrorWaitTimeout
+		timeout = getUrgentFailureTimeout(p.term.state.View().UserCount)
 	}
 	for _, node := range current {
 		if writer := p.findWriter(node); writer == nil || writer.getIdleTime() < timeout || writer.conflict.Load() != nil {

@@ -227,7 +227,7 @@ func (s *mirrorSet) waitUntilStored(ctx context.Context, sequence uint64) error 
 
 func (s *mirrorSet) getStatus(view *state.View) (statuses []keyapi.MirrorStatus) {
 	for _, mirror := range view.Archive.Mirrors.Nodes {
-		status := keyapi.MirrorStatus{Address: mirror.Address, Problem: "it is not open yet"}
+		status := keyapi.MirrorStatus{Address: mirror.Address, Problem: mirrorNotOpenProblem}
 		if writer := s.findWriter(mirror.Node); writer != nil {
 			status.Problem = writer.describeProblem()
 		}

@@ -15,7 +15,10 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-const mirrorRetryDelay = 500 * time.Millisecond
+const (
+	mirrorRetryDelay     = 500 * time.Millisecond
+	mirrorNotOpenProblem = "it is not open yet"
+)
 
 // mirrorWriter keeps one mirror current, during one term.
 type mirrorWriter struct {
@@ -39,7 +42,8 @@ func (s *mirrorSet) openMirror(node wire.NodeID) archive.Archive {
 
 func (s *mirrorSet) startWriter(node wire.NodeID) *mirrorWriter {
 	ctx, stop := context.WithCancel(s.term.ctx)
-	w := &mirrorWriter{set: s, node: node, archive: s.openMirror(node), stop: stop}
+	w := &mirrorWriter{set: s, node: node, stop: stop}
+	w.archive = archive.Archive{Repository: mirrors.NewWriterClient(s.term.Endpoint, node), Cluster: s.term.Settings.ClusterID}
 	w.checkedAt.Store(new(time.Now()))
 	w.writtenAt.Store(new(time.Now()))
 	s.term.logic.Go(func() {
@@ -92,7 +96,7 @@ func (w *mirrorWriter) writeMirror(ctx context.Context) error {
 
 func (w *mirrorWriter) openWriter(ctx context.Context) (*archive.Writer, error) {
 	t := w.set.term
-	// Opening deletes unfinished bases, which must not be those of a later leader.
+	// A deposed leader must not replace the descriptor.
 	if err := t.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
@@ -153,7 +157,9 @@ func (w *mirrorWriter) describeProblem() string {
 		return (*lastError).Error()
 	case w.getIdleTime() > maxTailCheckAge:
 		return fmt.Sprintf("it has not answered within %s", maxTailCheckAge)
-	case writer == nil || writer.GetArchivedSequence() == 0 || !writer.IsContiguous():
+	case writer == nil:
+		return mirrorNotOpenProblem
+	case writer.GetArchivedSequence() == 0 || !writer.IsContiguous() || writer.CheckGap() != nil:
 		return "it awaits a new base"
 	}
 	return ""

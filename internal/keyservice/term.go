@@ -34,6 +34,9 @@ type term struct {
 	archiver          archiver
 	mirrors           mirrorSet
 	segmentSignatures archive.SharedSignatures
+	// basePacingSlot holds one element while a base uses baseBytesPerSecond.
+	basePacingSlot    chan struct{}
+	undeletedLoggedAt atomic.Pointer[time.Time]
 	// mirrorComparison precedes the writes of archiver and mirrors.
 	mirrorComparison mirrorComparison
 	// receiptSlots holds one element for each call that is building receipts.
@@ -47,6 +50,7 @@ type term struct {
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {
 	t := &term{replica: r, logic: logic, ctx: logic.Context, state: logic.State, receiptSlots: newReceiptSlots(), electedAt: time.Now()}
 	t.mirrors.term, t.mirrorComparison.term = t, t
+	t.basePacingSlot = make(chan struct{}, 1)
 	t.archiver.initialize(t)
 	schedule := pacing.NewEpochSchedule(r.scheduler, t.state.Tree().Shape)
 	schedule.ExpectedUserCount = r.ExpectedUserCount

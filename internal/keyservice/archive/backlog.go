@@ -22,6 +22,13 @@ func (w *Writer) NeedsBackpressure() bool {
 	return time.Since(w.storedAt) < stallTimeout && w.source.Buffer.countBytesAfter(w.storedSequence) > maxBacklogBytes
 }
 
+// HasStoredSegments reports whether WriteSegments has stored a segment, or has found no command to store.
+func (w *Writer) HasStoredSegments() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return !w.storedAt.IsZero()
+}
+
 // CheckGap fails with ErrGap while a restore would stop at missing commands.
 func (w *Writer) CheckGap() error {
 	w.mutex.Lock()

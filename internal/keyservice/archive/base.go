@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -25,11 +27,18 @@ const (
 	minBaseLeadFactor = 4
 	minRebaseBytes    = 512 << 20
 	maxSegmentCount   = 50_000
+	// A failure or an election discards an unfinished base. One that only these limits demand therefore waits
+	// until its Writer has lasted for about half the time that it will take: 60 s for 4 GB.
+	rebaseDelayPerByte = 15 * time.Nanosecond
 )
 
-// maxConcurrentPartCount reaches 200 MB/s in a repository that writes and reads back one
-// part at 17 MB/s. Each part takes 12 MiB of memory meanwhile.
-const maxConcurrentPartCount = 12
+const (
+	// maxConcurrentPartCount reaches 200 MB/s in a repository that writes and reads back one
+	// part at 17 MB/s. Each part takes 12 MiB of memory meanwhile.
+	maxConcurrentPartCount = 12
+	// maxBackgroundPartCount applies to a mirror, and to a base for which nothing waits. Segments queue behind these parts.
+	maxBackgroundPartCount = 4
+)
 
 // NeedsBase reports whether the chain has a gap or damage, exceeds its limits, was
 // just confirmed, or is not signed by the current members.
@@ -44,8 +53,9 @@ func (w *Writer) NeedsBase() bool {
 	if w.source.IsMirror {
 		ratio = maxMirrorSegmentToBaseRatio
 	}
-	return !w.isContiguous() || w.hasOutdatedSigner() || w.isDamaged || w.isConfirming || w.segmentCount > maxSegmentCount ||
-		w.segmentBytes > max(minRebaseBytes, int64(ratio*float64(w.baseBytes)))
+	exceedsLimits := w.segmentCount > maxSegmentCount || w.segmentBytes > max(minRebaseBytes, int64(ratio*float64(w.baseBytes)))
+	return !w.isContiguous() || w.hasOutdatedSigner() || w.isDamaged || w.isConfirming ||
+		(exceedsLimits && time.Since(w.openedAt) >= time.Duration(w.baseBytes)*rebaseDelayPerByte)
 }
 
 func (w *Writer) getSegmentBytes() int64 {
@@ -64,8 +74,10 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	}
 	signersHash := w.source.getSignersHash(view)
 	replacedBytes := w.getSegmentBytes()
-	partCount, baseBytes, err := w.writeParts(ctx, snapshot, view.Mark, func(partBytes int, totalBytes int64) {
-		pace(partBytes, totalBytes < minBaseLeadFactor*(w.getSegmentBytes()-replacedBytes))
+	partCount, baseBytes, err := w.writeParts(ctx, snapshot, view.Mark, func(partBytes int, totalBytes int64) bool {
+		isBehind := totalBytes < minBaseLeadFactor*(w.getSegmentBytes()-replacedBytes)
+		pace(partBytes, isBehind)
+		return w.source.IsMirror || (!isBehind && w.IsContiguous() && w.CheckHealth() == nil)
 	})
 	if err != nil {
 		return err
@@ -110,21 +122,31 @@ func (w *Writer) deleteFiles(ctx context.Context, files []file) {
 
 // writeParts returns once no part is being written. Their order does not matter, because
 // only the manifest makes them a base.
-func (w *Writer) writeParts(ctx context.Context, snapshot keytree.Store, end state.HistoryPosition, pace func(partBytes int, totalBytes int64),
+func (w *Writer) writeParts(ctx context.Context, snapshot keytree.Store, end state.HistoryPosition,
+	pace func(partBytes int, totalBytes int64) (isBackground bool),
 ) (partCount int, baseBytes int64, _ error) {
 	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(maxConcurrentPartCount)
+	slots, slotCount := semaphore.NewWeighted(maxConcurrentPartCount), int64(1)
 	// The last part, which in a small state is the only one, needs no goroutine.
 	var writeLastPart func() error
 	err := state.Export(snapshot, func(body []byte) error {
 		if writeLastPart != nil {
-			writers.Go(writeLastPart)
+			if err := slots.Acquire(ctx, slotCount); err != nil {
+				return err
+			}
+			writePart, acquiredCount := writeLastPart, slotCount
+			writers.Go(func() error {
+				defer slots.Release(acquiredCount)
+				return writePart()
+			})
 		}
 		part := file{kind: KindBasePart, incarnation: w.incarnation, end: end, partIndex: partCount}
 		writeLastPart = func() error { return w.writeFile(ctx, part, body) }
 		partCount++
 		baseBytes += int64(len(body))
-		pace(len(body), baseBytes)
+		if slotCount = 1; pace(len(body), baseBytes) {
+			slotCount = maxConcurrentPartCount / maxBackgroundPartCount
+		}
 		return context.Cause(ctx)
 	})
 	if err == nil {
@@ -140,6 +162,10 @@ func (w *Writer) completeBase(ctx context.Context, manifest file) (found listing
 		return found, err
 	}
 	if err := w.writeFile(ctx, manifest, nil); err != nil {
+		return found, err
+	}
+	// A later leader that has not seen the manifest deletes the parts.
+	if err := w.source.confirmLeadership(ctx); err != nil {
 		return found, err
 	}
 	if found, err = w.archive.listFiles(ctx); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -60,7 +61,9 @@ type Source struct {
 	IsMirror bool
 	// GetRepositorySequence is set for a mirror. It returns the sequence that the repository is known to reach.
 	GetRepositorySequence func() uint64
-	// ReportUndeleted, if set, learns that a base could not delete the files that it replaces.
+	// ConfirmLeadership, if set, fails if a later leader may have opened the archive before the call.
+	ConfirmLeadership func(context.Context) error
+	// ReportUndeleted, if set, learns that replaced files or abandoned parts could not be deleted.
 	ReportUndeleted func(fileCount int, err error)
 }
 
@@ -159,7 +162,7 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 		found.isUnconfirmed = true
 	}
 	w := &Writer{
-		archive: a, source: source, incarnation: view.Incarnation, tail: found.latest,
+		archive: a, source: source, incarnation: view.Incarnation, tail: found.latest, openedAt: time.Now(),
 		isUnconfirmed: found.isUnconfirmed, isConfirming: found.hasConfirmation, isCopy: isCopy,
 		isDamaged: found.isDamaged && a.hasDamageFlag(ctx),
 	}
@@ -179,8 +182,9 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 			return nil, err
 		}
 	}
-	if source.IsMirror {
-		w.deleteFiles(ctx, found.listAbandonedParts(view))
+	if w.IsOriginal() {
+		w.abandonedParts = found.takeAbandonedParts(view, source.IsMirror)
+		w.tail = found.latest
 	}
 	return w, nil
 }

@@ -2,9 +2,11 @@ package archive
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestSegmentsWrittenDuringABaseHastenItAndCountTowardTheNext(t *testing.T) {
@@ -31,4 +33,44 @@ type interceptedStore struct {
 func (s interceptedStore) Scan(lower, upper []byte, visit func(key, value []byte) error) error {
 	defer s.afterScan()
 	return s.Store.Scan(lower, upper, visit)
+}
+
+func TestOnlyAGapStartsALargeBaseRightAfterAnElection(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
+		for _, hasGap := range []bool{false, true} {
+			leader := startArchive(t)
+			testutil.RequireNoError(t, leader.openWriter())
+			leader.writer.baseBytes, leader.writer.segmentBytes = 4e9, 3e9
+			if leader.applyUpTo(8); hasGap {
+				leader.buffer.Trim(8)
+			}
+			leader.writeSegmentUpTo(9)
+			if time.Sleep(50 * time.Second); leader.writer.NeedsBase() != hasGap {
+				t.Errorf("hasGap = %t: NeedsBase = %t after 50 s", hasGap, !hasGap)
+			}
+			if time.Sleep(10 * time.Second); !leader.writer.NeedsBase() {
+				t.Errorf("hasGap = %t: NeedsBase = false after 60 s, expected true", hasGap)
+			}
+		}
+	})
+}
+
+func TestBaseForWhichNothingWaitsWritesFewPartsAtATime(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
+		for hasGap, expectedDuration := range map[bool]time.Duration{false: 4 * transferTime, true: 2 * transferTime} {
+			leader := startArchive(t)
+			leader.mountRepository(&slowRepository{Repository: leader.mountRepository(nil)})
+			for index := range byte(2 * maxBackgroundPartCount) {
+				testutil.RequireNoError(t, leader.store.Write([]keytree.Write{{Key: []byte{0xe0, index}, Value: make([]byte, largeFileBytes)}}))
+			}
+			if leader.applyUpTo(8); hasGap {
+				leader.buffer.Trim(8)
+			}
+			leader.writeSegmentUpTo(9)
+			startedAt := time.Now()
+			if leader.writeBase(); time.Since(startedAt) != expectedDuration {
+				t.Errorf("hasGap = %t: duration = %s, expected %s", hasGap, time.Since(startedAt), expectedDuration)
+			}
+		}
+	})
 }

@@ -16,13 +16,16 @@ import (
 )
 
 // Writer continues the archive during one leadership term. A deposed leader may
-// keep writing: its files hold committed commands, and it deletes only what its
-// own base replaces. WriteSegments, CheckTail and one of the other methods that
+// keep writing: its files hold committed commands, and it deletes none of a
+// later leader. WriteSegments, CheckTail and one of the other methods that
 // take a context may run concurrently. After an error, open a new Writer.
 type Writer struct {
 	archive     Archive
 	incarnation uint64
 	source      Source
+	openedAt    time.Time
+	// abandonedParts await DeleteAbandonedParts.
+	abandonedParts []file
 
 	// tailMutex is held while the tail is checked or moved.
 	tailMutex sync.Mutex
@@ -138,7 +141,7 @@ func (w *Writer) WriteSegments(ctx context.Context) (sequence uint64, isFull boo
 // a recovery. Each is read back by one of readers while the next is written.
 func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segments []sizedSegment, _ error) {
 	for runStart, sequence := w.runStart, w.runEnd; ; {
-		start, end, body := w.source.Buffer.readSegment(sequence, maxSegmentBytes)
+		start, end, body := w.source.Buffer.readSegment(w.findResumeSequence(sequence), maxSegmentBytes)
 		if start.Sequence > sequence {
 			runStart = start.Sequence
 			w.recordGap(start.Sequence)

@@ -23,7 +23,7 @@ const (
 	dialTimeout = 3 * time.Second
 	// readAttemptCount covers the end of a connection, which a caller without a certificate keeps for only a minute.
 	readAttemptCount = 3
-	readRetryDelay   = 200 * time.Millisecond
+	retryDelay       = 200 * time.Millisecond
 )
 
 // client implements repository.Repository on one storage node.
@@ -31,11 +31,19 @@ type client struct {
 	node transport.Caller
 	// proof is set in a recovery.
 	proof []byte
+	// retriesPingTimeouts is set by NewWriterClient.
+	retriesPingTimeouts bool
 }
 
 // NewClient returns the mirror on node, for a key node.
 func NewClient(endpoint *transport.Endpoint, node wire.NodeID) repository.Repository {
 	return client{node: endpoint.To(node)}
+}
+
+// NewWriterClient is NewClient, but repeats each call while the node is silent and its connection lasts, which is
+// about 5 s. Any failed call would discard an unfinished base, and a busy node often misses a ping.
+func NewWriterClient(endpoint *transport.Endpoint, node wire.NodeID) repository.Repository {
+	return client{node: endpoint.To(node), retriesPingTimeouts: true}
 }
 
 // OpenForRecovery returns the mirror of the storage node at address, which the seal store of a member may
@@ -59,10 +67,15 @@ func (c client) call(ctx context.Context, method wire.Method, request mirrorapi.
 	request.Proof = c.proof
 	for attemptCount := 1; ; attemptCount++ {
 		reply, err = c.node.Call(ctx, transport.LaneBulk, method, request.Encode())
-		if c.proof == nil || !errors.Is(err, wire.ErrUnavailable) || attemptCount == readAttemptCount {
+		isRetriedRead := c.proof != nil && errors.Is(err, wire.ErrUnavailable) && attemptCount < readAttemptCount
+		if !isRetriedRead && (!c.retriesPingTimeouts || !transport.IsPingTimeout(err)) {
 			return reply, err
 		}
-		time.Sleep(readRetryDelay)
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+			return nil, err
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	exportChunkBytes = 4 << 20
 	// A large state is exported in ranges of rangeUserCount users, which fill a little less
-	// than rangeChunkCount chunks. exportWorkerCount ranges are read at a time.
+	// than rangeChunkCount chunks. Up to exportWorkerCount ranges are read at a time.
 	rangeUserCount    = 160_000
 	rangeChunkCount   = 4
 	exportWorkerCount = 6
@@ -52,8 +52,11 @@ func exportRanges(snapshot keytree.Store, bounds [][]byte, emit func(chunk []byt
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	// Each finished range adds a worker. The exports of a new leader would otherwise start with all its cores.
+	workerCount := 0
 	for reading := []*exportedRange(nil); len(bounds) > 1 || len(reading) > 0; reading = reading[1:] {
-		for ; len(bounds) > 1 && len(reading) < exportWorkerCount; bounds = bounds[1:] {
+		workerCount = min(workerCount+1, exportWorkerCount)
+		for ; len(bounds) > 1 && len(reading) < workerCount; bounds = bounds[1:] {
 			next, lower, upper := &exportedRange{chunks: make(chan []byte, rangeChunkCount)}, bounds[0], bounds[1]
 			reading = append(reading, next)
 			workers.Go(func() { next.readChunks(ctx, snapshot, lower, upper) })

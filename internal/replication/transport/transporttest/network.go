@@ -36,9 +36,10 @@ type Network struct {
 
 	t         testing.TB
 	authority *pki.Authority
-	// sockets and clock are nil in real time.
-	sockets *simnet.Process
-	clock   *clock.Clock
+	// simulated, sockets and clock are nil in real time.
+	simulated *simnet.Network
+	sockets   *simnet.Process
+	clock     *clock.Clock
 
 	endpointsMu sync.Mutex
 	endpoints   map[transport.PeerInfo]*transport.Endpoint
@@ -63,7 +64,8 @@ func NewNetwork(t testing.TB) *Network {
 		delays: map[wire.NodeID]time.Duration{}, PingTimeout: pingTimeout,
 	}
 	if virtualtime.IsChild() {
-		n.sockets, n.clock, n.PingTimeout = simnet.New().StartProcess(netip.MustParseAddr(loopbackIP)), clock.NewSimulated(), 0
+		n.simulated = simnet.New()
+		n.sockets, n.clock, n.PingTimeout = n.simulated.StartProcess(netip.MustParseAddr(loopbackIP)), clock.NewSimulated(), 0
 	}
 	return n
 }

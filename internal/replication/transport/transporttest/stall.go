@@ -2,7 +2,10 @@ package transporttest
 
 import (
 	"net"
+	"net/netip"
 	"sync/atomic"
+
+	"github.com/harbornote/shredstore/internal/sys/simnet"
 )
 
 // stallableConn delivers no more writes once isStalled is set.
@@ -28,4 +31,11 @@ func (n *Network) StallConnections() {
 			connection.isStalled.Store(true)
 		}
 	}
+}
+
+// PauseConnections delays all traffic until resume is called. It needs virtual time.
+func (n *Network) PauseConnections() (resume func()) {
+	address := netip.MustParseAddr(loopbackIP)
+	n.simulated.SetLink(address, address, simnet.Link{IsCut: true})
+	return n.simulated.Heal
 }
