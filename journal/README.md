@@ -144,12 +144,16 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The cost of a request, and event loops with steps](request-cost.md)
 - [Waits between machines](waits-between-machines.md)
 - [Recovering 40 million keys, and the return of a stale member](key-recovery-speed.md)
+- [Every byte that reaches the disk](disk-bytes.md)
+- [The measurements behind the capacity page](capacity-measurements.md)
+- [Faults at full size](faults-at-full-size.md)
 
 ## Checks and releases
 
 - [Fault tests](fault-tests.md)
 - [Testing all features against one model](model-test.md)
 - [Independent check of the promises](independent-check.md)
+- [Independent check of 0.6.0](independent-check-0.6.0.md)
 - [Dropping release 0.2.0 from mixed clusters](old-releases.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)
 - [Intermittent test failures](intermittent-test-failures.md), and [those of the key service](key-service-tests.md)

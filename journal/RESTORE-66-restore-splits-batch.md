@@ -14,7 +14,7 @@ A merge that leaves nothing yields the replay of all requests, and so whole batc
 
 ## The attempt for renames
 
-[rename-origin.patch](../experiments/restorerenames/rename-origin.patch) gives a version an identity that survives renames: a hash of its first object ID and date, which a rename stores in the write attributes.
+`experiments/restorerenames/rename-origin.patch` gives a version an identity that survives renames: a hash of its first object ID and date, which a rename stores in the write attributes.
 It needs neither a key nor a tombstone, and covers small objects, which have no blob to share. A restore scans the user's current versions, and skips an object whose identity one of them has.
 
 The patch includes `TestRestoreAfterARename`. Its backup has `note` and `photo`, and each case ran once in the simulation:

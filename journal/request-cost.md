@@ -3,7 +3,7 @@
 ## Problem
 
 A request of the app workload took 117 µs of CPU in a closed loop, generator included. The target is 95, and the floor about 75. The gateway took 64 of
-them, and the [roofline prototype](../experiments/roofline/store) 21. [Event loops with coroutines](event-loops.md) had lost.
+them, and the roofline prototype (`experiments/roofline/store`) 21. [Event loops with coroutines](event-loops.md) had lost.
 
 ## Method
 

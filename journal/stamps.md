@@ -4,7 +4,7 @@
 of the backup. Over a dozen bugs had been fixed in it, some of them regressions of other fixes, and [RESTORE-26](RESTORE-26-returned-versions.md), [47](RESTORE-47-recovered-version-deleted.md) and
 [48](RESTORE-48-late-replica-undoes-deletion.md) were open. The manual listed 17 kinds of objects that it left.
 
-**Decision.** Each command has a stamp, and each copy a coverage ([formats](../internal/api/storageapi/doc.go)). `stampmerge.MergeObject` is a pure function of two copies.
+**Decision.** Each command has a stamp, and each copy a coverage (formats (`internal/api/storageapi`)). `stampmerge.MergeObject` is a pure function of two copies.
 
 ## Options
 
