@@ -82,27 +82,67 @@ func TestStallsOfASharedDiskBlameNoNode(t *testing.T) {
 	})
 }
 
-// Whichever node leads the key service answers the gateways late, as if its own work used up its CPU time.
+// requireFewKeyLeaderMoves calls slowDown for whichever node has led the key service for onset, as if its own work
+// overloaded it. That node recovers when it loses the leadership. It returns the last leader.
+func (c *cluster) requireFewKeyLeaderMoves(maxMoveCount int, duration, onset time.Duration, slowDown func(*cluster, *machine)) *machine {
+	time.Sleep(calmDuration)
+	var previous *machine
+	var electedAt time.Time
+	moveCount, isSlow := -1, false
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if leader := c.findKeyLeader(); leader != previous {
+			c.network.Heal()
+			previous, electedAt, moveCount, isSlow = leader, time.Now(), moveCount+1, false
+		}
+		if !isSlow && time.Since(electedAt) >= onset {
+			slowDown(c, previous)
+			isSlow = true
+		}
+	}
+	c.t.Logf("the key leadership moved %d times", moveCount)
+	if moveCount == 0 || moveCount > maxMoveCount {
+		c.t.Errorf("moveCount = %d, expected 1 to %d", moveCount, maxMoveCount)
+	}
+	return previous
+}
+
 func TestHotKeyLeadershipStopsMoving(t *testing.T) {
-	const maxMoveCount = 2
+	simulate(t, grayLayout, func(c *cluster) {
+		leader := c.requireFewKeyLeaderMoves(2, time.Minute, 0, degradeLinksToRole(wire.RoleGateway, newDelayedLink(80*time.Millisecond)))
+		c.cutLinks([]*machine{leader}, []*machine{c.findFirstGateway()})
+		time.Sleep(reactionTime)
+		if c.findKeyLeader() == leader {
+			c.t.Errorf("%s leads the key service although a gateway cannot reach it", leader)
+		}
+	})
+}
+
+// Such a leader finds all its peers delayed, so it steps down instead of transferring the group.
+// Its successor may do so too before the first recovery is known.
+func TestKeyLeadershipThatDelaysAllLinksStopsMoving(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		c.requireFewKeyLeaderMoves(3, 20*time.Second, 0, delayAllLinks(200*time.Millisecond))
+	})
+}
+
+func TestKeyLeadershipThatSlowsItsNodeLateStopsMoving(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		c.requireFewKeyLeaderMoves(2, time.Minute, 16*time.Second, delayAllLinks(80*time.Millisecond))
+	})
+}
+
+// The first leader stays slow after its handover, so the group's load is not the cause.
+func TestSuccessorOfAFaultyKeyLeaderHandsOverWithoutBackoff(t *testing.T) {
 	simulate(t, grayLayout, func(c *cluster) {
 		time.Sleep(calmDuration)
-		var previous *machine
-		moveCount := -1
-		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-			if leader := c.findKeyLeader(); leader != previous {
-				c.network.Heal()
-				degradeLinksToRole(wire.RoleGateway, newDelayedLink(80*time.Millisecond))(c, leader)
-				previous, moveCount = leader, moveCount+1
+		for range 2 {
+			leader := c.findKeyLeader()
+			degradeLinksToRole(wire.RoleGateway, newDelayedLink(300*time.Millisecond))(c, leader)
+			time.Sleep(reactionTime)
+			if c.findKeyLeader() == leader {
+				c.t.Fatalf("%s leads the key service after a delay of %s, expected another node", leader, reactionTime)
 			}
-		}
-		if moveCount > maxMoveCount {
-			c.t.Errorf("the key leadership moved %d times, expected at most %d", moveCount, maxMoveCount)
-		}
-		c.cutLinks([]*machine{previous}, []*machine{c.findFirstGateway()})
-		time.Sleep(reactionTime)
-		if c.findKeyLeader() == previous {
-			c.t.Errorf("%s leads the key service although a gateway cannot reach it", previous)
+			time.Sleep(calmDuration)
 		}
 	})
 }

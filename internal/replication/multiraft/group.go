@@ -50,9 +50,8 @@ type Group struct {
 	spareEvents    groupEvents
 	spareProposals []Proposal
 	commitSample   commitSample
-
-	// electedAt is when the replica last became leader, or nil.
-	electedAt atomic.Pointer[time.Time]
+	// latestLeader is the last Status.Leader that was not zero.
+	latestLeader wire.NodeID
 
 	mutex         sync.Mutex
 	events        groupEvents

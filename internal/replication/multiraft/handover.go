@@ -11,12 +11,8 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/peerhealth"
 )
 
-const (
-	// handoverInterval spaces the attempts of one group, because it accepts no proposal during each.
-	handoverInterval = time.Second
-	// hotGroupDuration is how long a node keeps a group whose load has made two leaders slow in turn.
-	hotGroupDuration = 10 * time.Minute
-)
+// handoverInterval spaces the attempts of one group, because it accepts no proposal during each.
+const handoverInterval = time.Second
 
 // handover describes the attempts for one group during one verdict.
 type handover struct {
@@ -24,30 +20,31 @@ type handover struct {
 	// stepDownTerm is the term in which the leader was asked to step down. It is asked in only one term,
 	// because it may be elected again if no other voter can lead.
 	stepDownTerm uint64
-	// keptUntil is set by isGroupHot, and outlasts the verdict.
-	keptUntil time.Time
+	// wasPostponed means that the group's handoverBackoff has prevented an attempt.
+	wasPostponed bool
 }
 
 // handOverIfSlow gives up each group that this node leads while the node is slow. It reports
 // whether any group has a successor. It depends neither on the controller nor on the node's disk.
 func (h *Host) handOverIfSlow() (hasSuccessor bool) {
 	monitor := h.config.Endpoint.GetMonitor()
+	h.backoffs.updateBackoffs(monitor.GetReport, time.Now())
 	if monitor.GetSlowness() == peerhealth.NotSlow {
-		for id, attempts := range h.handovers {
-			h.handovers[id] = handover{keptUntil: attempts.keptUntil}
-			if time.Now().After(attempts.keptUntil) {
-				delete(h.handovers, id)
-			}
-		}
+		clear(h.handovers)
 		return false
 	}
-	own, arePeersDelayed := monitor.GetOwnReport(), monitor.ArePeersDelayed()
+	own, arePeersDelayed, mayBeLoad := monitor.GetOwnReport(), monitor.ArePeersDelayed(), monitor.MayBeSlowFromLoad()
 	h.visitGroups(func(group *Group) {
 		status := group.GetStatus()
-		if !status.IsLeader || !arePeersDelayed && h.isGroupHot(group, status, own.Slowness) {
+		if !status.IsLeader {
 			return
 		}
 		attempts := h.handovers[group.id]
+		if mayBeLoad && h.backoffs.isPostponed(group.id, h.nodeID, time.Now()) || attempts.wasPostponed && own.HasRecovered() {
+			attempts.wasPostponed = true
+			h.handovers[group.id] = attempts
+			return
+		}
 		if arePeersDelayed && cmp.Or(attempts.stepDownTerm, status.Term) == status.Term {
 			// A transfer would take several of this node's round trips, whereas an election takes those of the others.
 			attempts.stepDownTerm = status.Term
@@ -73,23 +70,6 @@ func (h *Host) handOverIfSlow() (hasSuccessor bool) {
 		}
 	})
 	return hasSuccessor
-}
-
-// isGroupHot reports whether the slowness has come to this node with the leadership, so that it would follow that to the next.
-func (h *Host) isGroupHot(group *Group, status Status, slowness peerhealth.Slowness) bool {
-	electedAt := group.electedAt.Load()
-	if !slowness.MayComeFromLoad() || electedAt == nil {
-		return false
-	}
-	attempts := h.handovers[group.id]
-	hasPassedSlowness := func(voter wire.ReplicaID) bool {
-		return h.config.Endpoint.GetMonitor().HasInheritedSlowness(voter.Node(), *electedAt)
-	}
-	if attempts.keptUntil.IsZero() && slices.ContainsFunc(status.Membership.Voters, hasPassedSlowness) {
-		attempts.keptUntil = time.Now().Add(hotGroupDuration)
-		h.handovers[group.id] = attempts
-	}
-	return time.Now().Before(attempts.keptUntil)
 }
 
 // listBetterSuccessors returns the caught-up voters that are less slow

@@ -33,6 +33,7 @@ type Host struct {
 	detector   *peerhealth.Detector
 	// handovers belongs to the clock's goroutine.
 	handovers        map[wire.GroupID]handover
+	backoffs         handoverBackoffs
 	confirmer        *confirmer
 	relays           relayTable
 	pacer            *catchUpPacer

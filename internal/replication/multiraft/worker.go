@@ -278,9 +278,14 @@ func (e groupEnvironment) PublishStatus(status Status) {
 	if status.IsLeader && status.AppliedIndex > previousAppliedIndex {
 		e.host.rounds.hasWriteReply.Store(true)
 	}
+	if status.Leader != 0 && status.Leader != e.latestLeader {
+		if e.latestLeader != 0 {
+			e.host.backoffs.recordDeparture(e.id, e.latestLeader, time.Now())
+		}
+		e.latestLeader = status.Leader
+	}
 	if status.IsLeader && !wasLeader {
 		e.host.metrics.electionsWon.Inc()
-		e.electedAt.Store(new(time.Now()))
 		e.host.config.Logger.Debug("became leader", "group", e.id, "term", status.Term)
 	}
 }

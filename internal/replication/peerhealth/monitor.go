@@ -57,8 +57,11 @@ type Monitor struct {
 	votes        voteTable
 	// complaints holds what peers have passed on about this node.
 	complaints complaintTimers
-	verdict    verdict
-	readiness  impairmentTimer
+	// decisiveComplaintAt is the time of the latest complaint that load does not explain. A key leader has
+	// hundreds of callers, so under load the pings of a few time out by chance.
+	decisiveComplaintAt time.Time
+	verdict             verdict
+	readiness           impairmentTimer
 	// reportedCounts is from the latest answer that a gateway has received.
 	reportedCounts gatewayCounts
 	// report, summary, hasSummary and gatewayCounts are the results of the last assessment.
@@ -133,15 +136,21 @@ func (m *Monitor) NoteActivity() {
 // GetSlowness returns the verdict on this node.
 func (m *Monitor) GetSlowness() Slowness { return Slowness(m.slowness.Load()) }
 
-// HasInheritedSlowness reports whether this node has become slow with a group that it won at electedAt:
-// node became slow shortly before that election, this node shortly after it, and node has recovered since.
-func (m *Monitor) HasInheritedSlowness(node wire.NodeID, electedAt time.Time) bool {
+// GetReport returns the latest report of node, which may be this one.
+func (m *Monitor) GetReport(node wire.NodeID) Report {
+	if node != m.config.Self {
+		return m.GetPeer(node).GetReport(time.Now())
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	slowSince, hasRecovered := m.GetPeer(node).getLatestVerdict()
-	// The report of node may arrive just after the leadership.
-	isInOrder := slowSince.Before(electedAt.Add(steadyInterval)) && electedAt.Before(m.verdict.since)
-	return hasRecovered && isInOrder && m.verdict.since.Sub(slowSince) < inheritanceWindow
+	return m.report
+}
+
+// MayBeSlowFromLoad reports whether the work of a leader can explain the verdict on this node.
+func (m *Monitor) MayBeSlowFromLoad() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.report.Slowness.mayComeFromLoad() && time.Since(m.decisiveComplaintAt) >= complaintLifetime
 }
 
 // GetOwnReport returns what this node says about itself.
@@ -215,12 +224,16 @@ func (m *Monitor) AnswerProbe(node wire.NodeID, role wire.Role, payload []byte) 
 	if probe.voteLifetime > 0 {
 		m.votes[node] = vote{
 			role: role, opinion: probe.opinion, gatewayState: probe.gatewayState, expiresAt: now.Add(probe.voteLifetime),
-			connectivity: probe.connectivity, hasConnectivity: probe.hasConnectivity && role == wire.RoleGateway,
+			unreachableNodes: probe.unreachableNodes,
+			connectivity:     probe.connectivity, hasConnectivity: probe.hasConnectivity && role == wire.RoleGateway,
 		}
 	}
 	if role == ownRole {
 		m.GetPeer(node).RecordReport(probe.Report, now)
 		m.complaints.recordRoles(probe.complainantRoles, now)
+		if probe.complainantRoles != 0 && (probe.isComplaintWidespread || ownRole != wire.RoleKey) {
+			m.decisiveComplaintAt = now
+		}
 	} else if peers := m.groups[ownRole]; peers != nil {
 		peers.acceptComplaintsLocked(probe.unreachableNodes, role, now)
 	}
@@ -247,7 +260,7 @@ func (m *Monitor) assessLocked(now time.Time) {
 	}
 	previous := m.report
 	m.report = Report{Slowness: m.verdict.update(evidence, now), syncs: syncs, proberCount: len(m.votes), isDoubted: m.votes.isDoubted()}
-	m.report.isRecovering = m.report.Slowness != NotSlow && evidence == NotSlow
+	m.report.IsRecovering = m.report.Slowness != NotSlow && evidence == NotSlow
 	if m.getDiskState != nil {
 		m.report.Disk = m.getDiskState()
 	}
@@ -261,7 +274,7 @@ func (m *Monitor) assessLocked(now time.Time) {
 	default:
 		m.config.Logger.Warn("this node is slow, so it hands over its leaderships", "reason", slowness.String())
 	}
-	hasChanged := m.report.Slowness != previous.Slowness || m.report.Disk != previous.Disk || m.report.isRecovering != previous.isRecovering
+	hasChanged := m.report.Slowness != previous.Slowness || m.report.Disk != previous.Disk || m.report.IsRecovering != previous.IsRecovering
 	if peers := m.groups[role]; peers != nil && hasChanged {
 		peers.announceReportLocked()
 	}
@@ -322,8 +335,12 @@ func (m *Monitor) compareGatewaysLocked(own connectivity) comparison {
 	if isSaturated {
 		result.stallReason, stalls = stalls, ""
 	}
-	result.reason = cmp.Or(describeImpairment(own, summaries), stalls)
-	if lostPartitions := describeLostPartitions(own, summaries); result.reason == "" && lostPartitions != "" {
+	result.reason = describeImpairment(own, summaries)
+	lostPartitions := describeLostPartitions(own, summaries)
+	if result.reason == "" && stalls != "" {
+		result.reason, result.hasOnlyStalls = stalls, lostPartitions == ""
+	}
+	if result.reason == "" && lostPartitions != "" {
 		// The other gateways must have had time to probe the same nodes.
 		result.reason, result.delay = lostPartitions, impairmentDelay+m.groups[wire.RoleStorage].getRotationDuration()
 	}

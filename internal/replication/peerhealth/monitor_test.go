@@ -242,25 +242,30 @@ func TestOversubscribedHostsBlameNoNodeInTenMinutes(t *testing.T) {
 	})
 }
 
-func TestSlownessIsInheritedOnlyWithALeadershipFromANodeThatRecovers(t *testing.T) {
-	const previousLeader = 1
-	start := time.Now()
+func TestLoadExplainsOnlyAFewComplaintsAboutAKeyNode(t *testing.T) {
+	const gatewayCount = 12
 	for name, test := range map[string]struct {
-		electedAfter, slowAfter time.Duration
-		hasRecovered, expected  bool
+		role             wire.Role
+		complainantCount int
+		expected         bool
 	}{
-		"the slowness follows the leadership": {time.Second, 2 * time.Second, true, true},
-		"the previous leader is still slow":   {time.Second, 2 * time.Second, false, false},
-		"this node already led":               {-time.Second, 2 * time.Second, true, false},
-		"this node was already slow":          {2 * time.Second, time.Second, true, false},
-		"the slowness begins much later":      {time.Second, inheritanceWindow, true, false},
+		"one gateway cannot reach a key node":          {wire.RoleKey, 1, true},
+		"a quarter of the gateways cannot reach one":   {wire.RoleKey, gatewayCount / widespreadComplaintDivisor, false},
+		"one gateway cannot reach a partition replica": {wire.RoleStorage, 1, false},
 	} {
-		m := NewMonitor(MonitorConfig{})
-		m.GetPeer(previousLeader).RecordReport(Report{Slowness: SlowForClients, isRecovering: test.hasRecovered}, start)
-		m.verdict.update(SlowForClients, start.Add(test.slowAfter))
-		if actual := m.HasInheritedSlowness(previousLeader, start.Add(test.electedAfter)); actual != test.expected {
-			t.Errorf("%s: HasInheritedSlowness = %t, expected %t", name, actual, test.expected)
-		}
+		t.Run(name, func(t *testing.T) {
+			virtualtime.RunInProcess(t, func(t *testing.T) {
+				c := startTestCluster(t, 3, gatewayCount)
+				culprit := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.role == test.role })]
+				c.degradeLinks(cutLatency, func(a, b *testNode) bool {
+					return a == culprit && b.role == wire.RoleGateway && b.index < test.complainantCount
+				})
+				c.requireBlame(culprit, 3*time.Second)
+				if actual := culprit.MayBeSlowFromLoad(); actual != test.expected {
+					t.Errorf("MayBeSlowFromLoad = %t, expected %t", actual, test.expected)
+				}
+			})
+		})
 	}
 }
 

@@ -37,8 +37,13 @@ const (
 	minSaturatedStallCount = 8
 	// For returnDuration after it is ready again, a gateway has too little load to show what a typical one sees.
 	returnDuration = 15 * time.Second
-	// maxUnreadyHoldDuration is short, because an unready gateway's capacity is missing.
+	// maxUnreadyHoldDuration is short, because an unready gateway's capacity is missing. maxSpareHoldDuration
+	// replaces it while at most one in spareGatewayDivisor gateways is absent.
 	maxUnreadyHoldDuration = 20 * time.Second
+	maxSpareHoldDuration   = 80 * time.Second
+	spareGatewayDivisor    = 10
+	// Stalls alone remove one in spareGatewayDivisor gateways, or minStallingGatewayLimit if that is more.
+	minStallingGatewayLimit = 3
 )
 
 // gatewayState says whether a gateway takes its share of the requests.
@@ -56,10 +61,29 @@ type gatewayCounts struct{ totalCount, absentCount int }
 // canSpare reports whether at least half of the gateways remain without the one that is in state. Removing a gateway that
 // is only overloaded passes its load to the others, which would then seem impaired in turn.
 func (c gatewayCounts) canSpare(state gatewayState) bool {
-	if state == gatewayReady {
-		c.absentCount++
+	return 2*c.countAbsent(state) <= c.totalCount
+}
+
+// canSpareForStalls is stricter, because such a gateway still serves. Its users move to a few gateways that
+// lack their keys, and the added work makes those stall too (journal/flapping-at-full-size.md).
+func (c gatewayCounts) canSpareForStalls(state gatewayState) bool {
+	return c.canSpare(state) && c.countAbsent(state) <= max(c.totalCount/spareGatewayDivisor, minStallingGatewayLimit)
+}
+
+// getMaxHoldDuration returns the limit of the holdTimer of the gateway that is in state.
+func (c gatewayCounts) getMaxHoldDuration(state gatewayState) time.Duration {
+	if c.countAbsent(state) <= c.totalCount/spareGatewayDivisor {
+		return maxSpareHoldDuration
 	}
-	return 2*c.absentCount <= c.totalCount
+	return maxUnreadyHoldDuration
+}
+
+// countAbsent returns absentCount for the case that the gateway that is in state becomes unready.
+func (c gatewayCounts) countAbsent(state gatewayState) int {
+	if state == gatewayReady {
+		return c.absentCount + 1
+	}
+	return c.absentCount
 }
 
 func (t voteTable) countGateways() (counts gatewayCounts) {
@@ -215,6 +239,8 @@ type comparison struct {
 	delay, maxGap time.Duration
 	// stallReason holds the result of describeStalls, instead of reason, while most gateways are saturated.
 	stallReason string
+	// hasOnlyStalls means that describeStalls is the only source of reason.
+	hasOnlyStalls bool
 	// A gateway that lacksMajority of one role cannot serve, so it is unready however many others are.
 	lacksMajority, lacksPartition bool
 }
@@ -234,12 +260,17 @@ func (t *impairmentTimer) update(result comparison, counts gatewayCounts, now ti
 	if now.Sub(t.since) < delay {
 		reason = ""
 	}
+	state := t.getState(now)
 	if reason == "" && now.Sub(t.stallingSince) >= saturatedStallDelay {
-		reason = result.stallReason
+		reason, result.hasOnlyStalls = result.stallReason, true
 	}
-	if reason != "" && (result.lacksMajority || counts.canSpare(t.getState(now))) {
+	canSpare := counts.canSpare(state)
+	if result.hasOnlyStalls {
+		canSpare = counts.canSpareForStalls(state)
+	}
+	if reason != "" && (result.lacksMajority || canSpare) {
 		t.reason = reason
-		t.hold.recordEvidence(maxUnreadyHoldDuration, now)
+		t.hold.recordEvidence(counts.getMaxHoldDuration(state), now)
 	}
 	if !t.hold.isHeld(now) {
 		return ""

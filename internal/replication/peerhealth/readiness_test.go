@@ -49,3 +49,60 @@ func TestSaturatedGatewayIsUnreadyOnlyAfterLastingEvidenceOfOneKind(t *testing.T
 		}
 	}
 }
+
+// simulateRecurringFault gives fault to each of faultyCount among 48 gateways whenever it is ready, for 10 minutes.
+// The faults begin a second apart.
+func simulateRecurringFault(fault pathQuality, faultyCount int) (removalCount, maxUnreadyCount int) {
+	const gatewayCount, duration = 48, 10 * time.Minute
+	monitors, now := make([]*Monitor, faultyCount), time.Now()
+	for index := range monitors {
+		monitors[index] = NewMonitor(MonitorConfig{Role: wire.RoleGateway})
+		for _, role := range gatewayTargetRoles {
+			monitors[index].groups[role] = &probeGroup{summaries: []connectivity{{}}, latestSummary: new(connectivity)}
+		}
+	}
+	for startedAt := now; now.Sub(startedAt) < duration; now = now.Add(roundDuration) {
+		counts, unreadyCount := gatewayCounts{totalCount: gatewayCount}, 0
+		for _, m := range monitors {
+			if m.readiness.getState(now) != gatewayReady {
+				counts.absentCount++
+			}
+		}
+		for index, m := range monitors {
+			wasReady := !m.readiness.hold.isHeld(now)
+			var quality pathQuality
+			if wasReady && now.Sub(startedAt) >= time.Duration(index)*time.Second {
+				quality = fault
+			}
+			m.groups[wire.RoleStorage].answeredDelay = quality.delay
+			if m.readiness.update(m.compareGatewaysLocked(connectivity{quality}), counts, now) == "" {
+				continue
+			}
+			unreadyCount++
+			if wasReady {
+				removalCount++
+			}
+		}
+		maxUnreadyCount = max(maxUnreadyCount, unreadyCount)
+	}
+	return removalCount, maxUnreadyCount
+}
+
+func TestRecurringGatewayFaultsChangeReadinessRarely(t *testing.T) {
+	stalling, delayed := pathQuality{stallCount: minGatewayStallCount}, pathQuality{delay: time.Second}
+	for name, test := range map[string]struct {
+		fault                                              pathQuality
+		faultyCount, expectedUnreadyCount, maxRemovalCount int
+	}{
+		"a fifth of the gateways stall": {stalling, 10, 4, 44},
+		"one gateway stalls":            {stalling, 1, 1, 11},
+		"a zone is delayed":             {delayed, 16, 16, 500},
+	} {
+		removalCount, maxUnreadyCount := simulateRecurringFault(test.fault, test.faultyCount)
+		t.Logf("%s: %d removals", name, removalCount)
+		if maxUnreadyCount != test.expectedUnreadyCount || removalCount > test.maxRemovalCount {
+			t.Errorf("%s: %d removals and up to %d unready gateways, expected at most %d removals and %d unready gateways",
+				name, removalCount, maxUnreadyCount, test.maxRemovalCount, test.expectedUnreadyCount)
+		}
+	}
+}

@@ -48,8 +48,8 @@ func (s Slowness) String() string { return slownessTexts[min(int(s), len(slownes
 // IsUnreachable reports whether some requests would not reach the node at all if it led.
 func (s Slowness) IsUnreachable() bool { return s >= UnreachableFromStorage }
 
-// MayComeFromLoad reports whether the work of a leader can cause s. Followers sync as much as a leader does.
-func (s Slowness) MayComeFromLoad() bool { return s == SlowForPeers || s == SlowForClients }
+// mayComeFromLoad reports whether the work of a leader can cause s. Followers sync as much as a leader does.
+func (s Slowness) mayComeFromLoad() bool { return s > SlowSyncs }
 
 // Report is what a node says about itself.
 type Report struct {
@@ -60,9 +60,12 @@ type Report struct {
 	proberCount int
 	// isDoubted is the result of voteTable.isDoubted.
 	isDoubted bool
-	// isRecovering means that the verdict is held, although its evidence has ended.
-	isRecovering bool
+	// IsRecovering means that the verdict is held, although its evidence has ended.
+	IsRecovering bool
 }
+
+// HasRecovered reports whether the node is under a verdict that load may have caused, and whose evidence has ended.
+func (r Report) HasRecovered() bool { return r.IsRecovering && r.Slowness.mayComeFromLoad() }
 
 // message is a probe, or the answer to one.
 type message struct {
@@ -74,6 +77,8 @@ type message struct {
 	unreachableNodes []wire.NodeID
 	// complainantRoles holds the roles of the nodes that have told the prober that they cannot reach the recipient.
 	complainantRoles wire.Role
+	// isComplaintWidespread is the result of voteTable.isComplaintWidespread for the recipient.
+	isComplaintWidespread bool
 	// gatewayState is set in a gateway's probe, and gatewayCounts in an answer.
 	gatewayState  gatewayState
 	gatewayCounts gatewayCounts
@@ -97,7 +102,8 @@ func (m *message) encode() []byte {
 	}
 	payload := append(wire.AppendUvarint(make([]byte, 0, 48), uint64(latency)), byte(slices.Index(encodedDiskStates, m.Disk)))
 	payload = append(payload, byte(m.Slowness), byte(m.opinion), byte(m.complainantRoles))
-	payload = wire.AppendBool(wire.AppendBool(payload, m.isDoubted), m.isRecovering)
+	payload = wire.AppendBool(wire.AppendBool(payload, m.isDoubted), m.IsRecovering)
+	payload = wire.AppendBool(payload, m.isComplaintWidespread)
 	payload = wire.AppendUvarint(payload, uint64(m.syncs.mean))
 	payload = wire.AppendUvarint(payload, uint64(m.syncs.stallSum))
 	payload = wire.AppendUvarint(payload, uint64(m.proberCount))
@@ -129,7 +135,7 @@ func decodeMessage(payload []byte) (m message, _ error) {
 	decodeCount := func() int { return int(min(decoder.Uvarint(), maxProberCount)) }
 	decodeDuration := func(limit time.Duration) time.Duration { return time.Duration(min(decoder.Uvarint(), uint64(limit))) }
 	m.Slowness, m.opinion, m.complainantRoles = Slowness(decoder.Byte()), opinion(decoder.Byte()), wire.Role(decoder.Byte())
-	m.isDoubted, m.isRecovering = decoder.Bool(), decoder.Bool()
+	m.isDoubted, m.IsRecovering, m.isComplaintWidespread = decoder.Bool(), decoder.Bool(), decoder.Bool()
 	m.syncs = syncSummary{mean: decodeDuration(time.Minute), stallSum: decodeDuration(time.Minute)}
 	m.proberCount = decodeCount()
 	m.voteLifetime = decodeDuration(maxVoteLifetime)

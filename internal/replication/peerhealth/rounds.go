@@ -163,6 +163,7 @@ func (g *probeGroup) buildProbeLocked(t *target, now time.Time) *message {
 		probe.unreachableNodes = g.unreachableNodes
 	}
 	probe.complainantRoles = t.complaints.getRoles(now)
+	probe.isComplaintWidespread = probe.complainantRoles != 0 && m.votes.isComplaintWidespread(t.id)
 	probe.connectivity, probe.hasConnectivity = m.getConnectivityLocked()
 	return probe
 }

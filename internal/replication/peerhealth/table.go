@@ -67,8 +67,6 @@ type Peer struct {
 	mutex      sync.Mutex
 	report     Report
 	reportedAt time.Time
-	// slowSince is the time of the first report of the node's latest verdict.
-	slowSince time.Time
 	// failedAt is zero if the node has answered since its last failure.
 	failedAt     time.Time
 	refusedAt    time.Time
@@ -208,17 +206,7 @@ func (p *Peer) GetReadLatency(now time.Time) time.Duration {
 func (p *Peer) RecordReport(report Report, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.report.Slowness == NotSlow && report.Slowness != NotSlow {
-		p.slowSince = now
-	}
 	p.report, p.reportedAt = report, now
-}
-
-// getLatestVerdict returns when the node last became slow, and whether the cause has ended.
-func (p *Peer) getLatestVerdict() (slowSince time.Time, hasRecovered bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.slowSince, p.report.Slowness == NotSlow || p.report.isRecovering
 }
 
 // GetReport returns the zero Report if the node has made none recently.

@@ -2,6 +2,7 @@ package peerhealth
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -14,6 +15,8 @@ const (
 	minPeerVoteCount = 2
 	// One in verySlowVoteDivisor gateways suffices to make a node slow with opinionVerySlow.
 	verySlowVoteDivisor = 4
+	// A complaint is widespread if one in widespreadComplaintDivisor probers of one role makes it.
+	widespreadComplaintDivisor = 4
 	// One in doubtfulVoteDivisor probers suffices to make the others probe more often.
 	doubtfulVoteDivisor = 16
 
@@ -22,17 +25,15 @@ const (
 	minHoldDuration     = 5 * time.Second
 	maxSlowHoldDuration = 160 * time.Second
 	holdResetDuration   = 3 * time.Minute
-
-	// inheritanceWindow exceeds the time in which a new leader's probers form an opinion with any of their rules.
-	inheritanceWindow = 15 * time.Second
 )
 
 // vote is the latest probe of one prober.
 type vote struct {
-	role         wire.Role
-	opinion      opinion
-	expiresAt    time.Time
-	gatewayState gatewayState
+	role             wire.Role
+	opinion          opinion
+	expiresAt        time.Time
+	gatewayState     gatewayState
+	unreachableNodes []wire.NodeID
 	// hasConnectivity is set for a ready gateway that has probed both other roles.
 	connectivity    connectivity
 	hasConnectivity bool
@@ -60,6 +61,22 @@ func (t voteTable) countVotes(role wire.Role) (totalCount, slowCount, verySlowCo
 		}
 	}
 	return totalCount, slowCount, verySlowCount
+}
+
+// isComplaintWidespread reports whether enough of the gateways, or of the storage nodes, cannot reach node.
+func (t voteTable) isComplaintWidespread(node wire.NodeID) bool {
+	complaintCounts := map[wire.Role]int{}
+	for _, v := range t {
+		if slices.Contains(v.unreachableNodes, node) {
+			complaintCounts[v.role]++
+		}
+	}
+	for role, complaintCount := range complaintCounts {
+		if totalCount, _, _ := t.countVotes(role); widespreadComplaintDivisor*complaintCount >= totalCount {
+			return true
+		}
+	}
+	return false
 }
 
 // isDoubted reports whether enough probers have seen late probes that the others should look closely too.
@@ -113,12 +130,11 @@ type verdict struct {
 	hold holdTimer
 	// slowness is the worst evidence since the verdict began.
 	slowness Slowness
-	since    time.Time
 }
 
 func (v *verdict) update(evidence Slowness, now time.Time) Slowness {
 	if !v.hold.isHeld(now) {
-		v.slowness, v.since = NotSlow, now
+		v.slowness = NotSlow
 	}
 	if evidence != NotSlow {
 		v.hold.recordEvidence(maxSlowHoldDuration, now)
