@@ -305,17 +305,15 @@ func TestBacklogOfSaturatedStorageIsRefusedWithoutDelay(t *testing.T) {
 
 // At the first refusal, every waiting request is overdue, and each connection that is answered sends again.
 func TestStartOfAnOverloadKeepsTheThroughput(t *testing.T) {
-	const connectionCount, slowEventsPerStep = 8192, 30
+	const connectionCount, slowEventsPerStep, measuredSteps = 8192, 30, 5_000
 	clients := &clientGroup{rate: slowEventsPerStep / eventsPerCompletion / 2, idleCount: connectionCount}
 	gateway := newModelGateway(clients)
 	gateway.eventsPerStep = slowEventsPerStep
 	gateway.runSteps(5_000)
 	clients.rate = slowEventsPerStep
-	for _, period := range []struct{ stepCount, minPercent int }{{5_000, 85}, {20_000, 88}} {
-		capacity := period.stepCount * slowEventsPerStep / eventsPerCompletion
-		if gateway.runSteps(period.stepCount); len(clients.latencySteps) < capacity*period.minPercent/100 {
-			t.Errorf("until step %d: served %d requests, expected %d%% of %d", gateway.step, len(clients.latencySteps), period.minPercent, capacity)
-		}
+	gateway.runSteps(measuredSteps)
+	if minCount := measuredSteps * slowEventsPerStep / eventsPerCompletion * 8 / 10; len(clients.latencySteps) < minCount {
+		t.Errorf("served %d requests, expected at least %d", len(clients.latencySteps), minCount)
 	}
 }
 

@@ -354,7 +354,7 @@ func (t *Ticket) releaseAt(now time.Duration, err error) {
 		defer q.mutex.Unlock()
 		q.hasOutage = q.hasOutage && !hasSucceeded
 		hasRoom := q.ordinary.cost+q.dominant.cost == 0 && q.window.trial == nil && q.activeCost.Load() < q.getLimitLocked()/2
-		q.hasDrained = q.hasDrained || hasRoom && latency < q.window.targetLatency/3
+		q.hasDrained = q.hasDrained || hasRoom && latency < q.window.getUnqueuedLatency()
 		q.dispatchLocked(now)
 	}
 }

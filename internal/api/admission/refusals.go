@@ -10,7 +10,7 @@ import (
 const (
 	// A refusalPacer delays refusals by up to maxRefusalDelay, until there are responsesPerRefusal other responses for each.
 	responsesPerRefusal = 8
-	maxRefusalDelay     = 4 * time.Second
+	maxRefusalDelay     = 2 * time.Second
 	// A saturated resource may refuse maxSaturatedRefusals requests for each served one without that delay.
 	maxSaturatedRefusals = retryLoopFactor + 1
 	// saturationMemory bridges the intervals in which saturated storage refuses little.

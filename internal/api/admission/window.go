@@ -98,6 +98,12 @@ func (w *window) getExpectedLatency() time.Duration {
 	return min(max(w.baseLatency, w.latency), failoverTimeout)
 }
 
+// getUnqueuedLatency returns the latency below which a request has met no queue inside the resource.
+// A baseLatency above minTargetLatency does not count, because it may consist of the queues of other gateways.
+func (w *window) getUnqueuedLatency() time.Duration {
+	return max(w.targetLatency/3, min(w.baseLatency, minTargetLatency)*5/4)
+}
+
 // isSaturated reports that the window keeps a queue inside the resource, so that a larger one would only add latency.
 func (w *window) isSaturated() bool {
 	return w.limit != unlimitedWindow && w.meanLatency > w.targetLatency*3/4
@@ -122,6 +128,10 @@ func (w *window) addSample(latest windowSample) (hasTrialStarted bool) {
 		// A long stall says nothing about the capacity.
 		if latest.stallDuration <= max(2*sampleInterval, w.targetLatency) {
 			w.throughput += (float64(latest.completed.cost) - w.throughput) / float64(max(smoothingSampleCount, 2*w.targetLatency/sampleInterval))
+		}
+		// Without a queue inside the resource, the window is the limit. The pauses in the mean would shrink it without end.
+		if latest.load == loadOverloaded && w.latency < w.getUnqueuedLatency() {
+			w.throughput = max(w.throughput, float64(latest.completed.cost))
 		}
 		isOpen = isOpen || latest.load == loadCalm && !w.isDegraded
 		if hasTrialStarted = !w.isDegraded && w.isTrialDue(latest, isOpen); hasTrialStarted {

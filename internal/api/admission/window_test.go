@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -211,5 +212,31 @@ func TestWindowOfADescheduledGatewayDoesNotCollapse(t *testing.T) {
 	model.runCycles(15*time.Second, offeredRate, cycle)
 	if completed, refused := model.runCycles(time.Minute, offeredRate, cycle); refused > 0 {
 		t.Errorf("completed %d requests and refused %d, expected no refusal", completed, refused)
+	}
+}
+
+// The resource loses over a quarter of its time in pauses of 100 to 300 ms, and has capacity to spare. Its latency
+// is too high for a window of mean throughput times target latency to keep up.
+func TestOverloadOfADistantResourceEndsDespitePauses(t *testing.T) {
+	const offeredRate, capacity, maxRefusedPerMille = 2, 8, 10
+	for _, latency := range []time.Duration{25 * time.Millisecond, 40 * time.Millisecond} {
+		model, random := newLoadModel(1, 0), rand.New(rand.NewPCG(1, 2))
+		model.minLatency = latency
+		model.runLoad(5*time.Second, offeredRate, capacity)
+		if model.runLoad(5*time.Second, offeredRate, offeredRate/2); !model.isOverloaded() {
+			t.Fatalf("latency %s: isOverloaded = false at twice the capacity", latency)
+		}
+		runCycles := func(cycleCount int) (completedCount, refusedCount int64) {
+			for range cycleCount {
+				pause, burst := time.Duration(100+random.IntN(200))*time.Millisecond, time.Duration(250+random.IntN(500))*time.Millisecond
+				completed, refused := model.runCycles(pause+burst, offeredRate, pauseCycle{pause, burst, capacity})
+				completedCount, refusedCount = completedCount+completed, refusedCount+refused
+			}
+			return completedCount, refusedCount
+		}
+		runCycles(15)
+		if completed, refused := runCycles(150); refused*1000 > completed*maxRefusedPerMille {
+			t.Errorf("latency %s: completed %d requests and refused %d, expected at most %d in 1000", latency, completed, refused, maxRefusedPerMille)
+		}
 	}
 }
