@@ -229,3 +229,52 @@ The last four came first, from wrong guesses about the cause. On real processes 
 | A latency of 200 ms that is no round trip, at exactly the capacity | No refusal | 99,282 of 3 million refused, and each trial delays requests by 1 to 1.8 s |
 
 A trial's requests wait behind all that the open window has let through. Treating a wait of 2 s beyond the latency as a long queue gained at most 4 s, and was dropped.
+
+## Pauses, and the start and end of refusals
+
+A run at full size refused 1.3% of the writes without any fault, after 100 to 140 ms. Their record nodes were 55% busy, but lost their CPU for 100 to 300 ms at a time.
+A model with such pauses refused nothing at a latency of 5 ms, and up to 97% at 25 to 40 ms, which is that network's. There were two causes:
+
+- A queue counted as drained only below a third of the target latency, which is less than such a base latency. The allowed wait therefore stayed at 30 ms.
+- The window is the mean throughput, pauses included, times the target latency. It shrinks without end unless the share of time without a pause exceeds base / target.
+
+A latency within a quarter of the base now counts as drained, up to a base of 50 ms: a higher one may be a queue, and gave a p99 of 549 ms in one model. During an overload, an interval with that latency also raises the throughput estimate at once.
+Doing the latter without an overload made three cases of `TestStallsThatCanBeWorkedOffRefuseNothing` refuse, all with group commit.
+
+| Model, refused share: latency, mean time between pauses, earlier overload | Before | After |
+|---|---|---|
+| 25 ms, 500 ms, yes | 24% | None |
+| 40 ms, 500 ms, yes | 26% | 0.2% |
+| 25 ms, 200 ms, no; yes | 7%; 80% | 1%; 5% |
+| 40 ms, 200 ms, no; yes | 61%; 97% | **27%; 43%** |
+
+That this was the cause at full size is inferred; the run was not repeated. The last row remains: a resource that pauses for half of the time needs a larger window than the target allows.
+
+Logs of the CPU gate on real processes led to four more changes:
+
+| Change | Its own gain, in a model |
+|---|---|
+| The delay of refusals starts at the wait in the sockets, not at 1 ms. A gateway had served nothing for 1.5 s while the delay rose. | 88% of the capacity in the first 5 s, against 76% (both with a longest delay of 4 s) |
+| A lasting drain raises the gate's allowed wait while refusals are still delayed, up to 120 ms. Counting every drain raised the p99 of a real overload to 110 to 163 ms. | At half load with pauses of 50 ms, 65,000 refusals in the 30 s after an overload become none. |
+| While storage refuses, the gate allows 500 ms, and overdue requests count as storage's refusals. | With 10% of the CPU to spare, the clients' backlog ends after 8 s; before, it never did. A gateway that cannot refuse the whole excess now serves 100% at 450 to 550 ms, instead of 86% at 250 ms. |
+| A longest delay of 4 s instead of 2 s | 89% against 82%. **Reverted:** real processes showed no gain, and each 503 pays. |
+
+**Real processes did not confirm these gains.** Four scenarios ran side by side on 8 cores each of an otherwise idle machine, whose host took 1.5% of its CPU time. "After" has the four changes of the gate, and not those for pauses.
+Each run has the share of the peak, and the p99 in ms of served writes in the median second. The peaks varied from 15,000 to 30,000 and from 28,000 to 46,000 writes/s.
+
+| Scenario | Before | After |
+|---|---|---|
+| `gateway-cpu`, first 5 s | 46%, 840; 46%, 606 | 63%, 179; 45%, 169; 50%, 158 |
+| `gateway-cpu`, from then on | 61%, 186; 56%, 127 | 80%, 158; 46%, 144; 59%, 123 |
+| `storage-cpu` | 150%, 1,147; 62%, 268 | 153%, 332; 115%, 7,471; 96%, 1,122 |
+| `storage-cpu`: refusals a second, 2 to 5 s after the end | 0; 8,720 | 9; 6,126; 6,719 |
+| `disk` | | 95%, 231; 92%, 328 |
+
+### What stands in the way
+
+- **Storage CPU.** Nothing is refused for the first 2 to 3 s, because an overload then still looks like a failover. The backlog stays in the generator, counts toward the latency, and ends only as fast as the gateways have CPU to refuse it.
+  Here they share 7 cores with the generator and the key nodes. The refusals after the end come from the CPU gate in logs of a busy machine; on the idle one their source was not logged.
+- **Gateway CPU.** Refusals explain a loss of about a fifth. The rest, at the higher peaks, was not profiled.
+- **Rising demand** is still an overload only after 13 and 35 s. A full connection pool holds the arrivals at the capacity, 7% above their earlier rate, so the allowance for bursts takes 11 s to use up.
+- **Slow links** still take 7 to 16 s. At 700 ms the latency needs 3.5 s to pass its target, the trial waits 5.5 s behind what the open window has admitted, and the new window needs 2 s to fill.
+- The 3% of refusals at a latency of 200 ms and exactly the capacity were not measured again. No spare capacity works off a trial's delay there.
