@@ -54,3 +54,8 @@ Three of five key nodes are killed, and the lease is 1 minute. The figures cover
 
 While the clients had idle connections, an uncached user's 503 took 0.9 s. A key is cached by one gateway, however. When HAProxy sends a user to another, because of a missed health check or
 of `hash-balance-factor`, that user is uncached. Each such request then holds a connection for 0.9 s, which adds to the load. The failures were not traced to single requests.
+
+## A healthy cluster
+
+`scripts/benchmark-overload.sh peak` ran for 7.4 of its 10 minutes on 8 cores of a machine with a load average of 180 to 500, and was ended for lack of disk space, so it reported no rate.
+No node found itself slow or impaired, and each group had had one election.
