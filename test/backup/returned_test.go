@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -15,9 +17,37 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
+// waitForIdleLogs returns once the running ones of nodes have not written to their logs during a pause and a sync of their disk.
+// A write is acknowledged without its slowest follower, which a test would otherwise kill now and then before it has that write.
+func (d *dataset) waitForIdleLogs(nodes []*harness.Node) {
+	const pause = 100 * time.Millisecond
+	sumWrittenBytes := func() (sum float64) {
+		for _, node := range nodes {
+			if node.IsRunning() {
+				sum += node.ReadMetric("shredstore_wal_written_bytes_total")
+			}
+		}
+		return sum
+	}
+	probe, err := os.Create(filepath.Join(d.t.TempDir(), "probe"))
+	harness.RequireNoError(d.t, err)
+	defer probe.Close()
+	harness.WaitUntil(d.t, "the logs are idle", func() error {
+		previousBytes := sumWrittenBytes()
+		_, err := probe.WriteString("probe")
+		harness.RequireNoError(d.t, errors.Join(err, probe.Sync()))
+		time.Sleep(pause)
+		if addedBytes := sumWrittenBytes() - previousBytes; addedBytes != 0 {
+			return fmt.Errorf("%.0f bytes were written", addedBytes)
+		}
+		return nil
+	})
+}
+
 // unmountDataDirectories restarts nodes on empty data directories, and returns a function that
 // brings back the real one of a node.
 func (d *dataset) unmountDataDirectories(nodes ...*harness.Node) (remount func(...*harness.Node)) {
+	d.waitForIdleLogs(nodes)
 	harness.KillNodes(nodes)
 	for _, node := range nodes {
 		harness.RequireNoError(d.t, os.Rename(node.DataDirectory, node.DataDirectory+".unmounted"))
