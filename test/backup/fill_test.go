@@ -19,13 +19,14 @@ import (
 )
 
 // recoverKeyService loses the data directories of all key nodes, and recovers from the archive.
-func (d *dataset) recoverKeyService() {
+func (d *dataset) recoverKeyService(extraFlags ...string) {
 	nodes := d.ListNodes(wire.RoleKey)
 	harness.KillNodes(nodes)
 	for _, node := range nodes {
 		harness.RequireNoError(d.t, os.RemoveAll(node.DataDirectory))
-		d.RunCLI("key-service", "recover", "--token-file", node.GetFlag("--token-file"), "--data-dir", node.DataDirectory,
-			"--seal-store", "file", "--seal-dir", node.SealDirectory)
+		arguments := []string{"key-service", "recover", "--token-file", node.GetFlag("--token-file"), "--data-dir", node.DataDirectory,
+			"--seal-store", "file", "--seal-dir", node.SealDirectory}
+		d.RunCLI(append(arguments, extraFlags...)...)
 	}
 	d.StartNodes(nodes...)
 }

@@ -99,7 +99,8 @@ func TestRecoveredPartitionServesOnlyOnceTheKeyArchiveHasIt(t *testing.T) {
 	d.waitUntilServed(d.userIDs[0], d.expected)
 	harness.KillNodes(slices.Concat(d.ListNodes(wire.RoleKey), nodes))
 	swapDataDirectories(t, nodes[:2]...)
-	d.recoverKeyService()
+	// The outage may have made the stopped mirrors required. The repository alone must have the incarnation.
+	d.recoverKeyService("--storage-lost")
 	d.StartNodes(nodes[:2]...)
 	harness.WaitUntil(t, "the replaced replicas are refused", func() error {
 		if !d.hasLogMessage(wire.RoleKey, "which will not run") {
