@@ -51,6 +51,19 @@ finds its timer expired runs it on its own thread. Two threads then use that con
 The detector checks the order that synchronization establishes, so it needs no second thread. Every test also runs without it, on several threads. The linter refuses `synctest.Test`.
 A package or scenario is still repeated once if the detector fails an assertion before any reported race or failed test.
 
+## Three failures found by repetition
+
+- **`TestLargeWritesOfOneUserCauseNoRefusalOfOthers` refused other users,** in 2 of 100 runs on 32 threads and in about 16% of 360 under the detector on one. The product was at fault. A trial of the window admits
+  nothing until the active requests have completed, here for 110 ms, and the other users' requests exceeded their wait of 80 ms meanwhile. The first fix extended that timeout, and left 5 failures in 2,500
+  runs, because the length of the queue has a limit too. A trial during a flood now lifts both limits for the other users, unless their own queue is long. None of 4,800 runs failed.
+- **`TestExportSavesOnlyTheReturnedObjectsThatHaveNoOrder` failed once,** and its output was lost. It passed 49 runs under load, but failed in 8 of 8 with a returning replica paused two or more writes before
+  the end. Such a replica rightly exports its older versions too, so the test was wrong to assume that a follower is current. It now stops the third node before its last write. Some 25 other tests
+  bring back only some replicas, so their shared step first waits until the logs are idle. That is a heuristic, because no metric shows a follower's index.
+- **`TestRecoveredPartitionServesOnlyOnceTheKeyArchiveHasIt` could not recover the key service,** in 1 of 3 runs at a load average of 300. Its outage of the repository had made the mirrors required, as designed,
+  and it stops their nodes. It now recovers with `--storage-lost`, so still from the repository alone, and passed 31 runs, 6 of them with the mirrors required.
+
+These found nothing: 3 runs of all 148 simulation tests, 60 of the other in-process tests in virtual time under the detector (without peerhealth), and 10 to 30 of each of 197 short test binaries.
+
 ## Margins that were measured
 
 `TestOnlyTheFaultyNodeIsBlamed/small/delayed_gateway` allows 2 s. In 4,000 runs the verdict came after 1.2 to 1.6 s in 3,973, and before 1.9 s in the other 27. In 600 earlier runs the latest came after 1.9 s.

@@ -13,7 +13,7 @@ eight cluster slots, so up to 24 clusters ran at one moment and two at another. 
 | **A runner with a queue behind a Unix socket** | Chosen. A test holds its cores as long as its connection is open, so a crash releases them. |
 
 `test/scheduler/runtests` builds every test binary, and then starts the longest work first. `costs.txt` has the weights. No test's limits, timing, workload or seed changed.
-Package `testing` starts no parallel test before the serial ones have ended, so the only request of a process goes first.
+Package `testing` starts no parallel test before the serial ones have ended, so a process whose requests all come from one top-level test goes first.
 
 ## Wrong guesses
 
@@ -29,6 +29,22 @@ A build with the detector now makes no direct calls.
 
 A rolling upgrade under load writes about 28 GB, so it reserves 11 cores. It has no disk of its own.
 
+## The simulation under the race detector
+
+It ended 11 minutes after everything else. The guess was one long scenario, which was only a part of the cause.
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| Nine tests had parallel subtests but were serial themselves. Each waited for cores in turn, at a low priority, and 130 scenarios waited for them. | They are parallel, and the queue recognizes such a test. | In 833712d1 the other scenarios began 23 minutes into the tests. |
+| Its reservations had the name of the plain build, so its cost was never used, and only 32 scenarios waited in the queue. | Both are corrected. | Not measured alone |
+| A key node scanned its database 44,000 times to load a tree of depth 12. Under the detector, Pebble records a stack trace for each table that a scan opens. | One scan loads 32 ranges. | The longest scenario took 113 s on one thread, instead of 7 to 10 minutes on two. |
+| The detector instrumented the arithmetic of TLS handshakes and signatures. | Those packages of the standard library are left out. | 9.7 instead of 13.2 CPU seconds, in one scenario |
+
+The loader of user keys makes 4,096 scans, a sixth of that scenario. Steps that grow in a sparse database were dropped, because the loader's tests need it to overlap with their writes.
+
+A run of 833712d1 used 22,750 CPU seconds, which is 11.8 minutes of 32 cores without any idle time. Of those, this package took 5,100, `test/faults` and `test/promises` 2,700 each, and the builds and
+linters about 2,500. So 12 minutes would need less work, not a better order.
+
 ## Runs
 
 `.ci/run` from a fresh clone on 32 cores. Other jobs shared the machine in each run.
@@ -39,6 +55,11 @@ A rolling upgrade under load writes about 28 GB, so it reserves 11 cores. It has
 | 7d3eadce | 12 min 49 s | 1 | A leader took an answer of its earlier term for an acknowledgment (24811042) |
 | 74db01cc | 12 min 10 s | 1 | An outdated expectation |
 | 4a70c515 | 11 min 40 s | 2 | Two tests that fail by chance, below |
+| c1beee3e | 34 min 8 s | 5 | `TestAlertsAndDashboardUseExportedMetrics`, `TestMistakenCommandsFailAndChangeNothing`, a false verdict in peerhealth, the detector's crash, and a race in a test |
+| 60a2cd24 | 29 min 43 s | 1 | The deepening scenario got SIGQUIT after 10 minutes |
+| f8935b2c | 25 min 42 s | 1 | `TestRoutingSendsEachUserToOneEndpoint` |
+| 36198394, refused by CI | Unknown | 1 | The [race detector crashed](intermittent-test-failures.md#a-crash-of-the-race-detector) |
+| 833712d1 | 35 min 10 s, on a mean of 11 cores | 1 | A trial of the admission window [refused other users](intermittent-test-failures.md#three-failures-found-by-repetition) |
 
 - `TestPowerLossKeepsWhatIsSyncedAndAnyPartOfTheRest` missed an outcome, because map iteration decided which file got which random draw.
 - `TestErasureFreesFullDisksAndVersionedDeleteWorks` waited in vain for a store to meet its full disk. Reclamation can free space after the test has filled the disks, as it did in 17 of 30 runs, by up to 52 MB.
