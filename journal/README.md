@@ -147,6 +147,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Every byte that reaches the disk](disk-bytes.md)
 - [The measurements behind the capacity page](capacity-measurements.md)
 - [Faults at full size](faults-at-full-size.md)
+- [Why leaderships and gateways flapped at full size](flapping-at-full-size.md)
+- [Bases of the key archive at 40 million users](key-archive-bases-at-full-size.md)
+- [Every fault on real processes](fault-measurements.md)
 
 ## Checks and releases
 
@@ -288,6 +291,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [LOAD-12: a download got 503 when its replicas were silent for half a second](LOAD-12-first-chunk-ping-timeout.md)
 - [LOAD-13: a busy gateway closed a slow request without its 400](LOAD-13-lost-timeout-response.md)
 - [LOAD-15: listings of a user who exceeds the listing cache](LOAD-15-listing-directory.md)
+- [LOAD-16: an overloaded gateway answered 400 RequestTimeout to a healthy client](LOAD-16-own-delay-blamed-on-client.md)
 - [OBJECT-1: a gateway with outdated default rules destroyed data](OBJECT-1-outdated-defaults.md)
 - [OBJECT-2: an undeleted version lost its day](OBJECT-2-undeleted-version.md)
 - [OBJECT-3: one gateway's clock decided expiry](OBJECT-3-gateway-clock.md)
