@@ -24,3 +24,11 @@ A tester of that fix found that `node drain` and `node safe-to-stop` answered 40
 
 An archive of release 0.4.0 names no storage node, and one that lags may lack the newest. `status` then omits a dead node. If no partition lists it, it gets 404, because its name cannot be told from a typing error.
 That remainder is closed by [a later decision](permission-and-incarnations.md).
+
+## `safe-to-stop` approved all storage nodes at once
+
+- **Found by** reading, after `status` was seen to omit running nodes just after a recovery. An omitted key node or gateway counts as down, which can only cause a refusal.
+- **Cause:** a partition or volume is checked only once one of its holders has registered with the rebuilt controller. Until then no check objected to any set of storage nodes, although those might be serving.
+- **Fix:** the stop of a storage node is refused while it has not registered, or while the replicas of some range are unknown.
+- **Test:** `TestNoStorageNodeIsSafeToStopWhileItsCopiesAreUnknown` in internal/controller, which got an approval for all three nodes before.
+- **Cost:** a node that has been dead since the recovery is refused too, until it starts or is removed.

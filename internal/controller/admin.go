@@ -143,7 +143,8 @@ func (l *leader) checkStorageNodeRemoval(ctx context.Context, node topology.Node
 func (l *leader) listStopObstacles(ctx context.Context, o *observation, stopping []wire.NodeID, roles wire.Role) []string {
 	reasons := []string{o.checkPartitionQuorums(stopping), o.assessVolumes().CheckSafeToStop(stopping)}
 	if roles&wire.RoleStorage != 0 {
-		reasons = append(reasons, o.checkRecordSpace(stopping), o.assessVolumes().CheckUploadSpace(stopping), o.assessVolumes().CheckLostVolumes())
+		reasons = append(reasons, o.checkRecordSpace(stopping), o.assessVolumes().CheckUploadSpace(stopping), o.assessVolumes().CheckLostVolumes(),
+			o.checkCopiesAreKnown(stopping))
 	}
 	if roles&wire.RoleKey != 0 {
 		reasons = append(reasons, l.checkKeyQuorum(ctx, o, stopping), l.checkControllerQuorum(o, stopping))

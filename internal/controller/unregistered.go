@@ -36,6 +36,19 @@ func (o *observation) listUnnamedNodes() (ids []wire.NodeID) {
 	return ids
 }
 
+// checkCopiesAreKnown is a check of listStopObstacles. The others pass over a partition or volume that rebuilt records have yet to find.
+func (o *observation) checkCopiesAreKnown(stopping []wire.NodeID) string {
+	for _, node := range o.unregisteredNodes {
+		if slices.Contains(stopping, node.ID()) {
+			return fmt.Sprintf("node %q has not registered since the key service was recovered, so nothing shows which copies it keeps", node.Name)
+		}
+	}
+	if unplaced := topology.ListUnplacedRanges(o.Records.Partitions); o.Records.IsRebuilt && len(unplaced) > 0 {
+		return fmt.Sprintf("the replicas of range %s have not been found since the key service was recovered", unplaced[0])
+	}
+	return ""
+}
+
 // listCurrentStorageNodes returns the value of recoveryState.StorageNodes.
 func (l *leader) listCurrentStorageNodes(records *topology.Records) []placement.Node {
 	nodes := l.listUnregisteredNodes(records)

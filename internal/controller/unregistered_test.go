@@ -11,6 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
@@ -56,5 +57,34 @@ func TestNodeThatIsDownDuringARebuildIsListedAndRemovable(t *testing.T) {
 			_, err := l.removeNode(c.ctx, adminapi.RemoveRequest{Node: name, Force: true})
 			return err == nil && isListed(l, adminapi.NodeRemoved)
 		})
+	})
+}
+
+// The storage nodes may be serving, although they have yet to reach the rebuilt controller.
+func TestNoStorageNodeIsSafeToStopWhileItsCopiesAreUnknown(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.waitForVersion4()
+		c.archiveStorageNodes()
+		for _, name := range storageNodeNames {
+			c.stoppers[name]()
+		}
+		c.rebuildControllers()
+		checkStop := func(names ...string) (response adminapi.SafeToStopResponse) {
+			c.waitUntilLeaderSatisfies("the stop is assessed", func(l *leader) bool {
+				var err error
+				response, err = l.checkSafeToStop(c.ctx, adminapi.SafeToStopRequest{Nodes: names, IsCheckOnly: true})
+				return err == nil
+			})
+			return response
+		}
+		if response := checkStop(storageNodeNames...); response.IsSafe {
+			t.Errorf("response for all storage nodes = %+v, expected a refusal", response)
+		}
+		for _, name := range storageNodeNames {
+			c.startStorageNode(name)
+		}
+		c.waitForPartitions(0)
+		testutil.WaitUntil(t, testTimeout, "one storage node is safe to stop", func() bool { return checkStop(storageNodeNames[0]).IsSafe })
 	})
 }
