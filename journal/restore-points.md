@@ -51,6 +51,10 @@ A controller that fails over forgets the rounds without changes. If its first ro
 `TestDamagedDeltaOrRollupRestoresNoWrongRecord` deletes, truncates or alters one file of a chain with rollups. In 300 seeds of 60 such files, each restore failed, or imported no outdated record and reported every user
 who lacked one. It fails if the restore does not report a damaged segment. A leader keeps extending a chain whose description is damaged, because it has that in memory: the next rollup or leader finds it, and starts from the base.
 
+Until then `status` shows a current recovery point. No existing read finds that damage sooner: the read-back covers only the newest delta, and scheduled verifications skip restore points.
+Reading one earlier description in each round would take as long as the next rollup, and reading all would cost up to 290 requests for each partition and round. `backup verify latest` finds it, `status` then reports damage,
+and the next backup ends it (`TestVerificationReportsADamagedDeltaAndABackupReplacesIt`).
+
 ## Cost to the main job
 
 The app workload at 39,300 writes/s on a quiet 32-core machine, with the repository on tmpfs, which stands for another machine. Three runs of 30 s each, alternately:

@@ -369,3 +369,33 @@ func TestRollbackToATimeIsRefusedOnlyIfEarlierWritesMayBeUndone(t *testing.T) {
 		u.requireContents("after the rollback to the idle period", idleContents)
 	})
 }
+
+// A leader extends its chain from memory, so only a verification of a restore point reads the earlier deltas.
+func TestVerificationReportsADamagedDeltaAndABackupReplacesIt(t *testing.T) {
+	simulate(t, layout{gatewayCount: 1, partitionCount: 1}, func(c *cluster) {
+		c.load.StopLoad()
+		u, ctx := c.createArchivedUsers(2), c.t.Context()
+		c.setContinuousBackup(time.Second)
+		c.runJob(client.BackupRequest{Operation: client.BackupCreate})
+		u.changeObjects(10)
+		c.waitForRestorePoint()
+		for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(c.directory, repositoryDirectory, "records/*/*/*.bundle"))) {
+			testutil.RequireNoError(c.t, os.Truncate(path, 0))
+		}
+		u.changeObjects(10)
+		c.waitForRestorePoint()
+		verification := client.BackupRequest{Operation: client.BackupVerify, BackupID: client.LatestBackupID}
+		if _, err := c.admin.RunBackupJob(ctx, verification, nil); err == nil {
+			c.t.Fatal("the verification has succeeded, expected it to report the damaged deltas")
+		}
+		if status := testutil.RequireValue(c.admin.GetStatus(ctx)).Backup; status.LastError == "" {
+			c.t.Fatalf("backup status = %+v, expected damage", status)
+		}
+		c.runJob(client.BackupRequest{Operation: client.BackupCreate})
+		u.changeObjects(10)
+		id, expected := c.waitForRestorePoint(), maps.Clone(u.contents)
+		u.changeObjects(10)
+		u.rollBack(id, false)
+		u.requireContents("after the rollback", expected)
+	})
+}
