@@ -47,9 +47,15 @@ func (c *Cluster) CheckRepaired() error {
 		}
 	}
 	status, keyStatus, err := c.getStatus()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	return CheckRedundancy(status, keyStatus)
+}
+
+// CheckRedundancy is the part of CheckRepaired that the two statuses decide.
+func CheckRedundancy(status client.ClusterStatus, keyStatus keyapi.Status) error {
+	switch {
 	case status.Partitions != client.PartitionCounts{Total: status.Partitions.Total}:
 		return fmt.Errorf("partitions = %+v", status.Partitions)
 	case status.Volumes.UnderReplicated+status.Volumes.Moving > 0:

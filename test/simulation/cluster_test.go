@@ -272,22 +272,10 @@ func (c *cluster) waitForRepair() {
 			return err
 		}
 		status, keyStatus, err := c.getStatus()
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case status.Partitions != client.PartitionCounts{Total: status.Partitions.Total}:
-			return fmt.Errorf("partitions = %+v", status.Partitions)
-		case status.Volumes.UnderReplicated+status.Volumes.Moving > 0:
-			return fmt.Errorf("volumes = %+v", status.Volumes)
-		case keyStatus.Replacement != "" || !keyStatus.RootOpen:
-			return fmt.Errorf("key service = %+v", keyStatus)
 		}
-		for _, member := range keyStatus.Members {
-			if !member.Voter || !member.HasShare || member.IsCatchingUp {
-				return fmt.Errorf("key service member = %+v", member)
-			}
-		}
-		return nil
+		return harness.CheckRedundancy(status, keyStatus)
 	})
 }
 
