@@ -1,0 +1,32 @@
+# A second reading of the tests that 0.6.0 changed
+
+**Problem.** A fault test may only be replaced by one as strict, and someone other than its author must check that.
+
+**Method.** A reader who wrote none of it read the differences from 0.5.0 of every test under `test/` that existed then, and those of all tests in the last 38 commits.
+Tests in `internal/` that changed earlier in the release were not read. Nothing was run for this audit.
+
+**Result.** No seed was replaced, no skip was added, and no test had become weaker without a change of the product that explains it. These needed a closer look:
+
+| Change | Verdict |
+|---|---|
+| Rolling upgrades start from 0.5.0 only. The restore at cluster version 2, two enrollment methods and three mutation checks are gone. | Their code went with the [minimum cluster version](minimum-cluster-version.md). New tests expect the refusals, and a restart of all nodes. |
+| 24 scripts of known issues are deleted | Each has a journal entry for its fix. |
+| An isolated gateway's refusals, and the limit on changes of the defaults | [Committed expiry](committed-expiry.md) removed both. The successors expect the right answer where the old tests expected an error. |
+| `safe-to-stop --check-only`, `hold export --kept-only` | They select the behavior of 0.5.0. The new defaults have their own tests. |
+| Three restores over displaced stores pass `--discard-minority` | Without it they are [now refused](restore-caveats.md), which a new test expects. |
+| Chunks are freed only after `discard --missing` | A missing replica [may have renamed](batches.md) the object. |
+| Two recoveries from an old archive delete the mirrors first | The mirrors would otherwise supply what the test removes. |
+| A late replica's `recover` succeeds with no object, instead of failing | The contents are checked as before, and a new test keeps the failure. |
+| The full-disk test fills the disks again | It [keeps the fault](test-scheduling.md) from ending early. |
+| The routing test sets HAProxy's bound to 300% | That was the shipped value. A new test covers 150%. |
+| The model accepts either exit code of a backup that omits no more objects than the one before | 0.5.0 always exited with 0. The first omission must now fail. |
+| Signature version 2 stores no unsigned header | [Intended](sigv2-unsigned-fields.md). |
+| The export test stops the third replica before its last write | A lagging replica exports older versions too, so the exact comparison needs two current ones. The assertions are unchanged. |
+| The benchmark of gray faults waits 8 s instead of 5 s before each fault | It no longer measures a fault just after a saturation, when detection is [slower](peer-health.md#saturation). |
+
+## The race detector
+
+- A process is repeated once, and only if the detector's own assertion ended it before any reported race or failed test. A second crash fails.
+  A test that has logged an error but has not ended yet would be repeated too; the first output is logged.
+- Tests in virtual time use one thread under the detector. It still checks the order of all accesses, but sees fewer interleavings. Their runs without it use several threads.
+- Three packages of the standard library's public-key arithmetic are uninstrumented. A race with a key's use inside them would go unseen. All of the project's code is instrumented.
