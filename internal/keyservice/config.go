@@ -83,7 +83,8 @@ type Config struct {
 	// RetainedLogBytes bounds the log that is kept so that a returning member
 	// needs no snapshot: 512 MiB by default.
 	RetainedLogBytes int64
-	// ExpectedUserCount makes this node, while it leads, deepen the key tree as that many users would.
+	// ExpectedUserCount makes this node, while it leads, deepen the key tree as that many users would. It is zero because
+	// the tree deepens by itself. Set it ahead of a fast growth, so that the work precedes the load (journal/tree-deepening.md).
 	ExpectedUserCount uint64
 	// CachedUserCount, FS and Exit are as in database.Config. FS also holds the log.
 	CachedUserCount int

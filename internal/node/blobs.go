@@ -26,10 +26,9 @@ const (
 type StorageOptions struct {
 	// BlobDirectories holds one directory for each disk.
 	BlobDirectories []string
-	// IsBlobsOnly means that the node holds no partition.
-	IsBlobsOnly bool
-	// IsRecordsOnly means that the node has no blob disk.
-	IsRecordsOnly bool
+	// IsBlobsOnly means that the node holds no partition, and IsRecordsOnly that it has no blob disk. They keep large objects
+	// off the disks of partitions. They are off because each kind then needs three nodes. Set them in a large cluster (journal/switches.md).
+	IsBlobsOnly, IsRecordsOnly bool
 	// SegmentBytes is as in partition.Config. Only tests set it.
 	SegmentBytes int64
 }

@@ -15,7 +15,8 @@ type GatewayOptions struct {
 	gateway.Config
 	// S3Address accepts S3 clients.
 	S3Address string
-	// IsBehindTLSProxy allows plain HTTP beyond loopback.
+	// IsBehindTLSProxy allows plain HTTP beyond loopback, which saves the gateway the work of TLS. It is off because user
+	// data then crosses a network in clear. Set it if a proxy terminates TLS and that network is trusted (journal/switches.md).
 	IsBehindTLSProxy bool
 }
 

@@ -24,7 +24,8 @@ type KeyOptions struct {
 	SealStore     string
 	SealDirectory string
 	TPMDevice     string
-	// AllowsVolatileStore permits a SealDirectory on tmpfs.
+	// AllowsVolatileStore permits a SealDirectory on tmpfs. It is off because a reboot of a majority then loses
+	// all data. Set it only for a disposable cluster (journal/switches.md).
 	AllowsVolatileStore bool
 	// StartMarkerFile records that the cluster has run.
 	StartMarkerFile string

@@ -9,6 +9,7 @@ import (
 )
 
 // WipingOptions let a key node or gateway run although erased keys may outlive their receipt.
+// They are off for that reason. Set them only for tests and trials, on a build or host that cannot comply (journal/switches.md).
 type WipingOptions struct {
 	AllowsUnwipedKeys bool
 	AllowsSwap        bool

@@ -203,13 +203,18 @@ type Policy struct {
 	// BackupVerifyBytes is about how much the scheduled verifications read each day, and a manual rolling
 	// one reads. Zero selects a thirtieth of the repository, and at least 64 GiB.
 	BackupVerifyBytes int64 `json:"backup_verify_bytes,omitempty"`
-	// ContinuousBackupSeconds is the period of restore points; 0 disables them. It needs cluster version 5.
+	// ContinuousBackupSeconds is the period of restore points; 0 disables them. It needs cluster version 5. They cut what a
+	// disaster loses from a day to a minute. An upgraded cluster has 0, because they add traffic to its repository; set it
+	// once that has the capacity (journal/restore-points.md).
 	ContinuousBackupSeconds int64 `json:"continuous_backup_seconds,omitempty"`
 	// BackupStorageClass is that of new blob files in an S3 repository, or empty for its default. It needs cluster version 5.
+	// A colder class costs less to keep. It is empty because classes differ between providers, and charge for a restore; set it
+	// if large objects dominate the price (journal/capacity-measurements.md).
 	BackupStorageClass string `json:"backup_storage_class,omitempty"`
 	// BackupRepository is empty unless SetBackupRepository has replaced the one of `init`.
 	BackupRepository string `json:"backup_repository,omitempty"`
-	// PreferredZone is empty unless SetPreferredZone has named one.
+	// PreferredZone is empty unless SetPreferredZone has named one. Leaders in that zone save its clients a round trip between zones.
+	// It is empty because that zone then has all leaders' load; set it if zones are distant and most clients are in one (journal/round-trips.md).
 	PreferredZone string `json:"preferred_zone,omitempty"`
 	// BucketDefaults is changed through SetBucketDefaults.
 	BucketDefaults BucketDefaultsState `json:"bucket_defaults,omitzero"`

@@ -113,12 +113,14 @@ type CancellationsRequest struct {
 
 // ErasurePolicy answers POST erasure-policy.
 type ErasurePolicy struct {
-	// MinimumDelaySeconds is the least time from any request to its erasure.
+	// MinimumDelaySeconds is the least time from any request to its erasure, which leaves time to cancel a wrong one.
+	// It is zero because it delays every receipt; set it if the deadline for erasures allows (journal/scheduled-erasure.md).
 	MinimumDelaySeconds int64 `json:"minimum_erasure_delay_seconds"`
 	// ReducedDelaySeconds, if set, replaces it at ReductionAt.
 	ReducedDelaySeconds *int64    `json:"reduced_erasure_delay_seconds,omitempty"`
 	ReductionAt         time.Time `json:"reduction_at,omitzero"`
-	// GatewayLeaseSeconds is how long a gateway serves its cached users without the key service.
+	// GatewayLeaseSeconds is how long a gateway serves its cached users without the key service. It is 30 s because receipts and
+	// revocations wait as long for a silent gateway; raise it if serving through an outage matters more (journal/gateway-lease.md).
 	GatewayLeaseSeconds int64 `json:"gateway_lease_seconds,omitempty"`
 	// FormerGatewayLeaseSeconds, unless zero, is a longer lease that may still run.
 	FormerGatewayLeaseSeconds int64 `json:"former_gateway_lease_seconds,omitempty"`

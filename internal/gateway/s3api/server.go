@@ -47,7 +47,8 @@ type Config struct {
 	// CheckWritable, unless it is nil, returns the error with which S3 operations other than reads are refused.
 	CheckWritable func() error
 	// DrainDelay is how long a stopping server still accepts connections while
-	// /readyz fails, so that a load balancer can notice.
+	// /readyz fails, so that a load balancer can notice. It is zero because it delays
+	// every stop. Set it behind a load balancer (journal/http-front-end.md).
 	DrainDelay time.Duration
 	Limits     Limits
 	// Memory is shared with Backend. Nil selects one of the default size.
