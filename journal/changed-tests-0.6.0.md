@@ -30,3 +30,18 @@ Tests in `internal/` that changed earlier in the release were not read. Nothing 
   A test that has logged an error but has not ended yet would be repeated too; the first output is logged.
 - Tests in virtual time use one thread under the detector. It still checks the order of all accesses, but sees fewer interleavings. Their runs without it use several threads.
 - Three packages of the standard library's public-key arithmetic are uninstrumented. A race with a key's use inside them would go unseen. All of the project's code is instrumented.
+
+## The product's last changes
+
+The same reader checked these for losses and wrong answers, by reading only, and found none:
+
+| Change | Why it is safe |
+|---|---|
+| The archive's buffer remembers dropped creations | A command leaves the buffer only if it is archived or its users are remembered. Beyond that list's limit, and after a restart, every key is withheld as before. |
+| A segment's tail check overlaps its read-back | Both still follow the write, and precede the acknowledgment. A mirror checks the tail before and after it. |
+| Reads of dense rounds are answered earlier | Only the time of sending changed. A reply still follows the confirmation of the leader. |
+| Restored rules have a grace period | It only postpones an expiry, and is written only at cluster version 5. |
+| Abandoned bases are deleted | The old base is deleted only by a leader that was confirmed after its manifest, which every later leader therefore lists. |
+| Handovers back off | They affect no election's safety. During a backoff, a key leader stays although under a quarter of the gateways cannot reach it. |
+
+The reading did find a [wrong approval of `safe-to-stop`](RESTORE-38-dead-node-unknown-after-key-recovery.md).
