@@ -63,7 +63,7 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 		g.stalls = nil
 	}
 	g.hasQuality = len(g.targets) > 0
-	g.answeredDelay = max(findLowerMedian(slices.Clone(g.latestRoundTrips[:])), timerLateness)
+	g.answeredDelay = max(findLowerMedian(g.listLatestRoundTripsLocked(len(current.targets))), timerLateness)
 	g.quality = pathQuality{
 		lostPercent: uint8(100 * lostCount / max(len(g.targets), 1)),
 		delay:       max(findLowerMedian(delays), g.answeredDelay),
@@ -78,6 +78,16 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 		g.settlesAt = now.Add(settlingDuration)
 	}
 	g.lacksMajority, g.silentCount = lacksMajority, silentCount
+}
+
+// listLatestRoundTripsLocked returns the answers of whole rounds if targetCount is even. With one more answer,
+// a delay of exactly half of the nodes would reach the median, and seem to be the prober's.
+func (g *probeGroup) listLatestRoundTripsLocked(targetCount int) []time.Duration {
+	count := len(g.latestRoundTrips)
+	if targetCount > 0 && targetCount%2 == 0 {
+		count -= count % targetCount
+	}
+	return slices.Clone(g.latestRoundTrips[:count])
 }
 
 // judgeTargetsLocked compares each probed node with the others, and lists the nodes to complain about.

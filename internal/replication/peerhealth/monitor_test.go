@@ -197,6 +197,18 @@ func TestOnlyTheFaultyNodeIsBlamedAmong1805(t *testing.T) {
 	testFaults(t, 600, 1200, 5*time.Second)
 }
 
+// The late answers of each round arrive after the prompt ones of a later round.
+func TestDelayOfHalfOfTheNodesIsNotTheGateways(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
+		c := startTestCluster(t, 4, 3)
+		c.degradeLinks(330*time.Millisecond, func(a, b *testNode) bool { return a == c.gateways[0] && slices.Contains(c.storageNodes[:2], b) })
+		time.Sleep(10 * time.Second)
+		if count := c.gateways[0].verdictCount.Load(); count > 0 {
+			t.Errorf("the gateway has %d verdicts, expected none", count)
+		}
+	})
+}
+
 func TestOneDelayedLinkBetweenPeersBlamesNeither(t *testing.T) {
 	virtualtime.RunInProcess(t, func(t *testing.T) {
 		c := startTestCluster(t, 3, 2)
