@@ -145,3 +145,16 @@ One of three runs of a returning zone had 1,767 ms for 6 s, which is unexplained
 
 The other users' p99 is not measured apart from the total. The remaining trackers were reviewed again and [stay](#trackers-that-stay); the key leader's `isolationMonitor` tests the archive and the root, which no probe of a node covers.
 Admission's own tracker of stalled partitions is deleted.
+
+## Cost of probes, and background transfers
+
+Probes take about 1% of a core on an idle gateway, and 0.2% on an idle storage node.
+In a model of 600 storage nodes and 1,200 gateways, a storage node receives about 75 probes a second and a key node 530, and a faulty node is found within 1.3 s
+(`SHREDSTORE_HEALTH_SCALE=1 go test ./internal/replication/peerhealth -run 1805 -v`).
+
+On a link of 100 MB/s, the median upload during a repair takes 5 to 8 ms, and the repair copies 57 to 62 MB/s:
+
+```sh
+go test -c ./test/blobs && unshare --net sh -c 'ip link set lo up && tc qdisc add dev lo root tbf rate 800mbit burst 256kb latency 200ms &&
+  ./blobs.test -test.run none -test.bench UploadsDuringRepair -test.benchtime 1x'
+```

@@ -50,3 +50,16 @@ Six faults remained after the first design. Each has a test in `test/backup/retu
 | An interrupted `recover` reported 3,957 of 4,000 objects | Count in a dry run first; or store the log index at the start | The index. An identical object that changed after it counts as recovered. |
 | A sweep deleted the chunks of a disk that had not returned yet | A timeout; or an administrator's command | The command, stored in the partition. Upload IDs are random, so all unknown uploads of live users are spared, including those of dead gateways. |
 | After `key-service recover`, a recovering partition accepted a held user's deletion | The key archive; or the partition | The partition, as for fills |
+
+## Speed of the commands
+
+These are single runs of the commands with notes of 1 KiB, on three storage nodes that shared one busy 32-core machine.
+
+| Command | Small input | 100,000 objects |
+|---|---|---|
+| `backup restore --user` | 0.2 s for 4 objects | 7 s |
+| `backup restore --user --prefix` | 0.1 s for 2 of 4 objects; 1.6 s for 10 of 100,000 | 9 s |
+| `backup restore --file` | 0.2 s for 10 users | 16 s for 10,000 users |
+| `backup restore --user --rollback`, from a restore point with 38 deltas | 0.6 s for 2 of 11 objects | 1.7 s for 2,000 of 51,000 |
+| The same with `--file` | Not measured | 5.8 s for 20,000 objects of 10,000 users |
+| `partition returned recover` | Not measured | 6 s |

@@ -3,7 +3,7 @@
 #
 # Measures one overload of docs/design/gateway.md on a fresh cluster: gateway-cpu, storage-cpu or disk at twice
 # the peak; stall, slow-disk, dead-partition, slow-partition or abusive-user; or peak, which counts
-# the needless verdicts of docs/operations/health.md. It needs jq and `make build`.
+# the needless verdicts of package peerhealth. It needs jq and `make build`.
 # disk, slow-disk and slow-partition also need root and the blkio controller of cgroup version 1.
 # It reads the variables of lib/cluster.sh and these:
 #

@@ -26,7 +26,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "One more lost seal store would make all data unreadable."
-          runbook: "Stop all maintenance on key nodes. Restart those that shredstore status shows down, and replace one whose seal store is gone (docs/design/key-service.md)."
+          runbook: "Stop all maintenance on key nodes. Restart those that shredstore status shows down, and replace one whose seal store is gone (docs/operations/membership.md)."
 
       - alert: ShredstoreSealStoreUnhealthy
         expr: shredstore_seal_store_healthy == 0
@@ -114,7 +114,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} partitions have no majority, so their users get 503."
-          runbook: "Restart the storage nodes that shredstore status shows down. If their disks are lost for good, restore a backup (docs/operations/backups.md)."
+          runbook: "Restart the storage nodes that shredstore status shows down. If their disks are lost for good, restore a backup (docs/operations/disaster-recovery.md)."
 
       - alert: ShredstorePartitionsUnderReplicated
         expr: max(shredstore_partitions_under_replicated) > 0
@@ -130,7 +130,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} volumes have no majority, so some large objects may be unreadable."
-          runbook: "Bring back the nodes and disks that shredstore status shows down. Do not wipe or remove any of them (docs/design/blobs.md)."
+          runbook: "Bring back the nodes and disks that shredstore status shows down. Do not wipe or remove any of them (docs/operations/disaster-recovery.md)."
 
       - alert: ShredstoreVolumesLost
         expr: max(shredstore_volumes_lost + shredstore_volumes_incomplete) > max(shredstore_volumes_lost offset 1d + shredstore_volumes_incomplete offset 1d or vector(0))
@@ -138,7 +138,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Volumes lost a majority of their disks within the last day, so large objects may be missing."
-          runbook: "Put back any of the old disks that still works: its chunks are merged by themselves. Otherwise restore the affected objects from a backup (docs/operations/backups.md)."
+          runbook: "Put back any of the old disks that still works: its chunks are merged by themselves. Otherwise restore the affected objects from a backup (docs/operations/disaster-recovery.md)."
 
       - alert: ShredstoreVolumesUnderReplicated
         expr: max(shredstore_volumes_under_replicated) > 0
@@ -146,7 +146,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} volumes have fewer than three current replicas."
-          runbook: "If shredstore_volumes_moving is above 0, repair is running. Otherwise it has no target, or shredstore status shows chunks that are damaged on every replica (docs/design/blobs.md)."
+          runbook: "If shredstore_volumes_moving is above 0, repair is running. Otherwise it has no target, or shredstore status shows chunks that are damaged on every replica (docs/operations/membership.md)."
 
       - alert: ShredstoreBlobDiskDown
         expr: shredstore_blob_disk_up == 0
@@ -170,7 +170,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} damaged records that no reachable replica can repair."
-          runbook: "Start any storage node that is down, which may hold intact copies. Otherwise run shredstore damage list, restore those users from a backup (docs/operations/backups.md), and check the node's disk."
+          runbook: "Start any storage node that is down, which may hold intact copies. Otherwise run shredstore damage list, restore those users from a backup (docs/operations/troubleshooting.md), and check the node's disk."
 
       - alert: ShredstoreDiskSpaceLow
         expr: shredstore_cluster_node_disk_free_bytes / shredstore_cluster_node_disk_bytes < 0.15
@@ -254,7 +254,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the reads and writes take at most 250 ms."
-          runbook: "Run shredstore trace --summary for the slow stage, and shredstore top for a busy user (docs/operations/tracing.md). An upload's time includes its transfer, so lower the 0.99 if over 1% are large."
+          runbook: "Run shredstore trace --summary for the slow stage, and shredstore top for a busy user (docs/operations/troubleshooting.md). An upload's time includes its transfer, so lower the 0.99 if over 1% are large."
 
       - alert: ShredstoreKeyMajorityInOneDomain
         expr: shredstore_key_majority_in_one_domain > 0

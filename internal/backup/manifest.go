@@ -1,9 +1,3 @@
-// Package backup writes, verifies, restores and prunes data backups, which hold
-// only ciphertext.
-//
-// A backup is a manifest and the files that it names, which package layers handles or,
-// for backups of cluster version 1, package chains. A Coordinator on the controller
-// leader runs each job by giving tasks to the Worker of each storage node.
 package backup
 
 import (

@@ -1,9 +1,3 @@
-// Package clustertime derives the time of a cluster from the clocks of its key nodes.
-//
-// While most of those clocks are right, the true time is in an Interval. It is narrow, except when only a bare
-// majority of the key nodes runs and one of its clocks is wrong. The key nodes cannot tell which one that is, and an
-// earlier agreement does not tell either, since that may have been wrong. So each use takes the bound that is safe
-// for it, and the clocks of the gateways choose an estimate between the bounds, for timestamps only.
 package clustertime
 
 import (

@@ -1,6 +1,3 @@
-// Package controller keeps the cluster's membership and placement in a Raft group
-// on the key nodes. Its leader records the disks' watermarks, repairs and
-// balances partitions, and runs backup jobs. It is off the path of reads and writes.
 package controller
 
 import (

@@ -8,7 +8,7 @@ import (
 	"github.com/harbornote/shredstore/test/blobtest"
 )
 
-// BenchmarkUploadsDuringRepair needs a limited loopback device to fill a link. docs/operations/health.md has the command and the results.
+// BenchmarkUploadsDuringRepair needs a limited loopback device to fill a link. journal/peer-health.md has the command and the results.
 func BenchmarkUploadsDuringRepair(b *testing.B) {
 	const chunkBytes, chunkCount, uploadBytes = 1 << 20, 500, 16 << 10
 	f := newFixture(b, blobtest.Options{NodeCount: 3})

@@ -25,7 +25,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 const userKeyName, rootName, sealKeyName = "user key", "root", "seal key"
 
-// addSealKeys reads a file store as docs/operations/seal-stores.md specifies it. It also
+// addSealKeys reads a file store as package seal specifies it. It also
 // adds the ML-KEM and X25519 private keys that each seed expands to.
 func (s secrets) addSealKeys(t *testing.T, node *harness.Node) {
 	const seedOffset, expandedBytes = 50, 96

@@ -8,7 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// Stage is one cause of latency. docs/operations/tracing.md defines each.
+// Stage is one cause of latency. docs/operations/troubleshooting.md defines each.
 type Stage uint8
 
 // The stages, in the order in which a write passes them.

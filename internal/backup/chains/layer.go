@@ -1,8 +1,3 @@
-// Package chains reads and prunes repository format 1, that of releases 0.1.0 and 0.2.0.
-//
-// A backup names one layer per partition. A layer is an export stream with the chunks
-// of its blobs, split into parts, plus an index file. It is either full or holds the
-// changes since its parent.
 package chains
 
 import (

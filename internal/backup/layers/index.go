@@ -1,13 +1,3 @@
-// Package layers reads and writes the files of repository format 2, which
-// docs/operations/backups.md specifies.
-//
-// An Entry of a manifest names the Index of a range of users. The index lists layers
-// of changes, each a sorted sequence of Segment files. A record names the files of
-// its blobs, which every later backup shares. Each reference includes the SHA-256 of
-// what it names, so an authentic manifest authenticates the whole backup.
-//
-// A file is never modified, and its name includes the job that wrote it. A backup
-// finds the files that it reuses only through an earlier manifest.
 package layers
 
 import (

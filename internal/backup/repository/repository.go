@@ -1,5 +1,3 @@
-// Package repository stores the immutable files of data backups and of the key
-// archive in a directory or in an S3 bucket.
 package repository
 
 import (

@@ -1,8 +1,3 @@
-// Package returned keeps the replicas that came back after their partition was re-created
-// or recovered, and copies their newer objects into the current partition.
-//
-// The replicas of a node share one index, so such a replica cannot stay beside its successor.
-// It becomes a file with an export stream, which can neither vote nor delete a chunk.
 package returned
 
 import (

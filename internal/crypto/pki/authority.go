@@ -1,6 +1,3 @@
-// Package pki issues and checks the certificates with which nodes
-// authenticate each other, and the join tokens that obtain them.
-// docs/operations/credentials.md describes the design.
 package pki
 
 import (

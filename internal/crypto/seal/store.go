@@ -1,6 +1,3 @@
-// Package seal protects the root of the key tree. The root is split into Shamir
-// shares, each encrypted with HPKE to one member's seal key, and a member keeps
-// its seal keys in a Store: the only state in the system that must be erasable.
 package seal
 
 import (

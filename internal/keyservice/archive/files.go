@@ -1,7 +1,3 @@
-// Package archive keeps a continuous copy of the key service's state in the
-// backup repository: a base, which is an export of the state, and segments,
-// which hold the commands after it. Like a data directory, it holds only wrapped
-// keys and encrypted shares.
 package archive
 
 import (

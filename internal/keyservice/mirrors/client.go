@@ -1,4 +1,3 @@
-// Package mirrors chooses the storage nodes that mirror the key archive, and reaches their files.
 package mirrors
 
 import (

@@ -1,9 +1,3 @@
-// Package peerhealth holds what one process knows about the health of the cluster's
-// nodes. It guides elections, routing, leadership, timeouts and a gateway's readiness; no
-// answer's correctness depends on it. docs/operations/health.md describes the rules.
-//
-// A Monitor fills the process's Table with probes, and decides whether its own node is slow.
-// A Detector decides from Raft's messages which nodes have failed.
 package peerhealth
 
 import (

@@ -16,7 +16,7 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-// recoveryDrill is a cluster that has suffered the loss of one row of docs/operations/disaster-recovery.md.
+// recoveryDrill is a cluster that has suffered the loss of one runbook in docs/operations/disaster-recovery.md.
 type recoveryDrill struct {
 	*dataset
 	backup savedBackup
@@ -30,8 +30,8 @@ type recoveryDrill struct {
 	moment time.Time
 }
 
-// losses causes the loss of each row, prepares as the row says, and sets the objects that are
-// expected after the row's commands.
+// losses causes the loss of each runbook, prepares as the runbook says, and sets the objects that are
+// expected after the runbook's commands.
 var losses = map[string]func(*recoveryDrill){
 	"Deleted objects of one user": func(d *recoveryDrill) {
 		d.deleteAllExpecting(func(path objectPath) bool { return path.userID == d.userIDs[1] })
@@ -187,28 +187,36 @@ func (d *recoveryDrill) runCommand(command string) {
 	}
 }
 
-func TestEachRowOfTheRecoveryTable(t *testing.T) {
-	t.Parallel()
+// readRunbookCommands returns the arguments of the inline shredstore commands of each numbered runbook, by its title.
+// It omits a runbook without such a command, which only combines other procedures.
+func readRunbookCommands(t *testing.T) map[string][]string {
 	page, err := os.ReadFile("../../docs/operations/disaster-recovery.md")
 	harness.RequireNoError(t, err)
-	_, table, _ := strings.Cut(string(page), "|---|---|---|---|\n")
-	table, _, _ = strings.Cut(table, "\n\n")
-	rows := strings.Split(table, "\n")
-	if len(rows) != len(losses) {
-		t.Fatalf("the table has %d rows, expected %d", len(rows), len(losses))
+	titlePattern, commandPattern := regexp.MustCompile(`^## \d+\. (.*)`), regexp.MustCompile("`shredstore ([^`]+)`")
+	commandsByTitle := map[string][]string{}
+	for section := range strings.SplitSeq(string(page), "\n#") {
+		if title := titlePattern.FindStringSubmatch(section); title != nil {
+			for _, match := range commandPattern.FindAllStringSubmatch(section, -1) {
+				commandsByTitle[title[1]] = append(commandsByTitle[title[1]], match[1])
+			}
+		}
 	}
-	for _, row := range rows {
-		cells := strings.Split(row, "|")
-		lost, commands := strings.TrimSpace(cells[1]), regexp.MustCompile("`shredstore ([^`]+)`").FindAllStringSubmatch(cells[3], -1)
+	return commandsByTitle
+}
+
+func TestEachRunbookRecoversItsLoss(t *testing.T) {
+	t.Parallel()
+	runbooks := readRunbookCommands(t)
+	if actual, expected := slices.Sorted(maps.Keys(runbooks)), slices.Sorted(maps.Keys(losses)); !slices.Equal(actual, expected) {
+		t.Fatalf("the runbooks with commands are %q, expected %q", actual, expected)
+	}
+	for _, lost := range slices.Sorted(maps.Keys(runbooks)) {
 		t.Run(lost, func(t *testing.T) {
 			t.Parallel()
-			if losses[lost] == nil || len(commands) == 0 {
-				t.Fatal("the row has no loss in this test, or no command")
-			}
 			d := startRecoveryDrill(t)
 			losses[lost](d)
-			for index, command := range commands {
-				if d.runCommand(command[1]); index == 0 && d.afterCommand != nil {
+			for index, command := range runbooks[lost] {
+				if d.runCommand(command); index == 0 && d.afterCommand != nil {
 					d.afterCommand()
 				}
 			}
