@@ -278,3 +278,28 @@ Each run has the share of the peak, and the p99 in ms of served writes in the me
 - **Rising demand** is still an overload only after 13 and 35 s. A full connection pool holds the arrivals at the capacity, 7% above their earlier rate, so the allowance for bursts takes 11 s to use up.
 - **Slow links** still take 7 to 16 s. At 700 ms the latency needs 3.5 s to pass its target, the trial waits 5.5 s behind what the open window has admitted, and the new window needs 2 s to fill.
 - The 3% of refusals at a latency of 200 ms and exactly the capacity were not measured again. No spare capacity works off a trial's delay there.
+
+## Overload and slow clients before the tuning for 0.6.0
+
+Each row is one run of `SHREDSTORE_DEV_FLAGS="--key-nodes 3" scripts/benchmark-overload.sh SCENARIO`, on 16 cores of a machine with other work. The load is writes without retries, on 8,192 connections
+for each generator. Figures cover 5 to 15 s after the start of the fault, and latency runs from the scheduled send time. A p99 is given for the median second and the worst one.
+
+| Scenario | Served | p99 of served writes, ms | p99 of a 503, ms |
+|---|---|---|---|
+| `gateway-cpu`: twice the peak of two gateways with one core each | 32,648/s, **79%** of the peak | 120; 187 | 2,032; 2,040 |
+| `storage-cpu`: twice the peak of storage nodes on one core | 32,709/s, 102% | 205; **375** | 5; 213 |
+| `disk`: twice the peak of disks that write 20 MB/s | 4,379/s, 94% | 213; **356** | 4; 205 |
+| `slow-disk`: all disks slow to half of what the load needs | 4,312/s, 96% | **315**; **442** | 166; 289 |
+| `stall`: all storage nodes stop twice for 2.5 s, at 70% of the peak | All 74,500/s | Up to 2,769 | None |
+| `dead-partition`: 6 of 12 partitions lose their majority | 2,464 of 5,000/s | 10; **3,146**, as they resume | 3; 7 |
+| `slow-partition`: 2 of 6 nodes write 1.6 MB/s | 3,677 of 5,000/s | **1,376**; **2,638** | 494; 1,147 |
+| `abusive-user`: one more user floods on 8,192 connections | All 5,000/s of the others | 75; 105 | None for the others |
+
+Bold figures miss the targets of 90% and 250 ms. In the first 3 s of an overload, requests wait for up to about 2 s, and a few new connections to a saturated gateway for 10 s. Two seconds after it, the p99
+was under 100 ms again, and under 0.3% of the requests were refused. Receipts had a p99 of 1.0 to 1.3 s at twice the peak.
+
+A gateway cannot even refuse twice its peak, so most of the excess waits for a connection. In `gateway-cpu` the generator drops it after 50 ms (`bench --queue-timeout`), as a load balancer can. Add gateways before they saturate.
+
+`taskset -c 0-7 go test ./test/gateway -run none -bench SlowClients/400KiB -benchtime 1x` runs 4,000 uploads and 4,000 downloads of 400 KiB at 20 KB/s on one gateway.
+In one run on the same machine, at a load average of 60, all finished and the gateway peaked at 2,403 MiB. Another client had no failure. Its p99 was 17 ms for writing a
+note and 5 ms for reading one, and 40 and 34 ms for a photo of 2 MiB. Larger photos need more memory, because each upload holds up to a chunk.

@@ -347,3 +347,22 @@ It had no `reread` and no `inspect`.
 - A repeated member of an admin request's JSON keeps its last value. The reply lists the users that were affected.
 - Admin conflicts have the S3 code `ConditionalRequestConflict`.
 - `audit` gets nothing from a key table without its footer. The Raft log or the older tables still hold the records of an unfinished flush or compaction.
+
+## Summary of the long fault run
+
+`SHREDSTORE_LONG_TESTS=1 SHREDSTORE_UNBOUNDED_DISK=1 go test -timeout 3h ./test/faults` is the strict mode of the fault tests.
+At commit 6f889d7, each of its 36 tests and subtests ran once on a virtual machine of its own, with 4 cores (8 for `TestFullDisks`).
+
+| Result | Tests | Detail |
+|---|---|---|
+| Passed | 35 | 440 random faults; 9.7 million requests checked |
+| **Failed** | `TestLostDisks`, seed 3395887163 | In fault 36 of 40, the repair of a wiped storage node with 4.5 GB of volumes exceeded the timeout of 2 minutes. `status` showed no lost or unavailable volume. The history was not checked. |
+
+The durations add up to 126 minutes, and the longest is 20 minutes. Disk usage peaked at 17.6 GB in `TestLostDisks` and 12.0 GB in `TestBackupsDuringFaults`.
+One machine therefore needs at least 18 GB with `-parallel 1`, and about 30 GB if those two run at once; a `TestLostDisks` that reaches its end needs more.
+
+With the current repair, that seed passed twice on 4 cores that other jobs shared, with 1.4 million requests checked each time. A wiped node with about 2 GB was repaired in 23 to 34 s, and the disk usage peaked at 9.1 GB.
+A faster machine stores more within the same faults, while the timeout stays at 2 minutes. On 32 cores the test needs over 40 GB, and [no run has finished](DISK-20-slow-repair.md#runs).
+
+At the same commit, the checker found no violation in 256,864 requests to 10 servers, during 5 minutes with 7 power losses and 3 network partitions.
+`reread` and `inspect` were not run.

@@ -89,3 +89,20 @@ The last variant gains half as much, probably because its reads end after the co
 In two closed loops the kept variant had 3% less and 12% more throughput than before, which is noise. Two runs at 55,000 requests/s overloaded that machine with either variant.
 
 Three alternating runs on 32 cores are no evidence, because their cores waited 308 to 1,178 s for the host in about 70 s. In those that held 41,700 writes/s, the median read was 20 ms before, and 10 and 12 ms after.
+
+## Cost with many nodes
+
+The app workload at half scale, on 16 EPYC cores and tmpfs, so without the cost of syncs. Each cell covers three runs of 3 s.
+
+| Gateways, storage nodes | Requests/s | Storage CPU per request, µs | TCP segments between nodes per request | Median write, ms |
+|---|---|---|---|---|
+| 2, 3 | 50,000 | 35–39 | 0.2–0.3 | 10 |
+| 2, 3, with 2,048 requests in flight | 109,000–113,000 | 23–25 | 0.13 | 17–18 |
+| 4, 6, with 2,048 requests in flight | 101,000–115,000 | 25–29 | 0.2 | 17–19 |
+
+This command measures a shape on a disk:
+
+```sh
+SHREDSTORE_DEV_FLAGS="--gateways 8 --storage-nodes 9 --partitions 9" \
+  scripts/measure-request-cost.sh --workload app --users 100000 --duration 10s --rate 50000   # or --concurrency 2048
+```

@@ -73,3 +73,13 @@ Replica counts no longer say anything once ranges differ. In a simulated growth 
 With one number, a node with many cold bytes looks like one with a few hot partitions, and nothing exchanges them.
 
 The set of nodes shrinks only after a day at half its need. Anything quicker would move every record twice a day.
+
+## Stalls and growth
+
+| Measure | Result | Command |
+|---|---|---|
+| Slowest write around a split, 64 writers on one partition | Median of ten splits 26 to 28 ms, against 7 to 16 ms without a split; worst 161 ms | `go test ./internal/storage/partition -run none -bench SplitStall -benchtime 10x` |
+| Growth from 3 to 102 nodes, simulated with 200,000 users of skewed size and load | Every node has two peers, and is within 10% of the mean bytes and 20% of the mean load | `go test ./internal/controller/topology -run Growth -v` |
+| Growth from 3 to 15 real nodes in two minutes, at 6,000 requests/s and a limit of 850 for each node | 96 partitions; every node within 5% of the mean bytes and load; none of 1.4 million requests failed | `go test ./test/scale -run none -bench Growth -benchtime 1x` |
+
+The first and last rows were measured on a busy 32-core machine, the last with a planner that moved only single replicas.

@@ -69,3 +69,17 @@ scrub's floor halved to 512 KiB/s, it uses 1.6%. The three were not timed separa
 
 A planning pass over 200,000 volumes takes 0.5 to 0.9 s on the loaded machine, nearly all in cache misses, and heartbeats wait for it. Storing the replicas' reports inside each volume's entry gained nothing
 measurable and was reverted. A pass over only the changed volumes is the next step if clusters grow beyond 2 PB.
+
+## Measurements at scale
+
+All are from one 32-core machine that other jobs kept at a load average of 60 to 200. Run each benchmark with `go test -run '^$' -benchtime 1x -bench NAME PACKAGE`.
+
+| Measure | Result | Method |
+|---|---|---|
+| A node with 10 million chunks in 1,200 volumes on 12 directories | Ready 0.6 to 0.8 s after a kill, with a cold page cache; 565 MiB resident; 1.6% of a core while it scrubs; 2,424 files | `TenMillionChunks ./internal/storage/blob`: a real process, 16-byte chunks, one device |
+| Repair of one node's bytes on 9 and on 36 nodes | 26.6 s and 8.1 s; the copied bytes equal the lost ones | `Repair ./test/blobs`: stores in one process, each disk throttled to one operation per 60 ms |
+| 2 PB on 600 nodes of 12 disks | 128,000 volumes; a map of 6.5 MB; a controller snapshot of 8.2 MB; a planning pass of 0.09 s; nodes within 1.5% of the mean | `TwoPetabytes/fresh ./internal/controller/volumes`: the real planner on modelled nodes, in 3 minutes |
+| The same after five years | 184,000 volumes; a map of 12 MB; a snapshot of 16 MB; a pass of 0.08 s; nodes within 6.4% | `TwoPetabytes/five-years` with `-timeout 2h`, in 37 minutes. Each month replaces 5% of the bytes and reboots every node; 2% of the disks fail each year. |
+| Repair of 10 TB, in both | 14.5 minutes after the repair delay | Calculated by that model, for disks that each copy 40 MB/s and unlimited sources; the slowest of three nodes |
+| Random nodes lost at once, in both | Six lose data with a probability of 0.6%, and twelve with 6%; a loss averages 210 GB | 500,000 draws from that model's placement |
+| Growth from 3 nodes to 100 | Nodes within 6% of the mean at 12, 40 and 100 | `TestGrowthFromThreeToAHundredNodesBalancesBytes`, in the same model |

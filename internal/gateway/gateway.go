@@ -1,6 +1,3 @@
-// Package gateway is the gateway role. It connects the S3 protocol layer (s3api) to the packages that implement its
-// operations (objects, buckets and admin), and runs the key lease and the sweeper. A gateway encrypts and decrypts
-// with leased user keys, keeps all state on storage and key nodes, and writes nothing to disk.
 package gateway
 
 import (

@@ -1,6 +1,3 @@
-// Package keyservice runs a key node: it connects the replicated state (package
-// state) and the logic (package driver) to Raft, the disk, the network and the
-// clock. docs/design/key-service.md describes the protocol.
 package keyservice
 
 import (

@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
-// methodGroup is one row of the RPC table in docs/design/threat-model.md.
+// methodGroup is one item of the list of RPCs in the package comment of transport.
 type methodGroup struct {
 	name string
 	// server is the role that serves methods, and callers are the roles that may call them.

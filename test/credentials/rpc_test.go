@@ -86,7 +86,7 @@ func checkTableIsComplete(t *testing.T, endpoint *transport.Endpoint, server tra
 					continue
 				}
 				if actual, err := callMethod(t, endpoint, server.ID, method, true); actual != outcomeNotServed {
-					t.Errorf("method %#x on a %s node: %s (%v); add it to methodGroups and docs/design/threat-model.md", method, server.Role, actual, err)
+					t.Errorf("method %#x on a %s node: %s (%v); add it to methodGroups and the package comment of transport", method, server.Role, actual, err)
 					return
 				}
 			}

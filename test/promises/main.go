@@ -5,6 +5,68 @@
 // signer, receipt verifier and consistency check, and imports only the standard
 // library. Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and
 // need the permissions read, write, erase, hold and audit, and no erasure quota.
+//
+// docs/design/testing.md says how to run it.
+//
+// # The load
+//
+// The load has notes, repeated downloads of photos, paged listings, and objects that all gateways write, with and
+// without a condition, and read after each write. It has single erasures, purges, suspensions and scheduled erasures,
+// of which some are cancelled, held or released. Each gateway creates and erases up to five batches of --purge-size
+// users a second (default 20). A batch of 1,000 spans several epochs. For power losses, add --uploaders 2, which keeps
+// blob writes in flight, and restart the gateways before a reread to empty their caches.
+//
+// # What is checked
+//
+// run and reread check the rules up to health. reread first reads every object, listing and receipt again; --restored
+// exempts objects that were once deleted.
+//
+//   - P1: puts, gets, deletes and listings are linearizable for each object. Each listing page shows one instant. At
+//     most one conditional put replaces each value. A hold keeps the overwritten version. No erasure starts early, or
+//     after an acknowledged cancellation or hold.
+//   - P2, P3: after a receipt, every request for its user gets 410, 503 or no reply. No batch creates an erased user
+//     again.
+//   - P4: every acknowledged erasure that is due gets a valid receipt that never changes. Cancellations and holds
+//     stay in force.
+//   - API: every reply is well formed and documented. After a 202, the user is refused by the gateway that sent it
+//     and by any gateway that must look up the key.
+//   - suspension: every gateway answers 403 from the acknowledgement of a suspension until its cancellation, and at
+//     no other time.
+//   - health: from 9 s into a node's outage, status shows the node as down, does not count its share, and does not
+//     call its partitions and volumes healthy. No volume is lost. safe-to-stop never approves nodes without which the
+//     key service or a partition would lack a majority, or no gateway would remain.
+//   - inspect: no file contains a user ID, name, header value, body or ETag, raw, in hexadecimal or in Base64. audit
+//     recovers every live user and no erased one; of a batch, it is asked for one user, and its total of recovered
+//     keys covers the others.
+//
+// audit is inconclusive for a user whose wrapped key is in none of the files, so copy key nodes' data directories
+// during the run. The checker sends no copy, multipart upload, range read or versioned write. The fault tests do.
+//
+// # On one machine
+//
+// "go test ./test/promises" runs the checker on local clusters.
+//
+// The tests inject these faults:
+//
+//   - TestPromisesHoldUnderFaults: kills, pauses, partitions, old and empty disks; then the loss of all storage
+//     disks, and restores.
+//   - TestPromisesHoldAcrossKeyLeaderChanges: the key leader is cut off with a gateway, paused and killed.
+//   - TestReadsAreLinearizableAcrossPartitionLeaderChanges: a partition leader is cut off in one or both directions,
+//     also after a pause, during a split and while its replicas move.
+//   - TestPhotosSurviveSealingRepairAndReclamation: blob nodes are lost, cut off, rolled back and drained, and killed
+//     during repair. Once status is healthy, every photo must be readable without two of them.
+//   - TestPromisesHoldOnFullAndHungDisks, TestPromisesHoldOnWrongMounts: full and hung disks under the leaders and
+//     under all nodes; exchanged and unmounted disks and seal stores. Both need root and loop devices.
+//   - TestPromisesHoldUnderOverload: 3,000 clients on nodes with one core, a pause of all storage nodes, and a killed
+//     leader.
+//   - TestPromisesHoldUnderClockSkew: wall clocks step by up to 400 days on two key nodes and a storage node, and by
+//     20 days on a gateway.
+//   - TestPromisesHoldWithEmulatedTPMs: swtpm is killed and cleared.
+//   - TestPromisesHoldDuringRollingUpgrade: an upgrade from the previous release, with splits and lost leaders
+//     between the steps.
+//
+// SHREDSTORE_LONG_TESTS=1 repeats the faults and selects the largest batches, and needs about 15 GB of disk. "go test
+// ./test/compatibility" opens the files of each release, which test/compatibility/testdata/README.md describes.
 package main
 
 import (

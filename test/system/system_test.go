@@ -2,6 +2,26 @@
 // requests, admin commands, passing days and disasters on real processes, and
 // compares the cluster with the model after each step. The model follows the
 // documentation, and the test uses only the command line and S3.
+//
+//	go test ./test/system
+//	go test -timeout 0 ./test/system -run Model -seeds 1-200      # about 90 s for each seed
+//	go test -v ./test/system -run Model -seeds 7 -source /path/to/another/release
+//
+// A seed mixes 70 steps on real processes: S3 requests, bucket settings, admin commands, passing days, interrupted
+// restores, key service recoveries, files and disks that return, and the loss of all records or blobs. After each step
+// the test compares every user's versions, contents, settings, usage, change feed and a KMS message, the feed of
+// changed users, the exit statuses, the erasure requests and status with a model of the manual. Only status may lag,
+// and a 503 is retried; any other answer must be right at once. A failure prints its seed and steps.
+//
+//   - The test uses only the command line and the S3 port. TestEveryCommandIsInTheMixOrExempt fails for a command
+//     that has neither a step nor a stated reason.
+//   - Days pass because the binary is built against a package time whose wall clock the test advances, by at most 26
+//     days. Timeouts and leases keep real time.
+//   - The steps run one after another, and three nodes hold every partition or volume, so a loss affects all users.
+//     The fault tests cover concurrent requests.
+//   - Where an answer depends on whether storage has freed an expired version yet, the model accepts both.
+//
+// A plain run has three seeds and a fixed script with a deepening, both recoveries from mirrors, and merged erasures.
 package system
 
 import (

@@ -1,6 +1,3 @@
-// Package topology is the controller's replicated record of nodes and
-// partitions, and the planner that changes it. It is deterministic and performs
-// no I/O.
 package topology
 
 import (

@@ -1,6 +1,3 @@
-// Package volumes is the controller's replicated record of volumes and blob disks, and
-// the planner that opens, seals, repairs and balances volumes. It tracks no chunks.
-// Except for Leader it is deterministic and performs no I/O.
 package volumes
 
 import (

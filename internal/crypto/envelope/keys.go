@@ -1,9 +1,3 @@
-// Package envelope defines how a user's objects are named and encrypted on
-// storage nodes. docs/design/gateway.md specifies the formats.
-//
-// No function retains the user key or anything derived from it. A ciphertext
-// that is malformed or fails authentication gives an error that matches
-// wire.ErrCorrupt.
 package envelope
 
 import (

@@ -1,12 +1,3 @@
-// Package keytree implements the tree of wrapped keys that makes one user's key
-// erasable: a trie over the bits of a subject, in which each node's
-// key wraps its children. Removing a user gives every node on its path a fresh
-// random key, so the user is reachable only from earlier roots. A deepening adds a
-// level, a few leaves at a time; a user's path only ever grows.
-//
-// Every replica has a Tree, which checks and commits updates without any key.
-// The leader unlocks it with the root to get a Keyring, which looks up user keys
-// and builds updates. The package performs no I/O except through Store.
 package keytree
 
 import (

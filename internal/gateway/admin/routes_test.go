@@ -14,7 +14,7 @@ func TestEveryAdminRouteIsInCredentialTable(t *testing.T) {
 	table := testutil.RequireValue(os.ReadFile(path))
 	for _, route := range ListRoutes(new(userdata.Store), nil) {
 		if !regexp.MustCompile(`(?m)^Admin +` + route.Method + ` +` + regexp.QuoteMeta(route.Path) + ` `).Match(table) {
-			t.Errorf("%s %s has no row in %s; add it there and to docs/design/threat-model.md", route.Method, route.Path, path)
+			t.Errorf("%s %s has no row in %s; add it there and to the package comment of s3api/auth", route.Method, route.Path, path)
 		}
 	}
 }

@@ -1,4 +1,3 @@
-// Package buckets implements the S3 operations that create, list, configure and delete buckets.
 package buckets
 
 import (

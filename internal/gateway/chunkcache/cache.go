@@ -1,6 +1,3 @@
-// Package chunkcache keeps the ciphertext of frequently read chunks in a gateway's
-// memory. A chunk never changes, so nothing is invalidated: a reader learns from
-// the object's record, through the fence, which chunks it may ask for.
 package chunkcache
 
 import (

@@ -1,11 +1,3 @@
-// Package keycache holds a gateway's user keys under a lease from the key
-// service, and applies the revocation feed to them.
-//
-// Keys live outside the Go heap and are reachable only through a Handle, for
-// the duration of a call that does no I/O. A revocation therefore never waits
-// for a client or a storage node.
-//
-// Locks are taken in this order: lease, shard, then handle or revocation log.
 package keycache
 
 import (

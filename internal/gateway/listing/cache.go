@@ -1,10 +1,3 @@
-// Package listing answers sorted, linearizable listings from decrypted names.
-//
-// Storage orders a user's records by a keyed hash, so the first listing scans
-// and sorts them all. Later pages apply only what changed since, which also
-// takes every page through the user's fence. For a user too large for the cache, a
-// directory locates the records of each page. A user too large even for that is
-// indexed one window of names at a time.
 package listing
 
 import (

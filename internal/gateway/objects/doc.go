@@ -37,4 +37,17 @@
 //
 // If lifecycle rules apply to the bucket, or it has versioning, a usage request first expires the due versions, which
 // takes as long as listing them.
+//
+// # Writes
+//
+// Every write is one commit that names the revision of the bucket configuration that the gateway assumed. Storage
+// refuses an outdated one and returns the current configuration.
+//
+// The operations take these round trips to storage:
+//
+//   - PutObject up to 64 KiB, DeleteObject: one commit, without a read.
+//   - The same with a condition or versioning: one read, then a commit conditional on the revision read; repeated on
+//     a conflict.
+//   - Larger PutObject: chunks, up to 8 in flight, then the commit that makes the object visible.
+//   - CompleteMultipartUpload: a scan of the parts, then one commit that moves their blobs to the object.
 package objects

@@ -14,7 +14,7 @@ func TestEveryOperationIsInCredentialTable(t *testing.T) {
 	table := string(testutil.RequireValue(os.ReadFile(path)))
 	for _, operation := range slices.Concat(serviceOperations, bucketOperations, objectOperations) {
 		if !strings.Contains(table, "\n"+operation.name+" ") {
-			t.Errorf("%s has no row in %s; add it there and to docs/design/threat-model.md", operation.name, path)
+			t.Errorf("%s has no row in %s; add it there and to the package comment of s3api/auth", operation.name, path)
 		}
 	}
 }

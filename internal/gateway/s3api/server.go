@@ -1,6 +1,3 @@
-// Package s3api implements the S3 protocol and the signed admin API on top of a
-// Backend. It parses, authenticates, authorizes, admits and answers requests,
-// and stores nothing.
 package s3api
 
 import (

@@ -1,5 +1,3 @@
-// Package leases holds the leader's side of the gateways' leases and their revocation
-// feed, and the lease under which the leader itself releases keys.
 package leases
 
 import (

@@ -1,4 +1,3 @@
-// Package lookup creates, finds and lists users in a state whose root is open.
 package lookup
 
 import (

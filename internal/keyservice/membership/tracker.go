@@ -1,5 +1,3 @@
-// Package membership decides who is a key node: how a cluster starts, whether a starting
-// node may use its data directory and seal store, and when a member is replaced.
 package membership
 
 import (

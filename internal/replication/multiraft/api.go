@@ -1,13 +1,3 @@
-// Package multiraft runs many etcd/raft groups over one write-ahead log, one
-// endpoint, one pool of workers and one failure detector.
-//
-// Host and Group own the goroutines, timers, network and snapshot transfers. They drive these packages:
-//
-//   - core: the deterministic protocol logic of one replica.
-//   - raftlog: each group's records in the shared log, and their format.
-//   - statemachine: the interfaces that a replicated service implements.
-//
-// docs/design/replication.md describes the protocol and the log format.
 package multiraft
 
 import (

@@ -1,11 +1,3 @@
-// Package transport carries RPCs and one-way messages between nodes as batched
-// frames over mutual TLS 1.3. Each method is authorized by the role in the
-// caller's certificate.
-//
-// A sent payload is copied before the sending function returns, except by
-// Request.ReplyWithoutCopy. A received payload belongs to the receiver, who may
-// pass it to bufferpool.Put. Neither this package nor crypto/tls wipes its
-// buffers, so a payload must not contain an unwrapped erasable key.
 package transport
 
 import (

@@ -1,10 +1,3 @@
-// Package wal is a node's shared write-ahead log: opaque records, committed in
-// checksummed batches to a sequence of segment files.
-//
-// A segment is first active, then retired once no record in it needs to be
-// replayed, and finally freed. Between the last two steps it serves as the
-// store for the values that its records contain. docs/design/replication.md specifies
-// the format.
 package wal
 
 import (

@@ -1,5 +1,3 @@
-// Package blob keeps the replicas of volumes on a storage node's disks, serves their chunks,
-// and repairs, scrubs and frees them. Each disk fails, hangs or fills alone. See docs/design/blobs.md.
 package blob
 
 import (

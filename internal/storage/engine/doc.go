@@ -85,4 +85,57 @@
 // Up to release 0.3.0, an entry had no copy of the meta. A node adds the copies while it serves, which takes about 90
 // bytes for each record, and pauses while less than 512 MiB of the disk is free. The state of partition 2³² − 1 is
 // 0x00 0x03 has_all_metas:u8, which makes 0.3.0 refuse the index.
+//
+// # The change index
+//
+// Each index entry has the revision of its last change, so a scan with a filter finds all changes. Two structures in
+// memory let it skip the rest:
+//
+//   - Changed users: the users of each flush and snapshot of the last two minutes, in at most 64 MiB. It is built by
+//     those flushes and snapshots.
+//   - Zone map: for a user with 1,000 entries or more, the highest revision in each run of 64 keys, in 16 bytes. It
+//     is built by reclamation on every replica, or by a scan. Each flush updates it.
+//
+// A split changes neither. Where one is missing, as just after a start, the scan reads more and gives the same answer.
+//
+// # Reclamation
+//
+// A pass compares the index with its snapshot from the previous pass, for the users who have changed since. Each entry
+// that appeared or disappeared adds a reference of 20 bytes to the list of the log segment or pack that holds its
+// value. A value is dropped only if every reference to it has been removed, and copying a file reads that list instead
+// of the index. A pass then:
+//
+//   - deletes files without live values, 2 MiB at a time, or recycles them as log segments;
+//   - copies the live values of the sparsest files to packs, until garbage is at most a third of the live bytes plus
+//     the recent garbage below, and at most half of the free space. A pack holds its values in key order. A value
+//     keeps its address, so the index does not change;
+//   - copies the oldest unsorted files too, until their live values fit in an eighth of the node's memory (8 GiB at
+//     most). Snapshots, backups and scrubs then read sequentially. The limit of a control group counts as the node's
+//     memory;
+//   - deletes the index entries of fenced users;
+//   - removes from tombstones the names that the change feed no longer needs, which reads a partition at most once a
+//     day;
+//   - drops the older tombstones without a name, in a partition that has more of them than records, and more than
+//     100,000, unless it has missing replicas. An export from before them becomes a full export.
+//
+// A pass starts when the data has grown by an eighth of the live bytes. A node with under 8 GiB waits for up to a
+// quarter, and every node for at least 128 MiB and half of the limit on recent garbage below. After smaller changes a
+// pass starts within 15 s, or 10 s per million entries that it expects to read if that is longer and the disk is not
+// full. An idle node reads nothing. A running export keeps only the values that it needs.
+//
+// The lists take 1/512 of the memory plus up to 32 KiB for each file. The rest is in checksummed files under tmp/.
+// They are not durable, so the first pass after a start reads the whole index, and so does the pass after an error in
+// a list. A pass reads a whole partition after a split or a snapshot, when it drops tombstones, and while the
+// partition has chunk files of release 0.2.0.
+//
+// A file is copied only if an eighth of it is garbage. With less than 384 MiB of the disk free, a hundredth suffices,
+// and no freed segment is kept for reuse.
+//
+// Disk use is therefore at most about 1.6 times the live bytes, plus the log and recent garbage. That includes the
+// index and the lists on a large node with records of 1.8 KB, for which a model of uniform overwrites, the worst case,
+// peaks at 1.59 ("go test ./internal/storage/engine/values -run ModelledDiskUse -v"). The log is 200 MiB to about 1
+// GiB, and its recycled files stand in for the growth until the next pass. Recent garbage is that of the last 30 s of
+// writes, within a sixteenth of the free space and of the memory, and 4 GiB. While a replica lags, the log grows to a
+// sixteenth of the space that was free at start (256 MiB to 4 GiB); beyond that the replica needs a snapshot.
+// Ciphertext of an erased user may stay in a mostly live file; its key no longer exists.
 package engine

@@ -1,7 +1,3 @@
-// Package iosched shares a device between foreground and background I/O. It bounds
-// the bytes in flight, which bounds the time that a log sync waits behind them, and
-// divides the device among classes so that none starves. A Pacer spreads the computation
-// of a background task in the same way.
 package iosched
 
 import (

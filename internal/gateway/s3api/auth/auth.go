@@ -1,5 +1,3 @@
-// Package auth authenticates a request by Signature Version 4 or 2, in its headers, its URL or a POST form, and
-// checks the permissions of its access key and the scope of its temporary credentials.
 package auth
 
 import (

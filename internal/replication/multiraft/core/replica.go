@@ -1,7 +1,3 @@
-// Package core is the protocol logic of one Raft replica: etcd/raft plus elections, recovery,
-// membership changes and log truncation. It is deterministic. It has no goroutine, lock or timer, and
-// reaches the outside only through Environment, raftlog.Store and the state machine. Lint enforces
-// this, and the tests run it in a seeded simulation. Package multiraft drives it in production.
 package core
 
 import (

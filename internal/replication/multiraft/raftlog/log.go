@@ -1,5 +1,3 @@
-// Package raftlog stores the Raft logs of many groups as records of one shared write-ahead log,
-// and indexes them in memory. docs/design/replication.md specifies the records.
 package raftlog
 
 import (

@@ -1,10 +1,3 @@
-// Package protocol holds the rules by which a replica of a volume acknowledges,
-// copies and destroys chunks. It is deterministic and performs no I/O, and the
-// simulator in test/blobs runs the same code as a node.
-//
-// The content of a replica is a set of chunks and the latest decision about each upload.
-// A deletion overrides its chunks, and an adoption overrides earlier deletions. Two
-// replicas merge by taking the later decisions, and the union of the remaining chunks.
 package protocol
 
 import (

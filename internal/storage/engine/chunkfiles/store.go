@@ -1,12 +1,3 @@
-// Package chunkfiles stores blobs in files on the voters of their partition, as clusters below
-// wire.ClusterVersion2 did. New blobs go to volumes. The package is needed to open old data, until
-// every partition has moved its blobs there.
-//
-// The file chunks/PARTITION/HANDLE-INDEX.chunk holds one chunk. Each block checksum covers 64 KiB of the data, and
-// unused ones are zero.
-//
-//	file = "SHREDCK" 0x01 user[16] blob_id[16] index:u32 length:u32
-//	       block_checksum:u32 × 128  header_checksum:u32  data padding
 package chunkfiles
 
 import (

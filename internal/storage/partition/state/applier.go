@@ -1,6 +1,3 @@
-// Package state applies the committed entries of a partition to its index. Every replica must
-// reach the same result, so the package reads no clock, configuration or network: each outcome
-// depends only on the entries and on replicated state. Lint enforces this.
 package state
 
 import (
