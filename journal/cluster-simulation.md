@@ -2,7 +2,7 @@
 
 **Problem.** The tests with real processes run on real time, so a busy machine fails them by chance: about half of the entries in
 [intermittent-test-failures.md](intermittent-test-failures.md) are slow syncs or a starved CPU. Their remedies made tests less like production.
-Killing a process also keeps the page cache, so no test of a whole cluster checked a sync. [docs/design/simulation.md](../docs/design/simulation.md) describes the result.
+Killing a process also keeps the page cache, so no test of a whole cluster checked a sync. [docs/design/testing.md](../docs/design/testing.md) describes the result.
 
 ## Decisions
 

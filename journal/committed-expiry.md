@@ -10,7 +10,7 @@ About twenty patches made them agree: rule histories, replaced rules, change tim
 ## Decision
 
 A version exists until a log entry deletes it. A request that finds a due version commits that entry, on the condition that the record, the config and the defaults are those that it evaluated.
-Outdated rules and slow clocks then only delay an expiry. [docs/design/gateway.md](../docs/design/gateway.md#expiry) has the steps.
+Outdated rules and slow clocks then only delay an expiry. The package comment of `internal/gateway/lifecycle` has the steps.
 
 | Question | Option | Outcome |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Fault tests
 
-The promises had to be checked from outside, independently of the implementation. [docs/design/promises.md](../docs/design/promises.md#fault-tests)
+The promises had to be checked from outside, independently of the implementation. The package comment of `test/faults`
 describes the harness.
 
 ## Faults found

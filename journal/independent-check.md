@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 The other fault tests use the product's client and verifier, so a shared mistake would pass. `test/promises` was
-written from the documents by someone who had not written the product ([usage](../docs/design/independent-check.md)).
+written from the documents by someone who had not written the product ([usage](../docs/design/testing.md)).
 
 ## Method
 

@@ -64,7 +64,7 @@ and each gateway fills its own key and listing caches. Nothing here addressed th
 ## Design
 
 A loop owns its connections, and a small request is a sequence of steps on it, with no goroutine, timer or derived context
-([manual](../docs/design/gateway.md#event-loops)). The question was how to have that with one implementation of each operation.
+([manual](../docs/design/gateway.md)). The question was how to have that with one implementation of each operation.
 
 | Option | Result |
 |---|---|

@@ -1,5 +1,5 @@
 // Package blobapi defines volumes and chunks, and the messages that storage nodes
-// and the controller serve for them. See docs/design/blobs.md.
+// and the controller serve for them. See docs/design/storage.md.
 package blobapi
 
 import (
