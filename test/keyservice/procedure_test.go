@@ -62,7 +62,7 @@ func TestDocumentedRecoveryFitsTheDocumentedDeployment(t *testing.T) {
 	cluster.EraseUsers("halina")
 
 	for _, node := range keyNodes {
-		cluster.RunCLI(readCommand(node, "operations/disaster-recovery.md", "key-service recover --check")...)
+		cluster.RunCLI(readCommand(node, "operations/backups.md", "key-service recover --check")...)
 	}
 	cluster.RunCLI(append(readCommand(keyNodes[0], "operations/disaster-recovery.md", "key-service confirm-archive"), "--yes")...)
 	stopNodes(cluster, wire.RoleKey)
