@@ -167,6 +167,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One queue for all tests](test-scheduling.md)
 - [Which repeated mechanisms became one](repeated-mechanisms.md)
 - [What the redesigns of 0.6.0 cost](cost-of-redesigns.md)
+- [A second reading of the tests that 0.6.0 changed](changed-tests-0.6.0.md)
+- [Switches that are off by default](switches.md)
 
 ## Bugs
 
