@@ -23,6 +23,8 @@ Tests in `internal/` that changed earlier in the release were not read. Nothing 
 | Signature version 2 stores no unsigned header | [Intended](sigv2-unsigned-fields.md). |
 | The export test stops the third replica before its last write | A lagging replica exports older versions too, so the exact comparison needs two current ones. The assertions are unchanged. |
 | The benchmark of gray faults waits 8 s instead of 5 s before each fault | It no longer measures a fault just after a saturation, when detection is [slower](peer-health.md#saturation). |
+| `TestStartOfAnOverloadKeepsTheThroughput`, new in this release, expects 80% for 5 s instead of 85% and then 88% | The higher figures needed refusals delayed by 4 s, which gained nothing on real processes and was reverted. |
+| Tests wait for idle logs before they take data directories away, and one recovery passes `--storage-lost` | They make the state that the test assumes certain. The assertions are unchanged. |
 
 ## The race detector
 

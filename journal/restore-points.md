@@ -75,3 +75,16 @@ The difference in CPU is within the spread of the runs. In profiles on a busy ma
 one system call each, a quarter to scan the index, and the rest to encode, hash and write. Keeping the entries of the scan for blobs, instead of scanning again for the records, saved about 12% of that in one pair of profiles.
 
 Not measured: a rollup beside the load, the TLS and MD5 of an S3 repository, and values that have left the page cache. A rollup reads the whole index of its partition once an hour, because the change index covers two minutes.
+
+## A rollback's undo point was damaged
+
+A tester damaged one bundle and rolled back to an earlier time, as the manual advises. The rollback exited with 0, but its undo point needed that bundle, so the objects of that round, intact in the cluster until then, were lost.
+
+| Option | Outcome |
+|---|---|
+| Refuse while `status` names a damaged file | Misses damage that nothing has read yet |
+| Verify the undo point first | Reads the whole repository for `--all` |
+| Each task reads from the undo point the objects that it would replace or delete | Chosen. It leaves the users for whom that meets a damaged file, and reports the file, so the next backup replaces it. |
+
+A rollback now also reads the bytes that it replaces, which was not timed. An object that the cluster itself had lost stops nothing.
+`TestRollbackLeavesTheUsersForWhomItsUndoPointIsDamaged` lost its object before, with a damaged segment, description or blob.

@@ -95,6 +95,8 @@ type jobRun struct {
 	outcome Outcome
 	// fillManifests is the cache of setFillEntries.
 	fillManifests sync.Map
+	// undoEntries are those of JobState.UndoID.
+	undoEntries []layers.Entry
 
 	// deletionSlots bounds the requests with which a prune deletes files.
 	deletionSlots *semaphore.Weighted

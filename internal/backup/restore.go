@@ -87,8 +87,9 @@ func (r *jobRun) getIncompletenessError() error {
 	result := &r.state.Result
 	ranges := strings.Join(result.IncompleteRanges, ",")
 	if r.job.Request.Rollback {
-		return fmt.Errorf("reverted %d objects and deleted %d, but the source is partial or damaged for some users, who are not fully rolled back; "+
-			"another restore point may help with --range %s: %w", result.RestoredObjects, result.RemovedObjects, ranges, wire.ErrConflict)
+		return fmt.Errorf("reverted %d objects and deleted %d, but some users are not fully rolled back; if the source is partial or damaged, "+
+			"try another with --range %s; if the restore point that would undo this is damaged, first run `shredstore backup create`: %w",
+			result.RestoredObjects, result.RemovedObjects, ranges, wire.ErrConflict)
 	}
 	return fmt.Errorf("restored %d objects, but the backup is damaged for some users; an earlier one may help with --range %s: %w", result.RestoredObjects, ranges, wire.ErrCorrupt)
 }

@@ -25,6 +25,7 @@ func (r *jobRun) beginRollback(ctx context.Context, source *Manifest) error {
 		point, err := r.Archiver.RunRound(ctx, r.Coordinator, r.policy)
 		if point != nil && !point.isLagging(r.job.listSelectedRanges()) {
 			r.updateState(func() { r.state.UndoID = point.ID })
+			r.undoEntries = point.Entries
 			return r.saveState(ctx)
 		}
 		if errors.Is(err, layers.ErrNeedsBackup) {
@@ -34,7 +35,14 @@ func (r *jobRun) beginRollback(ctx context.Context, source *Manifest) error {
 		}
 		return fmt.Errorf("a rollback first writes a restore point that can undo it: %w", errors.Join(err, ctx.Err()))
 	}
-	return nil
+	if r.state.UndoID == "" {
+		return nil
+	}
+	undo, err := r.findBackup(ctx, r.state.UndoID)
+	if err == nil {
+		r.undoEntries = undo.Entries
+	}
+	return err
 }
 
 // isLagging reports whether the round of a restore point has failed to copy a change of some user of ranges.
@@ -47,6 +55,7 @@ func (m *Manifest) isLagging(ranges []wire.Range) bool {
 // setRollbackFields completes a TaskRestore.
 func (r *jobRun) setRollbackFields(task *Task) (err error) {
 	task.IsRollback, task.PreviousCreateID = true, r.job.PreviousCreateID
+	task.UndoEntries = layers.ClipEntries(r.undoEntries, task.Range)
 	task.Lineage, err = r.Cluster.GetLineage(task.Partition)
 	return err
 }
@@ -74,6 +83,9 @@ func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task 
 	}
 	if entry.UnavailableObjects > 0 {
 		difference.OmitUsers(index.IncompleteUsers)
+	}
+	if err := reader.OmitIrreversible(ctx, task.UndoEntries, &difference); err != nil {
+		return layers.RestoreResult{}, err
 	}
 	importItems := w.newImporter(task, entry.Range)
 	restored, err := reader.RestoreChanged(ctx, index, &difference, importItems)

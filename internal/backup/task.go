@@ -77,6 +77,8 @@ type Task struct {
 	Deltas  []PartitionDelta `json:"deltas,omitempty"`
 	// IsRollback makes a TaskRestore change only the objects that differ, and delete those that the backup lacks.
 	IsRollback bool `json:"rollback,omitempty"`
+	// UndoEntries, of JobState.UndoID, make a rollback leave the users whose current objects those cannot restore.
+	UndoEntries []layers.Entry `json:"undo_entries,omitempty"`
 
 	// Entries are the parents of a copy, or the source of a restore.
 	Entries    []layers.Entry     `json:"entries,omitempty"`

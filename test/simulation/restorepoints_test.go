@@ -399,3 +399,50 @@ func TestVerificationReportsADamagedDeltaAndABackupReplacesIt(t *testing.T) {
 		u.requireContents("after the rollback", expected)
 	})
 }
+
+// Only the cluster has the objects of a damaged round, so its undo point could not bring them back.
+func TestRollbackLeavesTheUsersForWhomItsUndoPointIsDamaged(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]struct {
+		pattern string
+		offset  func(sizeBytes int) int
+	}{
+		"segment":     {"records/*/*/*.bundle", func(int) int { return 40 }},
+		"description": {"records/*/*/*.bundle", func(sizeBytes int) int { return sizeBytes - 1 }},
+		"blob":        {"blobs/*/*/*", func(sizeBytes int) int { return sizeBytes / 2 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, layout{gatewayCount: 1, partitionCount: 1}, func(c *cluster) {
+				c.load.StopLoad()
+				u, ctx := c.createArchivedUsers(1), c.t.Context()
+				backupID := c.createQuietBackup()
+				listFiles := func() []string {
+					return testutil.RequireValue(filepath.Glob(filepath.Join(c.directory, repositoryDirectory, damage.pattern)))
+				}
+				earlierFiles := listFiles()
+				u.contents[u.userIDs[0]+"/0"] = strings.Repeat("x", photoBytes)
+				testutil.RequireNoError(c.t, c.newS3Client(0).Put(ctx, u.userIDs[0], "0", []byte(u.contents[u.userIDs[0]+"/0"])))
+				c.setContinuousBackup(time.Second)
+				c.waitForRestorePoint()
+				for _, path := range listFiles() {
+					if content := testutil.RequireValue(os.ReadFile(path)); !slices.Contains(earlierFiles, path) {
+						content[damage.offset(len(content))]++
+						testutil.RequireNoError(c.t, os.WriteFile(path, content, 0o600))
+					}
+				}
+				expected := maps.Clone(u.contents)
+				request := client.BackupRequest{Operation: client.BackupRestore, BackupID: backupID, Users: u.userIDs, Rollback: true}
+				if _, err := c.admin.RunBackupJob(ctx, request, nil); err == nil || !strings.Contains(err.Error(), "backup create") {
+					c.t.Errorf("error = %v, expected one that asks for a backup", err)
+				}
+				u.requireContents("after the refused rollback", expected)
+
+				c.runJob(client.BackupRequest{Operation: client.BackupCreate})
+				undoID := u.rollBack(backupID, false).UndoID
+				u.requireContents("after the rollback", nil)
+				u.rollBack(undoID, false)
+				u.requireContents("after its undoing", expected)
+			})
+		})
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -138,18 +137,6 @@ func (m *meteredRepository) measureStep(name string, step func()) {
 	step()
 	fmt.Printf("%-18s %7.2f s, read %8.2f MB, wrote %8.2f MB of records and %6d blob files, %6d reads and writes\n", name, time.Since(startedAt).Seconds(),
 		float64(m.readBytes.Swap(0))/1e6, float64(m.recordBytes.Swap(0))/1e6, m.blobFileCount.Swap(0), m.requestCount.Swap(0))
-}
-
-func discardItems(_ context.Context, source export.Source) (export.ImportSummary, error) {
-	return export.ImportSummary{}, export.VisitItems(source, func(*export.Item) (err error) {
-		for err == nil {
-			_, err = source.ReadChunk()
-		}
-		if err == io.EOF { //nolint:errorlint // A Source returns io.EOF itself.
-			return nil
-		}
-		return err
-	})
 }
 
 // BenchmarkPartitionAtTrueCounts prints the traffic of each job for one partition, in a
