@@ -46,6 +46,10 @@ It then undid the writes in between, and only the ID in the question showed that
 A controller that fails over forgets the rounds without changes. If its first round has a change, a time in that idle period is refused, although nothing is missing.
 `TestRollbackToATimeIsRefusedOnlyIfEarlierWritesMayBeUndone` fails with a limit of an hour.
 
+The first version counted from the round even if the restore point was partial. After one storage node could not write the repository for 80 s, it printed a gap of 4.7 s, and `--overwrite`
+reverted 8 of 24 notes to contents that were 90 s old. The gap now begins at the oldest copy in the source. The selection does not know which users will be restored, so a time is also refused
+for users whose copies are current, and for a rollback, which would skip the others. The ID accepts that.
+
 ## Damaged deltas and rollups
 
 `TestDamagedDeltaOrRollupRestoresNoWrongRecord` deletes, truncates or alters one file of a chain with rollups. In 300 seeds of 60 such files, each restore failed, or imported no outdated record and reported every user

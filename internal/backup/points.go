@@ -152,8 +152,13 @@ func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, 
 		return adminapi.Backup{}, fmt.Errorf("%s; choose an earlier ID or time: %w", selected.err.Error(), wire.ErrConflict)
 	}
 	described := selected.describe()
-	if !isLatest {
-		described.RecoveryPoint, err = s.findRecoveryPoint(ctx, selected, pointIDs[eligibleCount:], status)
+	if isLatest {
+		return described, nil
+	}
+	described.RecoveryPoint, err = s.findRecoveryPoint(ctx, selected, pointIDs[eligibleCount:], status)
+	// An overwrite also restores the earlier copies in a partial source.
+	if partial := described.Partial; partial != nil && !partial.OldestCopyAt.IsZero() && partial.OldestCopyAt.Before(described.RecoveryPoint) {
+		described.RecoveryPoint = partial.OldestCopyAt
 	}
 	return described, err
 }
@@ -168,7 +173,7 @@ func (s *Store) findFirstPoint(ctx context.Context, ids iter.Seq2[int, string]) 
 	return storedBackup{}, nil
 }
 
-// findRecoveryPoint returns the adminapi.Backup.RecoveryPoint of selected. A round without changes writes no
+// findRecoveryPoint returns the adminapi.Backup.RecoveryPoint of selected, unless that is partial. A round without changes writes no
 // restore point, so only status or the first of the restore points with laterIDs has the time of the last such round.
 func (s *Store) findRecoveryPoint(ctx context.Context, selected storedBackup, laterIDs []string, status ArchiveStatus) (time.Time, error) {
 	confirmedAt := status.RecoveryPoint

@@ -191,7 +191,8 @@ type Backup struct {
 	ID        string    `json:"id"`
 	StartedAt time.Time `json:"started_at"`
 	// RecoveryPoint is set only if a time has selected the backup. It has every write that was acknowledged before
-	// RecoveryPoint, except as Partial says. That follows StartedAt if later rounds of the continuous backup found no change.
+	// RecoveryPoint, except for data of which it has no copy. That follows StartedAt if later rounds of the continuous backup
+	// found no change, and is no later than Partial.OldestCopyAt.
 	RecoveryPoint time.Time `json:"recovery_point,omitzero"`
 	// TotalBytes is the size of the backup's records and blobs, and WrittenBytes what
 	// it added to the repository.
