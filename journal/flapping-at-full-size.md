@@ -36,6 +36,20 @@ A leader whose evidence ends during the backoff keeps the group.
 
 The last row is worse, because the first backoff is shorter than the old 10 minutes. The other cost: a leader that becomes really slow during a backoff keeps its group until that ends.
 
+### One gateway that cannot reach the leader
+
+The quarter was a regression for clusters with more than four gateways. During a backoff, a gateway that was cut off from the key leader stayed ready until its lease expired,
+and answered 503 to all its uncached users: for 18 s with the default lease, and up to 10 minutes with a long one. The simulation had only three gateways.
+
+| Option | Outcome |
+|---|---|
+| The gateway fails `/readyz` | Rejected. It must tell a cut link from an outage of the key service, during which it has to stay ready. An unready gateway does not complain, so the leader would stay even after the backoff. A storage node that is cut off has no such remedy. |
+| Any complaints that together last 3 s are decisive | Rejected. Among hundreds of callers of a loaded leader, some may be complaining at any time. |
+| **One caller's complaint is decisive after 3 s without interruption** | Chosen. One answered probe restarts the time, so a leader that is only slow keeps its group. Twelve callers that are cut off in turn, for 2.9 s each, do not override the backoff. |
+
+In one run with real processes and six gateways, the leader handed over within 4 s of the cut, and 100 of the 10,081 reads of uncached users in its 100 s failed.
+Whether a loaded leader at full size leaves one caller without any answer for that long was not measured.
+
 ## Gateways
 
 Gateways failed `/readyz` 117 times in 620 s, 93 times for stalls alone. Up to 8 were unready without an injected fault. Many verdicts were right: outside the cuts, other guests took a median

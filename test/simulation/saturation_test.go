@@ -146,3 +146,21 @@ func TestSuccessorOfAFaultyKeyLeaderHandsOverWithoutBackoff(t *testing.T) {
 		}
 	})
 }
+
+// One of six gateways is too few for a widespread complaint.
+func TestKeyLeaderThatOneGatewayCannotReachHandsOverDespiteBackoff(t *testing.T) {
+	const lastingComplaintDuration = 3 * time.Second
+	sixGatewayLayout := grayLayout
+	sixGatewayLayout.gatewayCount = 6
+	simulate(t, sixGatewayLayout, func(c *cluster) {
+		c.load.StopLoad()
+		leader := c.requireFewKeyLeaderMoves(2, 10*time.Second, 0, degradeLinksToRole(wire.RoleGateway, newDelayedLink(80*time.Millisecond)))
+		c.network.Heal()
+		c.cutLinks([]*machine{leader}, []*machine{c.findFirstGateway()})
+		timeout := lastingComplaintDuration + 2*reactionTime
+		time.Sleep(timeout)
+		if c.findKeyLeader() == leader {
+			c.t.Errorf("%s leads the key service although a gateway has not reached it for %s", leader, timeout)
+		}
+	})
+}

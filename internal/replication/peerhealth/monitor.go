@@ -223,15 +223,15 @@ func (m *Monitor) AnswerProbe(node wire.NodeID, role wire.Role, payload []byte) 
 	defer m.mutex.Unlock()
 	if probe.voteLifetime > 0 {
 		m.votes[node] = vote{
-			role: role, opinion: probe.opinion, gatewayState: probe.gatewayState, expiresAt: now.Add(probe.voteLifetime),
-			unreachableNodes: probe.unreachableNodes,
+			role: role, opinion: probe.opinion, gatewayState: probe.gatewayState, receivedAt: now, expiresAt: now.Add(probe.voteLifetime),
+			unreachableSince: m.votes.getComplaintStartTimes(node, probe.unreachableNodes, now),
 			connectivity:     probe.connectivity, hasConnectivity: probe.hasConnectivity && role == wire.RoleGateway,
 		}
 	}
 	if role == ownRole {
 		m.GetPeer(node).RecordReport(probe.Report, now)
 		m.complaints.recordRoles(probe.complainantRoles, now)
-		if probe.complainantRoles != 0 && (probe.isComplaintWidespread || ownRole != wire.RoleKey) {
+		if probe.complainantRoles != 0 && (probe.isComplaintDecisive || ownRole != wire.RoleKey) {
 			m.decisiveComplaintAt = now
 		}
 	} else if peers := m.groups[ownRole]; peers != nil {

@@ -420,3 +420,33 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyALastingComplaintOfOneCallerIsDecisive(t *testing.T) {
+	const callerCount = 12
+	for _, role := range []wire.Role{wire.RoleGateway, wire.RoleStorage} {
+		t.Run(role.String(), func(t *testing.T) {
+			virtualtime.RunInProcess(t, func(t *testing.T) {
+				c := startTestCluster(t, callerCount, callerCount)
+				culprit := c.keyNodes[0]
+				cutCaller := func(index int) {
+					c.degradeLinks(cutLatency, func(a, b *testNode) bool { return a == culprit && b.role == role && b.index == index })
+				}
+				// Some caller complains most of the time, but none of them for lastingComplaintDuration.
+				for index := range callerCount {
+					cutCaller(index)
+					for deadline := time.Now().Add(lastingComplaintDuration - roundDuration); time.Now().Before(deadline); time.Sleep(roundDuration) {
+						if culprit.GetSlowness() != NotSlow && !culprit.MayBeSlowFromLoad() {
+							t.Fatalf("MayBeSlowFromLoad = false during short cut %d, expected true", index)
+						}
+					}
+				}
+				cutCaller(0)
+				// A storage node needs two idle rounds and then several quick ones to complain about a node that is already slow.
+				time.Sleep(lastingComplaintDuration + 4*idleInterval)
+				if slowness, mayBeLoad := culprit.GetSlowness(), culprit.MayBeSlowFromLoad(); !slowness.IsUnreachable() || mayBeLoad {
+					t.Errorf("slowness = %q and MayBeSlowFromLoad = %t during a lasting cut, expected an unreachable node and false", slowness, mayBeLoad)
+				}
+			})
+		})
+	}
+}

@@ -77,8 +77,8 @@ type message struct {
 	unreachableNodes []wire.NodeID
 	// complainantRoles holds the roles of the nodes that have told the prober that they cannot reach the recipient.
 	complainantRoles wire.Role
-	// isComplaintWidespread is the result of voteTable.isComplaintWidespread for the recipient.
-	isComplaintWidespread bool
+	// isComplaintDecisive is the result of voteTable.isComplaintDecisive for the recipient.
+	isComplaintDecisive bool
 	// gatewayState is set in a gateway's probe, and gatewayCounts in an answer.
 	gatewayState  gatewayState
 	gatewayCounts gatewayCounts
@@ -103,7 +103,7 @@ func (m *message) encode() []byte {
 	payload := append(wire.AppendUvarint(make([]byte, 0, 48), uint64(latency)), byte(slices.Index(encodedDiskStates, m.Disk)))
 	payload = append(payload, byte(m.Slowness), byte(m.opinion), byte(m.complainantRoles))
 	payload = wire.AppendBool(wire.AppendBool(payload, m.isDoubted), m.IsRecovering)
-	payload = wire.AppendBool(payload, m.isComplaintWidespread)
+	payload = wire.AppendBool(payload, m.isComplaintDecisive)
 	payload = wire.AppendUvarint(payload, uint64(m.syncs.mean))
 	payload = wire.AppendUvarint(payload, uint64(m.syncs.stallSum))
 	payload = wire.AppendUvarint(payload, uint64(m.proberCount))
@@ -135,7 +135,7 @@ func decodeMessage(payload []byte) (m message, _ error) {
 	decodeCount := func() int { return int(min(decoder.Uvarint(), maxProberCount)) }
 	decodeDuration := func(limit time.Duration) time.Duration { return time.Duration(min(decoder.Uvarint(), uint64(limit))) }
 	m.Slowness, m.opinion, m.complainantRoles = Slowness(decoder.Byte()), opinion(decoder.Byte()), wire.Role(decoder.Byte())
-	m.isDoubted, m.IsRecovering, m.isComplaintWidespread = decoder.Bool(), decoder.Bool(), decoder.Bool()
+	m.isDoubted, m.IsRecovering, m.isComplaintDecisive = decoder.Bool(), decoder.Bool(), decoder.Bool()
 	m.syncs = syncSummary{mean: decodeDuration(time.Minute), stallSum: decodeDuration(time.Minute)}
 	m.proberCount = decodeCount()
 	m.voteLifetime = decodeDuration(maxVoteLifetime)

@@ -163,7 +163,7 @@ func (g *probeGroup) buildProbeLocked(t *target, now time.Time) *message {
 		probe.unreachableNodes = g.unreachableNodes
 	}
 	probe.complainantRoles = t.complaints.getRoles(now)
-	probe.isComplaintWidespread = probe.complainantRoles != 0 && m.votes.isComplaintWidespread(t.id)
+	probe.isComplaintDecisive = probe.complainantRoles != 0 && m.votes.isComplaintDecisive(t.id)
 	probe.connectivity, probe.hasConnectivity = m.getConnectivityLocked()
 	return probe
 }

@@ -1,8 +1,8 @@
 package peerhealth
 
 import (
+	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -15,8 +15,10 @@ const (
 	minPeerVoteCount = 2
 	// One in verySlowVoteDivisor gateways suffices to make a node slow with opinionVerySlow.
 	verySlowVoteDivisor = 4
-	// A complaint is widespread if one in widespreadComplaintDivisor probers of one role makes it.
+	// A complaint is decisive if one in widespreadComplaintDivisor probers of one role makes it,
+	// or if one prober has made it in every probe for lastingComplaintDuration.
 	widespreadComplaintDivisor = 4
+	lastingComplaintDuration   = 3 * time.Second
 	// One in doubtfulVoteDivisor probers suffices to make the others probe more often.
 	doubtfulVoteDivisor = 16
 
@@ -29,11 +31,12 @@ const (
 
 // vote is the latest probe of one prober.
 type vote struct {
-	role             wire.Role
-	opinion          opinion
-	expiresAt        time.Time
-	gatewayState     gatewayState
-	unreachableNodes []wire.NodeID
+	role                  wire.Role
+	opinion               opinion
+	receivedAt, expiresAt time.Time
+	gatewayState          gatewayState
+	// unreachableSince holds when the prober began to complain about each node that it cannot reach.
+	unreachableSince map[wire.NodeID]time.Time
 	// hasConnectivity is set for a ready gateway that has probed both other roles.
 	connectivity    connectivity
 	hasConnectivity bool
@@ -63,13 +66,31 @@ func (t voteTable) countVotes(role wire.Role) (totalCount, slowCount, verySlowCo
 	return totalCount, slowCount, verySlowCount
 }
 
-// isComplaintWidespread reports whether enough of the gateways, or of the storage nodes, cannot reach node.
-func (t voteTable) isComplaintWidespread(node wire.NodeID) bool {
+// getComplaintStartTimes returns the vote.unreachableSince for a new probe of prober that lists unreachableNodes.
+func (t voteTable) getComplaintStartTimes(prober wire.NodeID, unreachableNodes []wire.NodeID, now time.Time) map[wire.NodeID]time.Time {
+	if len(unreachableNodes) == 0 {
+		return nil
+	}
+	startTimes := make(map[wire.NodeID]time.Time, len(unreachableNodes))
+	for _, node := range unreachableNodes {
+		startTimes[node] = cmp.Or(t[prober].unreachableSince[node], now)
+	}
+	return startTimes
+}
+
+// isComplaintDecisive reports whether enough of the gateways, or of the storage nodes, cannot reach node,
+// or one of them has not reached it for lastingComplaintDuration.
+func (t voteTable) isComplaintDecisive(node wire.NodeID) bool {
 	complaintCounts := map[wire.Role]int{}
 	for _, v := range t {
-		if slices.Contains(v.unreachableNodes, node) {
-			complaintCounts[v.role]++
+		since, isUnreachable := v.unreachableSince[node]
+		if !isUnreachable {
+			continue
 		}
+		if v.receivedAt.Sub(since) >= lastingComplaintDuration {
+			return true
+		}
+		complaintCounts[v.role]++
 	}
 	for role, complaintCount := range complaintCounts {
 		if totalCount, _, _ := t.countVotes(role); widespreadComplaintDivisor*complaintCount >= totalCount {
