@@ -64,6 +64,17 @@ A package or scenario is still repeated once if the detector fails an assertion 
 
 These found nothing: 3 runs of all 148 simulation tests, 60 of the other in-process tests in virtual time under the detector (without peerhealth), and 10 to 30 of each of 197 short test binaries.
 
+## False verdicts in the simulation
+
+The seed of a scenario fixes neither the order of goroutines nor the lost packets and pauses, and peer health decides from a few samples.
+
+| Test | Rate | Cause | State |
+|---|---|---|---|
+| `TestDelayedZoneBlamesNoOtherZone` blamed a healthy gateway | 1 in about 170 | With two of four nodes delayed, five of the latest nine answers can be late, so their median is. | Fixed: the median covers whole rounds. `TestDelayOfHalfOfTheNodesIsNotTheGateways` failed 20 of 20 runs before. |
+| The same test had a p99 of 300 ms | 1 in about 200 | The load balancer removed the gateway after 2.5 s, where 2 s are allowed. The reason is unknown. | Open |
+| `TestSaturatedHostsBlameNoNodeButADelayedOne` blamed a key node | 4 in 954 onsets | Saturation is recognized after 8 rounds, and a node can be slow after 4. | Open. Treating jitter in 2 of the last 8 rounds as saturation gave 0 in 960. |
+| `TestLossyGatewayIsRemoved` blamed the gateway's peer | 1 in 1,506 onsets | Probably, the first losses silence one connection before any other has stalled. | Open. Delaying complaints while the gateway suspects its own link gave 1 in 1,596. |
+
 ## Margins that were measured
 
 `TestOnlyTheFaultyNodeIsBlamed/small/delayed_gateway` allows 2 s. In 4,000 runs the verdict came after 1.2 to 1.6 s in 3,973, and before 1.9 s in the other 27. In 600 earlier runs the latest came after 1.9 s.

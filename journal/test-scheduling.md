@@ -60,9 +60,10 @@ linters about 2,500. So 12 minutes would need less work, not a better order.
 | f8935b2c | 25 min 42 s | 1 | `TestRoutingSendsEachUserToOneEndpoint` |
 | 36198394, refused by CI | Unknown | 1 | The [race detector crashed](intermittent-test-failures.md#a-crash-of-the-race-detector) |
 | 833712d1 | 35 min 10 s, on a mean of 11 cores | 1 | A trial of the admission window [refused other users](intermittent-test-failures.md#three-failures-found-by-repetition) |
+| 3a3f2fca | 27 min 21 s, on a mean of 12 cores | 2 | [False verdicts](intermittent-test-failures.md#false-verdicts-in-the-simulation) in two scenarios under the race detector |
 
 - `TestPowerLossKeepsWhatIsSyncedAndAnyPartOfTheRest` missed an outcome, because map iteration decided which file got which random draw.
 - `TestErasureFreesFullDisksAndVersionedDeleteWorks` waited in vain for a store to meet its full disk. Reclamation can free space after the test has filled the disks, as it did in 17 of 30 runs, by up to 52 MB.
   The test now fills them again, and passed those 30 runs. Before, 1 of 14 had not ended after 50 s, where the others took 36.
 
-Ten green runs in a row have not been shown.
+None of these runs was green, and the last two did not have the machine to themselves, so the time on 32 idle cores is unknown. The runner passed five packages on two cores.
