@@ -3,6 +3,7 @@ TOOLS_DIRECTORY ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shredstore/tools
 WITH_TOOLS = PATH='$(TOOLS_DIRECTORY)/bin':"$$PATH"
 DIST_DIRECTORY ?= dist
 ARCHIVE ?= shredstore-$(VERSION)-linux-$(shell go env GOARCH)
+ARCHIVE_FILES = README.md CHANGELOG.md docs journal deploy client/examples receipt/testdata/vectors
 # These platforms get only the commands that verify evidence offline.
 OFFLINE_PLATFORMS = darwin-amd64 darwin-arm64 windows-amd64
 GO_BUILD = go build -trimpath -ldflags '-X github.com/harbornote/shredstore/internal/api/wire.Release=$(VERSION)'
@@ -59,11 +60,11 @@ receipt-page:
 release: build build-offline receipt-page
 	mkdir -p $(DIST_DIRECTORY)
 	tar -czf $(DIST_DIRECTORY)/$(ARCHIVE).tar.gz --transform 's,^bin/verify.html,verify.html,;s,^,$(ARCHIVE)/,' \
-		bin/shredstore bin/verify.html README.md CHANGELOG.md docs journal deploy client/examples receipt/testdata/vectors
+		bin/shredstore bin/verify.html $(ARCHIVE_FILES)
 	cd $(DIST_DIRECTORY) && sha256sum $(ARCHIVE).tar.gz > $(ARCHIVE).tar.gz.sha256
 	for platform in $(OFFLINE_PLATFORMS); do \
 		archive=shredstore-$(VERSION)-$$platform; \
 		tar -czf $(DIST_DIRECTORY)/$$archive.tar.gz --transform "s,^bin/\($$platform/\)\?,,;s,^,$$archive/," \
-			bin/$$platform/* bin/verify.html docs receipt/testdata/vectors && \
+			bin/$$platform/* bin/verify.html $(ARCHIVE_FILES) && \
 		(cd $(DIST_DIRECTORY) && sha256sum $$archive.tar.gz > $$archive.tar.gz.sha256) || exit; \
 	done
