@@ -40,3 +40,9 @@ core has last touched. Sampling cut the recorder from 0.67% to about 0.2% of a g
 ## Not covered
 
 The time in the socket before the gateway reads a request. `TCP_INFO` has it, but a system call for each request costs more than all of the above. An event loop can take it from its own wake-up.
+
+## A newcomer's test
+
+A model that had only the manual and the binary was told that some saves were slow and traffic was high. One storage node's syncs were delayed by 150 ms, and one of 500 users sent 900 requests/s.
+It named both correctly in 17 s, with `status`, `trace`, `top` and `erasure list`. It missed the sync latency and the data directory in `status`, the leader in `trace --summary` and `partition list`,
+and the operations in `top`. Those were not added.
