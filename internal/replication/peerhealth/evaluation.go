@@ -135,7 +135,7 @@ func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration
 // isSaturatedLocked reports whether opinions need saturatedRule. The jitterLog of a key or storage node fills
 // late if it probes rarely or has few peers, so such a node also accepts what most gateways report about the role.
 func (g *probeGroup) isSaturatedLocked() bool {
-	return g.quality.isSaturated || g.monitor.summary[slices.Index(gatewayTargetRoles[:], g.role)].isSaturated
+	return g.quality.isSaturated || g.jitter.isRising() || g.monitor.summary[slices.Index(gatewayTargetRoles[:], g.role)].isSaturated
 }
 
 // omitIndex returns a copy of values without the element at index, which may be out of range.

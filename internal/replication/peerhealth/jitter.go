@@ -24,3 +24,7 @@ func (l *jitterLog) recordRound(jitter time.Duration) {
 }
 
 func (l *jitterLog) isSaturated() bool { return bits.OnesCount64(uint64(*l)) >= minJitterRoundCount }
+
+// isRising reports jitter in two of the last eight rounds. When saturation begins, the normal rules would
+// otherwise find a node slow before isSaturated is true.
+func (l *jitterLog) isRising() bool { return bits.OnesCount8(uint8(*l)) >= 2 }
