@@ -1,7 +1,7 @@
 # Release check of 0.6.0
 
 An independent tester ran the scripts of earlier bugs, the release archive and a rolling upgrade, on real processes. The machine was busy (load average 85 to 390 on 32 cores).
-Commits after 26a4b5b4 were not checked.
+Commits after e89e578b were not checked.
 
 ## Earlier bugs
 
@@ -44,11 +44,11 @@ Six scripts stop in their setup on this release. Their adapted copies pass.
 
 On ddebbec9 and 26a4b5b4, `make demo` and `make release` passed in a fresh clone. The README's quick start passed from the unpacked Linux archive, with an explicit `--endpoint-url` for `aws`.
 
-At 26a4b5b4 all 983 links in the Linux archive resolve; 12 did not at ddebbec9. **In the Windows archive, 16 of 220 do not**, because it lacks `journal`, `client` and the changelog. The macOS archives have the same documents.
+At ddebbec9, 12 links were broken in the Linux archive, and 27 in the Windows archive, which lacked `journal`, `client`, `deploy` and the changelog. At e89e578b all 988 links resolve in each of the four archives.
 
 ## Rolling upgrade from 0.5.0
 
-The cluster had 5 key nodes, 3 storage nodes, and 3 gateways behind HAProxy with the shipped configuration, without TLS. Clients never retried, and checked each response against a model, at about 500 requests/s.
+The cluster had 5 key nodes, 3 storage nodes, and 3 gateways behind HAProxy with the shipped configuration, without TLS. Clients never retried, and checked each response against a model, at a few hundred requests/s.
 They sent PUT, GET, DELETE, copies, listings, and conditional and multipart uploads, during an erasure wave.
 
 | Upgrade to | Requests | Failed | Wrong | Erasures | Slowest S3 request |
@@ -56,13 +56,14 @@ They sent PUT, GET, DELETE, copies, listings, and conditional and multipart uplo
 | ddebbec9 | 47,097 | 0 | 0 | 1,904 | 0.87 s |
 | 19354ab0 | 55,606 | 0 | 0 | 2,152 | 0.44 s |
 | 26a4b5b4 | 66,390 | **1** | 0 | 2,256 | 0.31 s |
+| e89e578b | 77,966 | 0 | 0 | 3,184 | 0.11 s |
 
 No request failed during the restart of a node. The one failure came at the reload of HAProxy with the new configuration, which closes idle client connections. In 60 further reloads 5 of 28,787 requests failed,
-and with `option idle-close-on-response` none of 28,887. The option must be in the configuration of the process that stops, and that of 0.5.0 lacks it.
+and with `option idle-close-on-response` none of 28,887. The shipped configuration now has that option. It acts in the process that stops, so the reload from 0.5.0's file can still fail a request, as the changelog says.
 
 After the upgrade:
 
-- Every object read back. All 789 sampled receipts, from before, during and after the upgrade, verified with both binaries and the trust file of 0.5.0.
+- Every object read back. All 1,187 sampled receipts, from before, during and after the upgrade, verified with both binaries and the trust file of 0.5.0.
 - The backup of 0.5.0 verified, and restored all users after the loss of every storage disk. Erased users kept getting 410. The checker then reported over 900 wrong answers for the later writes, so it can fail.
 - Both feeds, batches, RenameObject, quotas, KMS, restore points, `--rollback`, `trace`, `top` and `node maintenance` worked. The feeds, renames and quotas covered the objects of 0.5.0.
   Below cluster version 5, the feeds, batches, renames and quotas got 501.
