@@ -9,3 +9,11 @@
 - **Tests:** internal/cli/outcome_test.go, `TestOutcomeIsUnknownOnlyIfAChangeMayHaveArrived`, `TestLateCancellationIsNotCalledInForceWithoutTheArchive`.
 
 **Size of the change:** 308 lines added and 44 deleted, without tests.
+
+## A duplicate signal
+
+- **Found by** the release check: in 1 of 7 runs, `erase` printed nothing after `timeout --signal INT`.
+- **Cause:** `timeout` signals the process and then its group. The first signal restored the default action, so the second could end the process before its message. That applied to every command, `serve` and its seal store guard included.
+- **Fix:** signals within 1 s of the first count as its duplicates. A later one still ends the process.
+- **Measured:** with two SIGINTs 0 to 0.5 ms apart, `erase` printed nothing in 7 of 100 runs before the fix, and in 0 of 100 after it.
+- **Test:** `TestDuplicateSignalLetsTheCommandReportItsOutcome` in internal/cli/console.

@@ -24,8 +24,8 @@ OBJECT-61 was checked by reading only. For RESTORE-64's budget, only the existen
 
 - **DISK-7, 1 of 203 runs.** 70 s after a damaged last batch, `status` showed no under-replicated partition and `safe-to-stop` approved a node. After its SIGTERM, PUT and GET got 503 for at least 15 s.
   That run kept no node logs, and **the cause is unknown**. The script then passed 122 times, once alone, and a shorter form 80 times. That does not show that the load was the cause.
-- **ERASE-30, 1 of 7 runs.** `erase` printed nothing after `timeout --signal INT`, and the user was erased. `timeout` sends its signal twice, and a second signal ends the command by design.
-  That is the likely cause, but 50 further interruptions all printed their message.
+- **ERASE-30, 1 of 7 runs.** `erase` printed nothing after `timeout --signal INT`, and the user was erased. `timeout` sends its signal twice, and a second signal ended the command.
+  50 further interruptions all printed their message. The fault was then [forced and fixed](ERASE-30-unknown-outcomes.md#a-duplicate-signal).
 
 ### Adapted scripts
 

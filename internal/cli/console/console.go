@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -50,13 +51,22 @@ func NewCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 	return group
 }
 
-// Main runs the process's command line and returns its exit status. The first
-// SIGINT or SIGTERM cancels the command's context; a second ends the process.
+// duplicateSignalWindow is how long after the first signal further ones count as its duplicates.
+// timeout(1) signals both the process and its group, and a wrapper may forward a signal that the group has received.
+const duplicateSignalWindow = time.Second
+
+// Main runs the process's command line and returns its exit status. The first SIGINT or SIGTERM
+// cancels the command's context; another, at least duplicateSignalWindow later, ends the process.
 func Main(root *cobra.Command) int {
+	return Run(newSignalContext(duplicateSignalWindow), root, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+// newSignalContext returns a context that the first SIGINT or SIGTERM cancels. Both signals
+// regain their default action duplicateWindow after that.
+func newSignalContext(duplicateWindow time.Duration) context.Context {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
-	return Run(ctx, root, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+	context.AfterFunc(ctx, func() { time.AfterFunc(duplicateWindow, stop) })
+	return ctx
 }
 
 // Run executes one command line and returns its exit status.
