@@ -147,6 +147,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Every byte that reaches the disk](disk-bytes.md)
 - [The measurements behind the capacity page](capacity-measurements.md)
 - [Faults at full size](faults-at-full-size.md)
+- [The runs of 0.4.0 on many machines](scale-0.4.0.md)
 - [Why leaderships and gateways flapped at full size](flapping-at-full-size.md)
 - [Bases of the key archive at 40 million users](key-archive-bases-at-full-size.md)
 - [Every fault on real processes](fault-measurements.md)
@@ -157,6 +158,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Testing all features against one model](model-test.md)
 - [Independent check of the promises](independent-check.md)
 - [Independent check of 0.6.0](independent-check-0.6.0.md)
+- [The release check of 0.6.0](release-check-0.6.0.md)
 - [Dropping release 0.2.0 from mixed clusters](old-releases.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md)
 - [Intermittent test failures](intermittent-test-failures.md), and [those of the key service](key-service-tests.md)

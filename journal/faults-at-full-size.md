@@ -51,7 +51,7 @@ The typical write took 46 ms, 1.8 times the floor. The last ones were last for t
 
 ### Causes of the collapse
 
-1. **The key leadership changed 27 times, with one real failure.** The leader does the work, so its peers find it slow, and then its successor: see [flapping](flapping-at-full-size.md).
+1. **The key leadership changed 27 times, and only twice for a planned fault.** The leader does the work, so its peers find it slow, and then its successor: see [flapping](flapping-at-full-size.md).
 2. **No base of the key archive completed after the first fault.** Each new leader began again, and the abandoned parts stayed: see [the bases](key-archive-bases-at-full-size.md).
    They took 11 of the 24 GB that I had given the archive. No mirror was current either, so sign-ups and receipts stopped, as designed.
 3. **Then a new leader withheld the key of every live user.** It must not serve a key that a recovery could lose ([KEY-34](KEY-34-write-before-archived-creation.md)), and learns those keys from a buffer of 128 MiB.
@@ -71,3 +71,35 @@ Storing the list in the replicated state would end that too, but needs a new com
 2. Does the record of the clients' requests keep every promise through the same faults?
 
 Both depend on the number of keys, the erasure rate and separate machines, not on the write rate. So the key service keeps its full size, and everything else gets a quarter: 68 machines.
+
+### The run: commit 99a235f5
+
+**Both answers are yes. The latency target is missed again.** There were 9 record machines, 144 blob nodes on 24 machines, and 12 gateways that all 12 generators shared. 10 of the 40 million users had a note and sent requests.
+Other guests took a median of 13 to 15% of the CPU time, and up to 56%. Before the first fault, the bare relay had a median of 25 ms and a p99 of 225 ms. Every figure is from this one run.
+[The manual](../docs/scale.md) has the table of its phases.
+
+| | Before the fixes, at full size | After, at a quarter |
+|---|---|---|
+| Changes of the key leader | 27 | 2: one killed, one cut off |
+| A base of the key archive after the first fault | None in 12 minutes | 5.7 GB in 140 s; no abandoned part remained |
+| Mirrors | None current for minutes | All current in 72 of 78 samples |
+| Receipt p50; p99 before the first fault, s | 3.9; 8.2 | 0.7; 2.0 |
+| Receipts | 68% | All 2,001,600 |
+| Missed writes | 19% | 0.5% |
+| Recovery point | Over a minute, then stopped | 7 to 41 s |
+
+The runs differ in more than the fixes: the key leader had a quarter of the gateways and lookups, and the archive's disk did not fill. So this run does not show that the full size holds, and it did not exercise the fix of cause 3.
+
+The checker recorded 467,321 requests to three gateways, one in each zone, and found no violation. All 480,000 objects of the read-back were right. `inspect` was not run.
+
+| Phase | Limit, and how it is counted | Half; 90%; last | Computing; sending; disk busy | Why the last were last |
+|---|---|---|---|---|
+| Create 30 million users | 95 s: three quarters of the first run's limit | 195; 198; 203 s | Not evaluated | No tail: all wait for the key leader |
+| Write 10 million notes | Not counted | 97; 117; 125 s | Not evaluated | Not traced |
+| A write, in seconds 20 to 143 | 25 ms typical, 233 ms for the slowest 1%: the bare relay | **45 ms, 1.8 times the limit.** The generators' p99: 251; 1,860 ms; over 1% missed | Gateways 25%; 27%. Record nodes 24%; 12%; 16%. Key leader 35%; 12%; 16%. The rest waits for round trips. | Ten generators had a p99 of 203 to 274 ms, which is 0.9 to 1.2 times the floor. The other two had medians of 0.2 and 3.6 s with the same gateways, so the delay was on their own side; one had all the timeouts |
+
+The mean request spent 13.0 ms in `network`, 10.1 in `raft`, 3.8 in `batch`, 2.3 each in `socket` and `sync`, 1.5 in `reply` and 0.7 in `key`. 4.7% of the requests looked up a key, against a target of 2%;
+requests that the bounded load diverts among 12 gateways probably cause most of that.
+
+**What stands in the way.** The floor's p99 is 4.5 times the target, so these machines cannot show 50 ms. Receipts wait up to 36 s for the leases of gateways that are cut off, as designed.
+A link that was delayed by 100 ms still cost 1.2% of the writes during 22 s. The full size was not repeated, because the pool's budget did not allow it.

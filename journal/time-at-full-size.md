@@ -12,7 +12,7 @@ On one machine all hops share 32 cores and one disk, and that disk sets the tail
 
 **Size.** No more than 500 machines were available, so the 600 storage nodes ran on 398: 36 record machines of 5 cores, and 564 blob nodes on 362 machines of 1 core.
 48 gateways had 4 cores, 48 generators 2, and 5 key nodes 8. There were 40 million users with one note each, and 114 partitions. The key archive was on, and backups were off.
-The load was that of [scale.md](../docs/scale.md), without faults, and for 120 s instead of 620. Every figure is from one run. No answer was wrong, and all 468,000 receipts verified.
+The load was that of [the run of 0.4.0](scale-0.4.0.md), without faults, and for 120 s instead of 620. Every figure is from one run. No answer was wrong, and all 468,000 receipts verified.
 `experiments/fullsize` has the method.
 
 **The hosts were busy.** Other guests took a median of 9 to 13% of a machine's CPU time, and 40% or more from a tenth of the gateways and record machines. The floor's p99 was 277 ms,

@@ -1,6 +1,6 @@
-// Command scaleplot draws the plots of docs/scale.md from the CSV files in a directory:
+// Command scaleplot draws the plots of journal/scale-0.4.0.md from the CSV files in a directory:
 //
-//	go run ./cmd/scaleplot docs/scale
+//	go run ./cmd/scaleplot journal/scale
 package main
 
 import (

@@ -9,7 +9,7 @@ import (
 )
 
 func TestCommittedPlotsMatchData(t *testing.T) {
-	const committedDirectory = "../../docs/scale"
+	const committedDirectory = "../../journal/scale"
 	directory := t.TempDir()
 	if err := errors.Join(os.CopyFS(directory, os.DirFS(committedDirectory)), plotLargeRun(directory), plotScaling(directory)); err != nil {
 		t.Fatal(err)
@@ -18,7 +18,7 @@ func TestCommittedPlotsMatchData(t *testing.T) {
 		expected, expectedErr := os.ReadFile(filepath.Join(directory, name))
 		actual, actualErr := os.ReadFile(filepath.Join(committedDirectory, name))
 		if err := errors.Join(expectedErr, actualErr); err != nil || !bytes.Equal(actual, expected) {
-			t.Errorf("%s differs from the output of `go run ./cmd/scaleplot docs/scale` (error: %v)", name, err)
+			t.Errorf("%s differs from the output of `go run ./cmd/scaleplot journal/scale` (error: %v)", name, err)
 		}
 	}
 }

@@ -4,7 +4,7 @@
 //	shredstore bench --users 40000000 --user-prefix bench-a --setup-only
 //	keylookups -token-file gateway.token -users 40000000 -user-prefix bench-a
 //
-// docs/scale.md has the results.
+// journal/scale-0.4.0.md has the results.
 package main
 
 import (
