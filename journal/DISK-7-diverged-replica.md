@@ -10,3 +10,15 @@
 - **Wrong guess:** entries of the leader's own term were first exempt from the check. The second test showed that a rollback can reuse a term.
 - **Tests:** `TestDivergedReplicaCountsTowardNoMajority`, `TestRollbackOfAVoteReusesNoTerm` and `TestTermStartsOutliveTheirSegmentsButNotTheirReplica` in internal/replication/multiraft, `TestDivergedReplicaIsKeptAndRebuilt` in internal/controller.
 - **Cost:** two fields of existing messages are now filled. Nodes of 0.4.0 leave them empty and are not checked. Each truncation writes up to 32 records without entries, which 0.4.0 ignores. An election after a restart takes a second round if a voter is down, and its term then takes 6 bytes in each message.
+
+## A leadership transfer bypassed the recovery
+
+- **Found by** the release check. In 1 of 203 runs of `former-leader-never-catches-up`, PUT and GET got 503 although `status` and `safe-to-stop` saw no fault. That run kept no logs.
+- **Wrong guess:** a replica that counts as current but cannot vote. The script's steps passed 120 seeds of the cluster simulation, with random roles, pauses, CPU starvation and slow syncs; its pauses do not stop timers.
+  The run's duration excludes that guess. Without a majority the last requests take 40 s, which with the script's sleeps exceeds the 123 s of that run. So the gateway refused at once, as it does after the loss of an entry.
+- **Cause:** `MsgTimeoutNow` started a campaign without the checks of the recovery. A leader that resumes from a pause still counts the restarted follower as caught up, and may hand over before a heartbeat reveals the loss.
+  The follower then won with its own vote and the stale replica's, **without an acknowledged write**. The former leader was kept as a returned replica and rebuilt, so `status` counted no partition as under-replicated.
+- **Fix:** a recovering replica ignores a transfer until a leader has sent it a commit index and it may vote for its own log. The leader abandons an ignored transfer after 400 ms.
+- **Evidence:** a build that forced the transfer to arrive before the first heartbeat gave the release check's exact output in 3 of 4 runs on real processes, and with the fix in 0 of 4.
+  An unmodified binary did not lose the race in 12 runs with a SIGTERM to the paused leader. That the original run had this cause is therefore an inference.
+- **Test:** `TestTransferElectsNoReplicaThatLostEntries` in internal/replication/multiraft/core. All 12 seeds fail without the fix.

@@ -23,7 +23,7 @@ OBJECT-61 was checked by reading only. For RESTORE-64's budget, only the existen
 ### Two failures that did not repeat
 
 - **DISK-7, 1 of 203 runs.** 70 s after a damaged last batch, `status` showed no under-replicated partition and `safe-to-stop` approved a node. After its SIGTERM, PUT and GET got 503 for at least 15 s.
-  That run kept no node logs, and **the cause is unknown**. The script then passed 122 times, once alone, and a shorter form 80 times. That does not show that the load was the cause.
+  That run kept no node logs. The script then passed 122 times, once alone, and a shorter form 80 times. A race with the same output was later [forced and fixed](DISK-7-diverged-replica.md#a-leadership-transfer-bypassed-the-recovery).
 - **ERASE-30, 1 of 7 runs.** `erase` printed nothing after `timeout --signal INT`, and the user was erased. `timeout` sends its signal twice, and a second signal ended the command.
   50 further interruptions all printed their message. The fault was then [forced and fixed](ERASE-30-unknown-outcomes.md#a-duplicate-signal).
 

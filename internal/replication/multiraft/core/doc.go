@@ -19,7 +19,8 @@
 // exchanges log positions with all voters, or after 500 ms with those that answered, so a bare majority resumes after
 // a full outage. After a crash, a partition's replica waits up to 30 s for a voter that is silent (paused, cut off or
 // booting), but not for one whose host refuses connections. It then votes only for a candidate that has every entry
-// that any peer reported as committed. For 5 s it also requires the longest log among the reachable peers.
+// that any peer reported as committed. For 5 s it also requires the longest log among the reachable peers. The same
+// rules apply to its vote for itself, also in a leadership transfer.
 //
 // An unreadable last batch may be a torn write, or damage to entries that were acknowledged. Until it has caught up,
 // each replica of that log votes only for the longest log among the voters, and only once the voters that it has not

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -67,6 +69,50 @@ func TestDamagedLastBatchLosesNoEntry(t *testing.T) {
 			}
 		}
 		s.commitCommand(10 * time.Second)
+	})
+}
+
+// A leader that resumes from a pause can hand over before it notices that the successor has restarted.
+func TestTransferElectsNoReplicaThatLostEntries(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		leader, followers := s.findLeader()
+		successor, stale := followers[0], followers[1]
+		s.isolateNode(stale)
+		recordCount, term := successor.store.SyncedCount, leader.replica.raftStatus.Term
+		s.commitCommand(time.Second)
+		s.runFor(100 * time.Millisecond)
+		isTransferSent := false
+		s.dropsMessage = func(m *Message) bool {
+			isTransferSent = isTransferSent || m.Type == raftpb.MsgTimeoutNow
+			return m.getSender() == leader.id && m.Type != raftpb.MsgTimeoutNow // A heartbeat would reveal the loss.
+		}
+		leader.pausedUntil = s.now + time.Second
+		leader.deliver(func(r *Replica) { r.TransferLeadershipTo(successor.id.Node()) })
+		successor.crash()
+		s.runFor(500 * time.Millisecond)
+		// A key node's replica does not wait for a silent voter after a rollback.
+		if seed%2 == 0 || !IsPartition(s.group) {
+			successor.damageTail(recordCount)
+		} else {
+			successor.truncateStore(recordCount)
+		}
+		successor.boot()
+		clear(s.isCut)
+		s.runFor(time.Second)
+		if !isTransferSent {
+			s.fail("the leader sent no MsgTimeoutNow")
+		}
+		for leaderTerm, id := range s.leaders {
+			if leaderTerm > term && id != leader.id {
+				s.fail("replica %s leads in term %d without the acknowledged entries of term %d", id, leaderTerm, term)
+			}
+		}
+		leader.crash()
+		s.dropsMessage = nil
+		s.endFaults()
+		s.commitCommand(10 * time.Second)
+		s.checkConvergence()
 	})
 }
 

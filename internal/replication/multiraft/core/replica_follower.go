@@ -33,6 +33,9 @@ func (r *Replica) receiveFromLeader(m *Message) {
 	if r.log.IsRestoring && m.Type != raftpb.MsgHeartbeat {
 		return
 	}
+	if m.Type == raftpb.MsgTimeoutNow && !r.canAcceptTransfer() {
+		return
+	}
 	if m.Term < r.raftStatus.Term || m.Type == raftpb.MsgTimeoutNow {
 		r.step(m.Message)
 		return

@@ -122,6 +122,12 @@ func (r *Replica) canVoteFor(position raftlog.EntryID) bool {
 	return !r.mayLackObservedEntry(position)
 }
 
+// canAcceptTransfer reports whether MsgTimeoutNow may start a campaign, in which the replica votes for itself. The
+// leader may have selected it for acknowledgments from before its restart, whose entries its disk has since lost.
+func (r *Replica) canAcceptTransfer() bool {
+	return r.recovery == nil || r.recovery.catchUpIndex > 0 && r.canVoteFor(r.log.GetLastPosition())
+}
+
 // skipUnknownTerms ends the first election in which a restarted replica would vote without every
 // voter's report, and reports whether it did. The replica may have lost a vote in term, and the
 // entries of two leaders of one term could not be told apart.
