@@ -31,7 +31,7 @@ func TestSmallRequestsWaitForStorageWithoutGoroutines(t *testing.T) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	for _, node := range cluster.ListNodes(wire.RoleStorage) {
-		node.Pause()
+		node.Freeze() // A node that has not stopped yet would answer a request.
 		defer node.Resume()
 	}
 	for range requestCount {
