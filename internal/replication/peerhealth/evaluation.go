@@ -1,6 +1,7 @@
 package peerhealth
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -63,7 +64,7 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 		g.stalls = nil
 	}
 	g.hasQuality = len(g.targets) > 0
-	g.answeredDelay = max(findLowerMedian(g.listLatestRoundTripsLocked(len(current.targets))), timerLateness)
+	g.answeredDelay = max(findTypicalRoundTrip(g.latestRoundTrips[:]), timerLateness)
 	g.quality = pathQuality{
 		lostPercent: uint8(100 * lostCount / max(len(g.targets), 1)),
 		delay:       max(findLowerMedian(delays), g.answeredDelay),
@@ -80,14 +81,16 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 	g.lacksMajority, g.silentCount = lacksMajority, silentCount
 }
 
-// listLatestRoundTripsLocked returns the answers of whole rounds if targetCount is even. With one more answer,
-// a delay of exactly half of the nodes would reach the median, and seem to be the prober's.
-func (g *probeGroup) listLatestRoundTripsLocked(targetCount int) []time.Duration {
-	count := len(g.latestRoundTrips)
-	if targetCount > 0 && targetCount%2 == 0 {
-		count -= count % targetCount
+// findTypicalRoundTrip returns the median of roundTrips, but at most a duration that most of their nodes have reached.
+// When the interval between rounds grows, the late answers of several rounds arrive together, so a few nodes can have most of them,
+// and their delay would seem to be the prober's.
+func findTypicalRoundTrip(roundTrips []roundTrip) time.Duration {
+	var durations []time.Duration
+	longestByNode := map[wire.NodeID]time.Duration{}
+	for _, r := range roundTrips {
+		durations, longestByNode[r.node] = append(durations, r.duration), max(longestByNode[r.node], r.duration)
 	}
-	return slices.Clone(g.latestRoundTrips[:count])
+	return min(findLowerMedian(durations), findLowerMedian(slices.Collect(maps.Values(longestByNode))))
 }
 
 // judgeTargetsLocked compares each probed node with the others, and lists the nodes to complain about.

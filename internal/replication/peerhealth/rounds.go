@@ -77,9 +77,15 @@ type probeGroup struct {
 	stalls        stallLog
 	jitter        jitterLog
 	// latestRoundTrips holds those of the latest answers from any node, newest first.
-	latestRoundTrips [rotationCount + focusCount]time.Duration
+	latestRoundTrips [rotationCount + focusCount]roundTrip
 	// answeredDelay is quality.delay without the probes that are still pending.
 	answeredDelay time.Duration
+}
+
+// roundTrip is one answered probe.
+type roundTrip struct {
+	node     wire.NodeID
+	duration time.Duration
 }
 
 // round is one set of simultaneous probes.
@@ -240,7 +246,7 @@ func (g *probeGroup) sendProbe(ctx context.Context, t *target, payload []byte, s
 	}
 	t.answeredProbeAt = sentAt
 	copy(g.latestRoundTrips[1:], g.latestRoundTrips[:])
-	g.latestRoundTrips[0] = t.latestRoundTrip
+	g.latestRoundTrips[0] = roundTrip{node: t.id, duration: t.latestRoundTrip}
 	if decodingErr == nil {
 		t.peer.RecordReport(answer.Report, now)
 		g.monitor.reportedCounts = answer.gatewayCounts
