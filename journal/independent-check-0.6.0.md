@@ -77,6 +77,11 @@ No fault of the product was found. One observation remains: just after `key-serv
 In two of three early runs of the mirror scenario, the rule for `safe-to-stop` took that short list for the whole cluster, and reported 16 approvals that relied on the omitted nodes. `test/promises` has the same weakness, but none of its tests recovers the key service.
 The extension now uses the longest list. Its first run also had three mistakes of its own: it misread KMS error codes, expected `existed` for unknown users, and left nine live users out of the count for `audit`.
 
+## The repetition after the last fixes of losses
+
+The unchanged check ran again on 55fa9b66, beside the full test suite. All 20 verdicts held, in 1,023,807 requests with 145,776 verified receipts.
+[A run on 68 machines](faults-at-full-size.md) added power loss, a slow disk and an S3 repository, with the repository's own checker.
+
 ## Not covered
 
 - Power loss: a killed process keeps the page cache. Full or failing disks, wrong clocks, TPMs, an S3 repository, and upgrades from 0.5.0.
