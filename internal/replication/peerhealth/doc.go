@@ -59,7 +59,7 @@
 //   - A typical node answers it 150 ms later than three times what a typical gateway sees, or its own timers fire that
 //     late.
 //   - The answers of most nodes have stalled by 100 ms five times in 3 s, and four times as often as for a typical
-//     gateway.
+//     gateway. Three times keep it unready.
 //   - No replica of some partition answers it, and a typical gateway has lost fewer partitions. With more than nine
 //     storage nodes this must hold 0.25 s longer for every further six.
 //   - It reaches neither a majority of the key nodes nor one of the storage nodes, as in an isolated zone.

@@ -125,7 +125,7 @@ func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration
 		return
 	}
 	minRoundCount := minFailedRoundCount
-	if findUpperMedian(stallCounts) > 0 || g.quality.isSaturated {
+	if findUpperMedian(stallCounts) > 0 || g.quality.isSaturated || g.monitor.hasNoisyLinksLocked(now) {
 		minRoundCount = minNoisyFailedRoundCount
 	}
 	for _, t := range g.targets {
@@ -133,6 +133,24 @@ func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration
 			g.unreachableNodes = append(g.unreachableNodes, t.id)
 		}
 	}
+}
+
+// hasNoisyLinksLocked reports whether one in noisyLinkDivisor of the nodes that a gateway watches, of either role, has
+// stalled recently although it is neither slow nor silent. Packet loss can silence one link before a typical one stalls.
+func (m *Monitor) hasNoisyLinksLocked(now time.Time) bool {
+	if m.config.Role != wire.RoleGateway {
+		return false
+	}
+	stalledNodes, targetCount := map[wire.NodeID]bool{}, 0
+	for _, group := range m.groups {
+		targetCount += len(group.targets)
+		for _, s := range group.stalls {
+			if peer := m.GetPeer(s.node); peer.GetReport(now).Slowness == NotSlow && !peer.isSilent() {
+				stalledNodes[s.node] = true
+			}
+		}
+	}
+	return noisyLinkDivisor*len(stalledNodes) >= targetCount
 }
 
 // isSaturatedLocked reports whether opinions need saturatedRule. The jitterLog of a key or storage node fills

@@ -32,3 +32,36 @@ func TestTypicalRoundTripIsLongOnlyIfMostAnswersAndMostNodesAreLate(t *testing.T
 		}
 	}
 }
+
+func TestFewerStallsKeepAGatewayUnreadyThanMakeItSo(t *testing.T) {
+	own := pathQuality{stallCount: minUnreadyStallCount}
+	for _, test := range []struct{ isUnready, isSaturated, expectsReason bool }{{false, false, false}, {true, false, true}, {true, true, false}} {
+		if reason := describeStalls(wire.RoleKey, own, pathQuality{isSaturated: test.isSaturated}, test.isUnready); (reason != "") != test.expectsReason {
+			t.Errorf("%+v: reason = %q", test, reason)
+		}
+	}
+}
+
+func TestLinksAreNoisyIfAnEighthOfTheAnsweringNodesHaveStalled(t *testing.T) {
+	const stalledNode = wire.NodeID(1)
+	for _, test := range []struct {
+		role               wire.Role
+		storageNodeCount   int
+		isSilent, expected bool
+	}{
+		{wire.RoleGateway, 3, false, true},
+		{wire.RoleGateway, 3, true, false},
+		{wire.RoleGateway, 4, false, false},
+		{wire.RoleStorage, 3, false, false},
+	} {
+		m, now := NewMonitor(MonitorConfig{Role: test.role}), time.Now()
+		m.groups[wire.RoleKey] = &probeGroup{targets: make([]*target, keyNodeCount), stalls: stallLog{{node: stalledNode, sentAt: now}}}
+		m.groups[wire.RoleStorage] = &probeGroup{targets: make([]*target, test.storageNodeCount)}
+		if test.isSilent {
+			m.GetPeer(stalledNode).RecordFailure(now)
+		}
+		if actual := m.hasNoisyLinksLocked(now); actual != test.expected {
+			t.Errorf("%+v: hasNoisyLinksLocked = %t", test, actual)
+		}
+	}
+}

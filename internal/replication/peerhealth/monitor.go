@@ -327,7 +327,7 @@ func (m *Monitor) compareGatewaysLocked(own connectivity) comparison {
 		result.lacksPartition = result.lacksPartition || own[index].lostPartitionCount > 0
 		if group.latestSummary != nil {
 			other := group.latestSummary[index]
-			stalls = cmp.Or(stalls, describeStalls(role, own[index], other))
+			stalls = cmp.Or(stalls, describeStalls(role, own[index], other, m.GetImpairment() != ""))
 			isSaturated = isSaturated || other.isSaturated
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	// packets or a shortage of CPU time, if that is more than stallRatio times the count of a typical gateway.
 	minGatewayStallCount = 5
 	stallWindow          = 3 * time.Second
+	// minUnreadyStallCount keeps a gateway unready. Without requests and bursts, the same packet loss stalls fewer probes.
+	minUnreadyStallCount = 3
 	// impairmentDelay is how long the comparison must hold. If all gateways share a fault,
 	// each of them has learned that by then.
 	impairmentDelay = 700 * time.Millisecond
@@ -175,10 +177,12 @@ func (t voteTable) summarizeConnectivity() (summary connectivity, exists bool) {
 
 // describeStalls returns the empty string unless the answers of role stall much more often for own than for other.
 // A delay that has just begun for all gateways also counts as stalls, so other must have none.
-func describeStalls(role wire.Role, own, other pathQuality) string {
+func describeStalls(role wire.Role, own, other pathQuality, isUnready bool) string {
 	minCount := uint8(minGatewayStallCount)
 	if other.isSaturated {
 		minCount = minSaturatedStallCount
+	} else if isUnready {
+		minCount = minUnreadyStallCount
 	}
 	if own.stallCount < minCount || int(own.stallCount) <= stallRatio*int(other.stallCount) || other.delay >= roundDuration {
 		return ""

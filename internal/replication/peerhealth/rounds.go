@@ -35,8 +35,10 @@ const (
 
 	// A node that has failed in minFailedRoundCount rounds in a row is reported to its peers.
 	minFailedRoundCount = 4
-	// minNoisyFailedRoundCount replaces it if a typical node has stalled too, as with a prober that loses packets.
+	// minNoisyFailedRoundCount replaces it if a typical node has stalled too, or for a gateway one in noisyLinkDivisor
+	// nodes, as with a prober that loses packets.
 	minNoisyFailedRoundCount = 16
+	noisyLinkDivisor         = 8
 	maxComplaintCount        = 64
 	// settlingDuration is how long a prober blames no node after it has lost or regained a majority
 	// of them. Its connections fail and recover at different times within it.
