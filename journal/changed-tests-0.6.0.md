@@ -26,6 +26,24 @@ Tests in `internal/` that changed earlier in the release were not read. Nothing 
 | `TestStartOfAnOverloadKeepsTheThroughput`, new in this release, expects 80% for 5 s instead of 85% and then 88% | The higher figures needed refusals delayed by 4 s, which gained nothing on real processes and was reverted. |
 | Tests wait for idle logs before they take data directories away, and one recovery passes `--storage-lost` | They make the state that the test assumes certain. The assertions are unchanged. |
 
+## The last changes of tests
+
+Another reader checked the remaining commits, up to 1c2d92c7. None is less strict or hides a loss.
+
+| Change | Verdict |
+|---|---|
+| The export test stops the third replica before its last write | With one partition, that write makes both returning replicas current. Every assertion is unchanged. |
+| `unmountDataDirectories` waits for idle logs | It only removes an accidental lag. Tests that return an older replica on purpose still do. |
+| `TestRecoveredPartitionServesOnlyOnceTheKeyArchiveHasIt` passes `--storage-lost` | No mirror is running, and the later comparison is skipped, so the repository alone must supply the incarnation. |
+| `TestEachRunbookRecoversItsLoss` reads runbooks instead of a table | The 17 losses and their commands were extracted from both pages, and are identical. A missing or additional title fails. |
+| The simulation shares `CheckRedundancy` with the harness | The conditions moved unchanged. |
+| Everything else | New tests, comments, and the path of one page. |
+
+That reader also read the gap of a partial restore point, the lasting complaint and the first second of saturation, and found no loss or wrong answer.
+The gap can only grow, and it counts a lagging partition even if the restore selects none of its users. Peer health affects only timing.
+
+The same reader then changed three tests and the start of MinIO, [for failures in CI](intermittent-test-failures.md#failures-in-the-last-runs-of-ci). Those changes have had no second reader.
+
 ## The race detector
 
 - A process is repeated once, and only if the detector's own assertion ended it before any reported race or failed test. A second crash fails.

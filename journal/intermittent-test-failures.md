@@ -70,10 +70,20 @@ The seed of a scenario fixes neither the order of goroutines nor the lost packet
 
 | Test | Rate | Cause | State |
 |---|---|---|---|
-| `TestDelayedZoneBlamesNoOtherZone` blamed a healthy gateway | 1 in about 170 | With two of four nodes delayed, five of the latest nine answers can be late, so their median is. | Fixed: the median covers whole rounds. `TestDelayOfHalfOfTheNodesIsNotTheGateways` failed 20 of 20 runs before. |
-| The same test had a p99 of 300 ms | 1 in about 200 | The load balancer removed the gateway after 2.5 s, where 2 s are allowed. The reason is unknown. | Open |
-| `TestSaturatedHostsBlameNoNodeButADelayedOne` blamed a key node | 4 in 954 onsets | Saturation is recognized after 8 rounds, and a node can be slow after 4. | Open. Treating jitter in 2 of the last 8 rounds as saturation gave 0 in 960. |
-| `TestLossyGatewayIsRemoved` blamed the gateway's peer | 1 in 1,506 onsets | Probably, the first losses silence one connection before any other has stalled. | Open. Delaying complaints while the gateway suspects its own link gave 1 in 1,596. |
+| `TestDelayedZoneBlamesNoOtherZone` blamed a healthy gateway | 1 in about 170 | With two of four nodes delayed, five of the latest nine answers can be late, so their median is. | Fixed, first by a median of whole rounds, and then as in the next row. `TestDelayOfHalfOfTheNodesIsNotTheGateways` failed 20 of 20 runs before. |
+| The same test had a p99 of 300 ms | 1 in about 200 | When the interval between rounds grows, two of five key nodes can have most of the latest nine answers. Healthy gateways then reported the delay too, which restarted the comparison. | Fixed: most nodes must also have reached that median. Among monitors alone, 28 of 329 onsets took over 2 s and 52 blamed a storage node; afterwards none of 1,977 took 1.7 s or blamed one. |
+| `TestSaturatedHostsBlameNoNodeButADelayedOne` blamed a key node | 4 in 954 onsets | Saturation is recognized after 8 rounds, and a node can be slow after 4. | Fixed. Treating jitter in 2 of the last 8 rounds as saturation gave 0 in 960. |
+| `TestLossyGatewayIsRemoved` blamed the gateway's peer | 3 in 249 | Probably, the first losses silence one connection before another of that role has stalled. An estimate of 1 in 1,506 came from onsets without load. | Fixed: stalls of an eighth of a gateway's links, of either role, postpone its complaints. 0 in 234. |
+| In the same test, the gateway returned too early | 3 in 249 | An unready gateway sends no bursts, so its stall count stays near the threshold of five. | Fixed: three stalls keep it unready. 0 in 234. |
+| The same test had a p99 of 421 ms | 1 in 249 | The random losses took 2.1 s to make the gateway unready. | Open. It did not recur in those 234 runs, but nothing was changed for it. |
+
+## Failures in the last runs of CI
+
+- **`TestRollingUpgradeDuringARepositoryOutageKeepsSignUps` could not create a user,** in 12 of 26 runs. It omitted `safe-to-stop`, and restarted all three key nodes within the 500 ms between two reports.
+  If the first was elected again, no member had told it that its history was current, so the restart equaled a cold start. The documented approval needs those reports. With it, 68 of 68 runs passed.
+- **`TestSmallRequestsWaitForStorageWithoutGoroutines` never saw 20 waiting requests,** once. Only 19 failed, so a storage node had probably answered one before SIGSTOP took effect. The test now waits for the stop, and passed 229 runs.
+- **`TestRestoreOfRecordsThatShareAnUpload` found no MinIO,** once. Its output was discarded; the guess is that another socket took its ephemeral port. The harness now logs an early exit, and tries up to three ports.
+- **`TestRevertingAFixFailsTheSimulation`** named code that the handover backoff had replaced. Its scenario fails without the backoff too.
 
 ## Margins that were measured
 
