@@ -111,3 +111,38 @@ The worst of three runs still misses 50 ms. Its reads were unaffected, which fit
 | 95 µs for each request | Missed: [129 to 145](request-cost.md) | No function stands out. In a closed loop on 16 busy cores, system calls were 28% of a gateway and 24% of a storage node. Next came `memmove`, at 4 and 10%, and hashes and ciphers. Key nodes took about one core at any rate, for the erasure wave, the archive and lookups; no task of their leader had more than 15%. |
 | 8 gateways and 9 record nodes within 8% | Missed: 17 to 30% behind | [2.5 times the syncs and twice the packets](request-cost.md) for each request. An attempt to profile that shape failed on an overloaded machine. |
 | Versioned writes | Unchanged | Each [writes its predecessor again](request-cost.md), and only another format would avoid that. |
+
+## Ten minutes of 0.6.0
+
+`APP_RATE=80000 DURATION_SECONDS=600 scripts/benchmark-scenarios.sh app` on 21985079 offers 39,300 writes/s. That rate was expected to hold, because 0.4.0 had held it on memory that was written
+beforehand. **It did not.** All checks passed. No lower rate was tried, and the runs were not traced.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Seconds that the cores waited for the host, of about 21,400 | 139 | 1,614 | 2,341 |
+| Write median; p99, ms | 11; 137 | 14; 762 | 16; 416 |
+| Read median; p99, ms | 7; 19 | 8; 672 | 9; 270 |
+| Refused writes, of 23.5 million | 45,971 | 34,156 | 25,549 |
+| Seconds with a write p99 above 50 ms | 60 | 151 | 185 |
+| Disk, MB/s written; most GiB in use, with the system's files | 343; 51 | 339; 56 | 339; 56 |
+
+In run 1, 26 of the 40 periods of 15 s had a slow second for writes, and only 3 had one for reads, while 12 cores were idle. That fits the disk's episodes. One period had a second with over 1% of its writes refused,
+and reads of 1.7 s; its cause is not known. 0.4.0 had 12 to 21 slow seconds at the same disk rate, on another host. **Whether that is a regression is open**: it takes alternating ten-minute runs of both, on equally prepared memory.
+
+The photos account for about 27 MB/s, and the notes' three replicas for 199. So the disk receives about 1.6 bytes for each of theirs, with the key nodes' files.
+
+### HAProxy with many connections
+
+Through the shipped configuration, 3,072 connections in a closed loop got 3,700 to 4,300 requests/s, against 103,000 to 145,000 over direct HTTPS. By default HAProxy closes connections to servers instead of keeping them idle once a quarter of
+its file descriptors are in use, which is about 4,000 with `maxconn 8000`. The experiment fits that: TLS on both sides, 30,000 users, 4 s after a warm-up of 6 s, on a shared Xeon whose load varied.
+
+| Configuration | Connections | Thousand requests/s | HAProxy's CPU per request, µs |
+|---|---|---|---|
+| Shipped | 1,024 | 27; 50; 27 | 86; 68; 61 |
+| Shipped | 3,072 | 1.6; 3.5 | 4,920; 4,095 |
+| `tune.pool-low-fd-ratio 90`, `tune.pool-high-fd-ratio 95` | 3,072 | 35; 53; 29 | 85; 82; 74 |
+
+### Peers
+
+NATS met 50 ms only up to 10,500 to 14,600 writes/s in an open loop with overwrites, far below the 50,000 of an earlier closed loop with new keys. Its closed loop reached 44,400 to 49,200 at a p99 of 113 to 179 ms,
+and the checks counted 18, 2 and 0 wrong answers, presumably stale reads from followers.
