@@ -76,6 +76,8 @@ The seed of a scenario fixes neither the order of goroutines nor the lost packet
 | `TestLossyGatewayIsRemoved` blamed the gateway's peer | 3 in 249 | Probably, the first losses silence one connection before another of that role has stalled. An estimate of 1 in 1,506 came from onsets without load. | Fixed: stalls of an eighth of a gateway's links, of either role, postpone its complaints. 0 in 234. |
 | In the same test, the gateway returned too early | 3 in 249 | An unready gateway sends no bursts, so its stall count stays near the threshold of five. | Fixed: three stalls keep it unready. 0 in 234. |
 | The same test had a p99 of 421 ms | 1 in 249 | The random losses took 2.1 s to make the gateway unready. | Open. It did not recur in those 234 runs, but nothing was changed for it. |
+| `TestLossyStorageNodeHandsOver` had a p99 of 320 to 530 ms | 6 in 220 | In three runs, the verdict ended during the fault and was repeated. In the others it came after 1.2 to 1.9 s, and the handover was probably delayed by the same losses. | Open. No fix was tried. A longer verdict would also delay the recovery that the handover backoff depends on. |
+| `TestDelayedZoneBlamesNoOtherZone` again had a p99 of 300 ms | 1 in 170, after the fix above | The gateway was removed in time. Another gateway's requests to one partition still took a retry of 300 ms, probably at the former leader. | Open |
 
 ## Failures in the last runs of CI
 
