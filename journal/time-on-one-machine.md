@@ -142,6 +142,8 @@ its file descriptors are in use, which is about 4,000 with `maxconn 8000`. The e
 | Shipped | 3,072 | 1.6; 3.5 | 4,920; 4,095 |
 | `tune.pool-low-fd-ratio 90`, `tune.pool-high-fd-ratio 95` | 3,072 | 35; 53; 29 | 85; 82; 74 |
 
+The last row is now the shipped configuration.
+
 ### Peers
 
 NATS met 50 ms only up to 10,500 to 14,600 writes/s in an open loop with overwrites, far below the 50,000 of an earlier closed loop with new keys. Its closed loop reached 44,400 to 49,200 at a p99 of 113 to 179 ms,
