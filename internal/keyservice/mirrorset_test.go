@@ -45,6 +45,8 @@ func startMirroredCluster(t *testing.T, storageNodeCount int) *mirroredCluster {
 	})
 	c.waitForPins(c.nodes...)
 	c.waitForMirrors()
+	// The mirrors can be current before the repository has the command that names them.
+	testutil.WaitUntil(t, testTimeout, "the repository names the mirrors", func() bool { return c.getStatus().Archive.LagSeconds == 0 })
 	return c
 }
 
