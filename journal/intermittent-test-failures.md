@@ -86,10 +86,10 @@ The seed of a scenario fixes neither the order of goroutines nor the lost packet
 - **`TestSmallRequestsWaitForStorageWithoutGoroutines` never saw 20 waiting requests,** once. Only 19 failed, so a storage node had probably answered one before SIGSTOP took effect. The test now waits for the stop, and passed 229 runs.
 - **`TestRestoreOfRecordsThatShareAnUpload` found no MinIO,** once. Its output was discarded; the guess is that another socket took its ephemeral port. The harness now logs an early exit, and tries up to three ports.
 - **`TestRevertingAFixFailsTheSimulation`** named code that the handover backoff had replaced. Its scenario fails without the backoff too.
+- **`TestMirrorsRevealAnOldCopyOfTheRepository` repeated its drill for 18 minutes** under the race detector. It had copied the repository before that had the command which names the mirrors, so the drill knew none to compare.
+  That happened in 1 of 72 repetitions. The cluster's setup now waits for the repository, and 223 of 223 passed. Its assertions are unchanged.
 
 ## Margins that were measured
 
 `TestOnlyTheFaultyNodeIsBlamed/small/delayed_gateway` allows 2 s. In 4,000 runs the verdict came after 1.2 to 1.6 s in 3,973, and before 1.9 s in the other 27. In 600 earlier runs the latest came after 1.9 s.
 None failed, so the test and the product are unchanged.
-- **`TestMirrorsRevealAnOldCopyOfTheRepository` repeated its drill for 18 minutes** under the race detector. It had copied the repository before that had the command which names the mirrors, so the drill knew none to compare.
-  That happened in 1 of 72 repetitions. The cluster's setup now waits for the repository, and 223 of 223 passed. Its assertions are unchanged; the change has had no second reader.
