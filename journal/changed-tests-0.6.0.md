@@ -65,3 +65,8 @@ The same reader checked these for losses and wrong answers, by reading only, and
 | Handovers back off | They affect no election's safety. During a backoff, a key leader stays although under a quarter of the gateways cannot reach it. |
 
 The reading did find a [wrong approval of `safe-to-stop`](RESTORE-38-dead-node-unknown-after-key-recovery.md).
+
+## The last five changes
+
+A further reader found 390e97b0, f4e5e089, f0b425b9 and fff9b134 as strict as before. **55fa9b66 is weaker:** its upgrade now follows the documented `safe-to-stop`, so no test restarts all key nodes at once during
+an outage of the repository, which blocks sign-ups. That behavior is unchanged, and is listed in the known issues.
