@@ -88,6 +88,10 @@ The seed of a scenario fixes neither the order of goroutines nor the lost packet
 - **`TestRevertingAFixFailsTheSimulation`** named code that the handover backoff had replaced. Its scenario fails without the backoff too.
 - **`TestMirrorsRevealAnOldCopyOfTheRepository` repeated its drill for 18 minutes** under the race detector. It had copied the repository before that had the command which names the mirrors, so the drill knew none to compare.
   That happened in 1 of 72 repetitions. The cluster's setup now waits for the repository, and 223 of 223 passed. Its assertions are unchanged.
+- **Open: `TestTwiceTheCapacityOfDisksIsServedAtLowLatency` had a p99 of 253 ms,** against its limit of 250. It failed 5 of 143 repetitions, and 3 of 98 with the admission queue of 36198394, so the later changes did not cause it.
+  The usual p99 is 120 ms, and one run in twelve has 200 to 305. The cause was not traced, and neither the test nor the product was changed.
+
+The last four full runs took 18, 22 (ended by hand), 15 and 12.5 minutes, and had 3, 2, 0 and 1 failures. Only the last had the machine to itself.
 
 ## Margins that were measured
 
