@@ -18,13 +18,15 @@ const (
 	ClusterVersion4
 	// ClusterVersion5 is that of release 0.6.0.
 	ClusterVersion5
+	// ClusterVersion6 is that of release 0.7.0.
+	ClusterVersion6
 
 	// MinClusterVersion is that of the oldest release that may run beside this build. A cluster
 	// below it is raised to it by its controller, before that answers any node. So only code that
 	// reads stored data, or the key service's state, can find a lower version.
 	MinClusterVersion = ClusterVersion4
 	// MaxClusterVersion is the newest version that this build supports.
-	MaxClusterVersion = ClusterVersion5
+	MaxClusterVersion = ClusterVersion6
 )
 
 // Release names this build. The linker sets it in release builds.
