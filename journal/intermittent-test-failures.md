@@ -49,7 +49,7 @@ finds its timer expired runs it on its own thread. Two threads then use that con
 | **One thread while a bubble exists, under the detector only** | Chosen (`virtualtime.RunInProcess`). `cpus.GetCount` keeps the sizes of pools. One scenario took 14.4 s instead of 15.0 s. |
 
 The detector checks the order that synchronization establishes, so it needs no second thread. Every test also runs without it, on several threads. The linter refuses `synctest.Test`.
-A package or scenario is still repeated once if the detector fails an assertion before any reported race or failed test.
+The repetition is [deleted](K72-retry-after-detector-crash.md).
 
 ## Three failures found by repetition
 

@@ -71,7 +71,15 @@ func waitForCurrentVersion(t *testing.T, cluster *harness.Cluster) {
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	release, releaseVersion := harness.Version4Release, wire.ClusterVersion4
+	testRollingUpgrade(t, harness.Version4Release, wire.ClusterVersion4)
+}
+
+func TestRollingUpgradeFromVersion5FailsNoRequest(t *testing.T) {
+	t.Parallel()
+	testRollingUpgrade(t, harness.Version5Release, wire.ClusterVersion5)
+}
+
+func testRollingUpgrade(t *testing.T, release *harness.Release, releaseVersion wire.ClusterVersion) {
 	cluster := release.Start(t, harness.Options{ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--drain-delay", "3s"}}})
 	defer startCheckedLoad(t, cluster, release.GetExecutable(t))()
 	defer startCheckedLoad(t, cluster, cluster.Executable)()

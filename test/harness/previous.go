@@ -20,6 +20,8 @@ type Release struct {
 }
 
 var (
+	// Version5Release is 0.6.0, the last release at wire.ClusterVersion5.
+	Version5Release = newRelease("a1c735e58bad1ff77d8018a9a2eec918b1117f59", "SHREDSTORE_VERSION5_EXECUTABLE")
 	// Version4Release is 0.5.0, the last release at wire.ClusterVersion4 and the oldest that may run beside the current one.
 	Version4Release = newRelease("171c2e3cf400f9efca35c77999047d222a216408", "SHREDSTORE_VERSION4_EXECUTABLE")
 	// Version3Release is 0.4.0, the last release at wire.ClusterVersion3.

@@ -83,7 +83,6 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -131,10 +130,7 @@ func simulate(t *testing.T, layout layout, scenario func(*cluster)) {
 	for seed := firstSeed; seed < firstSeed+readCount(seedCountVariable, 1); seed++ {
 		directory := testutil.RequireValue(os.MkdirTemp("", "shredstore-simulation-"))
 		seedSetting := fmt.Sprint(seedVariable, "=", seed)
-		output, err := virtualtime.RepeatAfterDetectorCrash(t.Logf, func() ([]byte, error) {
-			testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
-			return virtualtime.RunChild(t, seedSetting, directoryVariable+"="+directory)
-		})
+		output, err := virtualtime.RunChild(t, seedSetting, directoryVariable+"="+directory)
 		if err != nil {
 			t.Fatalf("%s: %v; the history, the files and nodes.log are in %s\n%s", seedSetting, err, directory, output)
 		}

@@ -1,7 +1,6 @@
 package virtualtime
 
 import (
-	"bytes"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -28,16 +27,4 @@ func RunInProcess(t *testing.T, test func(*testing.T)) {
 		defer cpus.SerializeGoroutines()()
 	}
 	synctest.Test(t, test) //nolint:forbidigo // This is the replacement.
-}
-
-// RepeatAfterDetectorCrash calls runProcess, and once more if an assertion within the race detector ended the test process
-// before any race or failed test was reported. Such a process has no result. logf gets its output.
-func RepeatAfterDetectorCrash(logf func(string, ...any), runProcess func() ([]byte, error)) (output []byte, err error) {
-	output, err = runProcess()
-	contains := func(text string) bool { return bytes.Contains(output, []byte(text)) }
-	if err == nil || !contains("ThreadSanitizer: CHECK failed") || contains("DATA RACE") || contains("--- FAIL") {
-		return output, err
-	}
-	logf("the race detector crashed, so the process runs once more; its output was:\n%s", output)
-	return runProcess()
 }

@@ -1,7 +1,6 @@
 package virtualtime
 
 import (
-	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -30,23 +29,4 @@ func TestGoroutinesRunExpiredTimersConcurrently(t *testing.T) {
 		requireCPUCount(t)
 	})
 	requireCPUCount(t)
-}
-
-func TestOnlyACrashOfTheDetectorIsRepeated(t *testing.T) {
-	const crash = "ThreadSanitizer: CHECK failed: tsan_rtl.cpp:346\n"
-	for output, expectedRunCount := range map[string]int{
-		crash:                                   2,
-		"WARNING: DATA RACE\n" + crash:          1,
-		"--- FAIL: TestOther (0.01s)\n" + crash: 1,
-		"panic: index out of range\n":           1,
-	} {
-		runCount := 0
-		_, err := RepeatAfterDetectorCrash(t.Logf, func() ([]byte, error) {
-			runCount++
-			return []byte(output), errors.New("exit status 66")
-		})
-		if runCount != expectedRunCount || err == nil {
-			t.Errorf("output %q: %d runs and error %v, expected %d runs and an error", output, runCount, err, expectedRunCount)
-		}
-	}
 }

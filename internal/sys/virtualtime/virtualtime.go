@@ -47,7 +47,7 @@ func Run(t *testing.T, test func(*testing.T)) {
 		return
 	}
 	t.Parallel()
-	switch output, err := RepeatAfterDetectorCrash(t.Logf, func() ([]byte, error) { return RunChild(t) }); {
+	switch output, err := RunChild(t); {
 	case err != nil:
 		t.Fatalf("%v\n%s", err, output)
 	case bytes.Contains(output, []byte("--- SKIP")):

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 	"github.com/harbornote/shredstore/test/scheduler"
 )
 
@@ -38,14 +37,8 @@ func (r *runner) buildCommand(tested testPackage) *exec.Cmd {
 // runPackage prints one line as go test does, and before it the output of a package that fails.
 func (r *runner) runPackage(tested testPackage) {
 	startTime := time.Now()
-	var command *exec.Cmd
-	logf := func(format string, arguments ...any) {
-		fmt.Printf("%s: %s\n", tested.getName(), fmt.Sprintf(format, arguments...))
-	}
-	output, err := virtualtime.RepeatAfterDetectorCrash(logf, func() ([]byte, error) {
-		command = r.buildCommand(tested)
-		return command.CombinedOutput()
-	})
+	command := r.buildCommand(tested)
+	output, err := command.CombinedOutput()
 	seconds := time.Since(startTime).Seconds()
 	r.usage.addPackage(tested, command.ProcessState, seconds)
 
