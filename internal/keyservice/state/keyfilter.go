@@ -29,8 +29,7 @@ type keyFilter struct {
 	isComplete atomic.Bool
 }
 
-// addKey must follow the write of the record, so that a concurrent start of
-// loading cannot miss it, and precede the view that includes it.
+// addKey must precede the write of the record, under State.filterMutex.
 func (f *keyFilter) addKey(key []byte) {
 	if words := f.words.Load(); words != nil {
 		word, mask := words.locateBits(key)
@@ -47,7 +46,6 @@ func (f *keyFilter) mayContain(key []byte) bool {
 }
 
 func (f *keyFilter) loadKeys(ctx context.Context, store Store, prefix byte) error {
-	f.words.CompareAndSwap(nil, new(filterWords))
 	err := store.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, _ []byte) error {
 		f.addKey(key)
 		return ctx.Err()
@@ -62,6 +60,10 @@ func (s *State) LoadCaches(ctx context.Context) error {
 	if err := s.tree.LoadNodes(ctx); err != nil {
 		return err
 	}
+	s.filterMutex.Lock()
+	s.tombstones.words.CompareAndSwap(nil, new(filterWords))
+	s.outcomes.words.CompareAndSwap(nil, new(filterWords))
+	s.filterMutex.Unlock()
 	if err := s.tombstones.loadKeys(ctx, s.store, tombstonePrefix); err != nil {
 		return err
 	}

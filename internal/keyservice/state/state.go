@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -42,6 +43,8 @@ type State struct {
 	tombstones    keyFilter
 	outcomes      keyFilter
 	cancellations cancellationIndex
+	// filterMutex keeps the allocation of the filters from falling between keyFilter.addKey and the write of its record.
+	filterMutex sync.Mutex
 }
 
 // Open returns the state in config.Store. Its cost does not depend on the user count.
@@ -191,19 +194,25 @@ func (tx *transaction) commit() error {
 			return err
 		}
 	}
-	var err error
-	if tx.treeChange == nil {
-		err = tx.store.Write(tx.writes)
-	} else {
-		err = tx.tree.Commit(tx.treeChange, func(writes []keytree.Write) error {
-			return tx.store.Write(append(writes, tx.writes...))
-		})
-	}
-	if err != nil {
+	if err := tx.writeRecords(); err != nil {
 		return err
 	}
 	for _, write := range tx.writes {
 		tx.cancellations.followWrite(write.Key, write.Value)
+	}
+	for _, subject := range tx.removed {
+		tx.unremoved.deleteSubject(subject)
+	}
+	tx.view.Store(new(tx.next))
+	return nil
+}
+
+// writeRecords adds the keys to the filters first, because readers run concurrently. One that has seen
+// any record of the command must find all others.
+func (tx *transaction) writeRecords() error {
+	tx.filterMutex.Lock()
+	defer tx.filterMutex.Unlock()
+	for _, write := range tx.writes {
 		if write.Key[0] == outcomePrefix && write.Value != nil {
 			tx.outcomes.addKey(write.Key)
 		}
@@ -211,9 +220,10 @@ func (tx *transaction) commit() error {
 	for _, subject := range tx.requested {
 		tx.tombstones.addKey(subject[:])
 	}
-	for _, subject := range tx.removed {
-		tx.unremoved.deleteSubject(subject)
+	if tx.treeChange == nil {
+		return tx.store.Write(tx.writes)
 	}
-	tx.view.Store(new(tx.next))
-	return nil
+	return tx.tree.Commit(tx.treeChange, func(writes []keytree.Write) error {
+		return tx.store.Write(append(writes, tx.writes...))
+	})
 }

@@ -42,7 +42,7 @@ func decodeTombstone(value []byte) (tombstone Tombstone, err error) {
 
 // GetTombstone returns the tombstone of subject, if it has one.
 func (s *State) GetTombstone(subject wire.Subject) (tombstone Tombstone, found bool, err error) {
-	if s.View().RequestCount == 0 || !s.tombstones.mayContain(subject[:]) {
+	if !s.tombstones.mayContain(subject[:]) {
 		return Tombstone{}, false, nil
 	}
 	value, found, err := s.store.Get(nil, encodeKey(tombstonePrefix, subject[:]))
