@@ -34,10 +34,11 @@ const (
 var errRepairTimeLimit = errors.New("the time limit of the task has passed")
 
 // repairBlobs replaces the blobs of existing versions in ranges that have an unreadable chunk
-// with their copies in the backup.
+// with their copies in the backup. Unless the job is only for lost partitions, it also replaces damaged records.
 func (r *jobRun) repairBlobs(ctx context.Context, manifest *Manifest, ranges []wire.Range) error {
 	return r.runPartitionPhase(ctx, partitionPhase{name: phaseRepair, ranges: ranges, completeTask: func(task *Task, _ *TaskResult) error {
 		task.Kind, task.DryRun = TaskRepair, r.job.Request.DryRun
+		task.RepairsRecords = !r.job.Request.LostOnly
 		// A backup of format 1 has no catalog, so its tasks only count.
 		if entries := layers.ClipEntries(manifest.Entries, task.Range); len(entries) > 0 {
 			task.Entries, task.Range = entries[:1], entries[0].Range
@@ -69,7 +70,7 @@ func (r *jobRun) getRepairError() error {
 	if result.UnrepairedVersions == 0 {
 		return nil
 	}
-	return errors.Join(fmt.Errorf("repaired %d versions, but %d still have lost, damaged or unavailable chunks of which this backup has no intact copy; "+
+	return errors.Join(fmt.Errorf("repaired %d versions, but %d still have a damaged record or lost, damaged or unavailable chunks of which this backup has no intact copy; "+
 		"bring their disks back, try another backup, or see `shredstore damage list`; after `damage delete`, a restore adds the object's earlier content",
 		result.RepairedVersions, result.UnrepairedVersions), r.getDamageError())
 }
@@ -79,8 +80,9 @@ func (r *jobRun) getRepairError() error {
 func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, task Task) (TaskResult, error) {
 	reader := layers.NewReader(files)
 	result := TaskResult{Covered: &task.Range}
+	var replacedCount atomic.Uint64
 	for range maxRepairPassCount {
-		pass := &repairPass{storage: w.config.Storage, task: &task}
+		pass := &repairPass{storage: w.config.Storage, task: &task, replacedCount: &replacedCount}
 		err := w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) error {
 			if len(task.Entries) > 0 {
 				pass.finder = reader.NewBlobFinder(task.Entries[0])
@@ -95,7 +97,7 @@ func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, t
 		if err != nil {
 			return result, err
 		} else if !pass.hasConflict.Load() {
-			result.RepairedVersions = pass.repairedCount.Load()
+			result.RepairedVersions = pass.repairedCount.Load() + replacedCount.Load()
 			result.UnrepairedVersions, result.Damage = pass.unrepairedCount.Load(), reader.ListDamage()
 			return result, nil
 		}
@@ -116,6 +118,17 @@ type repairPass struct {
 	repairedCount   atomic.Uint64
 	unrepairedCount atomic.Uint64
 	hasConflict     atomic.Bool
+	// replacedCount counts the records that all passes have repaired without a copy of a blob, which leaves no mark.
+	replacedCount *atomic.Uint64
+	// copiedRecords are the backup's records of the object at copiedAddress.
+	copiedAddress storageapi.ObjectAddress
+	copiedRecords []storageapi.Record
+}
+
+// repairItem is a record that has blobs or is damaged. Only one that has lost its blobs has Meta and Value.
+type repairItem struct {
+	*export.Item
+	isDamaged bool
 }
 
 // blobRepair is a blob with an unreadable chunk, and its copy in the backup.
@@ -132,14 +145,21 @@ func (p *repairPass) repairView(ctx context.Context, view export.View) error {
 	}
 	*users = users.Intersect(view.GetRange())
 	deadline := time.Now().Add(p.task.TimeLimit)
-	var batch []*export.Item
+	var batch []repairItem
 	var previous *export.Item
-	err := p.visitRecords(view, func(item *export.Item) error {
+	err := p.visitRecords(ctx, view, func(item *export.Item, isDamaged bool) error {
 		if previous != nil && item.User != previous.User && time.Now().After(deadline) {
 			users.End = item.User
 			return errRepairTimeLimit
 		}
-		batch, previous = append(batch, item), item
+		if previous = item; storageapi.IsRetainedKey(item.Record.Key) || !isDamaged && !item.Record.IsMissingBlobs() {
+			isDamaged, item.Record.Meta, item.Record.Value = false, nil, nil
+		} else {
+			isDamaged, item.Record.Meta, item.Record.Value = true, slices.Clone(item.Record.Meta), slices.Clone(item.Record.Value)
+		}
+		if isDamaged || len(item.Record.Blobs) > 0 {
+			batch = append(batch, repairItem{Item: item, isDamaged: isDamaged})
+		}
 		if len(batch) < repairBatchRecordCount {
 			return nil
 		}
@@ -152,16 +172,22 @@ func (p *repairPass) repairView(ctx context.Context, view export.View) error {
 	return p.repairBatch(ctx, batch)
 }
 
-// visitRecords passes visit the records with blobs of the task's users, in order.
-func (p *repairPass) visitRecords(view export.View, visit func(*export.Item) error) error {
+// visitRecords passes visit, in order, the records of the task's users that may need a repair.
+func (p *repairPass) visitRecords(ctx context.Context, view export.View, visit func(item *export.Item, isDamaged bool) error) error {
+	visitRange := func(users wire.Range) error {
+		if p.task.RepairsRecords {
+			return view.VisitItems(ctx, users, func(wire.StorageID, storageapi.Revision) bool { return true }, visit)
+		}
+		return view.VisitBlobRecords(users, func(item *export.Item) error { return visit(item, false) })
+	}
 	if p.task.RepairedUsers == nil {
-		return view.VisitBlobRecords(p.task.Range, visit)
+		return visitRange(p.task.Range)
 	}
 	for _, user := range p.task.RepairedUsers {
 		if !p.task.Range.Contains(user) {
 			continue
 		}
-		if err := view.VisitBlobRecords(layers.GetUserRange(user, user), visit); err != nil {
+		if err := visitRange(layers.GetUserRange(user, user)); err != nil {
 			return err
 		}
 	}
@@ -170,7 +196,7 @@ func (p *repairPass) visitRecords(view export.View, visit func(*export.Item) err
 
 // findUnreadable waits briefly for volumes that do not answer. Replacing their chunks afterwards
 // destroys nothing, because the old chunks are deleted only once the same bytes are stored again.
-func (p *repairPass) findUnreadable(ctx context.Context, items []*export.Item) (map[blobapi.ChunkID]error, error) {
+func (p *repairPass) findUnreadable(ctx context.Context, items []repairItem) (map[blobapi.ChunkID]error, error) {
 	var blobs []storageapi.BlobRef
 	for _, item := range items {
 		blobs = append(blobs, item.Record.Blobs...)
@@ -186,7 +212,7 @@ func (p *repairPass) findUnreadable(ctx context.Context, items []*export.Item) (
 	}
 }
 
-func (p *repairPass) repairBatch(ctx context.Context, items []*export.Item) error {
+func (p *repairPass) repairBatch(ctx context.Context, items []repairItem) error {
 	unreadable, err := p.findUnreadable(ctx, items)
 	if err != nil {
 		return err
@@ -198,7 +224,12 @@ func (p *repairPass) repairBatch(ctx context.Context, items []*export.Item) erro
 	copies, copyContext := errgroup.WithContext(ctx)
 	copies.SetLimit(maxConcurrentRepairs)
 	for index := 0; index < len(items) && copyContext.Err() == nil; index++ {
-		item := items[index]
+		item := items[index].Item
+		if items[index].isDamaged {
+			repair, err := p.planRecordRepair(ctx, item, isIncomplete)
+			copies.Go(func() error { return p.repairRecord(copyContext, repair, err) })
+			continue
+		}
 		repairs, err := p.findCopies(ctx, item, isIncomplete)
 		if len(repairs) == 0 && err == nil {
 			if slices.ContainsFunc(item.Record.Blobs, p.isRepairedByJob) {

@@ -107,6 +107,8 @@ type Task struct {
 	ObjectIDs []byte `json:"object_ids,omitempty"`
 	// RepairedUsers, unless nil, limits a repair or a restore to those users. They are sorted.
 	RepairedUsers []wire.StorageID `json:"repaired_users,omitzero"`
+	// RepairsRecords makes a repair also read each record, and replace the damaged ones.
+	RepairsRecords bool `json:"repairs_records,omitempty"`
 	// IsLost makes a dry run assume an empty partition.
 	IsLost bool `json:"lost,omitempty"`
 	// BackupID is the backup of a fill, a restore or a prune's check.
@@ -235,7 +237,7 @@ func (w *Worker) executeTask(ctx context.Context, files *taskRepository, task Ta
 	default:
 		err = fmt.Errorf("task kind %q: %w", task.Kind, wire.ErrInvalid)
 	}
-	return TaskResult{VerifiedBytes: inspected.VerifiedBytes, Damage: inspected.Damage, OlderDamage: inspected.OlderDamage}, err
+	return TaskResult{VerifiedBytes: inspected.VerifiedBytes, Damage: inspected.Damage, OlderDamage: inspected.OlderDamage, IncompleteRanges: inspected.IncompleteRanges}, err
 }
 
 // newEarlierJobFilter returns a function that accepts the IDs of the jobs before jobID.

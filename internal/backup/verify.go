@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -34,6 +36,10 @@ func (r *jobRun) verifyBackups(ctx context.Context) error {
 		r.updateState(func() { r.addDamage(stored.damage, nil) })
 		return r.verifyRanges(ctx, stored.Manifest, []wire.Range{{}})
 	})
+	if ranges := r.state.Result.IncompleteRanges; len(ranges) > 0 && !r.job.Request.Rolling {
+		err = errors.Join(err, fmt.Errorf("the backup has versions without their chunks, which `shredstore damage list` names while they exist; "+
+			"a restore of an earlier backup with --range %s may repair them: %w", strings.Join(ranges, ","), wire.ErrCorrupt))
+	}
 	return errors.Join(err, r.getDamageError())
 }
 

@@ -132,7 +132,7 @@ func printRestoreCounts(output io.Writer, job *client.BackupJob, isSelected bool
 		fmt.Fprintf(output, "Restored %d objects; skipped %d that exist and %d of erased users\n", result.RestoredObjects, result.ExistingObjects, result.ErasedObjects)
 	}
 	if result.RepairedVersions > 0 {
-		fmt.Fprintf(output, "Repaired the chunks of %d existing versions\n", result.RepairedVersions)
+		fmt.Fprintf(output, "Repaired %d existing versions\n", result.RepairedVersions)
 	}
 	if result.RecreatedPartitions > 0 {
 		fmt.Fprintf(output, "Re-created %d lost partitions\n", result.RecreatedPartitions)

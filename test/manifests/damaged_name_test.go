@@ -39,6 +39,11 @@ func (f *fixture) readLogs() map[string][]byte {
 // putWithDamagedName writes an empty object, and flips a bit of its encrypted name on every
 // replica. The name must be so long that it is most of what the write adds to each log.
 func (f *fixture) putWithDamagedName(userID, name string) {
+	f.putAndDamageName(userID, name, func() {})
+}
+
+// putAndDamageName is putWithDamagedName, and calls beforeDamage while the record is intact.
+func (f *fixture) putAndDamageName(userID, name string, beforeDamage func()) {
 	const windowBytes, replicaCount = 32, 3
 	before := f.readLogs()
 	f.put(userID, name, nil)
@@ -63,6 +68,7 @@ func (f *fixture) putWithDamagedName(userID, name string) {
 		}
 		return errors.New("the logs share too few new bytes")
 	})
+	beforeDamage()
 	// A log writes its last block again with the next entry.
 	padding := generateBody("padding", 32<<10)
 	f.put(userID, "padding", padding)

@@ -69,6 +69,10 @@ type cluster struct {
 	allowsExits atomic.Bool
 	// faultGeneration counts the calls of endFaults.
 	faultGeneration atomic.Int64
+	// bodyCount starts at the seed, and selects the size of each body of putNotes.
+	bodyCount atomic.Uint64
+	// deviceUserIDs are the users of newDevice.
+	deviceUserIDs []string
 
 	tokens        node.Tokens
 	target        workload.Target
@@ -83,6 +87,7 @@ func startCluster(t *testing.T, directory string, seed uint64, layout layout) *c
 	time.Sleep(layout.startDelay)
 	c := &cluster{t: t, directory: directory, random: rand.New(rand.NewPCG(seed, 1)), network: simnet.New(), startedAt: time.Now()}
 	c.log = testutil.RequireValue(os.OpenFile(filepath.Join(directory, logFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	c.bodyCount.Store(seed)
 	c.clientSockets = c.network.StartProcess(clientIP)
 	c.monitor = c.newHTTPClient()
 	c.monitor.Timeout = time.Second

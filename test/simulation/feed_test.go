@@ -22,15 +22,18 @@ import (
 func (c *cluster) newDevice(userID string, names ...string) *harness.Device {
 	testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), userID))
 	device := &harness.Device{UserID: userID}
+	c.deviceUserIDs = append(c.deviceUserIDs, userID)
 	c.putNotes(userID, names...)
 	c.expectChanges(device, "the first request", strings.Join(names, " "))
 	return device
 }
 
+// putNotes alternates between bodies that are stored in their record and in a volume.
 func (c *cluster) putNotes(userID string, names ...string) {
 	s3Client := c.newS3Client(0)
 	for _, name := range names {
-		c.waitUntil("the note is written", func() error { return s3Client.Put(c.t.Context(), userID, name, []byte(time.Now().String())) })
+		body := append([]byte(time.Now().String()), make([]byte, []int{photoBytes, 0}[c.bodyCount.Add(1)%2])...)
+		c.waitUntil("the note is written", func() error { return s3Client.Put(c.t.Context(), userID, name, body) })
 	}
 }
 

@@ -31,6 +31,7 @@ func (c *cluster) finish() *outcome {
 	c.endFaults()
 	c.waitForRepair()
 	operations := c.load.CompleteHistory()
+	c.readDeviceVersions()
 	forEach(c.machines, (*machine).kill)
 	c.logEvent("finished after %s of virtual time", time.Since(c.startedAt).Round(time.Second))
 	time.Sleep(time.Second)
@@ -43,6 +44,7 @@ func (o *outcome) checkPromises(t *testing.T) {
 		t.Error(violation)
 	}
 	auditUsers(t, o.directory, o.operations)
+	checkBlobRefs(t, o.directory)
 	for _, path := range append(listStoredPaths(o.directory), filepath.Join(o.directory, logFileName)) {
 		searchForUserData(t, path)
 	}

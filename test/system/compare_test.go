@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -85,8 +86,9 @@ func (r *run) compareWithModel() {
 	r.waitForStatus("status counts the users and erasures of the model", r.compareKeyStatus)
 	r.compareErasures()
 	gateway := chooseOne(r, r.gateways...)
+	orderSeed := r.random.Uint64()
 	harness.RequireNoError(r.t, runConcurrently(r.users, func(u *user) error {
-		if err := errors.Join(r.compareUser(gateway, u), r.compareMessage(gateway, u)); err != nil {
+		if err := errors.Join(r.compareUser(gateway, u, newRandom(orderSeed, u.id)), r.compareMessage(gateway, u)); err != nil {
 			return fmt.Errorf("%s: %w", u.id, err)
 		}
 		return nil
@@ -165,11 +167,25 @@ func (r *run) compareErasures() {
 	}
 }
 
-// compareUser accepts a 503, or any of u.candidates, while the records are lost.
-func (r *run) compareUser(gateway harness.S3Client, u *user) error {
+// compareUser accepts a 503, or any of u.candidates, while the records are lost. Otherwise random orders the
+// comparisons, because the first request that reads a due version commits its expiry.
+func (r *run) compareUser(gateway harness.S3Client, u *user, random *rand.Rand) error {
 	timeout, candidates := harness.Timeout, []*bucket{u.bucket}
+	comparisons, earlyCount := []func(harness.S3Client, string, *bucket) error{r.compareFeed, r.compareCounters, r.compareContents}, 0
 	if r.areRecordsLost {
 		timeout, candidates = probeTimeout, u.candidates
+	} else if u.getErrorCode() == "" {
+		random.Shuffle(len(comparisons), func(a, b int) { comparisons[a], comparisons[b] = comparisons[b], comparisons[a] })
+		earlyCount = random.IntN(len(comparisons) + 1)
+	}
+	runComparisons := func(selected []func(harness.S3Client, string, *bucket) error, b *bucket) (err error) {
+		for _, compare := range selected {
+			err = errors.Join(err, compare(gateway, u.id, b))
+		}
+		return err
+	}
+	if err := runComparisons(comparisons[:earlyCount], u.bucket); err != nil {
+		return err
 	}
 	var actual []string
 	err := r.retryRequest(timeout, func(ctx context.Context) (err error) {
@@ -187,7 +203,7 @@ func (r *run) compareUser(gateway harness.S3Client, u *user) error {
 	expected := []string{"503"}
 	for _, candidate := range candidates {
 		if expected = r.describeBucket(candidate); slices.Equal(actual, expected) {
-			return errors.Join(r.compareFeed(gateway, u.id, candidate), r.compareCounters(gateway, u.id, candidate), r.compareContents(gateway, u.id, candidate))
+			return runComparisons(comparisons[earlyCount:], candidate)
 		}
 	}
 	return fmt.Errorf("the bucket has\n  %s\nexpected\n  %s", strings.Join(actual, "\n  "), strings.Join(expected, "\n  "))

@@ -24,7 +24,8 @@ const (
 	// besides Meta and Value.
 	encodingOverheadBytes = 160 + storageapi.MaxStampsBytes/2
 
-	defaultRenewalInterval = 3 * time.Minute
+	// DefaultRenewalInterval is how often finished uploads are renewed while they await their commit.
+	DefaultRenewalInterval = 3 * time.Minute
 	maxConcurrentRenewals  = 8
 )
 
@@ -96,7 +97,7 @@ func (s *ImportSummary) Add(other ImportSummary) {
 // they exceed storageapi.MaxCommitBytes and options has no Target. Import is safe to run
 // again, and then completes such an object.
 func Import(ctx context.Context, client *storageclient.Client, source Source, options ImportOptions) (ImportSummary, error) {
-	options.RenewalInterval = cmp.Or(options.RenewalInterval, defaultRenewalInterval)
+	options.RenewalInterval = cmp.Or(options.RenewalInterval, DefaultRenewalInterval)
 	options.StartTime = cmp.Or(options.StartTime, time.Now())
 	commits, ctx := errgroup.WithContext(ctx)
 	commits.SetLimit(maxConcurrentCommits)

@@ -211,16 +211,22 @@ func (im *importer) startNextCommit(ctx context.Context, object *importedObject)
 
 // renewUploads keeps the uploads of the unfinished objects from expiring before their commits.
 func (im *importer) renewUploads(ctx context.Context, current *importedObject) error {
-	renewals, ctx := errgroup.WithContext(ctx)
-	renewals.SetLimit(maxConcurrentRenewals)
+	var uploads []storageapi.Upload
 	for _, object := range []*importedObject{current, im.object, im.uploads} {
 		if object == nil || time.Since(object.renewedAt) < im.options.RenewalInterval {
 			continue
 		}
-		for _, upload := range object.commit.Uploads {
-			renewals.Go(func() error { return storageclient.RetryOverload(ctx, func() error { return upload.Renew(ctx) }) })
-		}
-		object.renewedAt = time.Now()
+		uploads, object.renewedAt = append(uploads, object.commit.Uploads...), time.Now()
+	}
+	return RenewUploads(ctx, uploads)
+}
+
+// RenewUploads restarts the lifetime of finished uploads.
+func RenewUploads(ctx context.Context, uploads []storageapi.Upload) error {
+	renewals, ctx := errgroup.WithContext(ctx)
+	renewals.SetLimit(maxConcurrentRenewals)
+	for _, upload := range uploads {
+		renewals.Go(func() error { return storageclient.RetryOverload(ctx, func() error { return upload.Renew(ctx) }) })
 	}
 	return renewals.Wait()
 }

@@ -54,7 +54,7 @@ func DecodeChangeScan(request *wire.Decoder) (scan ChangeScan, _ error) {
 type ChangePage struct {
 	// Records holds the current record of each object at Position. A deleted one has only the Meta of
 	// the last version. Another one lacks its Value if that was dropped by an expiry, or is damaged on every replica.
-	// Unlike other replies, they keep Expiry.IsAnnounced.
+	// Unlike other replies, they keep Expiry.IsAnnounced. A node of release 0.6.0 omits their Blobs.
 	Records []Record
 	// More reports that the scan must continue after the last of Records.
 	More bool

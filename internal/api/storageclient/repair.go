@@ -70,6 +70,13 @@ func (c *Client) CopyBlob(ctx context.Context, user wire.StorageID, blob storage
 	return c.copyBlobWithID(ctx, user, blob, blobapi.NewUploadID(), readChunk)
 }
 
+// CopyBlobWithPrefix is CopyBlob for an upload whose ID begins with prefix.
+func (c *Client) CopyBlobWithPrefix(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, prefix blobapi.UploadPrefix,
+	readChunk func(index uint32) ([]byte, error),
+) (*Upload, error) {
+	return c.copyBlobWithID(ctx, user, blob, prefix.NewUploadID(), readChunk)
+}
+
 func (c *Client) copyBlobWithID(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, id blobapi.UploadID,
 	readChunk func(index uint32) ([]byte, error),
 ) (*Upload, error) {
@@ -118,7 +125,7 @@ func (c *Client) writeBlobWithID(ctx context.Context, user wire.StorageID, blob 
 func (c *Client) ReplaceBlob(ctx context.Context, user wire.StorageID, record *storageapi.Record, blob storageapi.BlobRef,
 	prefix blobapi.UploadPrefix, readChunk func(index uint32) ([]byte, error),
 ) error {
-	upload, err := c.copyBlobWithID(ctx, user, blob, prefix.NewUploadID(), readChunk)
+	upload, err := c.CopyBlobWithPrefix(ctx, user, blob, prefix, readChunk)
 	if err != nil {
 		return err
 	}

@@ -8,24 +8,61 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// BlobFinder locates blobs in a backup. It reads the catalog of its entry at most once, and
-// nothing before the first call of FindBlob.
+// BlobFinder locates blobs and records in a backup. It reads the catalog of its entry at most once, and
+// nothing before the first call of FindBlob or FindRecords.
 type BlobFinder struct {
 	reader  *Reader
 	entry   Entry
+	index   *Index
 	catalog *itemCursor
-	user    wire.StorageID
-	blobs   map[storageapi.BlobID]blobCopy
+	// records reads the objects of recordUser.
+	records    *itemCursor
+	recordUser wire.StorageID
+	user       wire.StorageID
+	blobs      map[storageapi.BlobID]blobCopy
 }
 
 // NewBlobFinder returns a finder for the users of entry, which the caller must close.
 func (r *Reader) NewBlobFinder(entry Entry) *BlobFinder { return &BlobFinder{reader: r, entry: entry} }
 
-// Close releases the catalog.
+// Close releases the cursors.
 func (f *BlobFinder) Close() {
-	if f.catalog != nil {
-		f.catalog.close()
+	for _, cursor := range []*itemCursor{f.catalog, f.records} {
+		if cursor != nil {
+			cursor.close()
+		}
 	}
+}
+
+func (f *BlobFinder) loadIndex(ctx context.Context) error {
+	if f.index != nil {
+		return nil
+	}
+	index, err := f.reader.ReadRestorableIndex(ctx, f.entry)
+	if err == nil {
+		f.index = &index
+	}
+	return err
+}
+
+// FindRecords returns the backup's intact records of the object at address, with their stamps. Addresses must ascend.
+func (f *BlobFinder) FindRecords(ctx context.Context, address ObjectAddress) (records []storageapi.Record, _ error) {
+	if err := f.loadIndex(ctx); err != nil {
+		return nil, err
+	}
+	if f.records == nil || f.recordUser != address.User {
+		if f.records != nil {
+			f.records.close()
+		}
+		f.records, f.recordUser = newItemCursor(f.reader.mergeStampedRecords(ctx, *f.index, GetUserRange(address.User, address.User), false)), address.User
+	}
+	err := f.records.visitSpan(address, address, func(stored *item) error {
+		if record := stored.convertForImport().Record; len(record.Key) > 0 && !stored.isLost && !record.IsMissingBlobs() {
+			records = append(records, record)
+		}
+		return nil
+	})
+	return records, err
 }
 
 // FindBlob returns a function that reads a chunk of the backup's copy of blob. That fetches
@@ -60,11 +97,10 @@ func (f *BlobFinder) FindBlob(ctx context.Context, user wire.StorageID, blob sto
 
 func (f *BlobFinder) selectUser(ctx context.Context, user wire.StorageID) error {
 	if f.catalog == nil {
-		index, err := f.reader.ReadRestorableIndex(ctx, f.entry)
-		if err != nil {
+		if err := f.loadIndex(ctx); err != nil {
 			return err
 		}
-		f.catalog = newItemCursor(f.reader.mergeCatalog(ctx, index, wire.Range{Start: user, End: f.entry.Range.End}))
+		f.catalog = newItemCursor(f.reader.mergeCatalog(ctx, *f.index, wire.Range{Start: user, End: f.entry.Range.End}))
 	} else if f.user == user {
 		return nil
 	}

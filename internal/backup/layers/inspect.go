@@ -29,6 +29,8 @@ type InspectionResult struct {
 	// Damage concerns the first of the backups, and OlderDamage only later ones.
 	Damage, OlderDamage DamageList
 	VerifiedBytes       int64
+	// IncompleteRanges holds the users of whom the first backup has a record without its blobs. Only Verify sets it.
+	IncompleteRanges []wire.Range
 	// Unneeded is sorted by name.
 	Unneeded []repository.VersionedFile
 }
@@ -110,15 +112,20 @@ func (n Inspection) Verify(ctx context.Context, files repository.Repository) (In
 	}
 	reader := NewReader(files)
 	for segments := range slices.Chunk(v.bundled, maxConcurrentReadCount) {
-		if _, err := reader.loadSegments(ctx, segments); err != nil {
+		contents, err := reader.loadSegments(ctx, segments)
+		if err != nil {
 			return v.result, err
 		}
-		for _, segment := range segments {
+		for index, segment := range segments {
 			v.result.VerifiedBytes += segment.SizeBytes
+			v.addSuspectUsers(contents[index])
 		}
 	}
 	v.result.Damage = v.result.Damage.Add(reader.ListDamage()...)
-	return v.result, nil
+	if len(n.Backups) > 0 {
+		v.result.IncompleteRanges, err = v.findUsersWithMissingBlobs(ctx, n.Backups[0])
+	}
+	return v.result, err
 }
 
 // listNeeded returns the names of the needed files of the jobs after afterJobID.
@@ -144,9 +151,10 @@ func (v *inventory) verifyFiles(ctx context.Context, files repository.Repository
 		}
 		reads.Go(func() error {
 			defer transfers.Release(weight)
-			isIntact, err := file.verifyContent(readContext, files, name)
+			elements, isIntact, err := file.verifyContent(readContext, files, name)
 			resultMutex.Lock()
 			defer resultMutex.Unlock()
+			v.addSuspectUsers(elements)
 			if v.result.VerifiedBytes += file.sizeBytes; !isIntact && err == nil {
 				v.recordDamage(name)
 			}
@@ -156,16 +164,17 @@ func (v *inventory) verifyFiles(ctx context.Context, files repository.Repository
 	return errors.Join(reads.Wait(), ctx.Err())
 }
 
-func (f *neededFile) verifyContent(ctx context.Context, files repository.Repository, name string) (isIntact bool, _ error) {
+// verifyContent also returns the elements of a segment.
+func (f *neededFile) verifyContent(ctx context.Context, files repository.Repository, name string) (_ []element, isIntact bool, _ error) {
 	if len(f.references) > 0 {
 		reader, whole := NewReader(files), f.references[0]
 		whole.Range = wire.Range{}
-		_, err := reader.readSegment(ctx, whole)
-		return len(reader.ListDamage()) == 0, err
+		elements, err := reader.readSegment(ctx, whole)
+		return elements, len(reader.ListDamage()) == 0, err
 	}
 	_, err := Part{Name: name, Digest: f.digest}.readContent(ctx, files)
 	if IsDamage(err) {
-		return false, nil
+		return nil, false, nil
 	}
-	return err == nil, err
+	return nil, err == nil, err
 }

@@ -33,7 +33,9 @@ type inventory struct {
 	// unknown holds the users for whom damage hides which files are needed.
 	unknown   []wire.Range
 	seenBlobs map[blobKey]bool
-	result    InspectionResult
+	// suspectUsers have a record without its blobs in some layer, which a later layer may supersede.
+	suspectUsers map[wire.StorageID]bool
+	result       InspectionResult
 }
 
 type blobKey struct {

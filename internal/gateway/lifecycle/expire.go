@@ -49,7 +49,7 @@ func ExpireWrittenVersion(r *userdata.Request, version *userdata.Record) {
 	}
 }
 
-// EvaluateAndExpire is expireIfDue for a record that was read completely. It also sets the record's expiration.
+// EvaluateAndExpire is expireIfDue for a record that was read with its value. It also sets the record's expiration.
 func EvaluateAndExpire(r *userdata.Request, stored *userdata.Record) (isExpired bool, _ error) {
 	rules, err := r.LoadExpiryRules()
 	if err != nil {
@@ -134,7 +134,7 @@ func planExpiry(r *userdata.Request, rules *userdata.ExpiryRules, stored *userda
 // planDemotion adds to the transaction the noncurrent record of the version current.
 func planDemotion(r *userdata.Request, current *userdata.Record, supersededAt int64) error {
 	demoted := *current
-	if current.IsSummaryOnly {
+	if current.IsPartial() {
 		if err := r.ReadRecord(current.Key, &demoted); err != nil {
 			return err
 		} else if demoted.Revision != current.Revision {

@@ -257,7 +257,7 @@ func (p *bucketPass) readAndUpdateRecord(r *userdata.Request, key envelope.Recor
 			return err
 		}
 		var next scheduledRecord
-		if err := r.DecryptRecord(&result.Record, &next.Record); err != nil {
+		if err := r.DecryptCompleteRecord(&result.Record, &next.Record); err != nil {
 			return err
 		}
 		next.schedule = evaluateRecord(r, &rules, &next.Record)

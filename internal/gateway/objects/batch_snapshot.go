@@ -77,7 +77,7 @@ func fetchRecords(r *userdata.Request, keys []envelope.RecordKey, results []stor
 // decryptAndExpire overwrites record with the plaintext of stored. If that is due it commits the expiry, and reports
 // that record must be read again.
 func decryptAndExpire(r *userdata.Request, stored *storageapi.Record, record *userdata.Record) (isOutdated bool, _ error) {
-	if err := r.DecryptRecord(stored, record); err != nil || !lifecycle.MayExpire(r, record) {
+	if err := r.DecryptCompleteRecord(stored, record); err != nil || !lifecycle.MayExpire(r, record) {
 		return false, err
 	}
 	isExpired, err := lifecycle.EvaluateAndExpire(r, record)

@@ -174,7 +174,7 @@ func findNewestNoncurrent(r *userdata.Request, object envelope.ObjectID) (newest
 			return userdata.Record{}, err
 		}
 		var candidate userdata.Record
-		err = r.DecryptRecord(stored, &candidate)
+		err = r.DecryptCompleteRecord(stored, &candidate)
 		isExpired := false
 		if err == nil && lifecycle.MayExpire(r, &candidate) {
 			isExpired, err = lifecycle.EvaluateAndExpire(r, &candidate)

@@ -21,7 +21,7 @@ func (r *Request) ReadRecord(key envelope.RecordKey, record *Record) error {
 		*record = Record{Key: key}
 		return err
 	}
-	return r.DecryptRecord(&result.Record, record)
+	return r.DecryptCompleteRecord(&result.Record, record)
 }
 
 // RepeatForNewerRules calls read, which returns the config revision that storage had when it read the records. If

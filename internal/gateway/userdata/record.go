@@ -2,9 +2,11 @@ package userdata
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
@@ -31,6 +33,25 @@ type Record struct {
 	HasSummaryExpiration bool
 	// IsSummaryOnly marks a record without its envelope.Contents and BlobRefs.
 	IsSummaryOnly bool
+	// damagedObject is the object in which storage itself has the record without its BlobRefs, as the change feed of
+	// release 0.6.0 wrote it. The version may move within that object, where a restore can repair it.
+	damagedObject envelope.ObjectID
+}
+
+// IsPartial reports whether a write of r would lose contents or chunks that storage has.
+func (r *Record) IsPartial() bool {
+	isStoredSo := r.damagedObject != envelope.ObjectID{} && r.damagedObject == r.Key.Object
+	return r.IsSummaryOnly || !r.hasAllBlobRefs() && !isStoredSo
+}
+
+func (r *Record) hasAllBlobRefs() bool {
+	count := 0
+	for _, blob := range r.Blobs {
+		if blob.Size > 0 {
+			count++
+		}
+	}
+	return count == len(r.BlobRefs)
 }
 
 // Exists reports whether storage has a record at r.Key.
@@ -81,8 +102,11 @@ func (r *Request) DeriveObjectID(name string) (object envelope.ObjectID, err err
 	return object, err
 }
 
-// PutRecord encrypts written and adds it to the request's transaction.
+// PutRecord encrypts written and adds it to the request's transaction. It refuses a partial record.
 func (r *Request) PutRecord(written *Record) error {
+	if written.IsPartial() {
+		return fmt.Errorf("the record at revision %d lacks its contents or the locations of its chunks: %w", written.Revision, wire.ErrCorrupt)
+	}
 	t := &r.Transaction
 	return r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
 		key := t.EncodeKey(written.Key)
@@ -121,6 +145,15 @@ func (r *Request) DecryptRecord(stored *storageapi.Record, opened *Record) (err 
 		return envelope.DecryptRecord(userKey, stored.Key, stored.Meta, stored.Value, &opened.Record)
 	})
 	opened.SetStoredExpiry(stored.Expiry)
+	return err
+}
+
+// DecryptCompleteRecord is DecryptRecord for a record of a reply that always includes all of its Blobs.
+func (r *Request) DecryptCompleteRecord(stored *storageapi.Record, opened *Record) error {
+	err := r.DecryptRecord(stored, opened)
+	if err == nil && !opened.hasAllBlobRefs() {
+		opened.damagedObject = opened.Key.Object
+	}
 	return err
 }
 

@@ -47,7 +47,6 @@ func (r *replica) readChangedRecords(items []engine.Item) ([]storageapi.Record, 
 			records[index].Meta = item.Meta
 			r.server.RequestScrub()
 		}
-		records[index].Blobs = nil
 	}
 	return records, err
 }

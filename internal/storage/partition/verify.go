@@ -40,11 +40,12 @@ func (v *verifier) findDamaged(ctx context.Context, items []engine.Item) (damage
 	for index, item := range items {
 		err := v.readChunkFiles(ctx, &item)
 		if records[index].Revision == 0 {
-			_, readErr := v.replica.readRecord(&item, true, &v.buffer)
+			var readErr error
+			records[index], readErr = v.replica.readRecord(&item, true, &v.buffer)
 			err, v.hasLocalDamage = cmp.Or(readErr, err), true
 		}
 		v.hasPendingRepair = v.hasPendingRepair || (err != nil && !errors.Is(err, wire.ErrCorrupt) && !errors.Is(err, wire.ErrNotFound))
-		if slices.ContainsFunc(item.Blobs, func(blob storageapi.BlobRef) bool { return isIncomplete[blob.Upload] }) {
+		if records[index].IsMissingBlobs() || slices.ContainsFunc(item.Blobs, func(blob storageapi.BlobRef) bool { return isIncomplete[blob.Upload] }) {
 			err = wire.ErrNotFound
 		}
 		if ctx.Err() != nil {

@@ -95,7 +95,7 @@ func visitLoggedEntry(entry raftlog.LoggedEntry, visitor StoredDataVisitor) (err
 		for _, put := range command.Mutations {
 			if err == nil && (put.Operation == storageapi.OperationPut || put.Operation == storageapi.OperationPutRetained) {
 				err = visitor.VisitRecord(command.User, storageapi.Record{
-					Key: put.Key, Revision: revision, Meta: put.Meta, Value: put.Value, Blobs: put.Blobs, Expiry: put.Expiry,
+					Key: put.Key, Revision: revision, Meta: put.Meta, Value: put.Value, Blobs: put.Blobs, Expiry: put.Expiry, Attributes: put.Attributes,
 				})
 			}
 		}
