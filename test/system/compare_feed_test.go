@@ -53,9 +53,19 @@ func (r *run) newGoClient(gateway harness.S3Client) *client.Client {
 }
 
 // compareFeed requires that the user's device has the current objects of b, once it has applied the changes since the last step.
+// It must follow a listing, because an expiry is a change only once it is committed.
 func (r *run) compareFeed(gateway harness.S3Client, userID string, b *bucket) error {
 	stored, _ := r.devices.LoadOrStore(userID, &modelDevice{Device: harness.Device{UserID: userID, Request: client.ChangesRequest{MaxKeys: 2}}})
 	device, _ := stored.(*modelDevice)
+	return r.compareDevice(gateway, device, b)
+}
+
+// compareFirstPass is compareFeed for a new device, which reads every object and so commits the expiry of the due ones.
+func (r *run) compareFirstPass(gateway harness.S3Client, userID string, b *bucket) error {
+	return r.compareDevice(gateway, &modelDevice{Device: harness.Device{UserID: userID}}, b)
+}
+
+func (r *run) compareDevice(gateway harness.S3Client, device *modelDevice, b *bucket) error {
 	timeout := harness.Timeout
 	if r.areRecordsLost {
 		timeout = probeTimeout

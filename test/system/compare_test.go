@@ -171,7 +171,7 @@ func (r *run) compareErasures() {
 // comparisons, because the first request that reads a due version commits its expiry.
 func (r *run) compareUser(gateway harness.S3Client, u *user, random *rand.Rand) error {
 	timeout, candidates := harness.Timeout, []*bucket{u.bucket}
-	comparisons, earlyCount := []func(harness.S3Client, string, *bucket) error{r.compareFeed, r.compareCounters, r.compareContents}, 0
+	comparisons, earlyCount := []func(harness.S3Client, string, *bucket) error{r.compareFirstPass, r.compareCounters, r.compareContents}, 0
 	if r.areRecordsLost {
 		timeout, candidates = probeTimeout, u.candidates
 	} else if u.getErrorCode() == "" {
@@ -203,7 +203,7 @@ func (r *run) compareUser(gateway harness.S3Client, u *user, random *rand.Rand) 
 	expected := []string{"503"}
 	for _, candidate := range candidates {
 		if expected = r.describeBucket(candidate); slices.Equal(actual, expected) {
-			return runComparisons(comparisons[earlyCount:], candidate)
+			return errors.Join(r.compareFeed(gateway, u.id, candidate), runComparisons(comparisons[earlyCount:], candidate))
 		}
 	}
 	return fmt.Errorf("the bucket has\n  %s\nexpected\n  %s", strings.Join(actual, "\n  "), strings.Join(expected, "\n  "))
