@@ -123,8 +123,10 @@ func (f *Feed) startFeed(ctx context.Context) (adminapi.ChangedUsersPage, error)
 		return adminapi.ChangedUsersPage{}, err
 	}
 	// Another reader may add a higher first mark during the first round, so the second round uses the highest.
-	mark := f.chooseMark(0)
-	for range 2 {
+	// The cursor has the mark of the last round, because each partition has marks on both sides of only that one.
+	var mark, highest uint64
+	for round := 0; round == 0 || round == 1 && highest != mark; round++ {
+		mark = f.chooseMark(highest)
 		scans := f.divideCursor(cursor{{}})
 		f.runScans(ctx, scans, mark, 1)
 		for _, scan := range scans {
@@ -134,11 +136,7 @@ func (f *Feed) startFeed(ctx context.Context) (adminapi.ChangedUsersPage, error)
 				return adminapi.ChangedUsersPage{}, fmt.Errorf("a partition has just split, and its child is %w", wire.ErrUnavailable)
 			}
 		}
-		highest := getHighestMark(scans)
-		if highest == mark {
-			break
-		}
-		mark = f.chooseMark(highest)
+		highest = getHighestMark(scans)
 	}
 	return adminapi.ChangedUsersPage{Users: []string{}, Cursor: formatCursor(cursor{{mark: mark}})}, nil
 }
