@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// MayPostponeExpiry reports whether a version that is due under previous may not be due under next, from now on.
+// MayPostponeExpiry reports whether a version or an upload that is due under previous may not be due under next, from now on.
 // It errs toward true. noncurrentDays is as in Rules.
 func MayPostponeExpiry(previous, next []Rule, noncurrentDays int, now time.Time) bool {
 	extendsNoncurrentDays := func(rule Rule) bool { return noncurrentDays > 0 && rule.NoncurrentDays > noncurrentDays }
@@ -25,7 +25,8 @@ func (r *Rule) coversRule(other *Rule, now time.Time) bool {
 	// A date removes no delete marker, but the removal of a marker without versions loses no content.
 	coversAge := coversDays(r.ExpirationDays, other.ExpirationDays) || hasDate && r.ExpirationDate.Before(now)
 	coversMarkers := r.expiresSoleMarkers() || !other.expiresSoleMarkers()
-	return r.Enabled && hasSameFilter && coversDate && coversAge && coversMarkers && coversDays(r.NoncurrentDays, other.NoncurrentDays)
+	coversOthers := coversDays(r.NoncurrentDays, other.NoncurrentDays) && coversDays(r.AbortUploadDays, other.AbortUploadDays)
+	return r.Enabled && hasSameFilter && coversDate && coversAge && coversMarkers && coversOthers
 }
 
 // coversDays compares two periods, of which zero means never.

@@ -29,6 +29,8 @@ type Rules struct {
 	Versioning Versioning
 	// NoncurrentDays, unless zero, applies to a noncurrent version for which no rule has a period.
 	NoncurrentDays int
+	// UploadLifetime applies to a multipart upload for which no rule has a period.
+	UploadLifetime time.Duration
 	// NotBefore is the earliest time that the rules give any version or upload, like storageapi.Expiry.NotBefore for one.
 	NotBefore int64
 	// Source and the generations name the rules in a hint. DefaultsGeneration is zero for a bucket's own rules.
@@ -50,10 +52,7 @@ type Schedule struct {
 // tags only if DependsOnTags says so. The times of stored count only if storageapi.Expiry.GetFixedTimes returns them.
 func (r *Rules) Evaluate(record *envelope.Record, kind envelope.Kind, stored *storageapi.Expiry) (schedule Schedule) {
 	if kind != envelope.KindCurrent && kind != envelope.KindNoncurrent {
-		// A multipart upload keeps the time that it got when it began, unless a restore of release 0.4.0 cleared it.
-		schedule.DueAt = cmp.Or(stored.At, stored.NotBefore)
-		schedule.Expiry = storageapi.Expiry{At: schedule.DueAt, Source: storageapi.SourceFixed}
-		return schedule
+		return r.evaluateUpload(record, kind, stored)
 	}
 	hint := stored.GetFixedTimes()
 	isFixed, isMarker := hint.HasTimes() || hint.HasNoValue, kind == envelope.KindCurrent && record.DeleteMarker
@@ -141,12 +140,6 @@ func (r *Rules) DependsOnTags(version *envelope.Summary) bool {
 // IsSelected reports whether an enabled one of lifecycle selects version.
 func IsSelected(lifecycle []Rule, version *envelope.Record) bool {
 	return slices.ContainsFunc(lifecycle, func(rule Rule) bool { return rule.matchesRecord(version) })
-}
-
-// GetUploadExpiry returns when an upload expires. Without a rule, that is defaultLifetime after it began.
-func (r *Rules) GetUploadExpiry(upload *envelope.Record, initiated time.Time, defaultLifetime time.Duration) int64 {
-	expiresAt, _ := r.findEarliest(upload, func(rule *Rule) int64 { return addDays(initiated.Unix(), rule.AbortUploadDays) })
-	return cmp.Or(postponeTime(expiresAt, r.NotBefore), initiated.Add(defaultLifetime).Unix())
 }
 
 // findEarliest returns the least time other than zero that getRuleTime gives for a rule that selects version, and that rule's ID.

@@ -58,13 +58,13 @@ func TestPeriodsOfNoncurrentVersionsAndUploads(t *testing.T) {
 	if dueAt := rules.Evaluate(newVersion("photo"), envelope.KindNoncurrent, new(storageapi.Expiry)).DueAt; dueAt != 0 {
 		t.Errorf("without a rule or default: DueAt = %d, expected never", dueAt)
 	}
-	rules.NoncurrentDays = 30
+	rules.NoncurrentDays, rules.UploadLifetime = 30, 7*24*time.Hour
 	for name, expectedDays := range map[string][2]int64{"photo": {30, 7}, "notes/a": {90, 7}, "notes/drafts/a": {5, 2}} {
 		version := newVersion(name)
 		version.SupersededAt = writtenAt
 		days := [2]int64{
 			(rules.Evaluate(version, envelope.KindNoncurrent, new(storageapi.Expiry)).DueAt - writtenAt) / day,
-			(rules.GetUploadExpiry(version, time.Unix(writtenAt, 0), 7*24*time.Hour) - writtenAt) / day,
+			(rules.GetUploadExpiry(version).At - writtenAt) / day,
 		}
 		if days != expectedDays {
 			t.Errorf("%s: a version and an upload expire after %v days, expected %v", name, days, expectedDays)
@@ -168,7 +168,7 @@ func TestChangesThatMayPostponeAnExpiry(t *testing.T) {
 func TestRuleAbortsNoUploadDuringTheGracePeriod(t *testing.T) {
 	initiated := time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC)
 	rules := Rules{Lifecycle: []Rule{{Enabled: true, AbortUploadDays: 1}}, NotBefore: initiated.AddDate(0, 0, 5).Unix()}
-	if expiresAt := rules.GetUploadExpiry(&envelope.Record{}, initiated, 30*24*time.Hour); expiresAt != rules.NotBefore {
+	if expiresAt := rules.GetUploadExpiry(&envelope.Record{Summary: envelope.Summary{ModifiedMillis: initiated.UnixMilli()}}).At; expiresAt != rules.NotBefore {
 		t.Errorf("expiry = %d, expected NotBefore %d", expiresAt, rules.NotBefore)
 	}
 }

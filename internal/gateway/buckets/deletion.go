@@ -140,7 +140,7 @@ func requireNoVersions(r *userdata.Request) error {
 // findFirstVersion returns nil if the bucket has at most multipart uploads.
 func findFirstVersion(r *userdata.Request) (*storageapi.Record, error) {
 	for stored, err := range r.ScanRecords(storageapi.Scan{Limit: userdata.MaxDeletedRecordsPerCommit}) {
-		if err != nil || !userdata.IsUploadRecord(stored) {
+		if err != nil || !storageapi.IsUploadKey(stored.Key) {
 			return stored, err
 		}
 	}

@@ -57,6 +57,9 @@ func EvaluateAndExpire(r *userdata.Request, stored *userdata.Record) (isExpired 
 	}
 	schedule := evaluateRecord(r, &rules, stored)
 	stored.AnnouncedExpiration = describeExpiration(stored, &schedule)
+	if stored.Key.Kind == envelope.KindUpload {
+		stored.Expiry = schedule.Expiry
+	}
 	return expireIfDue(r, &rules, stored, &schedule)
 }
 

@@ -164,7 +164,7 @@ func (p *bucketPass) addRecord(r *userdata.Request, rules *userdata.ExpiryRules,
 		return err
 	}
 	var needsTags bool
-	if next.schedule, needsTags = evaluateSummary(r, rules, &next.Record); needsTags {
+	if next.schedule, needsTags = evaluateSummary(r, rules, &next.Record); needsTags || needsUpload(rules, &next.Record) {
 		plan.unresolvedKeys = append(plan.unresolvedKeys, next.Key)
 		return nil
 	}
@@ -260,7 +260,11 @@ func (p *bucketPass) readAndUpdateRecord(r *userdata.Request, key envelope.Recor
 		if err := r.DecryptCompleteRecord(&result.Record, &next.Record); err != nil {
 			return err
 		}
-		next.schedule = evaluateRecord(r, &rules, &next.Record)
+		if next.schedule = evaluateRecord(r, &rules, &next.Record); needsUpload(&rules, &next.Record) {
+			if next.schedule, err = evaluatePart(r, &rules, &next.Record); err != nil {
+				return err
+			}
+		}
 		if err := p.updateRecord(r, &rules, &next); !errors.Is(err, wire.ErrConflict) {
 			return err
 		}

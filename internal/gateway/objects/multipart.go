@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/longwrite"
@@ -33,7 +34,9 @@ func (s *Service) CreateUpload(ctx context.Context, bucket string, info model.Up
 			if err != nil {
 				return err
 			}
-			upload.Expiry = storageapi.Expiry{At: rules.GetUploadExpiry(&upload.Record, now, s.UploadExpiry), Source: storageapi.SourceFixed}
+			if upload.Expiry = rules.GetUploadExpiry(&upload.Record); r.GetClusterVersion() < wire.ClusterVersion5 {
+				upload.Expiry = storageapi.Expiry{At: upload.Expiry.At, Source: storageapi.SourceFixed}
+			}
 			return r.PutRecord(&upload)
 		})
 		return describeUpload(&upload), err
@@ -55,7 +58,7 @@ func (s *Service) PutPart(ctx context.Context, ref model.UploadRef, partNumber i
 		if err != nil {
 			return err
 		}
-		part := userdata.Record{Key: userdata.GetPartKey(&upload, partNumber), Expiry: upload.Expiry}
+		part := userdata.Record{Key: userdata.GetPartKey(&upload, partNumber)}
 		if err := r.CheckQuotaBeforeUpload(part.Key, body.Size()); err != nil {
 			return err
 		}
@@ -65,6 +68,9 @@ func (s *Service) PutPart(ctx context.Context, ref model.UploadRef, partNumber i
 		part.Summary = newSummary("", body.Size(), body.Digest())
 		part.ModifiedMillis = r.GetWriteTime().UnixMilli()
 		return modifyUpload(r, ref, &upload, func() error {
+			if err := lifecycle.SchedulePart(r, &upload, &part); err != nil {
+				return err
+			}
 			return cmp.Or(r.PutRecord(&part), confirmLongWrite(longwrite.FromContext(ctx), envelope.ID{}))
 		})
 	})
@@ -137,7 +143,7 @@ func findCompletedVersion(r *userdata.Request, object envelope.ObjectID, uploadI
 		if err != nil {
 			return userdata.Record{}, err
 		}
-		if userdata.IsUploadRecord(stored) {
+		if storageapi.IsUploadKey(stored.Key) {
 			continue
 		}
 		var version userdata.Record
@@ -204,17 +210,19 @@ func loadUpload(r *userdata.Request, ref model.UploadRef) (userdata.Record, erro
 	return upload, err
 }
 
-// modifyUpload commits the transaction that plan fills if upload is still open.
+// modifyUpload commits the transaction that plan fills if upload is still open. It updates upload, whose hint may change.
 func modifyUpload(r *userdata.Request, ref model.UploadRef, upload *userdata.Record, plan func() error) error {
 	isRetry := false
 	return r.Transact(upload.Key.Object, func(t *userdata.Transaction) error {
 		if isRetry {
-			if _, err := loadUpload(r, ref); err != nil {
+			current, err := loadUpload(r, ref)
+			if err != nil {
 				return err
 			}
+			*upload = current
 		}
 		isRetry = true
-		t.RequireRevision(upload.Key, storageapi.AnyRevision)
+		t.RequireRevision(upload.Key, upload.Revision)
 		return plan()
 	})
 }

@@ -20,8 +20,6 @@ import (
 // PUT or GET follows no further pointer.
 type Service struct {
 	userdata.Store
-	// UploadExpiry is the lifetime of a multipart upload that no lifecycle rule covers.
-	UploadExpiry time.Duration
 }
 
 // PutObject implements model.ObjectBackend.

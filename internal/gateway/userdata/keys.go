@@ -22,11 +22,14 @@ func GetPartKey(upload *Record, partNumber int) envelope.RecordKey {
 	return envelope.RecordKey{Object: upload.Key.Object, Kind: envelope.KindPart, ID: upload.Key.ID, PartNumber: uint16(partNumber)}
 }
 
-// IsUploadRecord reports whether stored is an open multipart upload or one of its parts.
+// IsUploadRecord reports whether stored is an open multipart upload or one of its parts, and not the record of a token.
 func IsUploadRecord(stored *storageapi.Record) bool {
 	key, err := envelope.ParseRecordKey(stored.Key)
-	return err == nil && (key.Kind == envelope.KindUpload || key.Kind == envelope.KindPart)
+	return err == nil && (key.Kind == envelope.KindUpload || key.Kind == envelope.KindPart && !isTokenKey(key))
 }
+
+// isTokenKey reports whether key is a result of DeriveTokenKey.
+func isTokenKey(key envelope.RecordKey) bool { return key.Kind == envelope.KindPart && key.PartNumber == 0 }
 
 // GetSortPrefix returns the least ID that starts with rank.
 func GetSortPrefix(rank uint64) (id envelope.ID) {

@@ -17,7 +17,7 @@ const maxSizesPerCommit = 1000
 
 // getContentSize returns what the record, of which only the summary is needed, adds to its user's usage.
 func (r *Record) getContentSize() storageapi.ContentSize {
-	if isTokenRecord := r.Key.Kind == envelope.KindPart && r.Key.PartNumber == 0; isTokenRecord || r.DeleteMarker {
+	if isTokenKey(r.Key) || r.DeleteMarker {
 		return storageapi.NoContent
 	}
 	return storageapi.NewContentSize(r.Size)

@@ -68,7 +68,7 @@ func (r *Request) LoadExpiryRules() (ExpiryRules, error) {
 	rules := ExpiryRules{
 		Rules: expiry.Rules{
 			Lifecycle: own.lifecycle, Versioning: own.bucketFlags.getVersioning(), NoncurrentDays: r.Settings.NoncurrentVersionDays,
-			Source: storageapi.SourceBucketRules, BucketGeneration: own.history.Generations.GetGeneration(), NotBefore: own.graceEnd,
+			Source: storageapi.SourceBucketRules, BucketGeneration: own.history.Generations.GetGeneration(), NotBefore: own.graceEnd, UploadLifetime: r.UploadExpiry,
 		},
 		ConfigRevision: own.bucketFlags.ConfigRevision, AreApplied: !isApplying,
 		Legacy: legacy.State{Bucket: own.history, Defaults: defaults.History, DefaultRules: defaults.Lifecycle, IsApplyingRules: isApplying},

@@ -8,6 +8,7 @@ package userdata
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/admission"
 	"github.com/harbornote/shredstore/internal/gateway/chunkcache"
@@ -23,6 +24,8 @@ type Store struct {
 	ChunkCache   *chunkcache.Cache
 	// Memory bounds the buffers of uploads and downloads.
 	Memory *admission.Memory
+	// UploadExpiry is the lifetime of a multipart upload that no lifecycle rule covers.
+	UploadExpiry time.Duration
 
 	objectLocks       objectLocks
 	rules             ruleCache
