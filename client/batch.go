@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
 
 // ErrPreconditionFailed means that a condition of a batch did not hold. Nothing changed. It also matches ErrConflict.
@@ -64,14 +63,11 @@ type BatchResult struct {
 
 // RunBatch applies all operations of batch to the objects of userID at one instant, or none, and returns their results in
 // order. Conditions and gets see the state before the batch. It fails with ErrPreconditionFailed if a condition
-// does not hold, and with ErrNotFound if the source of a rename is absent.
+// does not hold, and with ErrNotFound if the source of a rename is absent. If an earlier attempt got no answer, that one can still
+// apply, so any refusal becomes ErrOutcomeUnknown.
 func (c *Client) RunBatch(ctx context.Context, userID string, batch BatchRequest) ([]BatchResult, error) {
 	if userID == "" || strings.Contains(userID, "/") {
 		return nil, fmt.Errorf("user ID %q is empty or has a slash: %w", userID, ErrInvalid)
-	}
-	// Package encoding/json would replace invalid UTF-8, and so name another key.
-	if index := slices.IndexFunc(batch.Operations, hasInvalidText); index >= 0 {
-		return nil, fmt.Errorf("operation %d has text that is not UTF-8: %w", index+1, ErrInvalid)
 	}
 	isWrite := slices.ContainsFunc(batch.Operations, func(operation BatchOperation) bool {
 		return operation.Type != BatchGet && operation.Type != BatchCheck
@@ -79,16 +75,15 @@ func (c *Client) RunBatch(ctx context.Context, userID string, batch BatchRequest
 	if isWrite && batch.IdempotencyToken == "" {
 		batch.IdempotencyToken = rand.Text()
 	}
-	requestBody, err := json.Marshal(batch)
+	requestBody, err := encodeBody(batch)
 	if err != nil {
-		return nil, fmt.Errorf("encode request body: %w", err)
+		return nil, err
 	}
 	request := Request{Method: http.MethodPost, Path: userID, Query: url.Values{"batch": {""}}, isAtRoot: true, header: http.Header{}}
 	responseBody, err := c.sendWithRetries(ctx, &request, requestBody)
-	if err != nil {
-		if isWrite && request.wasDelivered && !isFinalRefusal(err) {
-			err = newOutcomeError("the batch", err)
-		}
+	if err != nil && isWrite {
+		return nil, qualifyFailure(&request, "the batch", err)
+	} else if err != nil {
 		return nil, err
 	}
 	var response struct {
@@ -98,12 +93,4 @@ func (c *Client) RunBatch(ctx context.Context, userID string, batch BatchRequest
 		return nil, fmt.Errorf("decode response body: %w", err)
 	}
 	return response.Results, nil
-}
-
-func hasInvalidText(operation BatchOperation) bool {
-	texts := []string{operation.Key, operation.Source, operation.ContentType}
-	for name, value := range operation.Metadata {
-		texts = append(texts, name, value)
-	}
-	return slices.ContainsFunc(texts, func(text string) bool { return !utf8.ValidString(text) })
 }

@@ -123,8 +123,8 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 	var requestBody []byte
 	if request.Body != nil {
 		var err error
-		if requestBody, err = json.Marshal(request.Body); err != nil {
-			return fmt.Errorf("encode request body: %w", err)
+		if requestBody, err = encodeBody(request.Body); err != nil {
+			return err
 		}
 	}
 	if request.header == nil {
@@ -143,12 +143,11 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 			err = fmt.Errorf("decode response body: %w", err)
 		}
 	}
-	if err == nil {
-		reportChange(ctx, change)
-	} else if change != "" && request.wasDelivered && !isFinalRefusal(err) {
-		return newOutcomeError(change, err)
+	if err != nil {
+		return qualifyFailure(&request, change, err)
 	}
-	return err
+	reportChange(ctx, change)
+	return nil
 }
 
 func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestBody []byte) ([]byte, error) {

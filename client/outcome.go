@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -47,6 +48,7 @@ var changeDescriptions = map[string]string{
 	"POST backup-jobs":                 "the submission of the job",
 	"POST backup-cancellations":        "the cancellation of the job",
 	"POST damage-deletions":            "the deletion of the damaged records",
+	"POST quotas":                      "the change of the quota",
 	"POST migrations":                  "the start of a user's migration",
 }
 
@@ -77,19 +79,36 @@ func describeChange(request Request, requestBody []byte) string {
 // mayTakeEffect reports whether an attempt that ended with err can have changed the cluster, or still can.
 func mayTakeEffect(err error) bool {
 	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
-		return refusal.StatusCode >= http.StatusInternalServerError && refusal.Code != adminapi.OutOfOrderCode && !isJobNotAccepted(err)
+		return refusal.StatusCode >= http.StatusInternalServerError && refusal.StatusCode != http.StatusNotImplemented &&
+			refusal.Code != adminapi.OutOfOrderCode && refusal.Code != adminapi.UpgradeIncompleteCode && !isJobNotAccepted(err)
 	}
 	return !isDialError(err) && !isMisconfigured(err)
 }
 
-// isFinalRefusal reports whether err is the outcome of every attempt of a call. A gateway
-// refuses a credential by itself, so ErrDenied says nothing about an earlier attempt.
-func isFinalRefusal(err error) bool {
-	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) || errors.Is(err, ErrQuota)
+// finalCodes are the refusals that the cluster stores as the outcome of all attempts of an administrative change, or
+// that every attempt gets. Any other, such as that of a credential or a slow body, concerns one attempt.
+var finalCodes = []string{"InvalidArgument", "NotFound", "ConditionalRequestConflict", "QuotaExceeded", adminapi.OutdatedPositionCode}
+
+// isFinalRefusal reports whether err is the outcome of every attempt of request. A refused batch stores nothing. The outcome
+// of a change of a partition is stored only after that change, and not at all by earlier releases.
+func isFinalRefusal(request *Request, err error) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	firstSegment, _, _ := strings.Cut(request.Path, "/")
+	isStored := !request.isAtRoot && firstSegment != "quotas" && firstSegment != "migrations"
+	isMalformed := isRefusal && refusal.Code == "" && refusal.StatusCode == http.StatusBadRequest // A proxy refuses every copy.
+	return isRefusal && isStored && (isMalformed || slices.Contains(finalCodes, refusal.Code))
 }
 
-func newOutcomeError(change string, cause error) error {
-	return fmt.Errorf("no final answer arrived, so %s %w: %w", change, ErrOutcomeUnknown, cause)
+// qualifyFailure returns the error of a call whose last attempt has ended with err. change is as from describeChange.
+func qualifyFailure(request *Request, change string, err error) error {
+	if change == "" || !request.wasDelivered || isFinalRefusal(request, err) {
+		return err
+	}
+	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) || errors.Is(err, ErrQuota) {
+		// Callers take these classes to mean that nothing changed.
+		err = fmt.Errorf("%w for an earlier attempt; the last was refused: %s", ErrUnavailable, err.Error())
+	}
+	return fmt.Errorf("no final answer arrived, so %s %w: %w", change, ErrOutcomeUnknown, err)
 }
 
 type changeObserverKey struct{}

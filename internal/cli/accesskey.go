@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/cli/console"
 )
 
 func init() {
@@ -52,6 +53,7 @@ func newAccessKeyCreateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&request.Permissions, "permissions", nil, "comma-separated `LIST` of "+wire.AllPermissions.String()+"; none implies another")
 	flags.StringVar(&request.Description, "description", "", "`TEXT` shown by access-key list")
+	console.AllowEmptyValue(command, "description")
 	flags.Uint64Var(request.DailyErasureQuota, "daily-erasure-quota", wire.DefaultDailyErasureQuota, "new erasures allowed per day; 0 means no quota")
 	flags.BoolVar(&isJSON, "json", false, "print the key as JSON")
 	return command

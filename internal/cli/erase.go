@@ -49,6 +49,7 @@ Rerunning the command is safe.`,
 	flags.DurationVar(&options.delay, "after", 0, "start the erasures after this `DURATION`, such as 30d")
 	flags.BoolVar(&options.suspends, "suspend", false, "with --after, refuse every S3 request for the users until their erasure starts or is cancelled")
 	addReferenceFlag(command, &options.reference)
+	console.AllowEmptyValue(command, "reference")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and show the IDs, and change nothing")
 	flags.BoolVar(&options.includesUnknown, "include-unknown", false, "accept IDs that were never a user, and block them for good")
 	flags.BoolVarP(&options.isConfirmed, "yes", "y", false, "do not ask for confirmation")

@@ -51,6 +51,7 @@ It fails for each user whose erasure has started, is still requested, or never w
 	options.register(command, true)
 	command.Flags().StringVar(&options.accessKeyID, "access-key", "", "cancel only the requests of this `KEY`; without IDs, for all users")
 	command.Flags().StringVar(&options.requestReference, "request-reference", "", "cancel only the requests that were made with this `TEXT` as their reference")
+	console.AllowEmptyValue(command, "reference")
 	command.Flags().BoolVar(&options.selectsUnreferenced, "without-reference", false, "cancel only the requests that have no reference")
 	command.MarkFlagsMutuallyExclusive("request-reference", "without-reference")
 	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "show the requests that would be cancelled, and change nothing")

@@ -129,7 +129,7 @@ func (o *holdOptions) previewRelease(schedule *client.Schedule, preview *release
 	switch {
 	case schedule.HeldAt.IsZero():
 		preview.neverHeld = append(preview.neverHeld, schedule.User)
-	case schedule.IsHeld && len(schedule.Holds) > 0 && !slices.ContainsFunc(schedule.Holds, o.isSelected):
+	case schedule.IsHeld && o.selectsCase() && !slices.ContainsFunc(schedule.Holds, o.isSelected): // Release 0.5.0 lists no holds.
 		preview.heldForOtherCases = append(preview.heldForOtherCases, schedule.User)
 	case len(openHolds) > 1 && o.reference == "" && !o.releasesAll:
 		preview.heldForSeveralCases = append(preview.heldForSeveralCases, schedule.User)

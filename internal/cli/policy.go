@@ -47,6 +47,8 @@ func newPolicyCommand() *cobra.Command {
 	flags.String(storageClassFlag, "", "S3 storage class of new blob files, such as GLACIER_IR; \"\" selects the bucket's default")
 	flags.String(forgetRepositoryFlag, "", "former repository that status and the alerts should no longer report; nothing is deleted")
 	preferredZone := flags.String("preferred-zone", "", "zone that leads the partitions and the key service while it is up; \"\" removes the preference")
+	console.AllowEmptyValue(command, "preferred-zone")
+	console.AllowEmptyValue(command, storageClassFlag)
 	isConfirmed := flags.Bool("yes", false, "do not ask for confirmation of a change that expires backups sooner, leaves them behind, or delays erasures by over 7 days")
 	return clusterReport[clusterPolicy]{
 		fetch: func(cluster *client.Client, _ []string) (clusterPolicy, error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/cli/console"
 	"github.com/harbornote/shredstore/internal/node"
 )
 
@@ -37,6 +38,7 @@ one node within 24 hours, and a storage or gateway token any number until it is 
 	flags := command.Flags()
 	flags.StringVar(&request.Role, "role", "", "key, storage or gateway")
 	flags.StringVar(&request.Description, "description", "", "`TEXT` shown by token list")
+	console.AllowEmptyValue(command, "description")
 	lifetime := flags.Duration("ttl", 0, "time until the token expires; 0 means never, and a key token lasts at most 7d")
 	maxUses := flags.Int("uses", 0, "number of node names that may join; 0 means any number")
 	return clusterReport[client.JoinToken]{

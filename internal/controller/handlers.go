@@ -27,6 +27,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodAssessCopies, wire.RoleStorage, (*leader).assessCopies)
 	handleOnLeader(c, placement.MethodAssessStores, wire.RoleStorage, (*leader).assessStores)
 	handleOnLeader(c, placement.MethodListGateways, wire.RoleStorage|wire.RoleGateway, (*leader).listGateways)
+	handleOnLeader(c, placement.MethodCommitRefusal, wire.RoleGateway, (*leader).commitRefusal)
 	handleAdminRequest(c, placement.MethodListReturned, (*leader).describeReturned)
 	handleAdminRequest(c, placement.MethodReadReturnedRecords, (*leader).readReturnedRecords)
 	handleAdminRequest(c, placement.MethodDiscardReturned, (*leader).discardReturned)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // commandRequest names the operator's request that a command belongs to.
@@ -210,5 +211,20 @@ func (l *leader) commitRequestOutcome(ctx context.Context, requestErr error) err
 		request.Outcome.Refusal = wire.EncodeRefusal(requestErr)
 		_, err = l.propose(ctx, command{Request: request})
 	}
+	if err == nil && requestErr != nil { // The stored outcome is success.
+		return wire.NewAppliedEarlierError(requestErr)
+	}
 	return cmp.Or(err, requestErr)
+}
+
+// commitRefusal answers placement.MethodCommitRefusal.
+func (l *leader) commitRefusal(ctx context.Context, _ transport.Peer, refusal wire.Refusal) (isApplied bool, _ error) {
+	if _, err := l.group.ReadIndexAndWait(ctx); err != nil {
+		return false, err
+	}
+	commitErr := l.commitRequestOutcome(ctx, refusal.Err())
+	if found, storedErr := l.findOutcome(ctx); found {
+		return storedErr == nil, nil
+	}
+	return false, cmp.Or(commitErr, wire.ErrUnavailable)
 }

@@ -101,7 +101,7 @@ var methodGroups = []methodGroup{
 		placement.MethodListBackups, placement.MethodCancelBackupJob, placement.MethodLocateBackup, placement.MethodSetBackupRepository,
 		placement.MethodListPartitions, placement.MethodSplitPartition, placement.MethodRecoverPartitions, placement.MethodSwapBucketDefaults,
 		placement.MethodSetPreferredZone, placement.MethodListReturned, placement.MethodReadReturnedRecords, placement.MethodDiscardReturned, placement.MethodListBackupRecords,
-		placement.MethodAdoptReplicas, placement.MethodSetMaintenance, placement.MethodDrainDisk,
+		placement.MethodAdoptReplicas, placement.MethodSetMaintenance, placement.MethodDrainDisk, placement.MethodCommitRefusal,
 	}},
 	{"user states and new events", wire.RoleKey, wire.RoleKey | wire.RoleGateway, []wire.Method{
 		keyapi.MethodCheckUsers, keyapi.MethodListUsers, keyapi.MethodRecordEvent,

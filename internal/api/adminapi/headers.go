@@ -22,3 +22,6 @@ const PositionHeader = "x-amz-shredstore-position"
 
 // OutdatedPositionCode is the error code of a request that conflicts with a change after its PositionHeader.
 const OutdatedPositionCode = "PositionOutdated"
+
+// UpgradeIncompleteCode is the error code of an attempt that needs a higher cluster version. That attempt changed nothing.
+const UpgradeIncompleteCode = "UpgradeIncomplete"

@@ -62,6 +62,26 @@ type Schedule struct {
 	CancelledClosure uint64 `json:"cancelled_closure,omitempty"`
 }
 
+// OmitLists removes what a later read can supply to CopyLists.
+func (s *Schedule) OmitLists() {
+	s.Requests, s.PastRequests, s.Holds = nil, nil, nil
+	for index := range s.CancelledRequests {
+		s.CancelledRequests[index].Reference = ""
+	}
+}
+
+// CopyLists undoes OmitLists, with a later schedule of the same user.
+func (s *Schedule) CopyLists(later *Schedule) {
+	s.Requests, s.PastRequests, s.Holds = later.Requests, later.PastRequests, later.Holds
+	for index, cancelled := range s.CancelledRequests {
+		for _, past := range later.PastRequests {
+			if past.ReferenceHash == cancelled.ReferenceHash {
+				s.CancelledRequests[index].Reference = past.Reference
+			}
+		}
+	}
+}
+
 // ScheduleQuery is the payload of MethodListSchedules.
 type ScheduleQuery struct {
 	Cursor string `json:"cursor,omitempty"`
@@ -77,6 +97,9 @@ type SchedulePage struct {
 	IsRepeated bool `json:"repeated,omitempty"`
 	// Position is adminapi.SchedulesResponse.Position.
 	Position uint64 `json:"position,omitempty"`
+	// AbridgedCount is the number of schedules at the end of a change's reply that went
+	// through Schedule.OmitLists, for the size of the reply. It needs wire.ClusterVersion6.
+	AbridgedCount int `json:"abridged_count,omitempty"`
 }
 
 // HeldPage is a page of the users who are or were held.

@@ -2,6 +2,10 @@ package keyclient
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -22,17 +26,40 @@ func (c *Client) SubmitErasures(ctx context.Context, submission keyapi.ErasureSu
 
 // CancelErasures drops requests that have not started.
 func (c *Client) CancelErasures(ctx context.Context, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
-	return transport.CallJSON[keyapi.SchedulePage](ctx, c.changes, transport.LaneDefault, keyapi.MethodCancelErasures, cancellation)
+	return c.changeSchedules(ctx, keyapi.MethodCancelErasures, cancellation, cancellation.Users)
 }
 
 // ChangeHolds returns once the users' partitions have committed the change too.
 func (c *Client) ChangeHolds(ctx context.Context, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
-	return transport.CallJSON[keyapi.SchedulePage](ctx, c.changes, transport.LaneDefault, keyapi.MethodChangeHolds, change)
+	return c.changeSchedules(ctx, keyapi.MethodChangeHolds, change, change.Users)
 }
 
-// GetSchedules returns the schedule of each user.
+// changeSchedules completes a reply that the leader has abridged.
+func (c *Client) changeSchedules(ctx context.Context, method wire.Method, change any, userIDs []string) (keyapi.SchedulePage, error) {
+	page, err := transport.CallJSON[keyapi.SchedulePage](ctx, c.changes, transport.LaneDefault, method, change)
+	if err != nil || page.AbridgedCount == 0 {
+		return page, err
+	}
+	firstIndex := len(userIDs) - page.AbridgedCount
+	later, err := c.GetSchedules(ctx, userIDs[firstIndex:])
+	if err != nil {
+		return keyapi.SchedulePage{}, fmt.Errorf("the change is in force, but its result is %w: %s", wire.ErrUnavailable, err.Error())
+	}
+	for index := range later.Schedules {
+		page.Schedules[firstIndex+index].CopyLists(&later.Schedules[index])
+	}
+	return page, nil
+}
+
+// GetSchedules returns the schedule of each user. From wire.ClusterVersion6 on, one reply may cover only the first users.
 func (c *Client) GetSchedules(ctx context.Context, userIDs []string) (keyapi.SchedulePage, error) {
-	return transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodGetSchedules, userIDs)
+	page, err := transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodGetSchedules, userIDs)
+	for err == nil && len(page.Schedules) < len(userIDs) {
+		var next keyapi.SchedulePage
+		next, err = transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodGetSchedules, userIDs[len(page.Schedules):])
+		page.Schedules = append(page.Schedules, next.Schedules...)
+	}
+	return page, err
 }
 
 // ListSchedules returns one page of the scheduled erasures or of the holds.
@@ -59,8 +86,26 @@ func (c *Client) UpdateErasurePolicy(ctx context.Context, change keyapi.PolicyCh
 // a wire.RequestIdentity. Gateways and key nodes may call it.
 func (c *Client) RecordEvent(ctx context.Context, event keyapi.Event) error {
 	ctx = wire.WithRequestStep(ctx, "event")
+	event.Details = truncateDetails(event.Details)
 	_, err := transport.CallJSON[struct{}](ctx, c.changes, transport.LaneDefault, keyapi.MethodRecordEvent, event)
 	return err
+}
+
+// truncateDetails keeps an event below the leader's limit of 16 KiB, because its change is already in force.
+func truncateDetails(details map[string]string) map[string]string {
+	const maxEncodedBytes = 12 << 10
+	details = maps.Clone(details)
+	for maxValueBytes := maxEncodedBytes; maxValueBytes > 0; maxValueBytes /= 2 {
+		if encoded, _ := json.Marshal(details); len(encoded) <= maxEncodedBytes { // Encoding strings cannot fail.
+			break
+		}
+		for name, value := range details {
+			if len(value) > maxValueBytes {
+				details[name] = strings.ToValidUTF8(value[:maxValueBytes], "") + "..."
+			}
+		}
+	}
+	return details
 }
 
 // ListEvents returns the events after cursor, and waits for up to wait if there is none.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 // FindDamaged reads every record that scan selects, looks up their chunks,
@@ -19,6 +20,7 @@ func (c *Client) FindDamaged(ctx context.Context, scan storageapi.Scan) (damaged
 		if err != nil {
 			return nil, err
 		}
+		progress.Report(ctx)
 		report, err := storageapi.DecodeDamageReport(reply.body)
 		if damaged, scan.After = append(damaged, report.Records...), report.After; err != nil || len(scan.After) == 0 {
 			return damaged, err

@@ -18,8 +18,14 @@ var flagPattern = regexp.MustCompile(`^(--[a-z]|-[a-z]$)`)
 // scripts append the operator's flags to their defaults.
 var overridableCommands = []string{"serve", "dev", "bench"}
 
-// flagsWithEmptyValue select nothing, or have a documented meaning for "".
-var flagsWithEmptyValue = []string{"reference", "description", "preferred-zone"}
+const emptyValueAnnotation = "accepts-empty-value"
+
+// AllowEmptyValue marks a flag of command for which "" selects nothing, or has a documented meaning.
+func AllowEmptyValue(command *cobra.Command, flagName string) {
+	if err := command.Flags().SetAnnotation(flagName, emptyValueAnnotation, []string{"true"}); err != nil {
+		panic(err)
+	}
+}
 
 // flagWithFlagValue passes its value to another command as a flag.
 const flagWithFlagValue = "gateway-arg"
@@ -52,7 +58,7 @@ func (v *guardedValue) Set(text string) error {
 func guardFlags(command *cobra.Command, isOverridable bool) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		if _, isList := flag.Value.(pflag.SliceValue); flag.NoOptDefVal == "" {
-			acceptsEmpty := isOverridable || slices.Contains(flagsWithEmptyValue, flag.Name)
+			acceptsEmpty := isOverridable || flag.Annotations[emptyValueAnnotation] != nil
 			flag.Value = &guardedValue{
 				Value: flag.Value, isRepeatable: isOverridable || isList, acceptsEmpty: acceptsEmpty, acceptsFlag: flag.Name == flagWithFlagValue,
 			}

@@ -34,7 +34,7 @@ func (h *handlers) handleCreateAccessKey(ctx context.Context, request *model.Adm
 	case permissions == 0:
 		return 0, nil, fmt.Errorf("permissions is empty, expected any of %s: %w", wire.AllPermissions, wire.ErrInvalid)
 	case permissions&wire.PermissionCrypto != 0 && h.GetClusterVersion() < wire.ClusterVersion5:
-		return 0, nil, fmt.Errorf("the permission crypto is available once every node has been upgraded: %w", wire.ErrConflict)
+		return 0, nil, h.KeyService.CommitOutcome(ctx, fmt.Errorf("the permission crypto is available once every node has been upgraded: %w", wire.ErrConflict))
 	case len(body.Description) > maxDescriptionBytes:
 		return 0, nil, fmt.Errorf("description has %d bytes, limit is %d: %w", len(body.Description), maxDescriptionBytes, wire.ErrInvalid)
 	}

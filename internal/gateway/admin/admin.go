@@ -3,15 +3,18 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/cluster"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/tracing"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 // handlers has the handler of each route as a method.
@@ -22,7 +25,7 @@ type adminHandler = func(ctx context.Context, request *model.AdminRequest) (stat
 // ListRoutes returns all routes of the admin API.
 func ListRoutes(store *userdata.Store, traces *tracing.Collector) []model.AdminRoute {
 	h := &handlers{store}
-	routes := h.addEventRecording(slices.Concat(
+	routes := slices.Concat(
 		h.listUserRoutes(),
 		h.listScheduleRoutes(),
 		h.listAccessKeyRoutes(),
@@ -39,16 +42,46 @@ func ListRoutes(store *userdata.Store, traces *tracing.Collector) []model.AdminR
 			newAdminRoute(http.MethodGet, "trust", wire.AllPermissions, h.handleGetTrust),
 			newAdminRoute(http.MethodPost, "nodes/confirm", wire.PermissionAdmin, h.handleConfirmNode),
 		},
-	))
+	)
 	for index, route := range routes {
-		routes[index].Handle = func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
-			if route.Method != http.MethodGet {
-				ctx = h.AddRequestIdentity(ctx, request)
-			}
-			return route.Handle(userdata.ExemptFromRestrictions(ctx), request)
-		}
+		routes[index].Handle = h.applyRules(route)
 	}
 	return routes
+}
+
+// applyRules returns the handler of route within the rules that hold for every route.
+func (h *handlers) applyRules(route model.AdminRoute) adminHandler {
+	name := route.Method + " " + route.Path
+	rule, handle := routeRules[name], route.Handle
+	if rule.changesPartition {
+		handle = h.storeOutcomes(handle)
+	}
+	handle = limitStalls(handle, cmp.Or(rule.stallTimeout, cluster.AdminTimeout))
+	if recorded, isRecorded := recordedRoutes[name]; isRecorded {
+		handle = h.addEventRecording(handle, recorded)
+	}
+	return func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
+		if route.Method != http.MethodGet {
+			ctx = h.AddRequestIdentity(ctx, request) // It covers the body as it was sent, as in earlier releases.
+		}
+		if err := rule.admitRequest(request, h.GetClusterVersion()); err != nil {
+			return 0, nil, err
+		}
+		return handle(userdata.ExemptFromRestrictions(ctx), request)
+	}
+}
+
+// limitStalls ends a request that reports no progress for timeout, beyond the wait of a long poll.
+func limitStalls(handle adminHandler, timeout time.Duration) adminHandler {
+	return func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
+		wait, err := parseWait(request)
+		if err != nil {
+			return 0, nil, err
+		}
+		ctx, cancel := progress.WithStallTimeout(ctx, timeout+wait)
+		defer cancel()
+		return handle(ctx, request)
+	}
 }
 
 // newAdminRoute returns a route whose handler runs under AdminTimeout.

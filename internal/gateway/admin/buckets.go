@@ -1,10 +1,7 @@
 package admin
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
 	"net/http"
 	"reflect"
 
@@ -38,15 +35,7 @@ func (h *handlers) handleGetDefaults(ctx context.Context, _ *model.AdminRequest)
 }
 
 func (h *handlers) handleSetDefaults(ctx context.Context, request *model.AdminRequest) (int, any, error) {
-	var members map[string]json.RawMessage
-	if err := request.DecodeJSON(&members); err != nil || members == nil {
-		return 0, nil, cmp.Or(err, error(model.ErrInvalidArgument.WithMessage("The body is not a JSON object.")))
-	}
-	document := bytes.TrimPrefix(request.Body, []byte("\uFEFF"))
-	defaults, err := validation.ParseBucketDefaults(document)
-	if err == nil && hasQuotaMember(members) {
-		err = h.requireUpgrade("A quota")
-	}
+	defaults, err := validation.ParseBucketDefaults(request.Body)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -59,7 +48,7 @@ func (h *handlers) handleSetDefaults(ctx context.Context, request *model.AdminRe
 		} else {
 			sweeper.EndSweepClaim(h.Store, &state.Sweep)
 		}
-		state.Document = string(document)
+		state.Document = string(request.Body)
 		state, isSwapped, err = h.SwapDefaults(ctx, state)
 	}
 	if err == nil && state.IsStoppingRules {

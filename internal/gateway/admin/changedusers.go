@@ -11,17 +11,9 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
-// requireUpgrade refuses feature below wire.ClusterVersion5.
-func (h *handlers) requireUpgrade(feature string) error {
-	if h.GetClusterVersion() < wire.ClusterVersion5 {
-		return model.ErrNotImplemented.WithMessage("%s is available once every node has been upgraded.", feature)
-	}
-	return nil
-}
-
 func (h *handlers) handleListChangedUsers(ctx context.Context, request *model.AdminRequest) (int, any, error) {
-	if err := h.requireUpgrade("The feed of changed users"); err != nil {
-		return 0, nil, err
+	if h.GetClusterVersion() < wire.ClusterVersion5 {
+		return 0, nil, model.ErrNotImplemented.WithMessage("The feed of changed users is available once every node has been upgraded.")
 	}
 	feed := changedusers.Feed{Storage: h.Storage, FindUserIDs: h.KeyService.FindUserIDs, GetTime: h.Clock.Now}
 	page, err := runLongPoll(ctx, request, func(ctx context.Context, wait time.Duration) (adminapi.ChangedUsersPage, error) {

@@ -24,7 +24,7 @@ func (h *handlers) listClusterRoutes() []model.AdminRoute {
 		return newAdminRoute(httpMethod, path, permission, func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 			payload, err := buildPayload(ctx, request)
 			if err != nil {
-				return 0, nil, err
+				return 0, nil, h.commitControllerRefusal(ctx, err)
 			}
 			caller := h.SelectControllerCaller(isChange(payload))
 			reply, err := transport.CallJSON[json.RawMessage](ctx, caller, transport.LaneBulk, method, payload)

@@ -15,11 +15,11 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
-	"github.com/harbornote/shredstore/internal/gateway/cluster"
 	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
 	"github.com/harbornote/shredstore/internal/gateway/objects"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 // maxConcurrentDamageChecks bounds the users that one request checks at a time.
@@ -57,14 +57,19 @@ func (h *handlers) handleDamageDeletion(ctx context.Context, request *model.Admi
 		if isRepeated, err := r.KeyService.FindOutcome(r.Context); isRepeated || err != nil {
 			return 0, err
 		} else if len(records) == 0 {
-			return 0, r.KeyService.CommitOutcome(r.Context, errNoDamagedRecord)
+			return 0, errNoDamagedRecord
 		}
+		deletedCount := 0
 		for batch := range slices.Chunk(records, userdata.MaxDeletedRecordsPerCommit) {
-			if err := deleteUnchangedRecords(r, batch); err != nil {
+			if err := deleteUnchangedRecords(r, batch); err != nil && deletedCount > 0 {
+				return 0, fmt.Errorf("%d records are deleted, and the others are %w: %s", deletedCount, wire.ErrUnavailable, err.Error())
+			} else if err != nil {
 				return 0, err
 			}
+			deletedCount += len(batch)
+			progress.Report(ctx)
 		}
-		return len(records), r.KeyService.CommitOutcome(r.Context, nil)
+		return deletedCount, nil
 	})
 	return http.StatusOK, deletion, err
 }
@@ -80,9 +85,7 @@ func (h *handlers) handleDamageCheck(ctx context.Context, request *model.AdminRe
 	report := adminapi.DamageReport{Damaged: []adminapi.DamagedObject{}, Unchecked: []adminapi.UncheckedUser{}}
 	storageIDs := make([]wire.StorageID, len(step.Users))
 	if len(step.Users) == 0 {
-		listContext, cancel := context.WithTimeout(ctx, cluster.AdminTimeout)
-		defer cancel()
-		page, err := h.KeyService.ListUsers(listContext, step.Cursor, adminapi.MaxDamageCheckUsers)
+		page, err := h.KeyService.ListUsers(ctx, step.Cursor, adminapi.MaxDamageCheckUsers)
 		if err != nil {
 			return 0, nil, err
 		}
@@ -102,6 +105,7 @@ func (h *handlers) handleDamageCheck(ctx context.Context, request *model.AdminRe
 			} else {
 				results[index].Unchecked = []adminapi.UncheckedUser{{User: userID, Error: err.Error()}}
 			}
+			progress.Report(ctx)
 			return ctx.Err()
 		})
 	}

@@ -19,9 +19,11 @@ import (
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/gateway/cluster"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 const (
@@ -41,8 +43,10 @@ func (h *handlers) handleDrillStep(ctx context.Context, request *model.AdminRequ
 	if err := request.DecodeJSON(&step); err != nil {
 		return 0, nil, err
 	}
+	lookupContext, cancel := progress.WithStallTimeout(ctx, cluster.AdminTimeout)
+	defer cancel()
 	// Only a key node can authenticate a manifest.
-	located, err := transport.CallJSON[backup.Located](ctx, placement.NewClient(h.Endpoint), transport.LaneBulk, placement.MethodLocateBackup, step.BackupID)
+	located, err := transport.CallJSON[backup.Located](lookupContext, placement.NewClient(h.Endpoint), transport.LaneBulk, placement.MethodLocateBackup, step.BackupID)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -51,12 +55,12 @@ func (h *handlers) handleDrillStep(ctx context.Context, request *model.AdminRequ
 		return 0, nil, err
 	}
 	ranges := located.Manifest.ListRanges()
-	status, err := h.KeyService.GetStatus(ctx)
+	status, err := h.KeyService.GetStatus(lookupContext)
 	if err != nil {
 		return 0, nil, err
 	}
 	response := adminapi.DrillResponse{PartitionCount: len(ranges)}
-	userIDs, err := h.selectDrillUsers(ctx, step, ranges, status.UserCount, &response)
+	userIDs, err := h.selectDrillUsers(lookupContext, step, ranges, status.UserCount, &response)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -92,6 +96,7 @@ func (h *handlers) selectDrillUsers(
 	users, userIDs := wire.Range{Start: ranges[step.FirstPartition].Start, End: ranges[response.NextPartition-1].End}, map[wire.StorageID]string{}
 	for cursor := ""; ; {
 		page, err := h.KeyService.ListUsers(ctx, cursor, keyapi.MaxBatchUserCount)
+		progress.Report(ctx)
 		for _, user := range page.Users {
 			if users.Contains(user.StorageID) {
 				userIDs[user.StorageID] = user.ID
@@ -118,13 +123,16 @@ type backupDecryptionCheck struct {
 
 func (d *backupDecryptionCheck) decryptPartition(ctx context.Context, files repository.Repository, manifest *backup.Manifest, index int) error {
 	err := manifest.VisitRecords(ctx, files, index, func(item *export.Item, readChunk func() ([]byte, error)) error {
+		progress.Report(ctx)
 		return d.decryptItem(ctx, readChunk, item)
 	})
 	if err != nil {
 		return fmt.Errorf("decrypt partition %d of the backup: %w", index, err)
 	}
 	for batch := range slices.Chunk(d.keylessUsers, keyapi.MaxBatchUserCount) {
-		areErased, err := d.backend.KeyService.CheckErased(ctx, batch)
+		checkContext, cancel := context.WithTimeout(ctx, cluster.AdminTimeout)
+		areErased, err := d.backend.KeyService.CheckErased(checkContext, batch)
+		cancel()
 		if err != nil {
 			return err
 		}
@@ -177,6 +185,7 @@ func (d *backupDecryptionCheck) decryptRecord(r *userdata.Request, readChunk fun
 			if err != nil {
 				return err
 			}
+			progress.Report(r.Context)
 			missingBytes -= int64(len(chunk))
 			err = r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
 				plaintext, err := envelope.DecryptSegments(nil, userKey, blob.ID, chunkIndex*envelope.SegmentsPerChunk, chunk)

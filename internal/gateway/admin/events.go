@@ -64,39 +64,31 @@ var recordedRoutes = map[string]recordedRoute{
 	"POST policy":                      {eventType: adminapi.EventPolicyChanged, copiesRequest: true},
 }
 
-// addEventRecording makes those of routes that are in recordedRoutes log their changes. A
-// request is acknowledged only once its event has committed.
-func (h *handlers) addEventRecording(routes []model.AdminRoute) []model.AdminRoute {
-	for index, route := range routes {
-		recorded, isRecorded := recordedRoutes[route.Method+" "+route.Path]
-		if !isRecorded {
-			continue
+// addEventRecording makes handle log its changes. A request is acknowledged only once its event has committed.
+func (h *handlers) addEventRecording(handle adminHandler, recorded recordedRoute) adminHandler {
+	return func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
+		status, response, err := handle(ctx, request)
+		if err != nil {
+			return status, response, exposeReason(err)
 		}
-		routes[index].Handle = func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
-			status, response, err := route.Handle(ctx, request)
-			if err != nil {
-				return status, response, exposeReason(err)
-			}
-			event, err := recorded.buildEvent(request, response)
-			ctx, cancel := context.WithTimeout(ctx, cluster.AdminTimeout)
-			defer cancel()
-			if err == nil && event.Type != "" && recorded.findSubjects != nil {
-				event.Subjects, err = recorded.findSubjects(h, ctx, request)
-			}
-			if err == nil && event.Type != "" {
-				event.Actor = getActor(request)
-				err = h.KeyService.RecordEvent(ctx, event)
-			}
-			if err != nil {
-				return 0, nil, exposeReason(fmt.Errorf("log the event of the completed request: %w", err))
-			}
-			if recorded.revokesAccessKey && h.GetClusterVersion() >= wire.ClusterVersion5 {
-				err = h.KeyService.ConfirmAccessKeys(ctx)
-			}
-			return status, response, err
+		event, err := recorded.buildEvent(request, response)
+		ctx, cancel := context.WithTimeout(ctx, cluster.AdminTimeout)
+		defer cancel()
+		if err == nil && event.Type != "" && recorded.findSubjects != nil {
+			event.Subjects, err = recorded.findSubjects(h, ctx, request)
 		}
+		if err == nil && event.Type != "" {
+			event.Actor = getActor(request)
+			err = h.KeyService.RecordEvent(ctx, event)
+		}
+		if err != nil {
+			return 0, nil, convertErrorAfterChange(fmt.Errorf("log the event of the completed request: %w", err))
+		}
+		if recorded.revokesAccessKey && h.GetClusterVersion() >= wire.ClusterVersion5 {
+			err = convertErrorAfterChange(h.KeyService.ConfirmAccessKeys(ctx))
+		}
+		return status, response, err
 	}
-	return routes
 }
 
 // exposeReason keeps the text of a wire.ErrOverloaded, which says that the key archive lacks

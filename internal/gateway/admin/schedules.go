@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -92,6 +94,10 @@ func (h *handlers) newHoldChanger(isHeld bool) scheduleHandler {
 		if err == nil && isHeld && body.All {
 			err = fmt.Errorf("all applies only to a release: %w", wire.ErrInvalid)
 		}
+		// Earlier Go clients send U+FFFD for each byte that is not UTF-8, so two cases could share one hold.
+		if err == nil && isHeld && strings.ContainsRune(body.Reference, utf8.RuneError) {
+			err = fmt.Errorf("reference has the replacement character U+FFFD; convert the text to UTF-8: %w", wire.ErrInvalid)
+		}
 		if err == nil {
 			change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}
 			page, err = h.KeyService.ChangeHolds(ctx, keyapi.HoldChange{UsersChange: change, IsHeld: isHeld, ReleasesAll: body.All})
@@ -105,14 +111,10 @@ func (h *handlers) handleCancelErasures(ctx context.Context, request *model.Admi
 	if err = request.DecodeJSON(&body); err != nil {
 		return page, nil, err
 	}
-	// An empty list is a mistake, and not a request to cancel for all users.
 	if body.Users != nil || body.AccessKey == "" {
 		if err = validateUserIDs(body.Users, adminapi.MaxBatchUsers); err == nil && body.Cursor != "" {
 			err = fmt.Errorf("cursor applies only to a request without users: %w", wire.ErrInvalid)
 		}
-	}
-	if err == nil && body.RequestReference != nil { // An older key node would ignore the field, and cancel every request.
-		err = h.GetClusterVersion().Require(wire.ClusterVersion5, "a cancellation by reference")
 	}
 	if err == nil {
 		page, err = h.KeyService.CancelErasures(ctx, keyapi.Cancellation{

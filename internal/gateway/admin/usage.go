@@ -7,12 +7,10 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/gateway/cluster"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/objects"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
-	"github.com/harbornote/shredstore/internal/sys/progress"
 )
 
 const (
@@ -29,8 +27,6 @@ func (h *handlers) handleGetUsage(ctx context.Context, request *model.AdminReque
 	}
 	ctx, cancel := context.WithTimeout(ctx, userdata.FullScanTimeout)
 	defer cancel()
-	ctx, stopStallTimer := progress.WithStallTimeout(ctx, cluster.AdminTimeout)
-	defer stopStallTimer()
 	err := h.RunForUser(ctx, usage.User, func(r *userdata.Request) error {
 		if r.GetClusterVersion() < wire.ClusterVersion5 {
 			return visitVersions(r, func(entry *listing.Entry) { addToUsage(&usage, entry) })

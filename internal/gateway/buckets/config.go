@@ -1,6 +1,7 @@
 package buckets
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"time"
@@ -60,13 +61,29 @@ func applySettingChange(c *userdata.BucketConfig, change model.SettingChange, no
 	previous, latest := c.BucketConfig, c.SettingTimes[change.Setting]
 	change.Update(&c.BucketConfig)
 	// CheckOrder gets the later of the local and the cluster time, because a resumed gateway may hold an outdated reading of the cluster time.
-	if err := requestTime.CheckOrder(latest, now.Add(-min(clockOffset, 0)).UnixMilli()); err != nil && !reflect.DeepEqual(previous, c.BucketConfig) {
+	nowMillis := now.Add(-min(clockOffset, 0)).UnixMilli()
+	err := cmp.Or(checkSettingPosition(change.SeenPosition, latest, nowMillis), requestTime.CheckOrder(latest, nowMillis))
+	if err != nil && !reflect.DeepEqual(previous, c.BucketConfig) {
 		return err
 	}
 	if c.SettingTimes == nil {
 		c.SettingTimes = map[string]wire.RequestTime{}
 	}
-	c.SettingTimes[change.Setting] = latest.AddRequest(requestTime, now.Add(-clockOffset).UnixMilli())
+	next := latest.AddRequest(requestTime, now.Add(-clockOffset).UnixMilli())
+	if next.ReceivedAtMillis == latest.ReceivedAtMillis && change.SeenPosition.HasPosition {
+		next.ReceivedAtMillis++ // Each such change needs a position of its own.
+	}
+	c.SettingTimes[change.Setting] = next
+	return nil
+}
+
+// checkSettingPosition refuses a change whose client has not seen the latest one. The position of a setting is the time of
+// that change. It is compared for equality, so neither a step of the clocks nor a position of another log can pass.
+func checkSettingPosition(seen wire.SeenPosition, latest wire.RequestTime, nowMillis int64) error {
+	position := uint64(latest.ReceivedAtMillis)
+	if isRecent := nowMillis-latest.ReceivedAtMillis < wire.RequestRetention.Milliseconds(); isRecent && seen.HasPosition && seen.Position != position {
+		return &wire.OutdatedPositionError{Position: position}
+	}
 	return nil
 }
 

@@ -50,6 +50,9 @@ func (x *exchange) serveAdmin() error {
 	if err := x.RequirePermission(route.Permission); err != nil {
 		return err
 	}
+	if err := x.checkSafeguardHeaders(); err != nil {
+		return err
+	}
 	request := &model.AdminRequest{
 		AccessKey: x.AccessKey, Source: x.describeSource(), PollContext: x.handler.pollContext,
 		IdempotencyKey: strings.Clone(x.GetHeader(adminapi.IdempotencyKeyHeader)),
@@ -60,6 +63,9 @@ func (x *exchange) serveAdmin() error {
 		// X-Amz-* parameters carry the signature of a presigned URL.
 		if !slices.Contains(route.Parameters, parameter.Name) && !strings.HasPrefix(parameter.Name, "X-Amz-") {
 			return model.ErrInvalidArgument.WithMessage("The query parameter %.64q is not supported on this request.", parameter.Name)
+		}
+		if request.Query.Has(parameter.Name) {
+			return model.ErrInvalidArgument.WithMessage("The query parameter %.64q is repeated.", parameter.Name)
 		}
 		request.Query.Add(strings.Clone(parameter.Name), strings.Clone(parameter.Value))
 	}
@@ -85,6 +91,17 @@ func (x *exchange) serveAdmin() error {
 		return err
 	}
 	return x.writeJSON(status, response)
+}
+
+// checkSafeguardHeaders refuses an empty or repeated header of a safeguard, which would otherwise be dropped.
+func (x *exchange) checkSafeguardHeaders() error {
+	for _, name := range []string{adminapi.IdempotencyKeyHeader, adminapi.ErasureDelayHeader, adminapi.PositionHeader} {
+		index := model.IndexField(x.HTTP.Headers, name)
+		if index >= 0 && (x.HTTP.Headers[index].Value == "" || model.IndexField(x.HTTP.Headers[index+1:], name) >= 0) {
+			return model.ErrInvalidArgument.WithMessage("The header %s is empty or repeated.", name)
+		}
+	}
+	return nil
 }
 
 // checkUnreadTime refuses a change that has waited for over maxUnreadTime.

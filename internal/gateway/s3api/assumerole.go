@@ -104,6 +104,8 @@ func (x *exchange) readSTSParameters() (map[string]string, error) {
 			parameters[field.Name] = field.Value
 			if isRepeated {
 				return nil, errValidation.WithMessage("The parameter %s is repeated.", field.Name)
+			} else if field.Name == "Policy" && field.Value == "" { // The credentials would get the whole scope of RoleArn.
+				return nil, errValidation.WithMessage("The parameter Policy is empty.")
 			}
 		default:
 			// SDKs send an empty list as a name without a value.

@@ -2,26 +2,22 @@ package s3api
 
 import (
 	"bytes"
-	"encoding/json"
+	"errors"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
+	"github.com/harbornote/shredstore/internal/sys/strictjson"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const maxBatchOperations = 100
-
-// escapePattern matches one escape of a JSON string, or the two of a surrogate pair.
-var escapePattern = regexp.MustCompile(`(?i)^\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f])|.)`)
 
 // batchRequest is the body of POST /BUCKET?batch.
 type batchRequest struct {
@@ -63,41 +59,23 @@ func (x *exchange) readBatch() (input model.BatchInput, _ error) {
 // decodeBatchRequest refuses an unknown field, which may be a misspelled condition.
 func decodeBatchRequest(body []byte, request *batchRequest) error {
 	// Counting takes no memory, whereas 4 MiB of empty operations would take 150 MiB.
-	var counted struct {
-		Operations []struct{} `json:"operations"`
-	}
-	err := json.Unmarshal(body, &counted)
-	switch count := len(counted.Operations); {
-	case err != nil:
-	case count == 0 || count > maxBatchOperations:
-		return model.ErrInvalidArgument.WithMessage("The batch has %d operations, expected 1 to %d.", count, maxBatchOperations)
-	case !utf8.Valid(body) || hasUnpairedSurrogate(body):
-		return model.ErrInvalidArgument.WithMessage("The body has invalid UTF-8 or an unpaired surrogate, expected Unicode text.")
-	default:
-		decoder := json.NewDecoder(bytes.NewReader(body))
-		decoder.DisallowUnknownFields()
-		err = decoder.Decode(request)
-	}
-	if err != nil {
-		return model.ErrInvalidArgument.WithMessage("The body is not the JSON of a batch: %.200s.", err.Error())
+	err := strictjson.DecodeWithCheck(body, request, func(value strictjson.Value) error {
+		const operationDepth = 2
+		if value.Depth == operationDepth && value.Index >= maxBatchOperations {
+			return model.ErrInvalidArgument.WithMessage("The batch has at least %d operations, expected 1 to %d.", value.Index+1, maxBatchOperations)
+		} else if value.Index >= maxUserMetadataBytes { // Each name of the metadata takes at least a byte.
+			return model.ErrMetadataTooLarge
+		}
+		return nil
+	})
+	if refusal, isRefusal := errors.AsType[*model.Error](err); isRefusal {
+		return refusal
+	} else if err != nil {
+		return model.NewInvalidJSONError(err)
+	} else if len(request.Operations) == 0 {
+		return model.ErrInvalidArgument.WithMessage("The batch has 0 operations, expected 1 to %d.", maxBatchOperations)
 	}
 	return nil
-}
-
-// hasUnpairedSurrogate reports whether encoding/json would put U+FFFD in place of an escape, and so name another key.
-func hasUnpairedSurrogate(document []byte) bool {
-	for {
-		start := bytes.IndexByte(document, '\\')
-		if start < 0 {
-			return false
-		}
-		const pairBytes = len(`\ud83d\ude00`)
-		match := escapePattern.FindSubmatchIndex(document[start:min(len(document), start+pairBytes)])
-		if match == nil || match[2] >= 0 {
-			return true
-		}
-		document = document[start+match[1]:]
-	}
 }
 
 func (x *exchange) convertBatchRequest(request *batchRequest) (model.BatchInput, error) {

@@ -3,6 +3,7 @@ package driver
 import (
 	"encoding/hex"
 	"fmt"
+	"math"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -76,18 +77,18 @@ func (t *Term) applyTombstone(subject wire.Subject, erasure *adminapi.Erasure) (
 }
 
 // describeSchedule reads the tombstone last, so a concurrent start cannot hide a request.
-func (t *Term) describeSchedule(subject wire.Subject) (described keyapi.Schedule, err error) {
+func (t *Term) describeSchedule(subject wire.Subject) (described keyapi.Schedule, maxBytes int, err error) {
 	record, err := t.State.GetSchedule(subject)
 	if err != nil {
-		return described, err
+		return described, 0, err
 	}
 	if described, err = t.describeRecord(subject, &record); err != nil {
-		return described, err
+		return described, 0, err
 	}
 	if described.Existed, err = t.State.Tree().Contains(subject); err == nil {
 		_, err = t.applyTombstone(subject, &described.Erasure)
 	}
-	return described, err
+	return described, estimateRecordBytes(&record), err
 }
 
 // DescribeErasure returns the state of the erasure of subject, without a User. It has a
@@ -97,7 +98,7 @@ func (t *Term) DescribeErasure(subject wire.Subject) (adminapi.Erasure, error) {
 	if isErased, err := t.applyTombstone(subject, &erasure); isErased || err != nil {
 		return erasure, err
 	}
-	described, err := t.describeSchedule(subject)
+	described, _, err := t.describeSchedule(subject)
 	return described.Erasure, err
 }
 
@@ -106,32 +107,57 @@ func (t *Term) GetSchedules(userIDs []string) (page keyapi.SchedulePage, err err
 	if err := keyapi.ValidateUserIDs(userIDs...); err != nil {
 		return page, err
 	}
-	if view := t.State.View(); view.Version >= wire.ClusterVersion5 { // The records are at least as new.
+	view := t.State.View()
+	if view.Version >= wire.ClusterVersion5 { // The records are at least as new.
 		page.Position = view.GetPosition()
 	}
-	page.Schedules = make([]keyapi.Schedule, len(userIDs))
-	subjects := t.Unlocked.DeriveSubjects(userIDs)
+	maxBytes := maxPageBytes
+	if view.Version < wire.ClusterVersion6 { // An older gateway needs every schedule in one reply.
+		maxBytes = math.MaxInt
+	}
+	for subjects := t.Unlocked.DeriveSubjects(userIDs); ; {
+		var fittingCount int
+		if page.Schedules, fittingCount, err = t.describeSchedules(subjects, maxBytes); err != nil || fittingCount == len(subjects) {
+			return page, err
+		}
+		subjects = subjects[:fittingCount]
+	}
+}
+
+// describeSchedules reads in the order of the store, and stops after maxBytes. The schedules are complete only if
+// describedCount, which is at least 1 for any subjects, is their number.
+func (t *Term) describeSchedules(subjects []wire.Subject, maxBytes int) (schedules []keyapi.Schedule, describedCount int, err error) {
+	schedules = make([]keyapi.Schedule, len(subjects))
 	for _, index := range state.OrderBySubject(subjects) {
-		if page.Schedules[index], err = t.describeSchedule(subjects[index]); err != nil {
+		var sizeBytes int
+		schedules[index], sizeBytes, err = t.describeSchedule(subjects[index])
+		describedCount++
+		if maxBytes -= sizeBytes; err != nil || maxBytes < 0 {
 			break
 		}
 	}
-	return page, err
+	return schedules, describedCount, err
 }
 
 // recordLister is a method of state.State that lists records.
 type recordLister = func(after wire.Subject, limit int) ([]state.SubjectSchedule, error)
 
-// visitPage visits the next records after cursor, and returns the cursor
-// that follows them, or an empty one at the end.
-func visitPage(listRecords recordLister, cursor string, visit func(*state.SubjectSchedule)) (string, error) {
+// visitPage visits the next records after cursor, and returns the cursor that follows them, or an empty one at the
+// end. visit reports whether the reply describes the record. The page ends once those records exceed maxPageBytes.
+func visitPage(listRecords recordLister, cursor string, visit func(*state.SubjectSchedule) (isDescribed bool)) (string, error) {
 	after, err := parseCursor(cursor)
 	if err != nil {
 		return "", err
 	}
 	listed, err := listRecords(after, keyapi.MaxBatchUserCount)
+	pageBytes := 0
 	for index := range listed {
-		visit(&listed[index])
+		if visit(&listed[index]) {
+			pageBytes += estimateRecordBytes(&listed[index].Record)
+		}
+		if pageBytes > maxPageBytes {
+			return hex.EncodeToString(listed[index].Subject[:]), err
+		}
 	}
 	if len(listed) < keyapi.MaxBatchUserCount {
 		return "", err
@@ -142,10 +168,12 @@ func visitPage(listRecords recordLister, cursor string, visit func(*state.Subjec
 // ListSchedules answers keyclient.Client.ListSchedules.
 func (t *Term) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.SchedulePage, err error) {
 	var selected []state.SubjectSchedule
-	page.Cursor, err = visitPage(t.State.ListActiveSchedules, query.Cursor, func(listed *state.SubjectSchedule) {
-		if (query.ListsHolds && listed.IsHeld()) || (!query.ListsHolds && listed.IsScheduled()) {
+	page.Cursor, err = visitPage(t.State.ListActiveSchedules, query.Cursor, func(listed *state.SubjectSchedule) bool {
+		isSelected := (query.ListsHolds && listed.IsHeld()) || (!query.ListsHolds && listed.IsScheduled())
+		if isSelected {
 			selected = append(selected, *listed)
 		}
+		return isSelected
 	})
 	page.Schedules = make([]keyapi.Schedule, len(selected))
 	for index := 0; index < len(selected) && err == nil; index++ {
@@ -161,7 +189,7 @@ func (t *Term) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.SchedulePa
 // change overrides the page in a partition.
 func (t *Term) ListHeld(cursor string) (page keyapi.HeldPage, err error) {
 	page.Sequence = t.State.View().GetPosition()
-	page.Cursor, err = visitPage(t.State.ListEverHeld, cursor, func(listed *state.SubjectSchedule) {
+	page.Cursor, err = visitPage(t.State.ListEverHeld, cursor, func(listed *state.SubjectSchedule) bool {
 		switch {
 		case listed.IsStarted:
 		case listed.IsHeld():
@@ -169,6 +197,7 @@ func (t *Term) ListHeld(cursor string) (page keyapi.HeldPage, err error) {
 		case !listed.HasUnconfirmedHold(): // confirmHolds passes on the other releases once they are archived.
 			page.Released = append(page.Released, listed.Hold.StorageID)
 		}
+		return false
 	})
 	return page, err
 }

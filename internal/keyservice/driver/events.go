@@ -46,7 +46,7 @@ func (t *Term) ListEvents(cursor string) (page adminapi.EventsResponse, err erro
 		listed, after, err = t.State.ListEvents(after, maxEventPageCount)
 	}
 	page = adminapi.EventsResponse{Events: make([]adminapi.Event, len(listed)), Cursor: after.String()}
-	for index := 0; index < len(listed) && err == nil; index++ {
+	for index, pageBytes := 0, 0; index < len(listed) && err == nil; index++ {
 		event, described := listed[index], &page.Events[index]
 		*described = adminapi.Event{
 			Cursor: event.Next.String(), Time: convertTime(event.AtMillis), Type: event.Type,
@@ -56,6 +56,10 @@ func (t *Term) ListEvents(cursor string) (page adminapi.EventsResponse, err erro
 			described.Subject, described.DueAt = hex.EncodeToString(entry.Subject[:]), convertTime(entry.DueAtMillis)
 			described.ReferenceHash = hex.EncodeToString(entry.Reference.Hash)
 			err = t.openReferences(entry.Subject, sealedReference{entry.Reference, &described.Reference})
+		}
+		if pageBytes += estimateEventBytes(described); pageBytes > maxPageBytes {
+			page.Events, page.Cursor = page.Events[:index+1], described.Cursor
+			break
 		}
 	}
 	return page, err

@@ -20,6 +20,10 @@ func (t *Term) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (page
 	if err := validateChange(request.UsersChange); err != nil {
 		return page, err
 	}
+	// Below that version a user has one hold for all cases. The gateway may be older, or know a higher version first.
+	if err := t.State.View().Version.Require(wire.ClusterVersion5, "a hold or release with a reference"); err != nil && request.Reference != "" {
+		return page, err
+	}
 	change, storageIDs, err := t.buildChange(request.UsersChange, t.Unlocked.DeriveSubjects(request.Users))
 	if err != nil {
 		return page, err
@@ -49,7 +53,7 @@ func (t *Term) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (page
 	if err != nil {
 		return page, qualifyFailure(err, outcome)
 	}
-	return t.describeOutcome(change, outcome)
+	return t.describeOutcome(change, outcome, true)
 }
 
 // holdUpdate lists users whose partitions must learn whether they are held.

@@ -32,13 +32,14 @@ func (t *Term) buildChange(request keyapi.UsersChange, subjects []wire.Subject) 
 }
 
 // describeOutcome reports the records as the command left them, so that the reply says
-// whether the command or the start of an erasure came first.
-func (t *Term) describeOutcome(change state.ScheduleChange, outcome state.ScheduleOutcome) (page keyapi.SchedulePage, err error) {
+// whether the command or the start of an erasure came first. With hasUserIDs the caller can fetch the lists that do not fit.
+func (t *Term) describeOutcome(change state.ScheduleChange, outcome state.ScheduleOutcome, hasUserIDs bool) (page keyapi.SchedulePage, err error) {
 	if outcome.IsProvisional {
 		return page, fmt.Errorf("the change is recorded, but may have come too late; its outcome is %w until every partition has reported "+
 			"the erasures that started before the recovery", wire.ErrUnavailable)
 	}
 	page.Schedules = make([]keyapi.Schedule, len(outcome.Records))
+	mayOmitLists, pageBytes := hasUserIDs && t.State.View().Version >= wire.ClusterVersion6, 0
 	for index := 0; index < len(outcome.Records) && err == nil; index++ {
 		record, target := &outcome.Records[index], &change.Targets[index]
 		described := &page.Schedules[index]
@@ -46,6 +47,10 @@ func (t *Term) describeOutcome(change state.ScheduleChange, outcome state.Schedu
 		dropped := slices.DeleteFunc(slices.Clone(outcome.PreviousRequests[record.Subject]), isKept)
 		if *described, err = t.describeRecord(record.Subject, &record.Record, dropped...); err != nil {
 			break
+		}
+		if pageBytes += estimateRecordBytes(&record.Record); mayOmitLists && pageBytes > maxPageBytes {
+			described.OmitLists()
+			page.AbridgedCount++
 		}
 		described.CancelledOtherKeys = slices.ContainsFunc(dropped, func(request schedule.Request) bool { return request.AccessKeyID != change.Actor.AccessKeyID })
 		described.IsHoldPending = false // ChangeHolds answers only once the partitions have the change.
@@ -102,10 +107,12 @@ func (t *Term) CancelErasures(ctx context.Context, cancellation keyapi.Cancellat
 	}
 	subjects, cursor := t.Unlocked.DeriveSubjects(cancellation.Users), ""
 	if len(subjects) == 0 {
-		cursor, err = visitPage(t.State.ListActiveSchedules, cancellation.Cursor, func(listed *state.SubjectSchedule) {
-			if slices.ContainsFunc(listed.Requests, t.buildSelector(cancellation, listed.Subject).Matches) {
+		cursor, err = visitPage(t.State.ListActiveSchedules, cancellation.Cursor, func(listed *state.SubjectSchedule) bool {
+			isSelected := slices.ContainsFunc(listed.Requests, t.buildSelector(cancellation, listed.Subject).Matches)
+			if isSelected {
 				subjects = append(subjects, listed.Subject)
 			}
+			return isSelected
 		})
 		if err != nil {
 			return page, err
@@ -136,7 +143,7 @@ func (t *Term) CancelErasures(ctx context.Context, cancellation keyapi.Cancellat
 		}
 		return keyapi.SchedulePage{Cursor: cursor, IsRepeated: true}, nil
 	}
-	page, err = t.describeOutcome(change, outcome)
+	page, err = t.describeOutcome(change, outcome, !coversAllUsers)
 	page.Cursor = cursor
 	return page, err
 }

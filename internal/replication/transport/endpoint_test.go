@@ -102,7 +102,10 @@ func TestOversizedReplyFailsOnlyItsCall(t *testing.T) {
 	server.HandleInline(testMethod, wire.AllRoles, func(request transport.Request) {
 		request.Reply(make([]byte, transport.MaxPayloadBytes+1), nil)
 	})
-	assertCallError(t, client, server, wire.ErrInvalid)
+	// The handler has run, so the class is not that of a refusal.
+	if _, err := client.Call(t.Context(), server.ID(), transport.LaneDefault, testMethod, nil); !errors.Is(err, wire.ErrUnavailable) || !wire.IsRemoteError(err) {
+		t.Fatalf("error = %v, expected ErrUnavailable as the server's answer", err)
+	}
 }
 
 func TestBrokenConnectionFailsPendingCall(t *testing.T) {

@@ -70,7 +70,8 @@ func (r Request) queueReply(header frameHeader, payload []byte, release func()) 
 	}
 	err := r.inbound.queue.pushBorrowed(r.group, header, payload, release, maxReplyQueueBytes)
 	if errors.Is(err, wire.ErrInvalid) {
-		r.Reply(nil, err)
+		// The handler has run, so the caller must not take this for a refusal that changed nothing.
+		r.Reply(nil, fmt.Errorf("the reply is %w, because its %d bytes exceed the limit of %d", wire.ErrUnavailable, len(payload), MaxPayloadBytes))
 	} else if err != nil {
 		r.inbound.cancel() // a dropped reply would leave the caller waiting
 	}

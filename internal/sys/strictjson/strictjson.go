@@ -5,49 +5,26 @@ package strictjson
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
-	"strings"
 )
 
-// Decode is json.Unmarshal, but refuses an unknown field, and an object with two members whose
-// names are equal apart from their case.
+// Decode is json.Unmarshal, but refuses an unknown field, null, and whatever VisitValues refuses.
+// encoding/json takes null for an absent member, so a condition without a value would be dropped.
 func Decode(data []byte, target any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
-		return err
-	}
-	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
-		return fmt.Errorf("data after the JSON value at offset %d", decoder.InputOffset())
-	}
-	decoder = json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	return checkMemberNames(decoder)
+	return DecodeWithCheck(data, target, func(Value) error { return nil })
 }
 
-// checkMemberNames consumes one value. Decoding it before has bounded its depth.
-func checkMemberNames(decoder *json.Decoder) error {
-	opening, err := decoder.Token()
-	if _, isContainer := opening.(json.Delim); !isContainer {
+// DecodeWithCheck is Decode, and first passes each value to check, which can so bound the memory of target.
+func DecodeWithCheck(data []byte, target any, check func(Value) error) error {
+	err := VisitValues(data, func(value Value) error {
+		if value.IsNull() {
+			return value.NewMissingError()
+		}
+		return check(value)
+	})
+	if err != nil {
 		return err
 	}
-	for seen := map[string]bool{}; decoder.More(); {
-		if opening == json.Delim('{') {
-			token, err := decoder.Token()
-			if err != nil {
-				return err
-			}
-			name, _ := token.(string)
-			foldedName := strings.ToLower(strings.ToUpper(name)) // encoding/json also folds U+017F and U+212A to ASCII.
-			if seen[foldedName] {
-				return fmt.Errorf("the member %.64q appears twice in one object", name)
-			}
-			seen[foldedName] = true
-		}
-		if err := checkMemberNames(decoder); err != nil {
-			return err
-		}
-	}
-	_, err = decoder.Token()
-	return err
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(target)
 }

@@ -1,9 +1,8 @@
 package model
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
+	"fmt"
 	"net/url"
 	"strings"
 	"time"
@@ -64,6 +63,8 @@ type AdminRequest struct {
 	SignedAt time.Time
 	// SeenPosition is the value of adminapi.PositionHeader.
 	SeenPosition wire.SeenPosition
+	// IsRepeated means that an earlier attempt was applied. Only a route that changes a partition learns that.
+	IsRepeated bool
 	// PollContext ends a few seconds after the server begins to stop, or when the client closes its
 	// connection. A long poll then answers.
 	PollContext context.Context
@@ -78,22 +79,22 @@ type AdminRequest struct {
 	Body []byte
 }
 
-// DecodeJSON decodes the body into target. Malformed JSON, trailing data, and a member that is
-// unknown, repeated or not in lower case give an error that is sent as status 400.
+// DecodeJSON decodes the body into target. What strictjson.Decode refuses, and a member
+// that is not in lower case, give an error that is sent as status 400.
 func (r *AdminRequest) DecodeJSON(target any) error {
-	body := bytes.TrimPrefix(r.Body, []byte("\uFEFF"))
-	if err := strictjson.Decode(body, target); err != nil {
-		return ErrInvalidArgument.WithMessage("The body is not the expected JSON: %v.", err)
-	}
-	if _, keepsNames := target.(*map[string]json.RawMessage); keepsNames {
-		return nil
-	}
-	var members map[string]json.RawMessage
-	_ = json.Unmarshal(body, &members) // Any value but an object has no members.
-	for name := range members {
-		if name != strings.ToLower(strings.ToUpper(name)) {
-			return ErrInvalidArgument.WithMessage("The name of the JSON member %.64q is not in lower case.", name)
+	err := strictjson.DecodeWithCheck(r.Body, target, func(value strictjson.Value) error {
+		if value.Depth == 1 && value.Name != strictjson.FoldName(value.Name) {
+			return fmt.Errorf("the name of the member %.64q is not in lower case", value.Name)
 		}
+		return nil
+	})
+	if err != nil {
+		return NewInvalidJSONError(err)
 	}
 	return nil
+}
+
+// NewInvalidJSONError returns the response to a body that package strictjson has refused with cause.
+func NewInvalidJSONError(cause error) *Error {
+	return ErrInvalidArgument.WithMessage("The body is not the expected JSON: %.200s.", cause.Error())
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/expiry"
 )
 
@@ -34,6 +35,8 @@ type SettingChange struct {
 	Setting string
 	// ReceivedAt and SignedAt are as in AdminRequest.
 	ReceivedAt, SignedAt time.Time
+	// SeenPosition, if set, is 0 or the position of an earlier refusal of a change of this setting.
+	SeenPosition wire.SeenPosition
 	// Update replaces the field and never modifies a slice. It is called again after a conflict.
 	Update func(*BucketConfig)
 }

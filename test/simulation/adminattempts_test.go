@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/admin"
+	"github.com/harbornote/shredstore/internal/gateway/userdata"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+// signAdminRequest returns a function that sends one attempt of the request, and returns its status, or 0 without an answer in a minute.
+func (c *cluster) signAdminRequest(method, path, body string) func() int {
+	request := testutil.RequireValue(http.NewRequest(method, c.target.Gateways[0].URL+client.PathPrefix+path, nil))
+	request.Header.Set(adminapi.IdempotencyKeyHeader, rand.Text())
+	request.Header.Set(adminapi.PositionHeader, "0")
+	sigv4.NewSigner(c.target.AccessKey.ID, c.target.AccessKey.Secret, client.DefaultRegion).SignHTTP(request, sigv4.UnsignedPayload, time.Now())
+	return func() int {
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+		defer cancel()
+		attempt := request.Clone(ctx)
+		if body != "" {
+			attempt.Body, attempt.ContentLength = io.NopCloser(strings.NewReader(body)), int64(len(body))
+		}
+		httpClient := c.newHTTPClient()
+		defer httpClient.CloseIdleConnections()
+		response, err := httpClient.Do(attempt)
+		if err != nil {
+			return 0
+		}
+		defer response.Body.Close()
+		c.logEvent("%s %s: %d %.200s", method, path, response.StatusCode, bytes.TrimSpace(testutil.RequireValue(io.ReadAll(response.Body))))
+		return response.StatusCode
+	}
+}
+
+func TestRefusalOfAGatewayEndsEveryAttempt(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		ctx, attempts := c.t.Context(), map[string]func() int{}
+		testutil.RequireValue(c.admin.RunBackupJob(ctx, client.BackupRequest{Operation: client.BackupCreate}, nil))
+		for path, body := range map[string]string{
+			"backup-jobs":      `{"request_id": "1", "operation": "restore", "backup_id": "latest", "user": "later", "overwrite": true}`,
+			"quotas/later":     `{"bytes": 1}`,
+			"migrations/later": `{"origin": "source"}`,
+		} {
+			attempts[path] = c.signAdminRequest(http.MethodPost, path, body)
+			if status := attempts[path](); status != http.StatusNotFound {
+				c.t.Fatalf("%s for an unknown user: status = %d, expected 404", path, status)
+			}
+		}
+		testutil.RequireValue(c.admin.CreateUsers(ctx, "later"))
+		testutil.RequireValue(c.admin.RunBackupJob(ctx, client.BackupRequest{Operation: client.BackupCreate}, nil))
+		for path, sendAttempt := range attempts {
+			if status := sendAttempt(); status != http.StatusNotFound {
+				c.t.Errorf("late attempt of %s: status = %d, expected the stored 404", path, status)
+			}
+		}
+	})
+}
+
+func TestAppliedRequestIsNeverRefused(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		ctx := c.t.Context()
+		testutil.RequireValue(c.admin.CreateUsers(ctx, "restored"))
+		testutil.RequireValue(c.admin.RunBackupJob(ctx, client.BackupRequest{Operation: client.BackupCreate}, nil))
+		sendRestore := c.signAdminRequest(http.MethodPost, "backup-jobs", `{"request_id": "1", "operation": "restore", "backup_id": "latest", "user": "restored"}`)
+		if status := sendRestore(); status != http.StatusOK {
+			c.t.Fatalf("first attempt: status = %d, expected 200", status)
+		}
+		testutil.RequireValue(c.admin.RequestErasures(ctx, "restored"))
+		if status := sendRestore(); status/100 == 4 {
+			c.t.Errorf("second attempt: status = %d, although the first was applied", status)
+		}
+	})
+}
+
+func TestAbandonedQuotaUndoesNoLaterOne(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		const expectedBytes = 5_000_000
+		ctx := c.t.Context()
+		testutil.RequireValue(c.admin.CreateUsers(ctx, "limited"))
+		for range 2 { // In the second round the later quota has the current value, and an outdated position.
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Both are signed in one second.
+			sendAbandoned := c.signAdminRequest(http.MethodPost, "quotas/limited", `{"bytes": 1000}`)
+			testutil.RequireNoError(c.t, c.admin.SetQuota(ctx, "limited", client.Quota{Bytes: new(int64(expectedBytes))}))
+			status := sendAbandoned()
+			if usage := testutil.RequireValue(c.admin.GetUsage(ctx, "limited")); status != http.StatusConflict || usage.QuotaBytes != expectedBytes {
+				c.t.Errorf("status = %d with a quota of %d bytes, expected 409 and %d", status, usage.QuotaBytes, expectedBytes)
+			}
+		}
+		testutil.RequireNoError(c.t, c.admin.SetQuota(ctx, "limited", client.Quota{}))
+	})
+}
+
+func TestEveryAdminRouteAnswersWithoutAKeyMajority(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "cached"))
+		testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), "cached", "note", nil))
+		bodies := map[string]string{
+			"backup-drills":    `{"backup_id": "20000101T000000Z", "first_partition": 0}`,
+			"damage-deletions": `{"user": "cached", "object_id": "00000000000000000000000000000000"}`,
+		}
+		forEach(c.listMachines(wire.RoleKey)[1:], (*machine).kill)
+		var requests sync.WaitGroup
+		for _, route := range admin.ListRoutes(new(userdata.Store), nil) {
+			body := bodies[route.Path]
+			if body == "" && route.Method == http.MethodPost {
+				body = "{}"
+			}
+			sendAttempt := c.signAdminRequest(route.Method, regexp.MustCompile(`{\w+}`).ReplaceAllString(route.Path, "cached"), body)
+			requests.Go(func() {
+				if sendAttempt() == 0 {
+					c.t.Errorf("%s %s got no answer", route.Method, route.Path)
+				}
+			})
+		}
+		requests.Wait()
+	})
+}
