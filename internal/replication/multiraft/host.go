@@ -27,10 +27,12 @@ type Host struct {
 	nodeID wire.NodeID
 	// instanceID lets peers notice that the host was opened again.
 	instanceID uint64
-	openedAt   time.Time
-	log        *wal.Log
-	workers    *workerPool
-	detector   *peerhealth.Detector
+	// links maps each wire.NodeID to the result of getLink.
+	links    sync.Map
+	openedAt time.Time
+	log      *wal.Log
+	workers  *workerPool
+	detector *peerhealth.Detector
 	// handovers belongs to the clock's goroutine.
 	handovers        map[wire.GroupID]handover
 	backoffs         handoverBackoffs
@@ -110,7 +112,7 @@ func newHost(config Config) *Host {
 	h.failure, h.fail = context.WithCancelCause(context.Background())
 	h.detector = &peerhealth.Detector{
 		GetPeer:           config.Endpoint.GetHealth,
-		SendPing:          func(node wire.NodeID) { h.sendInstanceID(node, methodPing) },
+		SendPing:          func(node wire.NodeID) { h.sendStamp(node, methodPing) },
 		ObserveChange:     h.observePeerChange,
 		ObserveActivity:   h.clock.requestFastTicks,
 		ObserveLateAnswer: h.clock.congestion.RecordLateAnswer,

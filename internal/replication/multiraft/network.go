@@ -32,11 +32,8 @@ func (h *Host) registerHandlers() {
 	endpoint.HandleInline(methodConfirmationQuery, role, h.confirmer.handleQueries)
 	endpoint.HandleInline(methodConfirmationAnswer, role, h.confirmer.handleAnswers)
 	endpoint.HandleInline(methodRelayedConfirmation, role, h.handleRelayedConfirmation)
-	endpoint.HandleInline(methodPong, role, h.handlePong)
-	endpoint.HandleInline(methodPing, role, func(request transport.Request) {
-		h.sendInstanceID(request.Peer.ID, methodPong)
-		h.handlePong(request)
-	})
+	endpoint.HandleInline(methodPong, role, func(request transport.Request) { h.handleStamp(request, false) })
+	endpoint.HandleInline(methodPing, role, func(request transport.Request) { h.handleStamp(request, true) })
 	transport.HandleJSON(endpoint, methodOfferSnapshot, role, h.handleSnapshotOffer)
 	endpoint.Handle(methodSnapshotChunk, role, h.handleSnapshotChunk)
 }
@@ -64,6 +61,9 @@ func (h *Host) sendMessage(flushGroup *transport.FlushGroup, m *core.Message) {
 	}
 	if m.ExpectsAnswer() {
 		h.detector.MarkAwaited(node)
+	}
+	if h.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion6 {
+		m.Stamp = h.getLink(node).Load().Outgoing
 	}
 	buffer := bufferPool.Get().(*[]byte)
 	*buffer = core.AppendMessage((*buffer)[:0], m)
@@ -94,6 +94,10 @@ func (h *Host) handleMessage(request transport.Request) {
 		return
 	}
 	h.detector.MarkHeard(request.Peer.ID)
+	if !h.observeStamp(request.Peer.ID, m.Stamp) {
+		h.sendStamp(request.Peer.ID, methodPong)
+		h.detector.RecordInstance(request.Peer.ID, m.Stamp.InstanceID)
+	}
 	if m.IndicatesUse() {
 		h.detector.MarkUsed(request.Peer.ID)
 	}
@@ -105,14 +109,21 @@ func (h *Host) handleMessage(request transport.Request) {
 	}
 }
 
-func (h *Host) sendInstanceID(node wire.NodeID, method wire.Method) {
+// sendStamp is independent of the cluster version, because earlier releases read only Stamp.InstanceID.
+func (h *Host) sendStamp(node wire.NodeID, method wire.Method) {
 	// A lost ping is repeated until the peer is heard.
-	_ = h.config.Endpoint.Send(node, transport.LaneControl, method, wire.AppendUint64(nil, h.instanceID))
+	_ = h.config.Endpoint.Send(node, transport.LaneControl, method, h.getLink(node).Load().Outgoing.Append(nil))
 }
 
-func (h *Host) handlePong(request transport.Request) {
-	h.detector.MarkHeard(request.Peer.ID)
-	h.detector.RecordInstance(request.Peer.ID, wire.NewDecoder(request.Payload).Uint64())
+// handleStamp serves a ping or a pong.
+func (h *Host) handleStamp(request transport.Request, isPing bool) {
+	node, decoder := request.Peer.ID, wire.NewDecoder(request.Payload)
+	stamp := core.DecodeStamp(decoder)
+	if isOutdated := decoder.Err() == nil && !h.observeStamp(node, stamp); isOutdated || isPing {
+		h.sendStamp(node, methodPong)
+	}
+	h.detector.MarkHeard(node)
+	h.detector.RecordInstance(node, stamp.InstanceID)
 }
 
 func (h *Host) observePeerChange(node wire.NodeID) {

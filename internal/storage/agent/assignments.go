@@ -52,6 +52,7 @@ func describeReplica(placed *placement.Partition, assigned wire.ReplicaID) parti
 		Partition: placed.Partition, Replica: assigned, InitialVoters: placed.InitialVoters, PreferredLeader: placed.PreferredLeader,
 		Descriptor: placed.Descriptor, IncarnationOrder: placed.GetIncarnationOrder(), IsRestoring: placed.IsRestoring,
 		OriginIndex: placed.OriginIndex, IsTarget: slices.Contains(placed.Target, assigned),
+		AssignedReplicas: slices.Concat(placed.Target, placed.Outgoing),
 	}
 }
 

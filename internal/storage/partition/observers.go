@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -19,6 +20,8 @@ type ObserverQuery interface {
 type observerState struct {
 	// applied is the last entry that the replica has applied since its start.
 	applied atomic.Pointer[storageapi.CommittedEntry]
+	// assignedIncarnation is ReplicaConfig.IncarnationOrder, which an empty replica has not stored.
+	assignedIncarnation uint64
 	// request starts one query. isQueried means that a query, which another replica may have started, covers the replica.
 	request   sync.Once
 	isQueried atomic.Bool
@@ -62,7 +65,7 @@ func (s *Server) queryObservers(requester *replica) {
 		if r.ctx.Err() != nil {
 			continue
 		}
-		latest := storageapi.CommittedEntry{Incarnation: r.partition.GetGroupState().IncarnationOrder}
+		latest := storageapi.CommittedEntry{Incarnation: cmp.Or(r.partition.GetGroupState().IncarnationOrder, r.observer.assignedIncarnation)}
 		for _, entry := range entries[r.partition.ID()] {
 			if entry.Incarnation == latest.Incarnation && latest.IsBefore(entry) {
 				latest = entry

@@ -61,6 +61,7 @@ func newReplica(server *Server, config ReplicaConfig) *replica {
 	r.ctx, r.cancel = context.WithCancel(server.ctx)
 	context.AfterFunc(r.ctx, r.watches.notifyAll)
 	r.isRestoring.Store(config.IsRestoring)
+	r.observer.assignedIncarnation = config.IncarnationOrder
 	r.refreshRecovering()
 	r.fetcher.requestInventory()
 	return r

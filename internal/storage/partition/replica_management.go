@@ -17,6 +17,8 @@ type ReplicaConfig struct {
 	Partition     wire.PartitionID
 	Replica       wire.ReplicaID
 	InitialVoters []wire.ReplicaID
+	// AssignedReplicas are those of placement.Assignment, outgoing ones included.
+	AssignedReplicas []wire.ReplicaID
 	// Descriptor is that with which InitialVoters created the group.
 	Descriptor      placement.Descriptor
 	PreferredLeader wire.NodeID
@@ -67,6 +69,7 @@ func (s *Server) startReplica(config ReplicaConfig) (err error) {
 	group := multiraft.GroupConfig{
 		ID: config.Partition.Group(), Replica: config.Replica, InitialVoters: config.InitialVoters,
 		PreferredLeader: config.PreferredLeader, StateMachine: r, IsFirstStart: config.isFirstStart, SilentVoters: config.silentVoters,
+		AssignedReplicas: config.AssignedReplicas,
 	}
 	if origin := r.getOrigin(); origin != nil {
 		r.hasStartedFromOrigin = true

@@ -30,6 +30,9 @@ type GroupConfig struct {
 	// SilentVoters is Entry.SilentVoters of the split that has created the group. The
 	// replica does not repeat its parent's wait for them.
 	SilentVoters []wire.ReplicaID
+	// AssignedReplicas may be the group's voters. While a partition's replica is empty, it compares logs with them
+	// before it votes.
+	AssignedReplicas []wire.ReplicaID
 	// PreferredLeader, if set, campaigns before the other replicas.
 	PreferredLeader wire.NodeID
 	StateMachine    statemachine.StateMachine

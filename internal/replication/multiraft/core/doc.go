@@ -9,14 +9,37 @@
 //
 //   - Watermark: the log's position (boot count, batch sequence) is behind what other nodes recorded. The node starts
 //     no group from this disk.
-//   - Heartbeat: the leader names an acknowledged index that the log lacks. The host fails with ErrRolledBack.
+//   - Heartbeat: the leader names an acknowledged entry that the log lacks. The host fails with ErrRolledBack.
 //   - Comparison: a peer has a longer log or a later commit index. The replica withholds its vote from shorter logs.
 //
 // After either of the first two, or ErrCorrupt, the node rejoins under a new generation; see
 // docs/operations/membership.md.
 //
-// Every replica starts in recovery and stays there until it has caught up with a leader. Without a leader it first
-// exchanges log positions with all voters, or after 500 ms with those that answered, so a bare majority resumes after
+// # The invariant of a restart
+//
+// A restarted replica counts toward a majority, for a commit, a read or a vote, only if the leader or candidate has
+// every entry that was committed with the help of the replica's earlier starts, and those voted in no later term. The
+// evidence is what peers and observers say after the start, never the replica's own disk or one leader's word. The
+// timeouts below are the only exception.
+//
+// Replica.isLogVerified is the predicate. Until it holds, the replica takes entries and snapshots but acknowledges
+// only committed ones, confirms no read, accepts no transfer, and votes only as canVoteFor allows. It becomes true in
+// one of two ways:
+//
+//   - The reports are conclusive: every majority that includes the replica has another member that has reported, and
+//     none named a later term than the leader's. The replica must also have a heartbeat whose acknowledged entry its
+//     log holds, and have applied that heartbeat's commit index. With all voters up, this takes one round trip.
+//   - The leader was elected after the start: in a term in which the replica voted, or to which it skipped, or later.
+//     If the reports stay inconclusive, the replica deposes its leader once it could vote, which it delays for 2 s
+//     for a voter that may still run.
+//
+// A message counts only if its Stamp shows that the sender's latest start sent it to the recipient's latest start.
+// TestEveryScheduleWithOneFaultyDiskKeepsCommittedEntries checks the invariant for all schedules of a small model.
+//
+// # Votes during recovery
+//
+// Every replica starts in recovery and stays there until it has verified its log and caught up with a leader. Before
+// it votes, it waits for conclusive reports, or for 500 ms, so a bare majority resumes after
 // a full outage. After a crash, a partition's replica waits up to 30 s for a voter that is silent (paused, cut off or
 // booting), but not for one whose host refuses connections. It then votes only for a candidate that has every entry
 // that any peer reported as committed. For 5 s it also requires the longest log among the reachable peers. The same
@@ -48,7 +71,7 @@
 // fences and holds, so the wait after an unreadable last batch applies even if every gateway answers. The group then
 // continues without those entries, and a replica that had committed them is diverged. Each response to the leader
 // names the follower's last committed entry, so the leader counts such a replica toward no majority. A restarted
-// replica raises its term to the Unix time in milliseconds before it votes without every voter's report, so a lost
+// replica raises its term to the Unix time in milliseconds before it votes without conclusive reports, so a lost
 // vote cannot give a term two leaders. A storage node keeps it as a returned replica and takes a snapshot; a key node
 // rejoins.
 //
@@ -60,8 +83,8 @@
 // does not repeat the parent's wait for a silent voter. A re-created log starts at 65,536 times the Unix time, and a
 // recovered one 2^32 entries after its survivor, so neither reuses an index or a revision.
 //
-// A partition's voter that missed the split has neither log nor state. It has acknowledged nothing, so it votes, and
-// it waits for a snapshot. An empty replica of a key node's group never votes.
+// A partition's voter that missed the split, or whose rollback undid it, has neither log nor state. It waits for a
+// snapshot, and votes after the same checks, with the replicas of the map in place of the voters. An empty replica of a key node's group never votes.
 //
 // # Membership changes
 //

@@ -14,16 +14,16 @@ import (
 type MessageKind uint8
 
 const (
-	// KindRaft is a message of etcd/raft. In addition, a heartbeat's Index is
-	// the follower's acknowledged index, and a heartbeat response's Index and
-	// Commit are the follower's applied and commit indexes. The responses to heartbeats
-	// and appends name a committed entry (Commit, commitTerm), unless commitTerm is zero.
+	// KindRaft is a message of etcd/raft. In addition, a heartbeat names the follower's acknowledged
+	// entry (Index, commitTerm) and the leader's last one (RejectHint, LogTerm), and a heartbeat response's
+	// Index and Commit are the follower's applied and commit indexes. The responses to heartbeats
+	// and appends name a committed entry (Commit, commitTerm). Each of those terms is zero if it is unknown.
 	KindRaft MessageKind = iota
 	// KindProbe is a kindReport that asks a leader for a heartbeat, and any
 	// other replica for a kindReport.
 	KindProbe
 	// kindReport says that the sender does not lead in Term, and where its log
-	// ends (Index, LogTerm) and is committed (Commit, commitTerm).
+	// ends (Index, LogTerm), is committed (Commit, commitTerm) and last changes the membership (RejectHint).
 	kindReport
 	// kindAbsent says that the sender's node does not run the sender.
 	kindAbsent
@@ -55,6 +55,8 @@ const (
 	flagRequestsTakeover = flagAsksReadiness
 	// flagMayLackEntries, on a probe or report, is the sender's raftlog.Log.MayLackEntries.
 	flagMayLackEntries = flagNeedsSnapshot
+	// flagUnverified, on a probe or report, says that the sender has not verified its log.
+	flagUnverified = flagMembershipSynced
 	// FlagReplaced says, on kindAbsent, that the node runs another generation of the sender.
 	FlagReplaced = flagNeedsSnapshot
 	// flagDiverged, on a heartbeat, says that the leader's history excludes the entry
@@ -80,6 +82,8 @@ type Message struct {
 	// last index that every member has.
 	retainIndex uint64
 	commitTerm  uint64
+	// Stamp is set by the host.
+	Stamp Stamp
 }
 
 // SetFlag sets flag if isSet is true. It never clears a flag.
@@ -129,7 +133,11 @@ func AppendMessage(buffer []byte, m *Message) []byte {
 	} {
 		buffer = wire.AppendUvarint(buffer, field)
 	}
-	return raftlog.AppendEntries(wire.AppendBytes(buffer, m.Context), m.Entries)
+	buffer = raftlog.AppendEntries(wire.AppendBytes(buffer, m.Context), m.Entries)
+	if m.Stamp.InstanceID != 0 {
+		buffer = m.Stamp.Append(buffer)
+	}
+	return buffer
 }
 
 // DecodeMessage returns a message that aliases payload.
@@ -147,6 +155,9 @@ func DecodeMessage(payload []byte, sender, recipient wire.NodeID) (m Message, er
 	}
 	if m.Entries, err = raftlog.DecodeEntries(decoder, m.Index+1); err != nil {
 		return m, err
+	}
+	if decoder.Remaining() > 0 {
+		m.Stamp = DecodeStamp(decoder)
 	}
 	if m.Kind > kindAbsent || m.Kind == KindRaft && (m.Term == 0 || !isPeerMessageType(m.Type)) {
 		return m, fmt.Errorf("message of kind %d, type %s and term %d: %w", m.Kind, m.Type, m.Term, wire.ErrInvalid)

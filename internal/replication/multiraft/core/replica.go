@@ -35,6 +35,8 @@ const (
 type Environment interface {
 	// SendMessage may lose the message. It does not retain it.
 	SendMessage(m *Message)
+	// IsCurrent is Link.IsCurrent for the link to node, which has observed stamp.
+	IsCurrent(node wire.NodeID, stamp Stamp) bool
 	// IsReachable is the failure detector's result. Each change leads to a call of Replica.ObservePeerChange.
 	IsReachable(node wire.NodeID) bool
 	// IsStopped reports whether node's host refuses connections.
@@ -107,9 +109,13 @@ func NewReplica(config GroupConfig, log *raftlog.Log, environment Environment, l
 		logger:          raftLogger{logger},
 		log:             log,
 		appliedIndex:    log.HardState.Commit,
-		recovery:        &recoveryState{isFirstStart: config.IsFirstStart, followsCrash: !config.IsFirstStart && !log.IsClosed && log.HardState.Term > raftlog.BootstrapPosition.Term},
+		recovery: &recoveryState{
+			reports: map[wire.ReplicaID]peerReport{}, firstTerms: map[wire.ReplicaID]uint64{},
+			isFirstStart: config.IsFirstStart, isVerified: config.IsFirstStart,
+			followsCrash: !config.IsFirstStart && !log.IsClosed && log.HardState.Term > raftlog.BootstrapPosition.Term,
+			startedAt:    environment.GetUptime(), absentVoters: slices.Clone(config.SilentVoters), assignedReplicas: config.AssignedReplicas,
+		},
 	}
-	r.recovery.startedAt, r.recovery.absentVoters = environment.GetUptime(), slices.Clone(config.SilentVoters)
 	if !r.needsRestore() {
 		r.appliedIndex = max(r.machine.GetDurableIndex(), raftlog.BootstrapPosition.Index)
 		if r.appliedIndex < log.Base.Index || r.appliedIndex > log.GetLastIndex() {
@@ -188,6 +194,11 @@ func (r *Replica) isReachable(member wire.ReplicaID) bool {
 func (r *Replica) Receive(m *Message) {
 	switch {
 	case r.isDiverged:
+	case !r.environment.IsCurrent(m.getSender().Node(), m.Stamp):
+		// The first probe of a start cannot be current. The answer is, and saves a round trip.
+		if m.Kind == KindProbe {
+			r.answerProbe(m)
+		}
 	case r.isFromDivergedFollower(m):
 		r.excludeFollower(m)
 	case m.Kind != KindRaft:
@@ -240,9 +251,9 @@ func (r *Replica) NeedsTicks() bool {
 	case r.leading != nil:
 		return r.leaderNeedsTicks()
 	case r.getLeader() != 0:
-		return r.following.probeTicks > 0
+		return r.following.probeTicks > 0 || !r.isLogVerified()
 	}
-	return !r.log.IsEmpty()
+	return !r.log.IsEmpty() || r.recovery.isVoteRequested
 }
 
 // Tick advances the replica's timers by TickInterval.
@@ -324,7 +335,11 @@ func (r *Replica) Stop() {
 }
 
 func (r *Replica) broadcast(m Message) {
-	for _, member := range r.membership.ListMembers() {
+	members := r.membership.ListMembers()
+	if r.log.IsEmpty() && r.recovery.isVoteRequested {
+		members = r.recovery.assignedReplicas
+	}
+	for _, member := range members {
 		if member.Node() != r.id.Node() {
 			m.To = uint64(member)
 			r.send(m)

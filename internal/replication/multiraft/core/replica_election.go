@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -173,8 +174,14 @@ func (r *Replica) receiveVoteRequest(m *Message) {
 	if candidate == r.getLeader() && m.Term > r.raftStatus.Term {
 		r.forgetLeader()
 	}
-	if !r.canVoteFor(position) || m.Type == raftpb.MsgVote && r.skipUnknownTerms(m.Term) {
+	if r.log.IsEmpty() && IsPartition(r.log.Group) && !r.recovery.isVoteRequested {
+		r.recovery.isVoteRequested, r.election.probeDelayTicks = true, 0
+	}
+	if !r.canVoteFor(position) {
 		return
+	}
+	if m.Type == raftpb.MsgVote && !r.isLogVerified() && (r.skipUnknownTerms(m.Term) || m.Term <= r.getReportedTerm()) {
+		return // The replica may have voted in this term before its start.
 	}
 	if m.Type == raftpb.MsgPreVote && r.outranks(candidate, position) {
 		// The rival knows no leader either, so it would grant a request now.
@@ -185,6 +192,9 @@ func (r *Replica) receiveVoteRequest(m *Message) {
 	r.step(m.Message)
 	if m.Type == raftpb.MsgVote && r.raftStatus.Vote == m.From && r.raftStatus.Term == m.Term {
 		r.election.supportedCandidate, r.election.voteSyncTicks = candidate, 0
+		if r.recovery != nil {
+			r.recovery.firstNewTerm = cmp.Or(r.recovery.firstNewTerm, m.Term)
+		}
 		r.delayCampaign(voteTimeoutTicks)
 	}
 }
@@ -201,10 +211,11 @@ func (r *Replica) newReport(kind MessageKind) Message {
 	report := Message{
 		Kind:       kind,
 		commitTerm: committed.Term,
-		Message:    raftpb.Message{Term: r.raftStatus.Term, LogTerm: last.Term, Index: last.Index, Commit: committed.Index},
+		Message:    raftpb.Message{Term: r.raftStatus.Term, LogTerm: last.Term, Index: last.Index, Commit: committed.Index, RejectHint: r.getLatestMembership().Index},
 	}
 	report.SetFlag(flagCanLead, r.canLead())
 	report.SetFlag(flagMayLackEntries, r.log.MayLackEntries)
+	report.SetFlag(flagUnverified, !r.isLogVerified())
 	return report
 }
 
@@ -228,12 +239,25 @@ func (r *Replica) receiveReport(m *Message) {
 	}
 	r.adoptCommitIndex(m)
 	if m.Kind == KindProbe {
-		report := r.newReport(kindReport)
-		report.To = m.From
-		r.send(report)
-		if m.HasFlag(FlagFirstProbe) && r.getLeader() == 0 {
-			r.shortenElectionDelay(m.getSender().Node())
+		r.answerProbe(m)
+	}
+}
+
+// answerProbe draws no conclusion from probe, which may be outdated.
+func (r *Replica) answerProbe(probe *Message) {
+	if r.leading != nil {
+		if follower := r.findFollower(probe.getSender()); follower != nil && (!probe.HasFlag(flagPeriodicProbe) || probe.Term != r.raftStatus.Term) {
+			r.sendHeartbeat(follower)
 		}
+		return
+	}
+	report := r.newReport(kindReport)
+	report.To = probe.From
+	r.send(report)
+	if probe.HasFlag(FlagFirstProbe) && r.getLeader() == 0 {
+		r.shortenElectionDelay(probe.getSender().Node())
+	} else if probe.HasFlag(FlagFirstProbe) && probe.getSender() == r.getLeader() {
+		r.verifyLeader()
 	}
 }
 

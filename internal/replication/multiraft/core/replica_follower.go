@@ -1,10 +1,12 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
 )
@@ -46,8 +48,9 @@ func (r *Replica) receiveFromLeader(m *Message) {
 	}
 	leaderCommit, lacksEntries := m.Commit, false
 	if m.Type == raftpb.MsgHeartbeat {
-		leaderCommit, lacksEntries = m.leaderCommit, r.checkAcknowledgedIndex(max(m.Index, m.Commit))
-		if lacksEntries {
+		leaderCommit, lacksEntries = m.leaderCommit, r.checkAcknowledgedEntry(raftlog.EntryID{Term: m.commitTerm, Index: max(m.Index, m.Commit)})
+		// Without commitTerm, only an entry of the leader's term shows that the log matches the leader's.
+		if lacksEntries || !r.isLogVerified() && m.commitTerm == 0 && r.log.GetLastPosition().Term < m.Term {
 			m.Commit = 0
 		}
 	}
@@ -58,20 +61,24 @@ func (r *Replica) receiveFromLeader(m *Message) {
 		r.following.isReadyToVote = m.HasFlag(flagAsksReadiness) && r.isReadyToVote()
 	}
 	if r.recovery != nil {
-		r.recovery.observeLeaderCommit(leaderCommit)
+		r.recovery.catchUpIndex = cmp.Or(r.recovery.catchUpIndex, leaderCommit)
+		if m.Type == raftpb.MsgHeartbeat && !lacksEntries {
+			r.recovery.recordHeartbeat(m)
+		}
 		r.checkRecovery()
 	}
 }
 
-// checkAcknowledgedIndex reports whether the log ends before an index that the
-// replica acknowledged to the current leader. Unless a removal explains that,
-// the disk went back in time.
-func (r *Replica) checkAcknowledgedIndex(index uint64) bool {
-	lastIndex := r.log.GetLastIndex()
-	if index > max(lastIndex, r.log.VoteFloor.Index) {
-		r.Abort(fmt.Errorf("index %d was acknowledged but the last index is %d: %w", index, lastIndex, ErrRolledBack))
+// checkAcknowledgedEntry reports whether the log lacks an entry that the replica acknowledged to the current leader.
+// Unless a removal explains that, the disk went back in time. acknowledged.Term is zero if it is unknown.
+func (r *Replica) checkAcknowledgedEntry(acknowledged raftlog.EntryID) bool {
+	last := r.log.GetLastPosition()
+	isLacking := acknowledged.Index > last.Index || acknowledged.Term != 0 && acknowledged.Index >= r.log.Base.Index && !r.log.Contains(acknowledged)
+	if isLacking && acknowledged.Index > r.log.VoteFloor.Index {
+		r.Abort(fmt.Errorf("index %d was acknowledged, but the log that ends at index %d of term %d lacks that entry: %w",
+			acknowledged.Index, last.Index, last.Term, ErrRolledBack))
 	}
-	return index > lastIndex
+	return isLacking
 }
 
 func (r *Replica) isReadyToVote() bool {
@@ -108,14 +115,19 @@ func (r *Replica) SendPeriodicProbe() {
 	}
 }
 
-func (r *Replica) probeLeader(flags MessageFlags) {
+func (r *Replica) probeLeader(flags MessageFlags) { r.sendProbe(r.getLeader(), flags) }
+
+func (r *Replica) sendProbe(recipient wire.ReplicaID, flags MessageFlags) {
 	probe := r.newReport(KindProbe)
 	probe.flags |= flags
-	probe.To = r.raftStatus.Lead
+	probe.To = uint64(recipient)
 	r.send(probe)
 }
 
 func (r *Replica) tickFollower() {
+	if !r.isLogVerified() {
+		r.tickVerification()
+	}
 	state := &r.following
 	if state.probeTicks == 0 || state.isProbeAnswered {
 		state.probeTicks = 0

@@ -80,6 +80,11 @@ func (r *Replica) sendHeartbeat(follower *followerState) {
 func (r *Replica) completeHeartbeat(m *Message) {
 	if follower := r.findFollower(wire.ReplicaID(m.To)); follower != nil {
 		m.Index, m.leaderCommit, m.retainIndex = follower.match, r.raftStatus.Commit, r.retainIndex
+		last := r.log.GetLastPosition()
+		m.LogTerm, m.RejectHint = last.Term, last.Index
+		if follower.match >= r.log.Base.Index && follower.match <= last.Index {
+			m.commitTerm = r.log.GetPosition(follower.match).Term
+		}
 		m.SetFlag(flagAsksReadiness, r.leading.target != nil)
 	}
 }

@@ -196,6 +196,10 @@ func (r *Replica) receiveFromFollower(m *Message) {
 		return
 	}
 	follower.isConfirmed, follower.silentTicks = true, 0
+	if m.Type == raftpb.MsgAppResp && !m.Reject {
+		// A heartbeat to the follower's next start may precede refreshFollowers, and must name this index.
+		follower.match = max(follower.match, m.Index)
+	}
 	if m.Type == raftpb.MsgHeartbeatResp {
 		follower.commitIndex, follower.retainIndex = m.Commit, m.retainIndex
 		follower.isSyncing, follower.declinesLeadership = m.HasFlag(flagSyncing), m.HasFlag(flagDeclinesLeadership)
@@ -219,8 +223,8 @@ func (r *Replica) receiveReportAsLeader(m *Message) {
 		if m.Term == r.raftStatus.Term && !r.leading.hasRecentTarget() {
 			r.transferLeadership(func(candidate *followerState) bool { return candidate == follower })
 		}
-	case m.Kind == KindProbe && (!m.HasFlag(flagPeriodicProbe) || m.Term != r.raftStatus.Term):
-		r.sendHeartbeat(follower)
+	case m.Kind == KindProbe:
+		r.answerProbe(m)
 	}
 }
 

@@ -23,6 +23,7 @@ type pendingSync struct {
 // Advance carries out what the preceding events require, and reports whether it
 // must be called again.
 func (r *Replica) Advance() (hasMoreWork bool) {
+	r.verifyLog()
 	r.completeSyncs()
 	r.runElection()
 	r.reportLeadership()
@@ -39,6 +40,7 @@ func (r *Replica) Advance() (hasMoreWork bool) {
 		r.reportLeadership()
 		r.completeReads()
 	}
+	r.verifyLog()
 	replicatedIndex := r.appliedIndex
 	if r.leading != nil {
 		replicatedIndex = r.leading.replicatedIndex
@@ -142,6 +144,7 @@ func (r *Replica) sendRaftMessage(raftMessage *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		r.completeHeartbeatResponse(&m)
 	case raftpb.MsgAppResp:
+		r.limitAcknowledgment(&m.Message)
 		m.Commit = r.log.HardState.Commit
 		r.setCommitTerm(&m)
 	}

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -34,23 +33,38 @@ const (
 // a leader. Its disk may have gone back in time, and then its own log does not
 // show which candidates lack committed entries; the logs of its peers do.
 type recoveryState struct {
-	reports map[wire.ReplicaID]peerReport
+	// isVerified implements Replica.isLogVerified.
+	isVerified bool
+	reports    map[wire.ReplicaID]peerReport
+	// firstTerms holds the term of each peer's first report or heartbeat.
+	firstTerms map[wire.ReplicaID]uint64
+	// reportedMembershipIndex is that of the latest membership change in any peer's log.
+	reportedMembershipIndex uint64
+	// firstNewTerm, unless zero, is a term that had no leader before the replica's start, like every later one.
+	firstNewTerm uint64
+	// heartbeatTerm is that of the last heartbeat whose acknowledged index the log had.
+	heartbeatTerm uint64
+	// withheld is the last acknowledgment that limitAcknowledgment has reduced.
+	withheld        raftpb.Message
+	probeDelayTicks int
+	// assignedReplicas is GroupConfig.AssignedReplicas.
+	assignedReplicas []wire.ReplicaID
+	// isVoteRequested makes an empty replica compare logs.
+	isVoteRequested bool
 	// absentVoters run no replica, but their nodes have answered, or they are GroupConfig.SilentVoters.
 	absentVoters []wire.ReplicaID
 	// committed is the newest entry that any peer has reported as committed.
 	committed raftlog.EntryID
-	// catchUpIndex is the first commit index that a leader has sent.
+	// catchUpIndex is the first commit index that a leader has sent, or that of the heartbeat which set heartbeatTerm.
 	catchUpIndex uint64
-	// elapsedTicks counts the ticks without a leader.
+	// elapsedTicks counts the ticks without a leader or without conclusive reports.
 	elapsedTicks int
 	// startedAt is the environment's uptime at the replica's start.
 	startedAt time.Duration
 	// hasTailTimedOut means that damagedTailTimeout has passed.
-	hasTailTimedOut bool
-	isFirstStart    bool
-	followsCrash    bool
-	// hasSkippedTerms means that skipUnknownTerms has raised the term.
-	hasSkippedTerms     bool
+	hasTailTimedOut     bool
+	isFirstStart        bool
+	followsCrash        bool
 	hasWarnedOfObserver bool
 }
 
@@ -60,6 +74,7 @@ type peerReport struct {
 	expiryTick int
 	// mayLackEntries is also set for a replica that its node has replaced.
 	mayLackEntries bool
+	isUnverified   bool
 }
 
 func (s *recoveryState) recordReport(m *Message) {
@@ -69,30 +84,46 @@ func (s *recoveryState) recordReport(m *Message) {
 		}
 		return
 	}
+	s.recordTerm(m)
+	s.reportedMembershipIndex = max(s.reportedMembershipIndex, m.RejectHint)
 	if committed := m.getCommitPosition(); s.committed.IsBehind(committed) {
 		s.committed = committed
 	}
 	report := peerReport{expiryTick: s.elapsedTicks + longerLogTimeoutTicks, mayLackEntries: m.Kind == kindAbsent || m.HasFlag(flagMayLackEntries)}
+	report.isUnverified = m.HasFlag(flagUnverified)
 	if m.HasFlag(flagCanLead) {
 		report.last = m.getLogPosition()
 	}
-	if s.reports == nil {
-		s.reports = map[wire.ReplicaID]peerReport{}
+	if previous, exists := s.reports[m.getSender()]; exists && previous.last == report.last && !m.HasFlag(FlagFirstProbe) {
+		previous.isUnverified = report.isUnverified
+		report = previous
 	}
-	if previous, exists := s.reports[m.getSender()]; !exists || previous.last != report.last || m.HasFlag(FlagFirstProbe) {
-		s.reports[m.getSender()] = report
+	s.reports[m.getSender()] = report
+}
+
+func (s *recoveryState) recordTerm(m *Message) {
+	if _, exists := s.firstTerms[m.getSender()]; !exists {
+		s.firstTerms[m.getSender()] = m.Term
 	}
 }
 
-func (s *recoveryState) observeLeaderCommit(index uint64) {
-	s.catchUpIndex = cmp.Or(s.catchUpIndex, index)
+// recordHeartbeat treats a leader's first heartbeat of each term as its report.
+func (s *recoveryState) recordHeartbeat(m *Message) {
+	if s.heartbeatTerm == m.Term {
+		return
+	}
+	s.heartbeatTerm, s.catchUpIndex = m.Term, max(s.catchUpIndex, m.leaderCommit)
+	s.recordTerm(m)
+	if m.LogTerm != 0 { // Releases before 0.7.0 do not name their last entry.
+		s.reports[m.getSender()] = peerReport{last: raftlog.EntryID{Term: m.LogTerm, Index: m.RejectHint}, expiryTick: s.elapsedTicks + longerLogTimeoutTicks}
+	}
 }
 
 // canVoteFor reports whether a candidate whose log ends at position may get this
 // replica's vote, if Raft's own rules allow it.
 func (r *Replica) canVoteFor(position raftlog.EntryID) bool {
-	// A voter of a partition is empty if it has missed the split that created the
-	// group. It has acknowledged nothing, and the group may need its vote.
+	// A voter of a partition is empty if it has missed the split that created the group, or
+	// if a rollback has undone that split. The group may need its vote.
 	if r.log.IsEmpty() && !IsPartition(r.log.Group) || position.IsBehind(r.log.VoteFloor) {
 		return false
 	}
@@ -103,18 +134,18 @@ func (r *Replica) canVoteFor(position raftlog.EntryID) bool {
 	if position.IsBehind(state.committed) || position.Index < state.catchUpIndex || r.mayHideCommittedEntries(position) {
 		return false
 	}
-	needsAllReports := state.elapsedTicks < comparisonTimeoutTicks && state.catchUpIndex == 0
+	isConclusive := r.hasConclusiveReports()
+	needsAllReports := state.elapsedTicks < comparisonTimeoutTicks
 	if needsAllReports && state.isFirstStart {
-		needsAllReports = !r.membership.HasMajority(func(voter wire.ReplicaID) bool {
-			_, exists := state.reports[voter]
-			return exists || voter == r.id
-		})
+		needsAllReports = state.catchUpIndex == 0 && !r.membership.HasMajority(func(voter wire.ReplicaID) bool { return !r.lacksReport(voter) })
 	}
-	for _, voter := range r.membership.Voters {
-		report, exists := state.reports[voter]
-		if !exists && voter.Node() != r.id.Node() && (needsAllReports || r.awaitsSilentVoter(voter)) {
+	for _, voter := range r.listComparedVoters() {
+		// A leader has outlived this replica, so the stopped voter is not restarting with it. The observers still decide.
+		isExempt := IsPartition(r.log.Group) && state.heartbeatTerm != 0 && r.isKnownAbsent(voter)
+		if !isConclusive && !isExempt && r.lacksReport(voter) && (needsAllReports || r.awaitsSilentVoter(voter)) {
 			return false
 		}
+		report := state.reports[voter]
 		if position.IsBehind(report.last) && state.elapsedTicks < report.expiryTick && r.isReachable(voter) {
 			return false
 		}
@@ -125,24 +156,21 @@ func (r *Replica) canVoteFor(position raftlog.EntryID) bool {
 // canAcceptTransfer reports whether MsgTimeoutNow may start a campaign, in which the replica votes for itself. The
 // leader may have selected it for acknowledgments from before its restart, whose entries its disk has since lost.
 func (r *Replica) canAcceptTransfer() bool {
-	return r.recovery == nil || r.recovery.catchUpIndex > 0 && r.canVoteFor(r.log.GetLastPosition())
+	return r.recovery == nil || r.isLogVerified() && r.recovery.catchUpIndex > 0 && r.canVoteFor(r.log.GetLastPosition())
 }
 
-// skipUnknownTerms ends the first election in which a restarted replica would vote without every
-// voter's report, and reports whether it did. The replica may have lost a vote in term, and the
+// skipUnknownTerms ends the first election in which a restarted replica would vote without conclusive
+// reports, and reports whether it did. The replica may have lost a vote in term, and the
 // entries of two leaders of one term could not be told apart.
 func (r *Replica) skipUnknownTerms(term uint64) bool {
 	state := r.recovery
-	if state == nil || state.isFirstStart || state.hasSkippedTerms || state.catchUpIndex > 0 || !slices.ContainsFunc(r.membership.Voters, func(voter wire.ReplicaID) bool {
-		_, exists := state.reports[voter]
-		return !exists && voter.Node() != r.id.Node()
-	}) {
+	if r.isLogVerified() || state.firstNewTerm != 0 || r.hasConclusiveReports() {
 		return false
 	}
-	state.hasSkippedTerms = true
 	// A rollback can also undo an earlier skip. The wall clock survives a rollback, so the new term depends on it.
 	term = max(max(term, r.raftStatus.Term)+skippedTermCount, uint64(max(r.environment.GetWallTime().UnixMilli(), 0)))
-	r.step(raftpb.Message{Type: raftpb.MsgVoteResp, From: uint64(r.id), To: uint64(r.id), Term: term, Reject: true})
+	r.raiseTerm(term)
+	state.firstNewTerm = term
 	r.election.campaignDelayTicks = 0
 	return true
 }
@@ -157,8 +185,11 @@ func (r *Replica) RecordCleanStop() {
 
 func (r *Replica) awaitsSilentVoter(voter wire.ReplicaID) bool {
 	state := r.recovery
-	return IsPartition(r.log.Group) && state.followsCrash && state.catchUpIndex == 0 &&
-		state.elapsedTicks < silentVoterTimeoutTicks && !slices.Contains(state.absentVoters, voter) && !r.environment.IsStopped(voter.Node())
+	return IsPartition(r.log.Group) && state.followsCrash && state.elapsedTicks < silentVoterTimeoutTicks && !r.isKnownAbsent(voter)
+}
+
+func (r *Replica) isKnownAbsent(voter wire.ReplicaID) bool {
+	return slices.Contains(r.recovery.absentVoters, voter) || r.environment.IsStopped(voter.Node())
 }
 
 // listSilentVoters implements Entry.SilentVoters.
@@ -168,8 +199,7 @@ func (r *Replica) listSilentVoters() []wire.ReplicaID {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(r.membership.Voters), func(voter wire.ReplicaID) bool {
-		_, hasReported := state.reports[voter]
-		return hasReported || voter == r.id || voter == r.getLeader()
+		return !r.lacksReport(voter) || voter == r.getLeader()
 	})
 }
 
@@ -188,7 +218,7 @@ func (r *Replica) mayHideCommittedEntries(position raftlog.EntryID) bool {
 		}
 		hasAllReports = hasAllReports && (exists || voter.Node() == r.id.Node())
 	}
-	return !hasAllReports && r.membership.HasMajority(func(voter wire.ReplicaID) bool {
+	return r.mayHaveUnknownVoters() || !hasAllReports && r.membership.HasMajority(func(voter wire.ReplicaID) bool {
 		report, exists := state.reports[voter]
 		return !exists || report.mayLackEntries
 	})
@@ -213,10 +243,10 @@ func (r *Replica) tickRecovery() {
 	}
 }
 
-// checkRecovery ends the recovery once the replica has applied what the leader
+// checkRecovery ends the recovery once the replica has verified its log, and applied what the leader
 // had committed at first contact, and an entry of the leader's term.
 func (r *Replica) checkRecovery() {
-	if r.recovery != nil && r.getLeader() != 0 && !r.needsRestore() && (r.leading != nil || r.recovery.catchUpIndex > 0) &&
+	if r.recovery != nil && r.isLogVerified() && r.getLeader() != 0 && !r.needsRestore() && (r.leading != nil || r.recovery.catchUpIndex > 0) &&
 		r.appliedIndex >= r.recovery.catchUpIndex && !r.log.GetPosition(r.appliedIndex).IsBehind(r.recovery.committed) &&
 		r.log.GetPosition(r.appliedIndex).Term == r.raftStatus.Term {
 		r.recovery = nil

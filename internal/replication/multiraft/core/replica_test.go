@@ -236,13 +236,15 @@ func TestSparseWriteCostsOneAppendPerFollower(t *testing.T) {
 		}
 		leader, _ := s.findLeader()
 		const writeCount, messagesPerWrite = 50, 4
-		s.messageCount = 0
+		// The quorum check of a leader that is not quiescent causes one round of heartbeats every 4 s.
+		countQuorumRounds := func() int { return leader.replica.leading.tickCount / (slowTickDivisor * quorumCheckTicks / 2) }
+		s.messageCount = messagesPerWrite * countQuorumRounds()
 		for range writeCount {
 			leader.deliver(func(r *Replica) { r.Propose([]Proposal{{Data: []byte("command")}}) })
 			s.runFor(20*time.Millisecond + s.drawDuration(100*time.Millisecond))
 		}
-		if s.messageCount != writeCount*messagesPerWrite {
-			s.fail("messageCount = %d, expected %d", s.messageCount, writeCount*messagesPerWrite)
+		if expected := (writeCount + countQuorumRounds()) * messagesPerWrite; s.messageCount != expected {
+			s.fail("messageCount = %d, expected %d", s.messageCount, expected)
 		}
 		s.checkConvergence()
 	})

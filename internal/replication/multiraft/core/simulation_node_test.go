@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -35,6 +36,8 @@ type simulatedNode struct {
 	syncDelay   time.Duration
 	isSuspected map[wire.NodeID]bool
 	isRestoring bool
+	links       map[wire.NodeID]Link
+	instanceID  uint64
 	// grantedVote is the last vote that left the node.
 	grantedVote raftpb.HardState
 	// silentVoters is GroupConfig.SilentVoters of the next start.
@@ -57,6 +60,8 @@ func (n *simulatedNode) boot() {
 		})
 	}
 	n.logs, n.isSuspected, n.machine.ReadAt = raftlog.Set{}, map[wire.NodeID]bool{}, store.ReadAt
+	n.simulation.bootCount++
+	n.links, n.instanceID = map[wire.NodeID]Link{}, n.simulation.bootCount
 	for index, record := range store.Records {
 		switch address := raftlogtest.GetAddress(index); {
 		case address.Segment < store.FirstSegment:
@@ -77,6 +82,10 @@ func (n *simulatedNode) boot() {
 
 func (n *simulatedNode) startReplica(initialVoters []wire.ReplicaID) {
 	config := GroupConfig{ID: n.simulation.group, Replica: n.id, InitialVoters: initialVoters, StateMachine: n.machine, SilentVoters: n.silentVoters}
+	config.AssignedReplicas = slices.Concat(n.simulation.target.Voters, n.simulation.membership.Voters)
+	if n.simulation.hasObservers {
+		config.StateMachine = &observedMachine{HistoryMachine: n.machine, simulation: n.simulation}
+	}
 	log, err := n.logs.PrepareLog(config.ID, config.Replica, config.InitialVoters, config.Origin, n.store, nil)
 	n.simulation.requireNoError(err)
 	n.replica, err = NewReplica(config, log, n, slog.New(slog.DiscardHandler))
@@ -132,6 +141,7 @@ func (n *simulatedNode) deliver(event func(*Replica)) {
 			n.simulation.requireNoError(n.failure)
 		}
 		n.crash()
+		n.rejoinAfterRollback()
 	}
 }
 
@@ -187,6 +197,7 @@ func (n *simulatedNode) retireSegments() {
 func (n *simulatedNode) SendMessage(m *Message) {
 	s := n.simulation
 	sender, recipient := n.id.Node(), s.getNode(wire.ReplicaID(m.To))
+	m.Stamp = n.getLink(recipient.id.Node()).Outgoing
 	payload := AppendMessage(nil, m)
 	s.trace.Write(payload)
 	s.messageCount++
@@ -197,20 +208,47 @@ func (n *simulatedNode) SendMessage(m *Message) {
 		return
 	}
 	for !s.isCut[[2]wire.NodeID{sender, recipient.id.Node()}] && !s.drawPercent(s.lossPercent) && recipient != n {
-		s.scheduleAfter(s.drawDelay(), func() {
-			received, err := DecodeMessage(payload, sender, recipient.id.Node())
-			s.requireNoError(err)
-			recipient.setSuspected(sender, false)
-			if recipient.replica != nil && uint64(recipient.id) == received.To {
-				recipient.deliver(func(r *Replica) { r.Receive(&received) })
-			} else if reply, isExpected := received.NewAbsentReply(); isExpected && recipient.isResponsive() {
-				recipient.SendMessage(&reply)
-			}
-		})
+		s.scheduleAfter(s.drawDelay(), func() { recipient.receivePayload(sender, payload) })
 		if isDuplicated := s.drawPercent(s.lossPercent); !isDuplicated {
 			return
 		}
 	}
+}
+
+// receivePayload is Host.handleMessage.
+func (n *simulatedNode) receivePayload(sender wire.NodeID, payload []byte) {
+	received, err := DecodeMessage(payload, sender, n.id.Node())
+	n.simulation.requireNoError(err)
+	n.setSuspected(sender, false)
+	n.receiveStamp(sender, received.Stamp)
+	if n.replica != nil && uint64(n.id) == received.To {
+		n.deliver(func(r *Replica) { r.Receive(&received) })
+	} else if reply, isExpected := received.NewAbsentReply(); isExpected && n.isResponsive() {
+		n.SendMessage(&reply)
+	}
+}
+
+func (n *simulatedNode) getLink(peer wire.NodeID) Link {
+	return cmp.Or(n.links[peer], NewLink(n.instanceID, uint32(n.instanceID<<16)))
+}
+
+// receiveStamp is Host.observeStamp.
+func (n *simulatedNode) receiveStamp(sender wire.NodeID, stamp Stamp) {
+	if n.logs == nil {
+		return
+	}
+	s, link := n.simulation, n.getLink(sender).ObserveStamp(stamp)
+	previous := n.links[sender].peerInstanceID
+	if n.links[sender] = link; previous != 0 && previous != link.peerInstanceID {
+		n.deliver(func(r *Replica) { r.ObservePeerChange(sender) })
+	}
+	if !link.IsCurrent(stamp) && !s.isCut[[2]wire.NodeID{n.id.Node(), sender}] {
+		s.scheduleAfter(max(n.pausedUntil-s.now, 0)+s.drawDelay(), func() { s.nodes[sender-1].receiveStamp(n.id.Node(), link.Outgoing) })
+	}
+}
+
+func (n *simulatedNode) IsCurrent(node wire.NodeID, stamp Stamp) bool {
+	return n.getLink(node).IsCurrent(stamp)
 }
 
 func (n *simulatedNode) IsReachable(node wire.NodeID) bool { return !n.isSuspected[node] }

@@ -31,9 +31,12 @@ type simulation struct {
 	// trace digests every message that was sent.
 	trace        hash.Hash32
 	messageCount int
+	bootCount    uint64
 
 	hasFaults      bool
 	allowsRollback bool
+	hasDiskFaults  bool
+	hasObservers   bool
 	syncDelay      time.Duration
 	lossPercent    int
 	isCut          map[[2]wire.NodeID]bool
@@ -59,12 +62,15 @@ type simulatedEvent struct {
 }
 
 // newSimulation starts a group on the first voterCount of nodeCount nodes.
-func newSimulation(t *testing.T, seed uint64, voterCount, nodeCount int) *simulation {
+func newSimulation(t *testing.T, seed uint64, voterCount, nodeCount int, options ...func(*simulation)) *simulation {
 	s := &simulation{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: crc32.NewIEEE(),
 		isCut: map[[2]wire.NodeID]bool{}, leaders: map[uint64]wire.ReplicaID{}, refusedCommands: map[string]bool{},
 	}
 	s.group = []wire.GroupID{wire.KeyServiceGroup, wire.PartitionID(0).Group(), wire.PartitionID(1).Group()}[s.random.IntN(3)]
+	for _, applyOption := range options {
+		applyOption(s)
+	}
 	for index := range nodeCount {
 		node := &simulatedNode{simulation: s, id: wire.NewReplicaID(wire.NodeID(index+1), 0)}
 		node.replaceDisk()
@@ -261,7 +267,7 @@ func (s *simulation) injectFault() {
 		node.deliver(func(r *Replica) { r.transferLeadership(func(*followerState) bool { return true }) })
 	case choice < 95:
 		s.drawTarget()
-	case s.isConverged():
+	case !s.hasDiskFaults && s.isConverged():
 		// Losing a disk is safe only while the other voters are intact.
 		node.crash()
 		node.replaceDisk()

@@ -141,6 +141,7 @@ type PromotionGate interface {
 type ObservedMachine interface {
 	// GetObservedEntry returns the latest entry that the clients knew at some time after the replica's start, or
 	// zeros. The first call starts the query, and isKnown is false until that has ended.
+	// If only term is zero, logs are compared by index.
 	GetObservedEntry() (term, index uint64, isKnown bool)
 	// IsNodeRemoved reports whether node has left the cluster for good.
 	IsNodeRemoved(node wire.NodeID) bool

@@ -154,3 +154,10 @@ func (s historySnapshot) Write(_ context.Context, sinceIndex uint64, writer io.W
 }
 
 func (historySnapshot) Close() {}
+
+// CopyDurableState returns the machine that a copy of m's disk would start.
+func (m *HistoryMachine) CopyDurableState() *HistoryMachine {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return &HistoryMachine{history: slices.Clone(m.history[:m.DurableCount]), DurableCount: m.DurableCount, isRestoring: m.isRestoring}
+}
