@@ -3,12 +3,15 @@ package repository
 import (
 	"context"
 	"fmt"
-	"io/fs"
+	"math"
 	"os"
 	"path"
+	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sys/unix"
 )
 
 // Fingerprint holds two properties of a stored file that a copy of it lacks. Either can change
@@ -20,29 +23,49 @@ type Fingerprint struct {
 // Fingerprinter is a Repository that tells a file from a copy of it. The file must be alone in its directory.
 type Fingerprinter interface {
 	GetFingerprint(ctx context.Context, name string) (Fingerprint, error)
-	// MatchFingerprint reports whether the file called name has either property of expected.
+	// MatchFingerprint reports whether the file called name is the one that had expected.
 	// It may fail with wire.ErrNotFound.
 	MatchFingerprint(ctx context.Context, name string, expected Fingerprint) (bool, error)
 }
 
 func (d *directory) GetFingerprint(ctx context.Context, name string) (Fingerprint, error) {
-	var info fs.FileInfo
-	err := d.accessFile(ctx, name, func(root *os.Root) (err error) {
-		// A hard link shares every property of its file, but a directory cannot have one.
-		info, err = root.Stat(path.Dir(name))
-		return err
-	})
-	if err != nil {
-		return Fingerprint{}, err
-	}
-	status := info.Sys().(*syscall.Stat_t)
-	// The device number is omitted, because it differs between the hosts that mount one file system.
-	return Fingerprint{Address: fmt.Sprint("inode ", status.Ino), ChangeTime: fmt.Sprint(status.Ctim.Nano())}, nil
+	fingerprint, _, err := d.describeParent(ctx, name)
+	return fingerprint, err
 }
 
+// describeParent also returns the creation time in Unix nanoseconds, or math.MaxInt64 if the file system does not report it.
+func (d *directory) describeParent(ctx context.Context, name string) (fingerprint Fingerprint, birthTime int64, _ error) {
+	birthTime = math.MaxInt64
+	err := d.accessFile(ctx, name, func(root *os.Root) error {
+		// A hard link shares every property of its file, but a directory cannot have one.
+		parent, err := root.Open(path.Dir(name))
+		if err != nil {
+			return err
+		}
+		defer parent.Close()
+		info, err := parent.Stat()
+		if err != nil {
+			return err
+		}
+		status := info.Sys().(*syscall.Stat_t)
+		// The device number is omitted, because it differs between the hosts that mount one file system.
+		fingerprint = Fingerprint{Address: fmt.Sprint("inode ", status.Ino), ChangeTime: fmt.Sprint(status.Ctim.Nano())}
+		var extended unix.Statx_t
+		if unix.Statx(int(parent.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &extended) == nil && extended.Mask&unix.STATX_BTIME != 0 {
+			birthTime = time.Unix(extended.Btime.Sec, int64(extended.Btime.Nsec)).UnixNano()
+		}
+		return nil
+	})
+	return fingerprint, birthTime, err
+}
+
+// MatchFingerprint accepts the inode number only of a directory that existed at expected.ChangeTime,
+// because a new file system gives a copy the same number.
 func (d *directory) MatchFingerprint(ctx context.Context, name string, expected Fingerprint) (bool, error) {
-	actual, err := d.GetFingerprint(ctx, name)
-	return err == nil && (actual.Address == expected.Address || actual.ChangeTime == expected.ChangeTime), err
+	actual, birthTime, err := d.describeParent(ctx, name)
+	changeTime, parseErr := strconv.ParseInt(expected.ChangeTime, 10, 64)
+	isYounger := parseErr == nil && birthTime > changeTime
+	return err == nil && (actual.ChangeTime == expected.ChangeTime || (actual.Address == expected.Address && !isYounger)), err
 }
 
 func (b *bucket) getAddress() string {
