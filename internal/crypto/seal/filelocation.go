@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -82,7 +83,7 @@ func CheckDirectory(directory string, copiedDirectories ...string) error {
 		return err
 	}
 	for _, copied := range copiedDirectories {
-		ancestor, err := resolvePath(copied)
+		ancestor, err := resolveCopiedPath(copied)
 		if err != nil {
 			return err
 		}
@@ -92,6 +93,29 @@ func CheckDirectory(directory string, copiedDirectories ...string) error {
 		}
 	}
 	return nil
+}
+
+// resolveTimeout bounds how long a hung mount delays the start of a key node.
+const resolveTimeout = 2 * time.Second
+
+// resolveCopiedPath returns path as written if its file system fails or hangs. Such a one
+// does not hold the seal directory, and a key node must start during an outage of the repository.
+func resolveCopiedPath(path string) (string, error) {
+	results := make(chan string, 1)
+	go func() {
+		if resolved, err := resolvePath(path); err == nil {
+			results <- resolved
+		}
+		close(results)
+	}()
+	select {
+	case resolved, isResolved := <-results:
+		if isResolved {
+			return resolved, nil
+		}
+	case <-time.After(resolveTimeout):
+	}
+	return filepath.Abs(path)
 }
 
 // resolvePath resolves the symbolic links in the existing prefix of path.
