@@ -1,4 +1,4 @@
-# KEY-40: A revoked storage token passes the comparison with the mirrors (partly fixed)
+# KEY-40: A revoked storage token passes the comparison with the mirrors (fixed, except at a stopped node's address)
 
 - **Cause:** a key service that was recovered from an outdated copy lacks the revocation, and only the stopped mirrors have it. Nodes on empty disks must be able to answer for lost ones.
 - **Fix:** no token is accepted before the comparison, and an empty disk counts only at the address that the cluster has for its name ([mirrors](key-archive-mirrors.md#a-revoked-storage-token-enrolled-during-the-comparison)).
@@ -14,3 +14,10 @@
 | Record the first generation in every seal store | Not tried. That mark makes `recover` require two mirrors until the repository has a later generation, so it needs a second generation and a TPM write in each upgrade. |
 | Refuse every token, also of a node with a mirror at its known address | `TestReplicasFromBeforeARestoreDoNotRunAfterKeyServiceRecovery` and `TestRecoveredPartitionServesOnlyOnceTheKeyArchiveHasIt` never finished the comparison: a node's earlier disk has a mirror, and an identity key that was replaced. |
 | Let the leader read the mirror of a node without a certificate | Not tried. It would close the case above, but the transport calls only enrolled nodes, and a node serves its mirror only once it has enrolled. |
+
+## The seal stores record the first mirrors
+
+- **Fix:** once the repository names mirrors, each seal store records the mirror generation 1, which precedes every real one. It makes no recovery need the mirrors, so the second generation that the table expects is unnecessary. An empty disk at another address now counts only if a majority of the seal stores lacks that mark.
+- **Test:** `TestEmptyDiskAtAnotherAddressAnswersOnlyForAClusterThatHadNoMirrors` replaces the script.
+- **Cost:** one write of each seal store.
+- **What remains:** the two ways to enroll at the address of a stopped storage node. Counting empty disks only beside a real mirror was written and withdrawn: runbook 16 starts every storage node on an empty disk at its old address, and looks the same.

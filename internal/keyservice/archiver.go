@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/keyservice/lookup"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
@@ -37,6 +38,8 @@ type archiver struct {
 	creations pendingCreations
 	// inheritedUsers are those that earlier terms created. It is nil once the archive has them.
 	inheritedUsers atomic.Pointer[archive.UnarchivedUsers]
+	// findRecentUsers narrows inheritedUsers, which after a restart of this node are all users.
+	findRecentUsers func() *lookup.RecentUsers
 
 	mutex sync.Mutex
 	// currentAt is the last time at which every applied command was archived.
@@ -55,8 +58,11 @@ type archiver struct {
 func (a *archiver) start() {
 	if a.term.archive != nil {
 		a.inheritedUsers.Store(a.term.machine.unarchived.FindUnarchivedUsers(a.term.state.View()))
+		a.findRecentUsers = sync.OnceValue(a.readRecentUsers)
+		a.term.logic.Go(a.recordStoredUsers)
 	}
-	a.updateStatus(func() { a.currentAt = time.Now() })
+	isVerified := a.term.mirrorComparison.isHistoryVerified()
+	a.updateStatus(func() { a.currentAt, a.isCompared = time.Now(), a.term.archive == nil || isVerified })
 	a.term.logic.Go(a.run)
 }
 
@@ -67,7 +73,9 @@ func (a *archiver) mayLackAnyUser(userIDs []string) bool {
 	}
 	inherited := a.inheritedUsers.Load()
 	return inherited != nil && !a.term.mirrors.isStored(inherited.Sequence) &&
-		slices.ContainsFunc(a.term.unlocked.DeriveSubjects(userIDs), inherited.MayContain)
+		slices.ContainsFunc(a.term.unlocked.DeriveSubjects(userIDs), func(subject wire.Subject) bool {
+			return inherited.MayContain(subject) && a.findRecentUsers().MayContain(subject)
+		})
 }
 
 func (a *archiver) run() {
@@ -96,14 +104,21 @@ func (a *archiver) writeArchive() error {
 	source.HasArchive = a.hadArchive
 	writer, err := a.term.archive.OpenWriter(ctx, source)
 	if errors.Is(err, archive.ErrDiverged) {
-		return errors.Join(err, a.recordConflict(ctx, err))
+		err = errors.Join(err, a.recordConflict(ctx, err))
+	}
+	if a.term.mirrorComparison.observeRepository(writer); err != nil {
+		return err
+	}
+	if !a.term.mirrorComparison.hasSucceeded() {
+		// The mirrors' storage nodes may have to enroll.
+		a.updateStatus(func() { a.isCompared = true })
+	}
+	if err := a.term.mirrorComparison.waitForResult(ctx); errors.Is(err, errMirrorConflict) && writer.IsConfirming() {
+		return errors.Join(err, a.term.archive.RefuseConfirmation(ctx, err))
 	} else if err != nil {
 		return err
 	}
-	if err := a.term.mirrorComparison.waitForResult(ctx); err != nil {
-		return err
-	}
-	if err := errors.Join(a.markBackupRepository(ctx), a.skipDiscardedPositions(ctx), a.recordIdentity(ctx, writer)); err != nil {
+	if err := errors.Join(a.markBackupRepository(ctx), a.skipDiscardedPositions(ctx, writer), a.recordIdentity(ctx, writer)); err != nil {
 		return err
 	}
 	a.writer.Store(writer)
@@ -127,7 +142,7 @@ func (a *archiver) writeArchive() error {
 // verifyHistory accepts the comparison that opened writer, unless its repository may be outdated too.
 func (a *archiver) verifyHistory(writer *archive.Writer) {
 	if writer.IsOriginal() {
-		a.term.replica.logic.IsHistoryVerified.Store(true)
+		a.term.logic.MarkHistoryVerified()
 	}
 }
 
@@ -175,6 +190,9 @@ func (a *archiver) publishProgress(ctx context.Context, writer *archive.Writer) 
 			a.conflict = ""
 		}
 	})
+	if view.Archive.Mirrors.MayLag() {
+		a.term.mirrors.changed.Broadcast() // The seal stores are marked once the repository has that record.
+	}
 	a.term.reportProblem(ctx, "rely on the key archive", writer.CheckHealth())
 	return nil
 }
@@ -190,14 +208,14 @@ func (a *archiver) waitForCapacity(ctx context.Context) error {
 	return nil
 }
 
-// waitForSequence reports whether the repository reached sequence within timeout. It then also waits for working mirrors.
+// waitForSequence reports whether the repository reached sequence within timeout. It then also waits for the mirrors, or the record of their lag.
 func (a *archiver) waitForSequence(ctx context.Context, sequence uint64, timeout time.Duration) bool {
 	a.demand.requestSoon(sequence)
 	if !a.advanced.waitUntil(ctx, timeout, func() bool { return a.term.logic.GetArchivedSequence() >= sequence }) {
 		return false
 	}
 	a.term.mirrors.waitForCopy(ctx, sequence, timeout/2)
-	return true
+	return a.term.mirrors.waitForCopyOrMark(ctx, sequence, timeout/2)
 }
 
 // waitUntilStored returns nil once a recovery would find the command at sequence. It depends on the mirrors

@@ -28,9 +28,9 @@ func (a *archiver) initialize(t *term) {
 	a.hadArchive = t.Settings.InitialVersion < wire.ClusterVersion2 && view.UserCount+view.RequestCount > 0
 	isUnarchived := view.Archive.Sequence == 0 && view.Archive.OriginSequence == 0 && (!a.hadArchive || t.archive == nil)
 	if isUnarchived && t.getMarkedGeneration() == 0 {
-		t.replica.logic.IsHistoryVerified.Store(true)
+		t.logic.MarkHistoryVerified()
 	}
-	if a.isCompared = t.archive == nil || t.replica.logic.IsHistoryVerified.Load(); t.archive != nil {
+	if t.archive != nil {
 		a.conflict = view.Archive.Conflict
 	}
 }
@@ -75,13 +75,27 @@ func (a *archiver) recordConflict(ctx context.Context, conflict error) error {
 	return err
 }
 
-// skipDiscardedPositions runs once the archive agrees with the state. After a conflict, that means that an
-// operator has discarded the archive's commands, whose positions partitions and gateways may still hold.
-func (a *archiver) skipDiscardedPositions(ctx context.Context) error {
-	if view := a.term.state.View(); view.Archive.Conflict == "" || view.Version < wire.ClusterVersion4 {
+func (a *archiver) hasConflict() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.conflict != ""
+}
+
+// skipDiscardedPositions runs once the archive of writer agrees with the state. After a conflict, that means that an
+// operator has discarded the archive's commands. So may the confirmation of a history that nothing else has verified.
+func (a *archiver) skipDiscardedPositions(ctx context.Context, writer *archive.Writer) error {
+	isAccepted := writer.IsConfirming() && !a.term.mirrorComparison.isHistoryVerified()
+	if a.term.state.View().Archive.Conflict == "" && !isAccepted {
 		return nil
 	}
-	_, err := a.term.propose(ctx, &state.SkipPositions{AtMillis: a.term.scheduler.GetWallTime().UnixMilli()})
+	return a.term.skipPositions(ctx)
+}
+
+// skipPositions follows an accepted rollback, since partitions and gateways may still hold the positions of its lost commands.
+func (t *term) skipPositions(ctx context.Context) (err error) {
+	if t.state.View().Version >= wire.ClusterVersion4 {
+		_, err = t.propose(ctx, &state.SkipPositions{AtMillis: t.scheduler.GetWallTime().UnixMilli()})
+	}
 	return err
 }
 

@@ -39,6 +39,7 @@ type machine struct {
 	unarchived *archive.Buffer
 	// unmirrored is nil unless that has mirrors.
 	unmirrored *archive.Buffer
+	archiveEnd archiveEndQuery
 
 	durableIndex  atomic.Uint64
 	flushRequests chan struct{}

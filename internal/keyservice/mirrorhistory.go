@@ -4,37 +4,65 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/api/mirrorapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/mirrors"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/receipt"
 )
 
-// mirrorComparisonTimeout bounds the wait for the members' reports, and for the mirrors' listings.
-const mirrorComparisonTimeout = 4 * time.Second
+const (
+	// mirrorComparisonTimeout bounds the wait for the members' reports, for the mirrors' listings, and for storage nodes that are starting.
+	mirrorComparisonTimeout = 4 * time.Second
+	mirrorPollInterval      = 100 * time.Millisecond
+)
 
-var errMirrorConflict = errors.New("every key node was rolled back, and the key archive's mirrors may have users that they lack; recover with " +
-	"'shredstore key-service recover' or, to give those users up, delete the directory " + mirrorapi.DirectoryName + " on each storage node")
+// repositoryAgreement is the result of the last attempt to open the repository.
+type repositoryAgreement uint32
 
-// mirrorComparison decides, after a restart of all key nodes, whether the state has every user that was acknowledged
-// on the mirrors' account. The repository cannot show that, nor that it was current in a recovery that read too few mirrors.
-// Until it has succeeded, the term writes neither the repository nor a mirror, so no seal key is destroyed and no
-// rolled-back history overtakes the real one.
+const (
+	repositoryUnread repositoryAgreement = iota
+	// repositoryUnusable also covers a repository that is a copy, was rolled back, or contradicts the state.
+	repositoryUnusable
+	// repositoryConfirmed means that it would be unusable, but an operator has accepted it.
+	repositoryConfirmed
+	repositoryAgrees
+)
+
+// mirrorComparison treats the repository and the mirrors as copies of one history, and compares the state with them in each
+// term that the voters have not verified (driver.Term.CheckHistory):
+//   - A copy with a command that the state lacks is a conflict. The term does not serve, and deletes no file of that copy.
+//   - The repository, or a majority of the mirrors, verifies the history. If the seal stores have recorded that
+//     creations depended on the mirrors, only those do.
+//   - Any one copy that agrees lets gateways use the users and credentials that the state knows.
+//
+// Until it has succeeded, the term opens neither the repository nor a mirror for writing, so no seal key is destroyed
+// and no rolled-back history overtakes the real one.
 type mirrorComparison struct {
 	term *term
-	// changed covers generations and result.
+	// changed covers generations, result, repository and isRepeatRequested.
 	changed signal
 	// result is that of the last attempt, or nil before the first has ended.
 	result atomic.Pointer[error]
+	// repository holds a repositoryAgreement.
+	repository atomic.Uint32
+	// hasAgreeingCopy is also set if the cluster has no mirrors that could agree.
+	hasAgreeingCopy   atomic.Bool
+	isRepeatRequested atomic.Bool
 	// unenrolled are the storage nodes that wait for compareOrigin.
 	unenrolled unenrolledNodes
+
+	// Only the task of start uses diverged, which is state.ArchiveRecord.DivergedMirrors at any cluster version.
+	diverged []state.Mirror
+	// pollingEnd ends the wait for storage nodes that enroll after a restart.
+	pollingEnd time.Time
 
 	mutex sync.Mutex
 	// generations has the erasure.Report.MirrorGeneration of each seal store that has reported.
@@ -54,24 +82,71 @@ func (c *mirrorComparison) observeReport(report erasure.Report) {
 	c.changed.Broadcast()
 }
 
+// start returns once the term may serve the calls that checkCredentialsTrusted does not guard.
 func (c *mirrorComparison) start() {
-	if c.term.machine.unmirrored == nil || c.term.replica.logic.IsHistoryVerified.Load() {
+	// A member that has just restarted is ready only once the other members' reports could verify it.
+	c.waitForReports(c.term.ctx)
+	if c.term.machine.unmirrored == nil {
+		c.hasAgreeingCopy.Store(true)
 		c.result.Store(new(error))
 		return
 	}
+	if c.isHistoryVerified() {
+		c.result.Store(new(error))
+	}
+	c.diverged = c.term.state.View().Archive.DivergedMirrors
 	c.term.logic.Go(func() {
-		c.term.retryUntilDone("compare the state with the key archive's mirrors", func() error {
-			err := c.compareHistory(c.term.ctx)
-			c.term.archiver.updateStatus(func() {
-				if c.term.archiver.mirrorConflict = ""; errors.Is(err, errMirrorConflict) || errors.Is(err, errOutdatedRecovery) {
-					c.term.archiver.mirrorConflict = err.Error()
-				}
-			})
-			c.result.Store(&err)
-			c.changed.Broadcast()
-			return err
-		})
+		for c.term.retryUntilDone("compare the state with the key archive's mirrors", c.runAttempt) {
+			if !c.changed.waitUntil(c.term.ctx, driver.NoTimeout, c.isRepeatRequested.Load) {
+				return
+			}
+		}
 	})
+}
+
+func (c *mirrorComparison) runAttempt() error {
+	err := c.compareHistory(c.term.ctx)
+	c.term.archiver.updateStatus(func() {
+		if c.term.archiver.mirrorConflict = ""; errors.Is(err, errMirrorConflict) || errors.Is(err, errOutdatedRecovery) {
+			c.term.archiver.mirrorConflict = err.Error()
+		}
+	})
+	c.result.Store(&err)
+	c.changed.Broadcast()
+	return err
+}
+
+// requestRepeat reports a mirror that has diverged, and that the comparison has not read.
+func (c *mirrorComparison) requestRepeat() {
+	c.isRepeatRequested.Store(true)
+	c.changed.Broadcast()
+}
+
+func (c *mirrorComparison) isHistoryVerified() bool { return c.term.logic.CheckHistory() == nil }
+
+// checkCredentialsTrusted fails while the state may lack an erasure request, a suspension or a revocation. No gateway is
+// served or enrolled meanwhile, and no token is accepted. Only the storage nodes that the comparison needs enroll: see observeUnenrolledNode.
+func (c *mirrorComparison) checkCredentialsTrusted() error {
+	if err := c.checkOriginVerified(); err != nil || c.hasAgreeingCopy.Load() {
+		return err
+	}
+	return c.term.logic.CheckHistory()
+}
+
+// observeRepository takes a nil writer after a failure.
+func (c *mirrorComparison) observeRepository(writer *archive.Writer) {
+	agreement := repositoryUnusable
+	if writer != nil && writer.IsOriginal() {
+		agreement = repositoryAgrees
+	} else if writer != nil && writer.IsConfirming() {
+		agreement = repositoryConfirmed
+	}
+	c.repository.Store(uint32(agreement))
+	c.changed.Broadcast()
+}
+
+func (c *mirrorComparison) getRepositoryAgreement() repositoryAgreement {
+	return repositoryAgreement(c.repository.Load())
 }
 
 func (c *mirrorComparison) hasSucceeded() bool {
@@ -100,32 +175,108 @@ func (c *mirrorComparison) findMarkedGeneration() (generation uint64, hasMajorit
 	return generation, reportCount >= view.Majority()
 }
 
-func (c *mirrorComparison) compareHistory(ctx context.Context) error {
-	var marked uint64
-	hasMajority, isVerified := false, &c.term.replica.logic.IsHistoryVerified
+// waitForReports returns at once if the history is verified.
+func (c *mirrorComparison) waitForReports(ctx context.Context) (markedGeneration uint64, hasMajority bool) {
 	c.changed.waitUntil(ctx, mirrorComparisonTimeout, func() bool {
-		marked, hasMajority = c.findMarkedGeneration()
-		return hasMajority || isVerified.Load()
+		markedGeneration, hasMajority = c.findMarkedGeneration()
+		return hasMajority || c.isHistoryVerified()
 	})
+	return markedGeneration, hasMajority
+}
+
+func (c *mirrorComparison) compareHistory(ctx context.Context) error {
+	marked, hasMajority := c.waitForReports(ctx)
+	isRepeat, isVerified := c.isRepeatRequested.Swap(false), c.isHistoryVerified()
+	switch view := c.term.state.View(); {
+	case isVerified && !isRepeat && len(c.diverged) == 0:
+		return nil
+	case isVerified:
+	case !hasMajority:
+		return fmt.Errorf("fewer than %d seal stores have reported their mirror generation: %w", view.Majority(), wire.ErrUnavailable)
+	case needsOriginComparison(view) && marked < view.GetFirstMirrorGeneration():
+		if err := c.compareOrigin(ctx, view); err != nil {
+			return err
+		}
+	}
+	checks, err := c.checkAllMirrors(ctx)
+	if err == nil {
+		err = c.resolveDivergence(ctx, checks)
+	}
+	if err != nil || isVerified {
+		return err
+	}
+	return c.verifyWithCopies(ctx, checks, marked)
+}
+
+// checkAllMirrors asks every storage node, because a rolled-back state may name former mirrors.
+func (c *mirrorComparison) checkAllMirrors(ctx context.Context) (mirrorChecks, error) {
+	if c.pollingEnd.IsZero() {
+		c.changed.waitUntil(ctx, comparisonTimeout, func() bool { return c.getRepositoryAgreement() != repositoryUnread })
+		c.pollingEnd = time.Now().Add(mirrorComparisonTimeout)
+	}
+	view := c.term.state.View()
+	if err := c.registerStorageNodes(view); err != nil {
+		return nil, err
+	}
+	record := &view.Archive.Mirrors
+	var checks mirrorChecks
+	for isDone := false; !isDone; {
+		checks = slices.DeleteFunc(checks, mirrorCheck.hasFailed)
+		isUnanswered := func(node wire.NodeID) bool { return checks.findCheck(node) == nil }
+		checks = append(checks, c.term.mirrors.checkMirrors(ctx, isUnanswered, c.term.mirrors.checkAncestry)...)
+		hasMajority := checks.countPassed(record.Nodes, mirrorCheck.hasAgreed) >= record.Majority()
+		isDone = !hasIndependentMirrors(view) || !slices.ContainsFunc(checks, mirrorCheck.hasFailed) || slices.ContainsFunc(checks, mirrorCheck.hasDiverged) ||
+			(hasMajority && c.getRepositoryAgreement() == repositoryAgrees) || time.Now().After(c.pollingEnd) || !waitForEvent(ctx, mirrorPollInterval, nil)
+	}
+	// A deposed leader also finds generations and commands that it lacks.
+	return checks, c.term.confirmLeadership(ctx)
+}
+
+// hasIndependentMirrors reports whether a verified history of this incarnation has chosen the mirrors of view.
+func hasIndependentMirrors(view *state.View) bool {
+	record := &view.Archive.Mirrors
+	return len(record.Nodes) > 0 && record.Generation >= view.GetFirstMirrorGeneration() && !record.IsUnverified
+}
+
+// verifyWithCopies requires that no copy contradicts the state. marked is the generation that the seal stores have recorded.
+func (c *mirrorComparison) verifyWithCopies(ctx context.Context, checks mirrorChecks, marked uint64) error {
+	view, repository := c.term.state.View(), c.getRepositoryAgreement()
+	record, hasMirrors := &view.Archive.Mirrors, hasIndependentMirrors(view)
+	agreeingCount := checks.countPassed(record.Nodes, mirrorCheck.hasAgreed)
+	isVerified := repository == repositoryAgrees || (hasMirrors && agreeingCount >= record.Majority()) || c.isCompleteRecovery(view)
+	// After a confirmation, gateways wait until the archiver has skipped the discarded positions.
+	hasAgreeingCopy := isVerified || !hasMirrors || (agreeingCount > 0 && marked <= record.Generation)
+	if err := c.checkMarkedMirrors(ctx, checks, marked); err != nil {
+		c.hasAgreeingCopy.Store(hasAgreeingCopy && !errors.Is(err, errMirrorConflict))
+		return err
+	}
+	if isVerified && !c.term.archiver.hasConflict() {
+		c.term.logic.MarkHistoryVerified()
+	}
+	if c.hasAgreeingCopy.Store(hasAgreeingCopy); isVerified || !hasMirrors || repository == repositoryConfirmed {
+		return nil
+	}
+	return fmt.Errorf("%d of the key archive's %d mirrors agree with the state: %w", agreeingCount, len(record.Nodes), c.term.logic.CheckHistory())
+}
+
+// isCompleteRecovery reports whether view follows a recovery that found no sign of a loss, and has chosen no mirrors since.
+func (c *mirrorComparison) isCompleteRecovery(view *state.View) bool {
+	bootstrap, record := c.term.record.Get().Bootstrap, &view.Archive.Mirrors
+	return len(record.Nodes) > 0 && record.Generation < view.GetFirstMirrorGeneration() && bootstrap != nil && !bootstrap.Origin.MayLackChanges
+}
+
+// checkMarkedMirrors decides whether the state has every user that was acknowledged on the mirrors' account.
+func (c *mirrorComparison) checkMarkedMirrors(ctx context.Context, checks mirrorChecks, marked uint64) error {
 	view := c.term.state.View()
 	record := &view.Archive.Mirrors
 	switch {
-	case isVerified.Load():
-		return nil
-	case !hasMajority:
-		return fmt.Errorf("fewer than %d seal stores have reported their mirror generation: %w", view.Majority(), wire.ErrUnavailable)
 	case marked < max(record.Generation, view.GetFirstMirrorGeneration()):
 		// A later generation has every user of the marked one, and a recovery has checked those of earlier incarnations.
-		if needsOriginComparison(view) {
-			return c.compareOrigin(ctx, view)
-		}
+		return nil
+	case marked == record.Generation && !record.IsRequired:
 		return nil
 	case marked == record.Generation:
-		return c.checkMirrors(ctx, record.Nodes, record.Majority(), func(mirror archive.Archive, ctx context.Context) error {
-			source := c.term.newArchiveSource()
-			source.Buffer, source.IsMirror = c.term.machine.unmirrored, true
-			return mirror.CheckAncestry(ctx, source)
-		})
+		return c.requireAnswers(checks, record.Nodes, record.Majority())
 	}
 	// Only a committed generation is marked, so the state was rolled back. Emptying every mirror accepts that.
 	nodes := record.Nodes
@@ -134,47 +285,33 @@ func (c *mirrorComparison) compareHistory(ctx context.Context) error {
 			nodes = append(nodes, state.Mirror{Node: node})
 		}
 	}
-	if err := c.checkMirrors(ctx, nodes, max(len(nodes), 1), archive.Archive.CheckEmpty); err != nil {
+	if checks.countPassed(nodes, func(check mirrorCheck) bool { return check.HasFiles }) > 0 {
+		return errMirrorConflict
+	}
+	if err := c.requireAnswers(checks, nodes, max(len(nodes), 1)); err != nil {
 		return err
 	}
 	if view.Version < wire.ClusterVersion5 {
 		return fmt.Errorf("cluster version %d cannot record mirror generation %d: %w", view.Version, marked+1, wire.ErrUnavailable)
 	}
+	if err := c.term.skipPositions(ctx); err != nil {
+		return err
+	}
 	_, err := c.term.logic.Propose(ctx, &state.RecordMirrors{MirrorPlan: record.MirrorPlan, PreviousGeneration: record.Generation, Generation: marked + 1})
 	return err
 }
 
-// checkMirrors returns nil if minCount of nodes pass check or were removed, and errMirrorConflict if one has diverged.
-func (c *mirrorComparison) checkMirrors(ctx context.Context, nodes []state.Mirror, minCount int, check func(archive.Archive, context.Context) error) error {
-	listingCtx, cancel := context.WithTimeout(ctx, mirrorComparisonTimeout)
-	defer cancel()
-	var passedCount atomic.Int64
-	var hasDiverged atomic.Bool
-	var listings sync.WaitGroup
+// requireAnswers returns nil if minCount of nodes have passed their check or were removed.
+func (c *mirrorComparison) requireAnswers(checks mirrorChecks, nodes []state.Mirror, minCount int) error {
+	passedCount := checks.countPassed(nodes, func(check mirrorCheck) bool { return check.err == nil })
 	for _, mirror := range nodes {
-		listings.Go(func() {
-			var err error
-			if !c.term.Endpoint.IsDenied(mirror.Node) {
-				c.term.mirrors.registerPeer(mirror)
-				err = check(c.term.mirrors.openMirror(mirror.Node), listingCtx)
-			}
-			if err == nil {
-				passedCount.Add(1)
-			} else if errors.Is(err, archive.ErrDiverged) {
-				hasDiverged.Store(true)
-			}
-		})
+		if c.term.Endpoint.IsDenied(mirror.Node) {
+			passedCount++
+		}
 	}
-	listings.Wait()
-	// A deposed leader also finds generations and commands that it lacks.
-	switch err := c.term.confirmLeadership(ctx); {
-	case err != nil:
-		return err
-	case hasDiverged.Load():
-		return errMirrorConflict
-	case int(passedCount.Load()) < minCount:
-		return fmt.Errorf("every key node has restarted, and the key archive's mirrors may have users that the repository lacks, but only %d of the "+
-			"required %d have answered; start their storage nodes, or remove those that are lost: %w", passedCount.Load(), minCount, wire.ErrUnavailable)
+	if passedCount < minCount {
+		return fmt.Errorf("key nodes have restarted, and the key archive's mirrors may have users that the repository lacks, but only %d of the "+
+			"required %d have answered; start their storage nodes, or remove those that are lost: %w", passedCount, minCount, wire.ErrUnavailable)
 	}
 	return nil
 }

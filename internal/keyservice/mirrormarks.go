@@ -26,32 +26,45 @@ type storeMarks struct {
 	isMarked map[receipt.PublicKey]bool
 }
 
-// markSealStores has every member record a generation that requires the mirrors, once a majority of them has it.
-// A majority of the members suffices, but hosts that all have the mark also recover from the same source.
+// firstMirrorsMark precedes every generation. It only says that an archive which names no mirror is outdated.
+const firstMirrorsMark = 1
+
+// markSealStores has every member record the result of selectMark. A majority of the members
+// suffices, but hosts that all have the mark also recover from the same source.
 func (s *mirrorSet) markSealStores() {
 	marks := &storeMarks{}
 	s.repeatStep(func(view *state.View) {
-		record := &view.Archive.Mirrors
-		if !record.IsRequired {
+		generation := s.selectMark(view)
+		if generation == 0 {
 			return
 		}
-		if s.getMirroredSequence(view) < record.Sequence {
-			if s.awaitedSequence.Load() > s.securedSequence.Load() {
-				s.awaitedSequence.raise(record.Sequence)
-				s.demand.requestAtOnce(record.Sequence)
-			}
-			return
-		}
-		if marks.generation != record.Generation {
-			marks = &storeMarks{generation: record.Generation, isMarked: map[receipt.PublicKey]bool{}}
+		if marks.generation != generation {
+			marks = &storeMarks{generation: generation, isMarked: map[receipt.PublicKey]bool{}}
 		}
 		for _, member := range view.ListParticipants() {
 			s.startMarking(marks, member)
 		}
-		if marks.hasMajority(view) && s.markedGeneration.Swap(marks.generation) != marks.generation {
+		if marks.hasMajority(view) && s.markedGeneration.raise(marks.generation) {
 			s.changed.Broadcast()
 		}
 	})
+}
+
+// selectMark returns zero until a copy that a recovery would read has the record that the mark demands.
+func (s *mirrorSet) selectMark(view *state.View) uint64 {
+	record, archivedSequence := &view.Archive.Mirrors, s.term.logic.GetArchivedSequence()
+	switch {
+	case record.IsRequired && s.getMirroredSequence(view) >= record.Sequence:
+		return record.Generation
+	case record.MayLag() && archivedSequence >= record.Sequence:
+		return record.LagGeneration
+	case record.IsRequired && s.awaitedSequence.Load() > s.securedSequence.Load():
+		s.awaitedSequence.raise(record.Sequence)
+		s.demand.requestAtOnce(record.Sequence)
+	case !record.IsRequired && !record.MayLag() && len(record.Nodes) > 0 && archivedSequence >= record.FirstSequence:
+		return firstMirrorsMark
+	}
+	return 0
 }
 
 func (s *mirrorSet) startMarking(marks *storeMarks, member *state.Member) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/mirrorapi"
@@ -17,7 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
-// After a recovery, the leader repeats each storage node's originCheck: at agreedOriginInterval if it has
+// After a recovery, the leader repeats each storage node's archive.Archive.CheckOrigin: at agreedOriginInterval if it has
 // passed, since the node may return with another disk, and otherwise at originCheckInterval.
 const originCheckInterval, agreedOriginInterval = 5 * time.Second, 10 * time.Minute
 
@@ -27,20 +26,12 @@ var errOutdatedRecovery = errors.New("the last recovery read an outdated archive
 // pendingOriginAdvice needs the key nodes' hosts and no access key, because any key of the recovered state may have been revoked.
 const pendingOriginAdvice = "start the storage nodes or, if they are lost, stop the key nodes and run 'shredstore key-service recover' again with --storage-lost"
 
-// originCheck is the result of archive.Archive.CheckOrigin on one storage node.
-type originCheck struct {
-	state.Mirror
-	hasBase bool
-	err     error
-}
-
 // needsOriginComparison is false from the first mirror generation of an incarnation, which follows a successful compareOrigin.
 func needsOriginComparison(view *state.View) bool {
 	return view.Archive.IsOriginUnverified && view.Archive.Mirrors.Generation < view.GetFirstMirrorGeneration()
 }
 
-// checkOriginVerified fails while a mirror may have an erasure request or a revocation that the state lacks. No gateway is
-// served or enrolled meanwhile, and no token is accepted. Only the storage nodes that the comparison needs enroll: see observeUnenrolledNode.
+// checkOriginVerified fails while a mirror may have changes that the last recovery lacked.
 func (c *mirrorComparison) checkOriginVerified() error {
 	if !c.hasSucceeded() && needsOriginComparison(c.term.state.View()) {
 		return fmt.Errorf("the recovered key service has not read the key archive's mirrors; %s: %w", pendingOriginAdvice, wire.ErrUnavailable)
@@ -74,7 +65,7 @@ func (c *mirrorComparison) compareOrigin(ctx context.Context, view *state.View) 
 			if failedCount++; firstErr == nil {
 				firstErr = fmt.Errorf("%s: %w", check.Address, check.err)
 			}
-		case check.hasBase && slices.Contains(named, check.Node):
+		case check.HasBase && slices.Contains(named, check.Node):
 			currentCount++
 		}
 	}
@@ -88,7 +79,7 @@ func (c *mirrorComparison) compareOrigin(ctx context.Context, view *state.View) 
 
 // registerStorageNodes adds the archived storage nodes to the peers, since a rebuilt controller names only those that run.
 func (c *mirrorComparison) registerStorageNodes(view *state.View) error {
-	for _, mirror := range view.Archive.Mirrors.Nodes {
+	for _, mirror := range slices.Concat(view.Archive.Mirrors.Nodes, view.Archive.DivergedMirrors) {
 		c.term.mirrors.registerPeer(mirror)
 	}
 	saved, err := c.term.state.GetControllerState()
@@ -101,28 +92,14 @@ func (c *mirrorComparison) registerStorageNodes(view *state.View) error {
 	return nil
 }
 
-// checkOrigins returns a result for each known storage node that isSelected accepts, unless it was removed.
-func (s *mirrorSet) checkOrigins(ctx context.Context, view *state.View, isSelected func(wire.NodeID) bool) []originCheck {
-	var checks []originCheck
-	for _, peer := range s.term.Endpoint.ListPeers(wire.RoleStorage) {
-		if !s.term.Endpoint.IsDenied(peer.ID) && isSelected(peer.ID) {
-			checks = append(checks, originCheck{Mirror: state.Mirror{Node: peer.ID, Address: peer.Address}})
+func (s *mirrorSet) checkOrigins(ctx context.Context, view *state.View, isSelected func(wire.NodeID) bool) mirrorChecks {
+	return s.checkMirrors(ctx, isSelected, func(ctx context.Context, mirror state.Mirror) (archive.Content, error) {
+		content, err := s.openMirror(mirror.Node).CheckOrigin(ctx, view)
+		if errors.Is(err, wire.ErrUnavailable) && view.Version < wire.ClusterVersion5 && s.predatesMirrors(ctx, mirror) {
+			return content, nil
 		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, mirrorComparisonTimeout)
-	defer cancel()
-	var listings sync.WaitGroup
-	for index := range checks {
-		check := &checks[index]
-		listings.Go(func() {
-			check.hasBase, check.err = s.openMirror(check.Node).CheckOrigin(ctx, view)
-			if errors.Is(check.err, wire.ErrUnavailable) && view.Version < wire.ClusterVersion5 && s.predatesMirrors(ctx, check.Mirror) {
-				check.err = nil
-			}
-		})
-	}
-	listings.Wait()
-	return checks
+		return content, err
+	})
 }
 
 // predatesMirrors reports whether node runs a release without mirrors, which it could not after wire.ClusterVersion5.
@@ -154,7 +131,7 @@ func (s *mirrorSet) watchOrigins() {
 	}
 }
 
-// emptyMirror deletes every file on node. If some are beyond the last recovery, it logs that and deletes none.
+// emptyMirror deletes every file on node, if this history has all their commands. Files beyond the last recovery are only logged.
 func (s *mirrorSet) emptyMirror(ctx context.Context, node wire.NodeID) error {
 	mirror := s.openMirror(node)
 	_, err := mirror.CheckOrigin(ctx, s.term.state.View())
@@ -163,6 +140,9 @@ func (s *mirrorSet) emptyMirror(ctx context.Context, node wire.NodeID) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if _, err := mirror.CheckAncestry(ctx, s.newArchiveSource()); err != nil {
+		return s.reportDivergence(err)
 	}
 	return mirrors.DeleteAll(ctx, mirror.Repository)
 }

@@ -142,8 +142,10 @@ func TestMirrorKeepsTheChangesThatARecoveryGaveUp(t *testing.T) {
 
 // recoverWithoutTheNewerMirror leaves the user "halina" only on the first mirror, which returns after the two others have agreed.
 func (c *mirroredCluster) recoverWithoutTheNewerMirror() (storageID wire.StorageID) {
+	// The seal stores would expose a copy from before the first change that the mirrors lack.
+	stopMirrors(c.mirrors[1:]...)
+	c.createUser("zofia")
 	c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
-		stopMirrors(c.mirrors[1:]...)
 		storageID = c.createUser("halina")
 		time.Sleep(time.Second) // The creation does not wait for a minority of the mirrors.
 	})

@@ -30,7 +30,9 @@ const (
 type mirrorPlanner struct {
 	*mirrorSet
 	chosenAt, requiredAt, cleanedAt time.Time
-	failedAt                        map[wire.NodeID]time.Time
+	// lagStartedAt is when LagGeneration was last set, and lagEndsAt the earliest time to clear it.
+	lagStartedAt, lagEndsAt time.Time
+	failedAt                map[wire.NodeID]time.Time
 	// cleanups receives the result of each attempt to empty former mirrors, of which one runs at a time.
 	cleanups   chan []wire.NodeID
 	isCleaning bool
@@ -43,23 +45,31 @@ func (p *mirrorPlanner) run() {
 		if !p.term.logic.IsServing() {
 			return
 		}
-		record := &view.Archive.Mirrors
-		plan := state.MirrorPlan{IsRequired: p.areMirrorsRequired(view), FormerNodes: p.cleanFormerNodes(view)}
+		record, isVerified := &view.Archive.Mirrors, p.term.mirrorComparison.isHistoryVerified()
+		plan := state.MirrorPlan{IsRequired: p.areMirrorsRequired(view), IsUnverified: !isVerified, FormerNodes: p.cleanFormerNodes(view)}
 		// A former mirror that is being emptied must not be chosen again meanwhile.
 		if plan.Nodes = record.Nodes; !p.isCleaning && (len(plan.Nodes) == 0 || time.Since(p.chosenAt) >= mirrorChoiceInterval) {
 			p.chooseNodes(&plan)
+		}
+		generation := max(record.Generation+1, view.GetFirstMirrorGeneration())
+		if isVerified && !p.term.archiver.isFailing() && p.getMirroredSequence(view) >= record.Sequence {
+			// After an accepted rollback, the seal stores may have recorded generations that this history lacks.
+			generation = max(generation, p.term.getMarkedGeneration()+1)
+		}
+		if p.mayMirrorsLag(view) {
+			if plan.LagGeneration = record.LagGeneration; plan.LagGeneration < view.GetFirstMirrorGeneration() {
+				plan.LagGeneration = generation
+			}
 		}
 		isCurrent := record.Generation >= view.GetFirstMirrorGeneration() && record.SignersHash == view.Archive.SignersHash
 		if len(plan.Nodes) == 0 || (isCurrent && reflect.DeepEqual(plan, record.MirrorPlan)) {
 			return
 		}
-		generation := max(record.Generation+1, view.GetFirstMirrorGeneration())
-		if p.term.replica.logic.IsHistoryVerified.Load() && !p.term.archiver.isFailing() && p.getMirroredSequence(view) >= record.Sequence {
-			// After an accepted rollback, the seal stores may have recorded generations that this history lacks.
-			generation = max(generation, p.term.getMarkedGeneration()+1)
-		}
 		_, err := p.term.logic.Propose(p.term.ctx, &state.RecordMirrors{MirrorPlan: plan, PreviousGeneration: record.Generation, Generation: generation})
 		if p.term.reportProblem(p.term.ctx, "record the key archive's mirrors", err); err == nil {
+			sequence := p.term.state.View().Archive.Mirrors.Sequence
+			p.demand.requestAtOnce(sequence)
+			p.term.archiver.demand.requestAtOnce(sequence)
 			p.changed.Broadcast()
 		}
 	})
@@ -72,11 +82,33 @@ func (p *mirrorPlanner) areMirrorsRequired(view *state.View) bool {
 		p.requiredAt = time.Now()
 		return isAwaited || p.hasOutageBeforeMirrors(view)
 	}
-	duration := minRequiredDuration
+	return isAwaited || time.Since(p.requiredAt) < getMarkInterval(view) || !p.isRepositoryCurrent(view)
+}
+
+func getMarkInterval(view *state.View) time.Duration {
+	interval := minRequiredDuration
 	for _, member := range view.Members {
-		duration = max(duration, seal.RoundInterval(member.Signer.SealStore))
+		interval = max(interval, seal.RoundInterval(member.Signer.SealStore))
 	}
-	return isAwaited || time.Since(p.requiredAt) < duration || !p.isRepositoryCurrent(view)
+	return interval
+}
+
+// mayMirrorsLag is false again once the mirrors have caught up. If they lag twice within
+// getMarkInterval, it stays true for that long, unless the repository fails.
+func (p *mirrorPlanner) mayMirrorsLag(view *state.View) bool {
+	record, mirroredSequence := &view.Archive.Mirrors, p.getMirroredSequence(view)
+	isLagging := max(mirroredSequence, p.copiedSequence.Load()) < p.laggingSequence.Load()
+	if record.MayLag() && record.LagGeneration >= view.GetFirstMirrorGeneration() {
+		return isLagging || mirroredSequence < record.Sequence || (time.Now().Before(p.lagEndsAt) && !p.term.archiver.isFailing())
+	}
+	if !isLagging {
+		return false
+	}
+	if interval := getMarkInterval(view); time.Since(p.lagStartedAt) < interval {
+		p.lagEndsAt = time.Now().Add(interval)
+	}
+	p.lagStartedAt = time.Now()
+	return true
 }
 
 // hasOutageBeforeMirrors reports whether the repository has failed since before the first choice of mirrors, as
@@ -106,7 +138,7 @@ func (p *mirrorPlanner) chooseNodes(plan *state.MirrorPlan) {
 		timeout = getUrgentFailureTimeout(p.term.state.View().UserCount)
 	}
 	for _, node := range current {
-		if writer := p.findWriter(node); writer == nil || writer.getIdleTime() < timeout || writer.conflict.Load() != nil {
+		if writer := p.findWriter(node); writer == nil || writer.getIdleTime() < timeout {
 			delete(p.failedAt, node)
 		} else {
 			p.failedAt[node] = time.Now()

@@ -2,7 +2,6 @@ package keyservice
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -24,7 +23,9 @@ const (
 	creationCopyTimeout, creationCopyPause = 500 * time.Millisecond, 10 * time.Second
 )
 
-var errNoKeyStorage = fmt.Errorf("the key archive and a majority of its mirrors are %w, so a recovery could lose a new user", wire.ErrUnavailable)
+var errNoKeyStorage = fmt.Errorf("the key archive and a majority of its mirrors are %w, so a recovery could lose the change", wire.ErrUnavailable)
+
+var errUnmarkedLag = fmt.Errorf("a majority of the key archive's mirrors is %w, and the seal stores have not recorded that", wire.ErrUnavailable)
 
 // mirrorSet writes the key archive to storage nodes during one term. While the repository works, callers wait
 // only for mirrors that work too. A creation that the repository lacks is acknowledged in these steps:
@@ -33,7 +34,8 @@ var errNoKeyStorage = fmt.Errorf("the key archive and a majority of its mirrors 
 //  3. A majority of the seal stores records the generation, so that no recovery omits the mirrors.
 //  4. A majority of the mirrors stores the creation.
 //
-// Only the first creation of an outage waits for steps 1 to 3.
+// Only the first creation of an outage waits for steps 1 to 3. A change that the repository has and the mirrors
+// lack waits for the same three steps, with the repository in step 2, so that no recovery relies on the mirrors alone.
 type mirrorSet struct {
 	term *term
 	// changed covers awaitedSequence, markedGeneration and the progress of the writers.
@@ -41,8 +43,11 @@ type mirrorSet struct {
 	// awaitedSequence is the largest sequence that a caller has waited for, and timedOutSequence
 	// the largest for which a wait has timed out.
 	awaitedSequence, timedOutSequence atomicMaximum
+	// laggingSequence is the largest sequence that a caller would acknowledge without the
+	// mirrors, and copiedSequence the largest that a majority of them has had.
+	laggingSequence, copiedSequence atomicMaximum
 	// markedGeneration has passed step 3, and securedSequence step 4.
-	markedGeneration atomic.Uint64
+	markedGeneration atomicMaximum
 	securedSequence  atomicMaximum
 	// demand also covers what the repository is writing, although nothing depends on that.
 	demand segmentDemand
@@ -93,18 +98,11 @@ func (s *mirrorSet) repeatStep(step func(*state.View)) {
 
 // followRecord runs a writer for each mirror of the state, and publishes their progress.
 func (s *mirrorSet) followRecord() {
-	var publishedConflict string
 	s.repeatStep(func(view *state.View) {
-		conflict := s.updateWriters(view.Archive.Mirrors.MirrorPlan)
-		if conflict != "" {
-			s.term.reportProblem(s.term.ctx, "serve", errors.New(conflict))
-		}
-		if conflict != publishedConflict {
-			publishedConflict = conflict
-			s.term.archiver.updateStatus(func() { s.term.archiver.mirrorConflict = conflict })
-		}
+		s.updateWriters(view.Archive.Mirrors.MirrorPlan)
 		sequence := s.getMirroredSequence(view)
 		s.term.logic.SetMirroredSequence(sequence)
+		s.copiedSequence.raise(sequence)
 		record := &view.Archive.Mirrors
 		if record.IsRequired && record.Generation == s.markedGeneration.Load() && s.securedSequence.raise(sequence) {
 			s.term.archiver.advanced.Broadcast()
@@ -119,8 +117,7 @@ func (s *mirrorSet) registerPeer(mirror state.Mirror) {
 	}
 }
 
-// updateWriters returns the conflict of any writer.
-func (s *mirrorSet) updateWriters(plan state.MirrorPlan) (conflict string) {
+func (s *mirrorSet) updateWriters(plan state.MirrorPlan) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	writers := map[wire.NodeID]*mirrorWriter{}
@@ -129,9 +126,6 @@ func (s *mirrorSet) updateWriters(plan state.MirrorPlan) (conflict string) {
 		if writers[mirror.Node] = s.writers[mirror.Node]; writers[mirror.Node] == nil {
 			writers[mirror.Node] = s.startWriter(mirror.Node)
 		}
-		if found := writers[mirror.Node].conflict.Load(); found != nil {
-			conflict = *found
-		}
 	}
 	for node, writer := range s.writers {
 		if writers[node] == nil {
@@ -139,7 +133,6 @@ func (s *mirrorSet) updateWriters(plan state.MirrorPlan) (conflict string) {
 		}
 	}
 	s.writers = writers
-	return conflict
 }
 
 func (s *mirrorSet) findWriter(node wire.NodeID) *mirrorWriter {
@@ -178,11 +171,11 @@ func (s *mirrorSet) checkAvailability() error {
 	return nil
 }
 
-// hasWorkingMajority reports whether a majority of the mirrors of view is complete and answers.
+// hasWorkingMajority reports whether a majority of the mirrors of view is complete and answers, or is being opened by a new leader.
 func (s *mirrorSet) hasWorkingMajority(view *state.View) bool {
 	record, workingCount := &view.Archive.Mirrors, 0
 	for _, mirror := range record.Nodes {
-		if writer := s.findWriter(mirror.Node); writer != nil && writer.getSequence() != 0 && writer.describeProblem() == "" {
+		if writer := s.findWriter(mirror.Node); writer == nil || writer.isWorking() {
 			workingCount++
 		}
 	}
@@ -195,7 +188,23 @@ func (s *mirrorSet) waitForCopy(ctx context.Context, sequence uint64, timeout ti
 	s.demand.requestAtOnce(sequence)
 	return s.changed.waitUntil(ctx, timeout, func() bool {
 		view := s.term.state.View()
-		return s.getMirroredSequence(view) >= sequence || !s.hasWorkingMajority(view)
+		return s.getMirroredSequence(view) >= sequence || !s.isEnabled() || !s.hasWorkingMajority(view)
+	})
+}
+
+// waitForCopyOrMark follows waitForCopy. It returns true once a recovery from the mirrors alone finds the command at sequence, or is refused.
+func (s *mirrorSet) waitForCopyOrMark(ctx context.Context, sequence uint64, timeout time.Duration) bool {
+	return s.changed.waitUntil(ctx, timeout, func() bool {
+		view := s.term.state.View()
+		record := &view.Archive.Mirrors
+		if !s.isEnabled() || view.Version < wire.ClusterVersion6 || len(record.Nodes) == 0 ||
+			max(s.getMirroredSequence(view), s.copiedSequence.Load()) >= sequence {
+			return true
+		}
+		if s.laggingSequence.raise(sequence) {
+			s.changed.Broadcast()
+		}
+		return record.MayLag() && record.LagGeneration <= s.markedGeneration.Load()
 	})
 }
 
@@ -206,6 +215,9 @@ func (s *mirrorSet) waitUntilStored(ctx context.Context, sequence uint64) error 
 		isPaused := timedOutAt != nil && time.Since(*timedOutAt) < creationCopyPause
 		if !isPaused && !s.waitForCopy(ctx, sequence, creationCopyTimeout) && ctx.Err() == nil {
 			s.copyTimedOutAt.Store(new(time.Now()))
+		}
+		if !s.waitForCopyOrMark(ctx, sequence, mirrorWaitTimeout) {
+			return errUnmarkedLag
 		}
 		return nil
 	}

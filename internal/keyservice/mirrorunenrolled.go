@@ -33,7 +33,7 @@ type unenrolledNodes struct {
 }
 
 type unenrolledReport struct {
-	originCheck
+	mirrorCheck
 	receivedAt time.Time
 }
 
@@ -43,47 +43,52 @@ type unenrolledReport struct {
 func (c *mirrorComparison) observeUnenrolledNode(ctx context.Context, request *keyapi.EnrollRequest) (mayEnroll bool) {
 	ctx, cancel := context.WithTimeout(ctx, listenerCheckTimeout)
 	defer cancel()
-	check := originCheck{Mirror: state.Mirror{Node: request.Node.ID(), Address: request.Node.Address}}
+	check := mirrorCheck{Mirror: state.Mirror{Node: request.Node.ID(), Address: request.Node.Address}}
 	peer, isKnown := c.term.Endpoint.GetPeer(check.Node)
 	isAtKnownAddress := isKnown && c.term.Endpoint.VerifyListenerKey(ctx, peer, request.PublicKey) == nil
-	// A state that names no mirror may be that of release 0.5.0, whose recovery needs no particular address.
-	namesNoMirror := len(c.term.state.View().Archive.Mirrors.Nodes) == 0
 	switch {
 	case request.HasMirror && isAtKnownAddress:
 		return true
 	case request.HasMirror:
 		check.err = errUnenrolledMirror
 		c.unenrolled.recordCheck(check)
-	case isAtKnownAddress || (isKnown && namesNoMirror):
+	case isAtKnownAddress || (isKnown && c.predatesMirrors()):
 		c.unenrolled.recordCheck(check)
 	}
 	return false
 }
 
-func (u *unenrolledNodes) recordCheck(check originCheck) {
+// predatesMirrors reports whether the cluster has never had mirrors, as one of release 0.5.0, whose recovery needs no
+// particular address. The state alone cannot show that, since it may be from an outdated copy.
+func (c *mirrorComparison) predatesMirrors() bool {
+	marked, hasMajority := c.findMarkedGeneration()
+	return hasMajority && marked == 0 && len(c.term.state.View().Archive.Mirrors.Nodes) == 0
+}
+
+func (u *unenrolledNodes) recordCheck(check mirrorCheck) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.reports == nil {
 		u.reports = map[wire.NodeID]unenrolledReport{}
 	}
 	if _, exists := u.reports[check.Node]; exists || len(u.reports) < maxUnenrolledNodeCount {
-		u.reports[check.Node] = unenrolledReport{originCheck: check, receivedAt: time.Now()}
+		u.reports[check.Node] = unenrolledReport{mirrorCheck: check, receivedAt: time.Now()}
 	}
 }
 
 // completeChecks replaces each check of a node that did not answer with its report, and adds the mirrors of unknown nodes.
-func (u *unenrolledNodes) completeChecks(checks []originCheck) []originCheck {
+func (u *unenrolledNodes) completeChecks(checks []mirrorCheck) []mirrorCheck {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	maps.DeleteFunc(u.reports, func(_ wire.NodeID, report unenrolledReport) bool {
 		return time.Since(report.receivedAt) > unenrolledReportLifetime
 	})
 	for node, report := range u.reports {
-		index := slices.IndexFunc(checks, func(check originCheck) bool { return check.Node == node })
+		index := slices.IndexFunc(checks, func(check mirrorCheck) bool { return check.Node == node })
 		if index < 0 && report.err != nil {
-			checks = append(checks, report.originCheck)
+			checks = append(checks, report.mirrorCheck)
 		} else if index >= 0 && checks[index].err != nil && !errors.Is(checks[index].err, archive.ErrBeyondOrigin) {
-			checks[index] = report.originCheck
+			checks[index] = report.mirrorCheck
 		}
 	}
 	return checks

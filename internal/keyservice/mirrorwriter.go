@@ -17,6 +17,7 @@ import (
 
 const (
 	mirrorRetryDelay     = 500 * time.Millisecond
+	finalWriteTimeout    = 200 * time.Millisecond
 	mirrorNotOpenProblem = "it is not open yet"
 )
 
@@ -32,8 +33,6 @@ type mirrorWriter struct {
 	// commands. Both start at the creation of this writer.
 	checkedAt, writtenAt atomic.Pointer[time.Time]
 	lastError            atomic.Pointer[error]
-	// conflict, if set, says that the mirror has acknowledged users that this history lacks.
-	conflict atomic.Pointer[string]
 }
 
 func (s *mirrorSet) openMirror(node wire.NodeID) archive.Archive {
@@ -41,11 +40,12 @@ func (s *mirrorSet) openMirror(node wire.NodeID) archive.Archive {
 }
 
 func (s *mirrorSet) startWriter(node wire.NodeID) *mirrorWriter {
-	ctx, stop := context.WithCancel(s.term.ctx)
+	ctx, stop := context.WithCancel(context.WithoutCancel(s.term.ctx))
 	w := &mirrorWriter{set: s, node: node, stop: stop}
 	w.archive = archive.Archive{Repository: mirrors.NewWriterClient(s.term.Endpoint, node), Cluster: s.term.Settings.ClusterID}
 	w.checkedAt.Store(new(time.Now()))
 	w.writtenAt.Store(new(time.Now()))
+	context.AfterFunc(s.term.ctx, w.finishRequestedWrites)
 	s.term.logic.Go(func() {
 		for isRunning := true; isRunning; isRunning = waitForEvent(ctx, mirrorRetryDelay, nil) {
 			err := w.writeMirror(ctx)
@@ -55,6 +55,16 @@ func (s *mirrorSet) startWriter(node wire.NodeID) *mirrorWriter {
 		}
 	})
 	return w
+}
+
+// finishRequestedWrites stops w at the end of its term. A change is acknowledged once two mirrors have it, and
+// without this wait the third would often keep lacking the last one, when no leader follows.
+func (w *mirrorWriter) finishRequestedWrites() {
+	w.set.changed.waitUntil(context.Background(), finalWriteTimeout, func() bool {
+		sequence := w.getSequence()
+		return sequence == 0 || sequence >= w.set.demand.urgentSequence.Load()
+	})
+	w.stop()
 }
 
 // getSequence returns the sequence that a restore from the mirror is known to reach, or zero.
@@ -100,35 +110,24 @@ func (w *mirrorWriter) openWriter(ctx context.Context) (*archive.Writer, error) 
 	if err := t.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	source := t.newArchiveSource()
-	source.Buffer, source.IsMirror = t.machine.unmirrored, true
-	source.GetRepositorySequence = t.logic.GetArchivedSequence
-	writer, err := w.archive.OpenWriter(ctx, source)
-	if errors.Is(err, archive.ErrDiverged) {
-		return nil, errors.Join(err, w.resolveDivergence(ctx))
-	} else if err != nil {
+	if err := t.mirrorComparison.waitForResult(ctx); err != nil {
 		return nil, err
 	}
-	w.conflict.Store(nil)
+	source := w.set.newArchiveSource()
+	source.GetRepositorySequence = t.logic.GetArchivedSequence
+	writer, err := w.archive.OpenWriter(ctx, source)
+	if err != nil {
+		return nil, w.set.reportDivergence(err)
+	}
 	return writer, w.updateDescriptor(ctx)
 }
 
-// resolveDivergence handles a mirror with commands that this history lacks. They are deleted only if
-// the repository agrees with this history, and no creation was acknowledged on their account.
-func (w *mirrorWriter) resolveDivergence(ctx context.Context) error {
-	t := w.set.term
-	if err := t.confirmLeadership(ctx); err != nil {
-		return err
+// reportDivergence returns err, and repeats the comparison if it is archive.ErrDiverged.
+func (s *mirrorSet) reportDivergence(err error) error {
+	if errors.Is(err, archive.ErrDiverged) {
+		s.term.mirrorComparison.requestRepeat()
 	}
-	view := t.state.View()
-	if record, marked := view.Archive.Mirrors, t.getMarkedGeneration(); marked > record.Generation || (marked == record.Generation && record.IsRequired) {
-		w.conflict.Store(new(errMirrorConflict.Error()))
-		return nil
-	}
-	if !t.replica.logic.IsHistoryVerified.Load() || !t.logic.IsServing() || t.archiver.isFailing() {
-		return nil
-	}
-	return mirrors.DeleteAll(ctx, w.archive.Repository)
+	return err
 }
 
 func (w *mirrorWriter) updateDescriptor(ctx context.Context) error {
@@ -148,6 +147,12 @@ func (w *mirrorWriter) checkTail(ctx context.Context, writer *archive.Writer) er
 		w.checkedAt.Store(new(time.Now()))
 	}
 	return nil
+}
+
+// isWorking is also true until the first attempt to open the mirror has ended.
+func (w *mirrorWriter) isWorking() bool {
+	problem := w.describeProblem()
+	return problem == "" || problem == mirrorNotOpenProblem
 }
 
 // describeProblem returns an empty string if the mirror is complete and answers.

@@ -54,6 +54,11 @@ func (n network) QueryTerm(ctx context.Context, voter wire.ReplicaID, term uint6
 	return err == nil && isConfirmed
 }
 
+func (n network) QueryVerifiedMark(ctx context.Context, voter wire.ReplicaID) state.HistoryPosition {
+	mark, _ := callWithTimeout[state.HistoryPosition](ctx, leases.LeaderLeaseDuration, n.Endpoint.To(voter.Node()), methodGetVerifiedMark, voter)
+	return mark
+}
+
 func (n network) SendReport(ctx context.Context, report erasure.Report) (driver.ReportReply, error) {
 	return callWithTimeout[driver.ReportReply](ctx, reportCallTimeout, n.leader, methodReport, report)
 }

@@ -30,7 +30,7 @@ var ErrUnsigned = fmt.Errorf("the seal store has recorded no signers of the key 
 
 // ConfirmArchive accepts the key archive's repository as this host sees it, even if
 // it is empty or rolled back. It returns nil once the leader has written a new base
-// there. If ctx ends first, the confirmation stays in effect.
+// there. If ctx ends first, the confirmation stays in effect. It fails with wire.ErrConflict if a mirror is newer than the state.
 func ConfirmArchive(ctx context.Context, settings wire.ClusterSettings) error {
 	if settings.GetKeyArchive() == "" {
 		return errNoArchive
@@ -39,9 +39,13 @@ func ConfirmArchive(ctx context.Context, settings wire.ClusterSettings) error {
 	if err == nil {
 		err = target.Confirm(ctx)
 	}
+	var refusal string
 	for isPending := true; isPending && err == nil; {
 		waitForEvent(ctx, retryDelay, nil)
-		isPending, err = target.HasConfirmation(ctx)
+		isPending, refusal, err = target.ReadConfirmation(ctx)
+	}
+	if refusal != "" {
+		return fmt.Errorf("the key leader did not accept the repository, because %s: %w", refusal, wire.ErrConflict)
 	}
 	return err
 }

@@ -87,6 +87,9 @@ func (s *archiveSearch) findNewest(ctx context.Context) error {
 		if s.repositoryErr == nil && s.IsDrill {
 			_, s.repositoryErr = s.checkRestored(s.newest.Restored)
 		}
+		if s.repositoryErr == nil && s.IsDrill && !s.AllowsRollback && s.newest.UnusedFile == "" {
+			s.repositoryErr = s.checkFirstMirrors()
+		}
 		if s.repositoryErr != nil {
 			return s.repositoryErr
 		}
@@ -117,6 +120,14 @@ func (s *archiveSearch) findNewest(ctx context.Context) error {
 	}
 	if s.IsDrill && len(s.Mirrors) == 0 && s.newest.mirror != "" {
 		return s.checkRepositoryEnd(ctx)
+	}
+	return nil
+}
+
+// checkFirstMirrors fails if s.newest precedes mirrors that the repository has named. It then names none that could show that.
+func (s *archiveSearch) checkFirstMirrors() error {
+	if len(s.newest.State.View().Archive.Mirrors.Nodes) == 0 && s.SealStore.GetMirrorGeneration() == firstMirrorsMark {
+		return fmt.Errorf("it names no mirror, but the seal store shows that it did: %w", archive.ErrRolledBack)
 	}
 	return nil
 }
@@ -290,12 +301,19 @@ func (s *archiveSearch) checkRepositoryEnd(ctx context.Context) error {
 // if only the mirrors can show where the archive ended.
 func (s *archiveSearch) checkMirrorMajority() error {
 	record, marked := &s.newest.State.View().Archive.Mirrors, s.SealStore.GetMirrorGeneration()
-	if (marked == 0 || record.Generation > marked) && s.isRepositoryEndKnown() {
+	if marked == firstMirrorsMark {
+		marked = 0 // The recovered key service compares an outdated copy with the mirrors.
+	}
+	if (record.Generation > marked || (record.Generation == marked && !record.IsRequired)) && s.isRepositoryEndKnown() {
 		return nil
+	}
+	if record.MayLag() && !s.isRepositoryEndKnown() {
+		return fmt.Errorf("%w; changes were acknowledged while the mirrors lagged, so only the current repository may have them", ErrMirrorsMissing)
 	}
 	readCount := s.countIntactMirrors()
 	if record.Generation < marked {
-		return fmt.Errorf("%w; no copy that was read has mirror generation %d, which the seal store has recorded", ErrMirrorsMissing, marked)
+		return fmt.Errorf("%w; no copy that was read has mirror generation %d, which the seal store has recorded, "+
+			"so the current repository or newer mirrors may have changes that they lack", ErrMirrorsMissing, marked)
 	} else if readCount < record.Majority() {
 		return fmt.Errorf("%w; %d of %d were read", ErrMirrorsMissing, readCount, len(record.Nodes))
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/database"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
 )
 
@@ -52,6 +53,9 @@ func (o *storeOwner) runReplica(ctx context.Context) error {
 	}
 	defer opened.Close()
 	r := n.newReplica(opened)
+	if n.archive != nil {
+		r.machine.archiveEnd.findEnd = func(view *state.View, sequence *atomicMaximum) { o.findArchiveEnd(ctx, view, sequence) }
+	}
 	if err := r.machine.loadState(ctx); err != nil {
 		return err
 	}

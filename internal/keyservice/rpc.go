@@ -7,6 +7,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -22,6 +23,8 @@ const (
 	methodGetReachability
 	// methodMarkSealStore needs wire.ClusterVersion5.
 	methodMarkSealStore
+	// Release 0.6.0 refuses methodGetVerifiedMark, and its next report has the answer.
+	methodGetVerifiedMark
 )
 
 // What a handler needs from the term.
@@ -51,7 +54,7 @@ func onLeader[Request, Reply any](
 			}
 			call := leaderCall{term: t.Services.(*term), peer: peer}
 			if peer.Role == wire.RoleGateway && requirement != withoutRoot {
-				if err = call.mirrorComparison.checkOriginVerified(); err != nil {
+				if err = call.mirrorComparison.checkCredentialsTrusted(); err != nil {
 					return err
 				}
 			}
@@ -81,12 +84,21 @@ func (n *node) confirmTerm(_ context.Context, peer transport.Peer, query termQue
 	return r.logic.ConfirmTerm(query.Voter, peer.ID, query.Term), nil
 }
 
+func (n *node) getVerifiedMark(_ context.Context, _ transport.Peer, voter wire.ReplicaID) (state.HistoryPosition, error) {
+	r := n.current.Load()
+	if r == nil || r.group.GetStatus().Replica != voter {
+		return state.HistoryPosition{}, n.newUnavailableError()
+	}
+	return r.logic.GetVerifiedMark(), nil
+}
+
 func (n *node) registerPeerHandlers(owner *storeOwner) {
 	const withCandidates = wire.RoleKey | wire.RoleCandidate
 	transport.HandleJSON(n.Endpoint, methodProbe, withCandidates, owner.answerProbe)
 	transport.HandleJSON(n.Endpoint, methodGetShare, wire.RoleKey, owner.releaseShare)
 	transport.HandleJSON(n.Endpoint, methodMarkSealStore, wire.RoleKey, owner.markSealStore)
 	transport.HandleJSON(n.Endpoint, methodConfirmTerm, wire.RoleKey, n.confirmTerm)
+	transport.HandleJSON(n.Endpoint, methodGetVerifiedMark, wire.RoleKey, n.getVerifiedMark)
 	transport.HandleJSON(n.Endpoint, methodGetReachability, wire.RoleKey, n.reportReachability)
 	transport.HandleJSON(n.Endpoint, methodReport, withCandidates, onLeader(n, withoutRoot, leaderCall.acceptReport))
 	transport.HandleJSON(n.Endpoint, methodJoin, withCandidates, onLeader(n, withoutRoot, leaderCall.admitCandidate))

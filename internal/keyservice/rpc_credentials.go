@@ -48,7 +48,7 @@ func (c leaderCall) enrollNode(request keyapi.EnrollRequest) (reply keyapi.Enrol
 	role := request.Node.Role
 	err = use.Check(credentials)
 	if err == nil && (role == wire.RoleGateway || use.TokenID != "") {
-		err = c.mirrorComparison.checkOriginVerified()
+		err = c.mirrorComparison.checkCredentialsTrusted()
 		if err != nil && role == wire.RoleStorage && c.mirrorComparison.observeUnenrolledNode(c.ctx, &request) {
 			err = nil
 		}
@@ -209,5 +209,5 @@ func (c leaderCall) checkCandidateToken(signer receipt.Member) error {
 		return fmt.Errorf("key node %s was replaced, and needs a join token to become a member again: %w", signer.Name, wire.ErrDenied)
 	}
 	use := state.EnrollNode{TokenID: c.peer.TokenID, Name: signer.Name, Role: wire.RoleKey, Time: c.scheduler.GetWallTime()}
-	return cmp.Or(use.Check(&view.Credentials), c.mirrorComparison.checkOriginVerified())
+	return cmp.Or(use.Check(&view.Credentials), c.mirrorComparison.checkCredentialsTrusted())
 }

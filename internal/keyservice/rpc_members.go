@@ -19,7 +19,8 @@ func (c leaderCall) acceptReport(report erasure.Report) (driver.ReportReply, err
 	if err := c.checkCandidate(report.SigningKey); err != nil {
 		return driver.ReportReply{}, err
 	}
-	c.mirrorComparison.observeReport(report)
+	// The comparison must not see a majority of the reports before the term has seen their verified marks.
+	defer c.mirrorComparison.observeReport(report)
 	return c.logic.AcceptReport(c.ctx, report)
 }
 

@@ -33,7 +33,7 @@ func (o *storeOwner) runMember(ctx context.Context, r *replica) error {
 	o.markIncarnation()
 	hasServed := false
 	return o.logic.RunMember(ctx, r.logic, func(reply driver.ReportReply) {
-		isReady := reply.IsServing && !r.group.GetStatus().IsRecovering
+		isReady := reply.IsServing
 		o.reportProblem(ctx, "pin the archive's signers", o.pinInitialSigners(r.machine.getView()))
 		o.SetReady(isReady)
 		if r.machine.unarchived != nil {

@@ -3,6 +3,7 @@ package keyservice
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -53,7 +54,17 @@ func (c leaderCall) waitUntilTokenUseIsArchived(node wire.NodeID) error {
 	if !found || use.Sequence <= c.state.View().Archive.Sequence {
 		return err
 	}
-	if err := c.WaitForArchive(c.ctx, use.Sequence, tokenUseArchiveTimeout); err != nil {
+	ctx, cancel := context.WithTimeout(c.ctx, tokenUseArchiveTimeout)
+	defer cancel()
+	if c.mirrors.isEnabled() {
+		err = c.archiver.waitUntilStored(ctx, use.Sequence)
+	} else {
+		err = c.WaitForArchive(ctx, use.Sequence, tokenUseArchiveTimeout)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errNoKeyStorage
+	}
+	if err != nil {
 		return fmt.Errorf("record the use of join token %s: %w", use.TokenID, err)
 	}
 	return nil

@@ -1,7 +1,6 @@
 package credentials
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -95,16 +93,10 @@ func TestRestrictionsAreAcknowledgedOnlyOnceArchived(t *testing.T) {
 	}
 	running.Wait()
 	first := addNode(cluster, wire.RoleGateway, tokenFile)
-	first.Start()
-	testutil.WaitUntil(t, time.Minute, "the new gateway waits for the archive", func() bool {
-		if first.IsReady(t.Context()) {
-			t.Fatal("a limited token admitted a gateway, although a recovery would forget that use")
-		}
-		return bytes.Contains(first.ReadLogTail(), []byte("record the use of join token"))
-	})
+	cluster.StartNodes(first)
+	cluster.WaitForKeyStatus("a recovery needs the mirrors, which have the token's use", func(status keyapi.Status) bool { return status.Archive.NeedsMirrors })
 
 	harness.RequireNoError(t, os.Rename(unmounted, cluster.BackupRepository))
-	cluster.StartNodes(first)
 	cluster.RunCLI(commands[0]...)
 	recoverKeyService(t, cluster, cluster.ListNodes(wire.RoleKey))
 	restartNodes(cluster, cluster.ListNodes(wire.RoleGateway)...)

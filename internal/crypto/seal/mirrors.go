@@ -11,8 +11,8 @@ func (s *Store) GetMirrorGeneration() uint64 {
 }
 
 // RaiseMirrorGeneration durably records that the key archive's mirrors of generation, which has at most
-// 40 bits, may hold the only copy of a user's key. A recovery with this store then needs them, or a
-// later archive. Release 0.5.0 cannot use the store afterwards.
+// 40 bits, may hold the only copy of a user's key, or may lack one. A recovery with this store then needs
+// an archive of at least that generation. Release 0.5.0 cannot use the store afterwards.
 func (s *Store) RaiseMirrorGeneration(generation uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -46,14 +46,12 @@
 // over. Otherwise no seal key is destroyed until an operator confirms the location, so the real repository still
 // opens.
 //
-// After a restart of all key nodes at once, and until the leader has read the archive, it serves only the users that
-// it knows. If the restart falls in a repository outage, or before the next mirror generation, it must also read two
-// mirrors.
+// A leader that restarted voters have elected first compares its state with the repository and the mirrors: see package mirrors.
 //
 // # What a recovery loses
 //
 // It loses what neither the repository nor a mirror that it read has: normally the last 0.5 s. The list assumes the
-// current repository, or two mirrors that were working.
+// current repository or two mirrors, and no `--storage-lost`.
 //
 //   - A user's creation: It was acknowledged only if you passed `--storage-lost`, or if the repository was failing
 //     before the upgrade from 0.5.0 had ended and no mirror was read. The user is unknown, and what was written for

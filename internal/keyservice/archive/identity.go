@@ -62,6 +62,13 @@ func (w *Writer) IsOriginal() bool {
 	return !w.isUnconfirmed && !w.isCopy
 }
 
+// IsConfirming reports whether an operator has accepted the repository, and its new base is not complete.
+func (w *Writer) IsConfirming() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isConfirming
+}
+
 // checkIdentity fails if a copy has replaced the original since w was opened, or the reverse.
 // It also fails once after an upgrade, so that the next Writer creates the identity.
 func (w *Writer) checkIdentity(ctx context.Context) error {
@@ -82,7 +89,7 @@ func (a Archive) Probe(ctx context.Context, source Source, node wire.NodeID) err
 	view, expectedSequence := source.State.View(), source.getExpectedSequence()
 	found, err := a.listFiles(ctx)
 	if err == nil {
-		err = source.checkAncestry(found)
+		err = a.checkAncestry(ctx, source, found)
 	}
 	if err != nil {
 		return err

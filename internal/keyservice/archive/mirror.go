@@ -64,20 +64,30 @@ func (a Archive) FindExtent(ctx context.Context) (Extent, error) {
 	return extent, err
 }
 
-// CheckAncestry fails with ErrDiverged if the archive has commands that source lacks. It changes nothing.
-func (a Archive) CheckAncestry(ctx context.Context, source Source) error {
-	found, err := a.listFiles(ctx)
-	if err != nil {
-		return err
-	}
-	return source.checkAncestry(found)
+// Content summarizes the files of an archive.
+type Content struct{ HasFiles, HasBase bool }
+
+func (l *listing) getContent() Content {
+	return Content{HasFiles: len(l.files) > 0, HasBase: l.manifest.kind != 0}
 }
 
-// CheckEmpty fails with ErrDiverged if the archive has any base or segment.
-func (a Archive) CheckEmpty(ctx context.Context) error {
+// CheckAncestry fails with ErrDiverged if the archive has commands that source lacks. It changes nothing.
+func (a Archive) CheckAncestry(ctx context.Context, source Source) (Content, error) {
 	found, err := a.listFiles(ctx)
-	if err == nil && len(found.files) > 0 {
-		return fmt.Errorf("the archive has %d files: %w", len(found.files), ErrDiverged)
+	if err != nil {
+		return Content{}, err
 	}
-	return err
+	return found.getContent(), a.checkAncestry(ctx, source, found)
+}
+
+// FindLastSequence returns the sequence of the last command that a member has archived in the incarnation of view, or zero.
+func (a Archive) FindLastSequence(ctx context.Context, view *state.View) (uint64, error) {
+	found, err := a.listFiles(ctx)
+	if err != nil || found.latest.incarnation != view.Incarnation {
+		return 0, err
+	}
+	if err := a.authenticateAny(ctx, view, found.latest); err != nil {
+		return 0, err
+	}
+	return found.latest.end.Sequence, nil
 }

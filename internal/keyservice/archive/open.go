@@ -1,15 +1,18 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
+	"github.com/harbornote/shredstore/receipt"
 )
 
 var (
@@ -40,7 +43,22 @@ func (a Archive) Confirm(ctx context.Context) error {
 
 // HasConfirmation reports whether the leader has yet to complete a call of Confirm.
 func (a Archive) HasConfirmation(ctx context.Context) (bool, error) {
-	return a.readFlag(ctx, a.getConfirmationName())
+	isPending, _, err := a.ReadConfirmation(ctx)
+	return isPending, err
+}
+
+// ReadConfirmation is HasConfirmation, and also returns the reason of RefuseConfirmation.
+func (a Archive) ReadConfirmation(ctx context.Context) (isPending bool, refusal string, _ error) {
+	content, isSet, err := a.readFlagContent(ctx, a.getConfirmationName())
+	if refusal, isRefused := strings.CutPrefix(content, refusalPrefix); isRefused {
+		return false, refusal, nil
+	}
+	return isSet, "", err
+}
+
+// RefuseConfirmation withdraws a call of Confirm.
+func (a Archive) RefuseConfirmation(ctx context.Context, reason error) error {
+	return a.Repository.Put(ctx, a.getConfirmationName(), []byte(refusalPrefix+reason.Error()))
 }
 
 // Source is the history that a Writer archives.
@@ -85,33 +103,63 @@ func (s Source) getExpectedSequence() uint64 {
 	return expected
 }
 
-// checkAncestry fails with ErrDiverged unless every file ends at a mark of this history.
-func (s Source) checkAncestry(found listing) error {
-	view := s.State.View()
-	if isNewerThanOrigin(found.chain, view) && !s.IsMirror {
-		return fmt.Errorf("the key archive reaches sequence %d of incarnation %d, but the last recovery read an outdated archive, "+
-			"which ended at sequence %d of incarnation %d: %w", found.end.Sequence, found.manifest.incarnation,
-			view.Archive.OriginSequence, view.Archive.OriginIncarnation, ErrDiverged)
+// checkAncestry fails with ErrDiverged unless every file ends at a mark of the history of source. The
+// repository may also continue an earlier incarnation, but only with commands that a recovery may lose.
+func (a Archive) checkAncestry(ctx context.Context, source Source, found listing) error {
+	if view := source.State.View(); isNewerThanOrigin(found.chain, view) && !source.IsMirror {
+		err := a.checkOrigin(ctx, found.listChainFiles(), view, false)
+		if errors.Is(err, ErrBeyondOrigin) {
+			return fmt.Errorf("the key archive reaches sequence %d of incarnation %d, but the last recovery read an outdated archive, "+
+				"which ended at sequence %d of incarnation %d: %w", found.end.Sequence, found.manifest.incarnation,
+				view.Archive.OriginSequence, view.Archive.OriginIncarnation, ErrDiverged)
+		} else if err != nil {
+			return err
+		}
 	}
-	for _, stored := range found.files {
+	foreign, err := source.listForeignFiles(found.files)
+	if err == nil && len(foreign) > 0 && source.IsMirror {
+		err = a.authenticateAny(ctx, source.State.View(), foreign[0], foreign[len(foreign)-1])
+	}
+	if err != nil || len(foreign) == 0 {
+		return err
+	}
+	return fmt.Errorf("the key archive reaches sequence %d of incarnation %d, which is not in this key service's history: %w",
+		found.latest.end.Sequence, found.latest.incarnation, ErrDiverged)
+}
+
+// listForeignFiles returns those of files that end at no mark of this history.
+func (s Source) listForeignFiles(files []file) (foreign []file, _ error) {
+	view := s.State.View()
+	for _, stored := range files {
 		isVerified := stored.incarnation == view.Incarnation && stored.end.Sequence < view.Archive.Sequence && !s.IsMirror
 		if stored.incarnation < view.Incarnation || isVerified {
 			continue
 		}
 		mark, isKnown, err := s.State.GetMark(stored.end.Sequence)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if !isKnown {
 			mark = s.Buffer.getMark(stored.end.Sequence)
 		}
 		isForeign := stored.end.Sequence > view.Mark.Sequence || (mark.Sequence == stored.end.Sequence && mark != stored.end)
 		if isForeign || stored.incarnation > view.Incarnation {
-			return fmt.Errorf("the key archive reaches sequence %d of incarnation %d, which is not in this key service's history: %w",
-				found.latest.end.Sequence, found.latest.incarnation, ErrDiverged)
+			foreign = append(foreign, stored)
 		}
 	}
-	return nil
+	return foreign, nil
+}
+
+// authenticateAny returns nil if a member has signed one of files. A storage node must not be able to stop the key service with a forged file.
+func (a Archive) authenticateAny(ctx context.Context, view *state.View, files ...file) (err error) {
+	for _, stored := range files {
+		var signer receipt.PublicKey
+		if _, signer, err = a.readFile(ctx, stored); err == nil && isKnownSigner(view, signer) {
+			return nil
+		}
+		err = fmt.Errorf("file %s is not in this key service's history: %w", stored.getName(a.Cluster), cmp.Or(err, ErrUnauthenticated))
+	}
+	return err
 }
 
 // isNewerThanOrigin reports whether a recovery from stored would reach further than the one that
@@ -145,7 +193,7 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 		found, err = a.listFiles(ctx)
 	}
 	if err == nil {
-		err = source.checkAncestry(found)
+		err = a.checkAncestry(ctx, source, found)
 	}
 	if err != nil {
 		return nil, err

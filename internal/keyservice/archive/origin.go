@@ -15,17 +15,21 @@ import (
 var ErrBeyondOrigin = fmt.Errorf("it has changes that the last recovery of the key service lacked: %w", wire.ErrConflict)
 
 // CheckOrigin fails with ErrBeyondOrigin if the archive continues the history from which view was recovered.
-// It changes nothing, and reports whether the archive has a complete base.
-func (a Archive) CheckOrigin(ctx context.Context, view *state.View) (hasBase bool, _ error) {
+// It changes nothing.
+func (a Archive) CheckOrigin(ctx context.Context, view *state.View) (Content, error) {
 	found, err := a.listFiles(ctx)
 	if err != nil {
-		return false, err
+		return Content{}, err
 	}
-	return found.manifest.kind != 0, a.checkOrigin(ctx, found.files, view)
+	return found.getContent(), a.checkOrigin(ctx, found.files, view, true)
 }
 
-// checkOrigin reads the files beyond the origin, because a mirror is often one segment ahead of a current repository.
-func (a Archive) checkOrigin(ctx context.Context, files []file, view *state.View) error {
+// checkOrigin reads the files beyond the origin, because one copy is often a few segments ahead of another.
+func (a Archive) checkOrigin(ctx context.Context, files []file, view *state.View, isMirror bool) error {
+	mayLose := mayLoseCommands
+	if !isMirror {
+		mayLose = mayLoseRepositoryCommands
+	}
 	checked := End{view.Archive.OriginIncarnation, view.Archive.OriginSequence}
 	for _, stored := range selectAcknowledgeable(files) {
 		end := End{stored.incarnation, stored.end.Sequence}
@@ -37,12 +41,13 @@ func (a Archive) checkOrigin(ctx context.Context, files []file, view *state.View
 			return err
 		}
 		// A storage node must not be able to stop the key service with a forged file.
-		if !isKnownSigner(view, signer) {
+		isSigned := isKnownSigner(view, signer)
+		if isMirror && !isSigned {
 			continue
 		}
 		// The commands in a base, or in a gap, are unknown.
 		isContinuation := stored.kind == KindSegment && stored.incarnation == checked.Incarnation && stored.start.Sequence <= checked.Sequence
-		if !isContinuation || !mayLoseCommands(body, checked.Sequence-stored.start.Sequence, view) {
+		if !isSigned || !isContinuation || !mayLose(body, checked.Sequence-stored.start.Sequence, view) {
 			return fmt.Errorf("file %s follows sequence %d of incarnation %d, so %w",
 				stored.getName(a.Cluster), view.Archive.OriginSequence, view.Archive.OriginIncarnation, ErrBeyondOrigin)
 		}
@@ -57,13 +62,26 @@ func isKnownSigner(view *state.View, signer receipt.PublicKey) bool {
 
 // mayLoseCommands reports whether a recovery from a current repository may lose a segment's commands from firstIndex on.
 func mayLoseCommands(body []byte, firstIndex uint64, view *state.View) bool {
+	return matchAllCommands(body, firstIndex, func(command state.Command) bool { return mayLoseCommand(command, view) })
+}
+
+// mayLoseRepositoryCommands is mayLoseCommands for the repository, whose records of its own end show no outdated copy.
+func mayLoseRepositoryCommands(body []byte, firstIndex uint64, view *state.View) bool {
+	return matchAllCommands(body, firstIndex, func(command state.Command) bool {
+		_, isRecord := command.(*state.RecordArchive)
+		return isRecord || mayLoseCommand(command, view)
+	})
+}
+
+// matchAllCommands is false if the segment is malformed.
+func matchAllCommands(body []byte, firstIndex uint64, isMatch func(state.Command) bool) bool {
 	commands, err := DecodeSegment(body)
 	if err != nil || firstIndex > uint64(len(commands)) {
 		return false
 	}
 	return !slices.ContainsFunc(commands[firstIndex:], func(encoded []byte) bool {
 		command, err := state.Decode(encoded)
-		return err != nil || !mayLoseCommand(command, view)
+		return err != nil || !isMatch(command)
 	})
 }
 
@@ -73,7 +91,7 @@ func mayLoseCommand(command state.Command, view *state.View) bool {
 	switch command := command.(type) {
 	case *state.CommitEpoch, *state.LogRemovals, *state.OpenRound, *state.PublishSealKey, *state.Cosign, *state.CloseRound,
 		*state.RegisterLease, *state.DropLeases, *state.FinishFenceScan, *state.ConfirmHolds, *state.RejoinMember,
-		*state.CreateAccessKey, *state.CreateToken:
+		*state.CreateAccessKey, *state.CreateToken, *state.RecordStoredUsers:
 		return true
 	case *state.RecordEvent:
 		// An event that waits for the archive does so for the command before it.
@@ -93,7 +111,7 @@ func mayLoseCommand(command state.Command, view *state.View) bool {
 // deleteEarlierIncarnations deletes them from a mirror, unless they may hold the only copy of a change.
 func (w *Writer) deleteEarlierIncarnations(ctx context.Context, files []file, view *state.View) {
 	earlier := slices.DeleteFunc(slices.Clone(files), func(stored file) bool { return stored.incarnation >= w.incarnation })
-	if err := w.archive.checkOrigin(ctx, earlier, view); err == nil {
+	if err := w.archive.checkOrigin(ctx, earlier, view, true); err == nil {
 		w.deleteFiles(ctx, earlier)
 	} else if w.source.ReportUndeleted != nil {
 		w.source.ReportUndeleted(len(earlier), err)

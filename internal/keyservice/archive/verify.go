@@ -72,9 +72,7 @@ func (w *Writer) setTailLocked(ctx context.Context, written file) error {
 // CheckTail fails if the repository is unavailable or rolled back, or if Confirm was
 // called. It reads two files at most.
 func (w *Writer) CheckTail(ctx context.Context) error {
-	w.mutex.Lock()
-	isConfirming := w.isConfirming
-	w.mutex.Unlock()
+	isConfirming := w.IsConfirming()
 	hasConfirmation, err := w.archive.HasConfirmation(ctx)
 	if err != nil {
 		return err

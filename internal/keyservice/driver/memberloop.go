@@ -30,7 +30,7 @@ type memberLoop struct {
 }
 
 // RunMember takes part in seal rounds until ctx ends or the leader supersedes replica. It
-// passes each reply of the leader to observeReply, and the zero reply after a failed report.
+// passes each reply of the leader to observeReply, without IsServing until the replica has caught up, and the zero reply after a failed report.
 func (n *Node) RunMember(ctx context.Context, replica *Replica, observeReply func(ReportReply)) error {
 	loop := memberLoop{Node: n, replica: replica, observeReply: observeReply, member: erasure.Member{
 		Replica: n.Record.Get().Replica, Store: n.Store, Clock: n, GetSigningTime: n.GetSigningTime,
@@ -108,7 +108,9 @@ func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isS
 	reply, err := l.Network.SendReport(ctx, report)
 	l.ReportProblem(ctx, "report to the leader", err)
 	l.releasedSequence = max(l.releasedSequence, reply.ReleasedSequence)
-	if reply.IsHistoryVerified {
+	// Until it has caught up, a replica on an old disk lacks entries that it once acknowledged.
+	isCaughtUp := !l.replica.Group.GetStatus().IsRecovering
+	if reply.IsHistoryVerified && isCaughtUp {
 		l.replica.IsHistoryVerified.Store(true)
 	}
 	if reply.IsServing {
@@ -120,6 +122,7 @@ func (l *memberLoop) sendReport(ctx context.Context, report erasure.Report) (isS
 	if reply.IsCopyDestroyed {
 		l.ReportProblem(ctx, "record the destruction of the former seal store", l.Store.RecordCopyDestruction())
 	}
+	reply.IsServing = reply.IsServing && isCaughtUp
 	l.observeReply(reply)
 	return reply.IsSuperseded
 }

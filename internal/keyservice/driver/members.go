@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -42,9 +41,7 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 	if t.Members.ObserveReport(t.State.View(), group, report) {
 		return ReportReply{IsSuperseded: true}, nil
 	}
-	if slices.Contains(group.Voters, report.Replica) {
-		t.acceptVerifiedMark(report.VerifiedMark)
-	}
+	t.acceptVerifiedMark(report.Replica, report.VerifiedMark)
 	if !group.IsRootOpen {
 		return ReportReply{}, nil
 	}
@@ -59,7 +56,7 @@ func (t *Term) AcceptReport(ctx context.Context, report erasure.Report) (ReportR
 		return ReportReply{}, err
 	}
 	_ = t.Services.WaitForArchive(ctx, report.AwaitedSequence, erasure.ReportInterval) // The reply says how far it is.
-	isHistoryVerified := t.replica.IsHistoryVerified.Load()
+	isHistoryVerified := t.CheckHistory() == nil
 	return ReportReply{
 		IsServing:           group.IsFullVoter(t.State.View(), report.Replica),
 		StoreApproval:       approval,

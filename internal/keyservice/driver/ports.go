@@ -56,6 +56,8 @@ type Network interface {
 	FetchShare(ctx context.Context, member wire.NodeID, term, epoch uint64) (seal.Share, error)
 	// QueryTerm calls Replica.ConfirmTerm on the node of voter, and returns false after an error.
 	QueryTerm(ctx context.Context, voter wire.ReplicaID, term uint64) bool
+	// QueryVerifiedMark calls Replica.GetVerifiedMark on the node of voter, and returns zero after an error.
+	QueryVerifiedMark(ctx context.Context, voter wire.ReplicaID) state.HistoryPosition
 	// SendReport calls Term.AcceptReport on the leader.
 	SendReport(ctx context.Context, report erasure.Report) (ReportReply, error)
 	// RequestJoin calls Term.AdmitCandidate on the leader.

@@ -30,8 +30,8 @@ type Replica struct {
 	GetClusterVersion func() wire.ClusterVersion
 	// PrepareTerm is called before a term starts.
 	PrepareTerm func(*Term) (Services, EpochSchedule)
-	// IsHistoryVerified means that the key nodes were not all rolled back: since this replica
-	// started, it has compared the state with the key archive, or shared a history with a member that knew.
+	// IsHistoryVerified means that this replica is not on an old disk: since its start, it has
+	// led or followed a term whose Term.CheckHistory passed.
 	IsHistoryVerified atomic.Bool
 	// lacksStoredShares is the last ReportReply.LacksStoredShares.
 	lacksStoredShares atomic.Bool

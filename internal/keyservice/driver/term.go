@@ -39,6 +39,7 @@ type Term struct {
 	// renewalIndex is the applied index at the last renewal of leaderLease.
 	renewalIndex atomic.Uint64
 	isServing    atomic.Bool
+	history      historyVerification
 	// users counts the tasks and calls that may use Unlocked.
 	users     useCount
 	schedule  EpochSchedule
@@ -86,7 +87,8 @@ func (t *Term) lead() {
 		return
 	}
 	t.Go(t.maintainMembership)
-	if !t.RetryUntilDone("open root", t.openRoot) || !t.Services.Start() {
+	t.queryVerifiedMarks()
+	if !t.RetryUntilDone("open root", t.openRoot) || !t.waitForVerifiedMarks() || !t.Services.Start() {
 		return
 	}
 	if !t.WaitForMinVersion() {

@@ -84,17 +84,25 @@ func (l *Leader) getStoredSequence() uint64 {
 
 // GetReleasedSequence returns the sequence up to which nothing waits for the key archive:
 //  1. Normally that of the repository, which a seal round on the mirrors' account would make unopenable.
-//  2. While an erasure is overdue and the repository is stalled, that of the mirrors.
+//  2. While the repository is stalled, and an erasure is overdue or only a replacement waits, that of the mirrors.
 //  3. The current one if there are no mirrors, or after MirrorTimeout while they are stalled too.
 func (l *Leader) GetReleasedSequence() uint64 {
 	view := l.config.State.View()
 	switch age, _ := l.DescribeOldestErasure(); {
+	case l.isArchiveStalled.Load() && isOnlyReplacementWaiting(view):
+		return min(l.getStoredSequence(), view.Mark.Sequence)
 	case age < OverdueTimeout || !l.isArchiveStalled.Load():
 		return min(l.GetArchivedSequence(), view.Mark.Sequence)
 	case len(view.Archive.Mirrors.Nodes) > 0 && (age < MirrorTimeout || !l.areMirrorsStalled.Load()):
 		return min(l.getStoredSequence(), view.Mark.Sequence)
 	}
 	return view.Mark.Sequence
+}
+
+// isOnlyReplacementWaiting reports whether an operator's replacement needs a seal round that would issue no receipt.
+// Until that round, the loss of one more seal store may lose all data.
+func isOnlyReplacementWaiting(view *state.View) bool {
+	return view.Replacement != nil && !view.Members[view.Replacement.MemberIndex].IsUnconfirmed && view.RequestCount == view.ReceiptCount
 }
 
 // Step returns the commands to propose now, once the root is open and the leases of

@@ -13,12 +13,29 @@
 //
 // While both work, the repository and the mirrors are written concurrently, and holds, schedules, cancellations and
 // all else that waits for the archive also wait for two mirrors, for up to 2.5 s. A sign-up waits for them for up to
-// 0.5 s; after that timeout, none does for 10 s.
+// 0.5 s; after that timeout, none does for 10 s. Before a change that they lack is acknowledged, a majority of the seal
+// stores records a new generation, so that `recover` refuses the mirrors alone until they have caught up. If they lag
+// twice within 10 s (with TPMs, an hour), it refuses them for that long, unless the leader sees the repository fail.
 //
 // Before the first sign-up of an outage is acknowledged, a majority of the seal stores records the mirrors' current
 // generation. `recover` then refuses to go on without two of those mirrors, until the repository has a later
 // generation. The leader starts one when the repository works again, at the earliest 10 s (with TPMs, an hour) after
 // the last.
+//
+// A replacement of a key node that an operator has started waits for the repository for 30 s, and then for two mirrors,
+// unless an erasure is pending. Only the mirrors then open until the repository has caught up.
+//
+// # After a restart of key nodes
+//
+// A key node that has restarted may be on an old disk. If a voter does not answer, it therefore reads the end of the
+// repository and the mirrors, and votes for no candidate that is behind them. A new leader serves at once if a majority
+// of the voters has followed a verified leader since its start. Otherwise it reads the repository and asks every storage
+// node for a mirror, for up to 4 s:
+//
+//   - The repository, or two mirrors, verify the state. After sign-ups during a repository outage, only two mirrors do.
+//   - With one mirror, the leader serves only the users that it knows, and starts no erasure. With no copy, it serves no gateway.
+//   - A mirror with a command that the state lacks stops the key service, and is never deleted. The log names it. Recover
+//     or, to give up its changes, delete its directory. `confirm-archive` is refused meanwhile.
 //
 // # Recovery
 //

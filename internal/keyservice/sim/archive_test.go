@@ -103,6 +103,7 @@ func (t *term) writeArchive() {
 		t.logic.SetArchivedSequence(0)
 		return
 	}
+	t.logic.MarkHistoryVerified()
 	sequence, recorded := t.writer.GetArchivedSequence(), t.state.View().Archive.Sequence
 	if t.recordsArchive && sequence > recorded+1 && !t.isRecordingArchive {
 		t.isRecordingArchive = true

@@ -13,6 +13,7 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/leases"
 	"github.com/harbornote/shredstore/internal/keyservice/membership"
 	"github.com/harbornote/shredstore/internal/keyservice/pending"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/receipt"
 )
 
@@ -108,6 +109,11 @@ func (p *process) FetchShare(ctx context.Context, member wire.NodeID, term, epoc
 func (p *process) QueryTerm(ctx context.Context, voter wire.ReplicaID, term uint64) bool {
 	isConfirmed, _ := callPeer(ctx, p, voter.Node(), func(r *replica) (bool, error) { return r.logic.ConfirmTerm(voter, p.id, term), nil })
 	return isConfirmed
+}
+
+func (p *process) QueryVerifiedMark(ctx context.Context, voter wire.ReplicaID) state.HistoryPosition {
+	mark, _ := callPeer(ctx, p, voter.Node(), func(r *replica) (state.HistoryPosition, error) { return r.logic.GetVerifiedMark(), nil })
+	return mark
 }
 
 func (p *process) SendReport(ctx context.Context, report erasure.Report) (driver.ReportReply, error) {

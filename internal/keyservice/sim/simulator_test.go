@@ -62,6 +62,8 @@ type simulator struct {
 	bug       plantedBug
 	// recordsArchive makes leaders propose state.RecordArchive.
 	recordsArchive bool
+	// comparesHistory leaves a term unverified until its voters or the archive verify it.
+	comparesHistory bool
 	// mirrors and roundInterval must be set before the first step.
 	mirrors       []*mirror
 	roundInterval time.Duration

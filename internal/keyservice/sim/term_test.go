@@ -57,7 +57,9 @@ func (t *term) Start() bool {
 	if len(t.mirrors) > 0 {
 		t.logic.Go(t.writeMirrors)
 	}
-	t.replica.logic.IsHistoryVerified.Store(true)
+	if !t.comparesHistory {
+		t.logic.MarkHistoryVerified()
+	}
 	t.logic.SetServing(true)
 	return true
 }

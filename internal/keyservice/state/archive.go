@@ -26,6 +26,10 @@ type ArchiveRecord struct {
 	OriginSequence    uint64 `json:"origin_sequence,omitempty"`
 	// IsOriginUnverified means that the last recovery read too few mirrors to rule out an outdated repository.
 	IsOriginUnverified bool `json:"origin_unverified,omitempty"`
+	// DivergedMirrors have commands that this history lacks, and await an operator. It needs wire.ClusterVersion6.
+	DivergedMirrors []Mirror `json:"diverged_mirrors,omitempty"`
+	// StoredChunkCount counts the listing chunks whose users a recovery would find. It needs wire.ClusterVersion6.
+	StoredChunkCount uint64 `json:"stored_chunk_count,omitempty"`
 
 	Identity ArchiveIdentity `json:"identity,omitzero"`
 	Mirrors  MirrorRecord    `json:"mirrors,omitzero"`
@@ -72,6 +76,17 @@ func (c *RecordArchive) apply(tx *transaction) (any, error) {
 	if c.SignersHash == tx.next.GetApprovedSigners().Hash() {
 		record.SignersHash = c.SignersHash
 	}
+	return nil, nil
+}
+
+// RecordStoredUsers raises ArchiveRecord.StoredChunkCount.
+type RecordStoredUsers struct {
+	ChunkCount uint64 `json:"chunk_count"`
+}
+
+func (c *RecordStoredUsers) apply(tx *transaction) (any, error) {
+	record := &tx.editControl().Archive
+	record.StoredChunkCount = max(record.StoredChunkCount, c.ChunkCount)
 	return nil, nil
 }
 

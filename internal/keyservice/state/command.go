@@ -74,6 +74,9 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[LowerLeaseBound](),
 	reflect.TypeFor[IndexUsers](),
 	reflect.TypeFor[MergedErasures](),
+	// The commands below need wire.ClusterVersion6.
+	reflect.TypeFor[RecordDivergedMirrors](),
+	reflect.TypeFor[RecordStoredUsers](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

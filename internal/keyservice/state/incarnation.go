@@ -81,7 +81,7 @@ func (c *StartIncarnation) apply(tx *transaction) (any, error) {
 	}
 	control := tx.editControl()
 	control.Archive.OriginIncarnation, control.Archive.OriginSequence = control.Incarnation, tx.View().Mark.Sequence
-	control.Archive.IsOriginUnverified = c.IsOriginUnverified
+	control.Archive.IsOriginUnverified, control.Archive.DivergedMirrors = c.IsOriginUnverified, nil
 	control.startIncarnation(c.Incarnation)
 	control.NeedsFenceScan = true
 	for _, moved := range c.Addresses {

@@ -24,6 +24,12 @@ type MirrorPlan struct {
 	// IsRequired permits acknowledging a creation that a majority of Nodes has and the repository
 	// lacks, once a majority of the seal stores has recorded the generation.
 	IsRequired bool `json:"required,omitempty"`
+	// LagGeneration, unless it is zero, permits acknowledging a change that the repository has and a majority of Nodes lacks,
+	// once a majority of the seal stores has recorded it. It is the first generation with that permission, and needs wire.ClusterVersion6.
+	LagGeneration uint64 `json:"lag_generation,omitempty"`
+	// IsUnverified means that an unverified history chose Nodes, so their agreement verifies nothing.
+	// Release 0.6.0 ignores it, and no command depends on it.
+	IsUnverified bool `json:"unverified,omitempty"`
 }
 
 // MirrorRecord describes the mirrors of the key archive. It must not be modified.
@@ -40,6 +46,9 @@ type MirrorRecord struct {
 	SignersHash     receipt.Hash `json:"signers_hash,omitzero"`
 	MinBaseSequence uint64       `json:"min_base_sequence,omitempty"`
 }
+
+// MayLag reports whether the mirrors may lack acknowledged changes.
+func (p MirrorPlan) MayLag() bool { return p.LagGeneration != 0 }
 
 // Majority returns how many of Nodes a write and a recovery need.
 func (r *MirrorRecord) Majority() int { return len(r.Nodes)/2 + 1 }
@@ -69,5 +78,15 @@ func (c *RecordMirrors) apply(tx *transaction) (any, error) {
 	if record.SignersHash != archive.SignersHash {
 		record.SignersHash, record.MinBaseSequence = archive.SignersHash, record.Sequence
 	}
+	return nil, nil
+}
+
+// RecordDivergedMirrors replaces ArchiveRecord.DivergedMirrors.
+type RecordDivergedMirrors struct {
+	Mirrors []Mirror `json:"mirrors,omitempty"`
+}
+
+func (c *RecordDivergedMirrors) apply(tx *transaction) (any, error) {
+	tx.editControl().Archive.DivergedMirrors = c.Mirrors
 	return nil, nil
 }

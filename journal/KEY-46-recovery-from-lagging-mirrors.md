@@ -1,0 +1,15 @@
+# KEY-46 (K10): a recovery from lagging mirrors ran a cancelled erasure
+
+**Found by** an independent tester of copies and rollbacks.
+
+**Symptom.** A sign-up and a cancellation were acknowledged while two mirrors were stopped. A recovery from those two succeeded without a warning, and lacked both.
+
+**Cause.** Nothing outside the repository recorded that the mirrors had been passed over.
+
+**Fix.** Before the first such change is acknowledged, the state starts a generation that permits the lag (`LagGeneration`, cluster version 6), the repository stores it, and a majority of the seal stores records it. `recover` refuses a copy from before that generation, and mirrors alone while the permission lasts. It ends once two mirrors have caught up. `--storage-lost` accepts the loss.
+
+**Test.** `TestRecoveryFromLaggingMirrorsIsRefused` and `TestFlappingMirrorsCostFewWritesOfTheSealStores`. The setup of the two tests of a late mirror now copies the repository after the first lag, because `recover` refuses the earlier copy. Their assertions are unchanged.
+
+**Cost.** One commit and one write of each seal store when the mirrors begin to lag; the change gets 503 if a majority cannot be written. To spare TPMs, a second lag within an hour keeps the permission for an hour, unless the leader sees the repository fail. A recovery from the mirrors alone then needs `--storage-lost`, although they may be current.
+
+**Failed attempt.** A flag in place of the generation made each later generation, such as that of a mirror's new address, write the seal stores again: 8 writes in the test, instead of 2.
