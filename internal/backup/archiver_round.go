@@ -27,19 +27,31 @@ type round struct {
 	state *archiveState
 	base  *Manifest
 	// run sends the tasks.
-	run              *jobRun
-	id, lastCreateID string
+	run *jobRun
+	// queue is that of the start of the round.
+	queue        Queue
+	id           string
+	startedAt    time.Time
+	allowsRebase bool
 	// pending counts the tasks of this round.
 	pending sync.WaitGroup
+
+	// Archiver.mutex guards these. failure is why a range has got no delta.
+	failure               error
+	needsBackup, hasEnded bool
 }
 
-// collectDeltas returns once every range has a delta or has failed, or after deltaTimeout.
+// deltaTask is a running task. Archiver.mutex guards ranges, the users for whom its result may still be of use.
+type deltaTask struct {
+	node   wire.NodeID
+	ranges []wire.Range
+	cancel context.CancelFunc
+}
+
+// collectDeltas returns once every range has a delta or has failed, or after deltaTimeout. A later
+// restore point takes the results of the tasks that are then running, unless another node is faster.
 func (r *round) collectDeltas(ctx context.Context) {
-	r.mutex.Lock()
-	idle := wire.Range{}.ListGaps(r.state.busyRanges)
-	r.state.busyRanges = []wire.Range{{}}
-	r.mutex.Unlock()
-	r.startTasks(idle, 0)
+	r.startTasks([]wire.Range{{}}, 0)
 	finished := make(chan struct{})
 	go func() {
 		r.pending.Wait()
@@ -52,9 +64,36 @@ func (r *round) collectDeltas(ctx context.Context) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if busy := r.state.busyRanges; len(busy) > 0 && r.state.failure == nil {
-		r.state.failure = fmt.Errorf("the changes of range %s are still being copied: %w", busy[0], wire.ErrUnavailable)
+	r.hasEnded = true
+}
+
+// describeLag returns why point lacks a write from before the round, or nil. It needs the mutex.
+func (r *round) describeLag(point *Manifest) error {
+	for index := range point.Entries {
+		entry := &point.Entries[index]
+		switch completeness := entry.GetCompleteness(r.id); {
+		case completeness.CompleteBefore == r.id:
+		case r.failure != nil:
+			return r.failure
+		case entry.Chain.CopiedFrom == r.id:
+			return fmt.Errorf("the users of %d objects in range %s wait until those are copied: %w", completeness.PendingObjectCount, entry.Range, wire.ErrUnavailable)
+		default:
+			return fmt.Errorf("the changes of range %s are still being copied: %w", entry.Range, wire.ErrUnavailable)
+		}
 	}
+	return nil
+}
+
+// findBusyNodes returns the nodes on which a task for one of users is running.
+func (r *round) findBusyNodes(users ...wire.Range) (nodes []wire.NodeID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, task := range r.state.tasks {
+		if slices.ContainsFunc(users, func(part wire.Range) bool { return overlapsAny(task.ranges, part) }) {
+			nodes = append(nodes, task.node)
+		}
+	}
+	return nodes
 }
 
 // startTasks sends each node one task for the parts of ranges that it is believed to lead.
@@ -67,8 +106,11 @@ func (r *round) startTasks(ranges []wire.Range, attemptIndex int) {
 		}
 		unassigned = wire.SubtractRanges(unassigned, parts)
 		lineage, err := r.run.Cluster.GetLineage(partition.ID)
-		node := r.chooseNode(partition.ID)
-		if err == nil && node == 0 {
+		busyNodes := r.findBusyNodes(parts...)
+		node := r.chooseNode(partition.ID, busyNodes)
+		if err == nil && node == 0 && len(busyNodes) > 0 {
+			continue
+		} else if err == nil && node == 0 {
 			err = fmt.Errorf("no node of partition %d is up: %w", partition.ID, wire.ErrUnavailable)
 		}
 		if err != nil {
@@ -83,8 +125,9 @@ func (r *round) startTasks(ranges []wire.Range, attemptIndex int) {
 	}
 }
 
-func (r *round) chooseNode(partition wire.PartitionID) wire.NodeID {
-	nodes := r.run.Cluster.ListTaskNodes(partition)
+// chooseNode avoids busyNodes. Another node takes over if it has become the leader, and otherwise only names that.
+func (r *round) chooseNode(partition wire.PartitionID, busyNodes []wire.NodeID) wire.NodeID {
+	nodes := slices.DeleteFunc(slices.Clone(r.run.Cluster.ListTaskNodes(partition)), func(node wire.NodeID) bool { return slices.Contains(busyNodes, node) })
 	if last, isKnown := r.taskNodes.Load(partition); isKnown && slices.Contains(nodes, last.(wire.NodeID)) {
 		return last.(wire.NodeID)
 	}
@@ -99,7 +142,9 @@ func (r *round) listRequests(partition wire.PartitionID, lineage Lineage, ranges
 		for _, previous := range layers.ClipEntries(r.state.entries, base.Range) {
 			deltas = append(deltas, PartitionDelta{Partition: partition, DeltaRequest: layers.DeltaRequest{
 				Base: layers.ClipEntries([]layers.Entry{base}, previous.Range)[0], Previous: previous,
-				Lineage: lineage, LastCreateID: r.lastCreateID, TimeLimit: r.getInterval() * 2 / 3,
+				Lineage: lineage, LastCreateID: r.queue.LastCreateID, TimeLimit: r.getInterval() * 2 / 3, Damage: r.queue.Damage.Select(previous.Range),
+				// A running backup is already copying all the blobs of a range that has no copy.
+				AllowsRebase: r.allowsRebase && !(previous.IsMissing() && r.queue.getLastFinishedCreateID() != r.queue.LastCreateID),
 			}})
 		}
 	}
@@ -116,10 +161,7 @@ func (r *round) runTask(node wire.NodeID, deltas []PartitionDelta, attemptIndex 
 		JobID: rand.Text(), Kind: TaskWriteDeltas, Repository: r.state.location, BytesPerSecond: r.run.policy.BackupBytesPerSecond,
 		StorageClass: r.run.policy.BackupStorageClass, RoundID: r.id, TimeLimit: r.getInterval(), Deltas: deltas,
 	}
-	result, taskErr := r.run.pollTask(r.lifetime, node, task)
-	if taskErr == nil {
-		taskErr = r.checkResult(task, &result)
-	}
+	result, taskErr := r.pollTask(node, task)
 	var retried []wire.Range
 	var delay time.Duration
 	for index, delta := range deltas {
@@ -131,24 +173,64 @@ func (r *round) runTask(node wire.NodeID, deltas []PartitionDelta, attemptIndex 
 		if err == nil {
 			err = r.run.checkLineage(&Task{Partition: delta.Partition, Lineage: delta.Lineage})
 		}
+		if err == nil {
+			err = r.recordDelta(&delta.Previous, outcome.DeltaResult)
+		} else if outcome.IsDamaged {
+			r.recordDamage(delta.Previous)
+		}
 		switch {
 		case err == nil:
 			r.taskNodes.Store(delta.Partition, node)
-			r.recordDelta(outcome.DeltaResult)
-		case outcome.NeedsBackup || attemptIndex == maxDeltaAttemptCount-1 || r.lifetime.Err() != nil:
+		case slices.Contains(r.findBusyNodes(users), outcome.Leader):
+		case outcome.NeedsBackup || attemptIndex == maxDeltaAttemptCount-1 || r.isOver():
 			r.recordFailure([]wire.Range{users}, err)
 		case outcome.Leader != 0 && outcome.Leader != node && attemptIndex == 0:
 			r.taskNodes.Store(delta.Partition, outcome.Leader)
 			retried = append(retried, users)
 		default:
 			r.taskNodes.Store(delta.Partition, cmp.Or(outcome.Leader, r.run.chooseNextNode(delta.Partition, node)))
-			retried, delay = append(retried, users), deltaRetryDelay
+			retried, delay = append(retried, users), max(delay, outcome.getRetryDelay(attemptIndex))
 		}
 	}
-	if len(retried) > 0 {
-		_ = wait.Sleep(r.lifetime, delay) // After the end of the lifetime the next attempt fails at once.
+	if len(retried) > 0 && wait.Sleep(r.lifetime, delay) == nil && !r.isOver() {
 		r.startTasks(wire.JoinRanges(retried...), attemptIndex+1)
 	}
+}
+
+// getRetryDelay begins lower for a rebase, because that of a small range takes milliseconds.
+func (o *DeltaOutcome) getRetryDelay(attemptIndex int) time.Duration {
+	if o.IsRebasing && attemptIndex < maxDeltaAttemptCount/2 {
+		return deltaRetryDelay / 4
+	}
+	return deltaRetryDelay
+}
+
+func (r *round) isOver() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.hasEnded || r.lifetime.Err() != nil
+}
+
+// pollTask runs task on node, until other nodes have written the deltas of all its ranges.
+func (r *round) pollTask(node wire.NodeID, task *Task) (TaskResult, error) {
+	ctx, cancel := context.WithCancel(r.lifetime)
+	defer cancel()
+	running := &deltaTask{node: node, cancel: cancel}
+	for _, delta := range task.Deltas {
+		running.ranges = append(running.ranges, delta.Base.Range)
+	}
+	running.ranges = wire.JoinRanges(running.ranges...)
+	r.mutex.Lock()
+	r.state.tasks = append(r.state.tasks, running)
+	r.mutex.Unlock()
+	result, err := r.run.pollTask(ctx, node, task)
+	if err == nil {
+		err = r.checkResult(task, &result)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.state.tasks = slices.DeleteFunc(r.state.tasks, func(other *deltaTask) bool { return other == running })
+	return result, err
 }
 
 // checkResult reads back one new delta, since a node may write to another directory than the controller sees.
@@ -174,14 +256,33 @@ func (r *round) checkResult(task *Task, result *TaskResult) error {
 	return nil
 }
 
-func (r *round) recordDelta(result layers.DeltaResult) {
+// recordDelta makes result the chain of its users, unless another task has extended previous first.
+func (r *round) recordDelta(previous *layers.Entry, result layers.DeltaResult) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if !r.state.isCurrent(previous) {
+		return fmt.Errorf("another task has extended the chain: %w", wire.ErrStale)
+	}
 	r.state.replaceEntry(result.Entry)
-	r.state.busyRanges = wire.SubtractRanges(r.state.busyRanges, []wire.Range{result.Entry.Range})
-	r.state.needsBackup = r.state.needsBackup || result.IsRollupOverdue
-	if count := result.Entry.Chain.DeferredObjects; count > 0 && r.state.failure == nil {
-		r.state.failure = fmt.Errorf("the users of %d objects in range %s wait until those are copied: %w", count, result.Entry.Range, wire.ErrUnavailable)
+	if head := result.Entry.Chain; head.Last != previous.Chain.Last {
+		r.state.unconfirmed[head.Last.Name] = head
+	}
+	for _, task := range r.state.tasks {
+		if task.ranges = wire.SubtractRanges(task.ranges, []wire.Range{previous.Range}); len(task.ranges) == 0 {
+			task.cancel()
+		}
+	}
+	r.needsBackup = r.needsBackup || result.IsRollupOverdue
+	return nil
+}
+
+// recordDamage closes the chain of previous, so that neither a recovery point nor another leader relies on it.
+func (r *round) recordDamage(previous layers.Entry) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.state.isCurrent(&previous) {
+		previous.Chain.IsClosed, previous.Chain.IsDamaged = true, true
+		r.state.replaceEntry(previous)
 	}
 }
 
@@ -191,23 +292,11 @@ func (r *round) recordFailure(ranges []wire.Range, cause error) {
 	defer r.mutex.Unlock()
 	for _, previous := range layers.ClipEntries(r.state.entries, ranges...) {
 		for _, base := range layers.ClipEntries(r.base.Entries, previous.Range) {
-			if base.Chain.CopiedFrom > previous.Chain.CopiedFrom {
+			if base.Chain.CopiedFrom > previous.Chain.CopiedFrom && base.GetCompleteness(r.id).CompleteBefore >= previous.GetCompleteness(r.id).CompleteBefore {
 				r.state.replaceEntry(base)
 			}
 		}
-		r.state.failure = cmp.Or(r.state.failure, fmt.Errorf("range %s: %w", previous.Range, cause))
-		r.state.needsBackup = r.state.needsBackup || errors.Is(cause, layers.ErrNeedsBackup)
+		r.failure = cmp.Or(r.failure, fmt.Errorf("range %s: %w", previous.Range, cause))
+		r.needsBackup = r.needsBackup || errors.Is(cause, layers.ErrNeedsBackup)
 	}
-	r.state.busyRanges = wire.SubtractRanges(r.state.busyRanges, ranges)
-}
-
-// replaceEntry requires that one of the entries covers the range of entry.
-func (s *archiveState) replaceEntry(entry layers.Entry) {
-	index, isStart := slices.BinarySearchFunc(s.entries, entry.Range.Start, compareEntryStart)
-	if !isStart {
-		index--
-	}
-	parts := append(layers.ClipEntries(s.entries[index:index+1], s.entries[index].Range.ListGaps([]wire.Range{entry.Range})...), entry)
-	slices.SortFunc(parts, func(a, b layers.Entry) int { return compareEntryStart(a, b.Range.Start) })
-	s.entries = slices.Replace(s.entries, index, index+1, parts...)
 }

@@ -5,7 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -26,6 +30,8 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 		return errors.Join(c.repairDuplicates(ctx), c.reportPartial(c.written))
 	}
 	if err := c.checkBase(ctx); err != nil {
+		return err
+	} else if err := c.loadRestorePoint(ctx); err != nil {
 		return err
 	}
 	err := r.runWhileSaving(ctx, c.saveProgressManifest, func() error { return c.copyUsers(ctx) })
@@ -66,7 +72,29 @@ func (r *jobRun) completeBackup(ctx context.Context, manifest *Manifest) error {
 	if r.Archiver != nil {
 		manifest.FinishedAt = r.Archiver.log.GetClusterTime()
 	}
+	if err := r.confirmIndexes(ctx, manifest); err != nil {
+		return err
+	}
 	return r.writeManifest(ctx, manifest)
+}
+
+// confirmIndexes fails unless the repository, as it is mounted now, has the indexes that the job has written. The
+// storage nodes may have written them while a copy of it was mounted.
+func (r *jobRun) confirmIndexes(ctx context.Context, manifest *Manifest) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentManifestCount)
+	for _, entry := range manifest.Entries {
+		if strings.Contains(entry.Index, manifest.ID) {
+			reads.Go(func() error {
+				_, err := layers.ReadDuplicated(ctx, r.Files, entry.Index, false, func(string, []byte) error { return nil })
+				if layers.IsDamage(err) {
+					return newReadBackError(err)
+				}
+				return err
+			})
+		}
+	}
+	return reads.Wait()
 }
 
 // checkLineage fails if a restore has re-created the partition of task since the task
@@ -90,6 +118,8 @@ type backupWriter struct {
 	earlierIDs, format1IDs []string
 	// baseCopyID is a backup that is no newer than the data of base, apart from carried data.
 	baseCopyID string
+	// point is the newest restore point, if the archiver had not read it when the job began.
+	point *Manifest
 	// written is the manifest, if an earlier attempt has written it.
 	written *Manifest
 	// damage lists the files that this backup replaces.
@@ -145,6 +175,24 @@ func (c *backupWriter) checkBase(ctx context.Context) error {
 	return c.repairDuplicates(ctx)
 }
 
+// loadRestorePoint lets the backup reuse the blobs of restore points, which may be the only copies, whatever the archiver is doing.
+func (c *backupWriter) loadRestorePoint(ctx context.Context) (err error) {
+	if c.Archiver != nil && c.Archiver.listEntries(c.Location, wire.Range{}) == nil && c.Cluster.GetClusterVersion() >= wire.ClusterVersion5 {
+		c.point, err = c.readNewestPoint(ctx)
+	}
+	return err
+}
+
+// listPointEntries returns the newest chains of users that have deltas, and whether their files are known to exist.
+func (c *backupWriter) listPointEntries(users wire.Range) (entries []layers.Entry, isTrusted bool) {
+	entries = c.Archiver.listEntries(c.Location, users)
+	if isTrusted = entries != nil; !isTrusted && c.point != nil {
+		entries = layers.ClipEntries(c.point.Entries, users)
+	}
+	entries = slices.DeleteFunc(entries, func(entry layers.Entry) bool { return !entry.Chain.HasDeltas() })
+	return entries, isTrusted && !slices.ContainsFunc(entries, func(entry layers.Entry) bool { return entry.Chain.IsClosed })
+}
+
 // skipsCheck reports whether the prune after the base has listed its files. Another prune follows a scheduled backup, so
 // the loss of a file is found just as soon with one listing in each interval as with two.
 func (c *backupWriter) skipsCheck() bool {
@@ -169,7 +217,8 @@ func (c *backupWriter) copyUsers(ctx context.Context) error {
 		completeTask: func(task *Task, preceding *TaskResult) (err error) {
 			task.Kind, task.PreviousCreateID, task.IsFull = TaskCopy, c.job.PreviousCreateID, c.job.Request.Full
 			task.Entries, task.Damage = layers.ClipEntries(c.base.Entries, task.Range), c.damage.Select(task.Range)
-			task.RestorePoint, task.SkipsCheck = c.Archiver.listEntries(c.Location, task.Range), c.skipsCheck()
+			task.RestorePoint, task.SkipsCheck = c.listPointEntries(task.Range)
+			task.SkipsCheck = task.SkipsCheck && c.skipsCheck()
 			if preceding != nil {
 				task.Preceding = &preceding.Entry
 			}

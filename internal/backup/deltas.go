@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -19,12 +20,9 @@ const (
 	// viewTimeout bounds the opening of a view, so that one partition delays the others of its node only briefly.
 	viewTimeout = 12 * time.Second
 	// maxConcurrentDeltaCount bounds the partitions that a task reads at a time.
-	maxConcurrentDeltaCount = 2
+	maxConcurrentDeltaCount = 4
 	// deltaWriterLifetime is how long a node keeps the chain of a range that it no longer leads.
 	deltaWriterLifetime = 10 * time.Minute
-	// A node writes one rollup at a time, yields to requests for rollupDuration, and repeats one only after rollupRetryDelay.
-	rollupDuration   = 5 * time.Minute
-	rollupRetryDelay = 2 * time.Minute
 )
 
 // PartitionDelta is a part of a TaskWriteDeltas.
@@ -38,6 +36,9 @@ type DeltaOutcome struct {
 	layers.DeltaResult
 	Error       string `json:"error,omitempty"`
 	NeedsBackup bool   `json:"needs_backup,omitempty"`
+	// IsDamaged means that the request's previous chain is. IsRebasing means that the range waits for a rebase.
+	IsDamaged  bool `json:"damaged,omitempty"`
+	IsRebasing bool `json:"rebasing,omitempty"`
 	// Leader, with Error, is the node that may lead the partition, or zero.
 	Leader wire.NodeID `json:"leader,omitempty"`
 }
@@ -55,72 +56,101 @@ func (o *DeltaOutcome) getError() error {
 
 // deltaWriters holds the writer of each range that a node has recently led.
 type deltaWriters struct {
-	mutex   sync.Mutex
-	byRange map[wire.Range]*rangeWriter
-	// cancelRollup is nil unless a rollup is running.
-	cancelRollup context.CancelFunc
-	isStopped    bool
+	// lifetime bounds the work that outlasts a task, and stop ends it.
+	lifetime     context.Context
+	stop         context.CancelFunc
+	rebaseSlots  *semaphore.Weighted
+	checkLimiter *rate.Limiter
+
+	mutex sync.Mutex
+	// byRange describes the files of the repository at location.
+	location                string
+	byRange                 map[wire.Range]*rangeWriter
+	isRollingUp, isChecking bool
 }
 
 type rangeWriter struct {
 	layers.DeltaWriter
 	// deltaWriters.mutex guards these.
-	usedAt, rollupStartedAt time.Time
+	usedAt, rollupStartedAt, checkedAt time.Time
+	// lastEntry, unless zero, is the last durable result. It has not been checked.
+	lastEntry  layers.Entry
+	isRebasing bool
+	// rebaseErr is the error of the last rebase.
+	rebaseErr error
 }
 
-func (d *deltaWriters) getWriter(users wire.Range) *rangeWriter {
+func newDeltaWriters() *deltaWriters {
+	d := &deltaWriters{
+		rebaseSlots: semaphore.NewWeighted(maxConcurrentRebaseCount), checkLimiter: rate.NewLimiter(chainCheckRequestsPerSecond, chainCheckBurstCount),
+	}
+	d.lifetime, d.stop = context.WithCancel(context.Background())
+	return d
+}
+
+func (d *deltaWriters) getWriter(location string, users wire.Range) *rangeWriter {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.byRange == nil {
-		d.byRange = map[wire.Range]*rangeWriter{}
+	if d.byRange == nil || d.location != location {
+		d.byRange, d.location = map[wire.Range]*rangeWriter{}, location
 	}
 	if d.byRange[users] == nil {
-		d.byRange[users] = &rangeWriter{}
+		d.byRange[users] = &rangeWriter{checkedAt: time.Now()}
 	}
 	d.byRange[users].usedAt = time.Now()
-	maps.DeleteFunc(d.byRange, func(_ wire.Range, writer *rangeWriter) bool { return time.Since(writer.usedAt) > deltaWriterLifetime })
+	maps.DeleteFunc(d.byRange, func(_ wire.Range, writer *rangeWriter) bool {
+		return time.Since(writer.usedAt) > deltaWriterLifetime && !writer.isRebasing
+	})
 	return d.byRange[users]
-}
-
-func (d *deltaWriters) stopRollups() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.isStopped = true; d.cancelRollup != nil {
-		d.cancelRollup()
-	}
 }
 
 // writeDeltas runs a TaskWriteDeltas. It opens all views at once, so that they share one flush.
 func (w *Worker) writeDeltas(ctx context.Context, files *taskRepository, task Task) (TaskResult, error) {
 	// The recovery point must not depend on how much a backup or a verification transfers.
-	bundler, outcomes := layers.NewBundler(files.withPriority(), task.RoundID), make([]DeltaOutcome, len(task.Deltas))
-	slots := semaphore.NewWeighted(maxConcurrentDeltaCount)
-	var writers sync.WaitGroup
+	prioritized := files.withPriority()
+	bundler, outcomes := layers.NewBundler(prioritized, task.RoundID), make([]DeltaOutcome, len(task.Deltas))
+	slots, writers := semaphore.NewWeighted(maxConcurrentDeltaCount), make([]*rangeWriter, len(task.Deltas))
+	var deltas sync.WaitGroup
 	for index, delta := range task.Deltas {
-		writers.Go(func() {
-			outcome := &outcomes[index]
+		outcome, writer := &outcomes[index], w.deltaWriters.getWriter(task.Repository, delta.Base.Range)
+		writers[index], delta.StartedAt = writer, task.startedAt
+		deltas.Go(func() {
 			err := w.useLeaderView(ctx, delta.Partition, task.TimeLimit*2/3, func(view export.View) (err error) {
+				writer.PrefetchChain(ctx, prioritized, delta.Previous)
 				if err := slots.Acquire(ctx, 1); err != nil {
 					return err
 				}
 				defer slots.Release(1)
-				outcome.DeltaResult, err = w.deltaWriters.getWriter(delta.Base.Range).WriteDelta(ctx, view, bundler, delta.DeltaRequest)
+				outcome.DeltaResult, err = writer.WriteDelta(ctx, view, bundler, delta.DeltaRequest)
 				return err
 			})
+			if outcome.IsDamaged = errors.Is(err, layers.ErrChainDamaged); outcome.IsDamaged {
+				delta.Previous.Chain.IsClosed = true
+			}
+			if outcome.IsRebasing = delta.AllowsRebase && errors.Is(err, layers.ErrNeedsBackup); outcome.IsRebasing {
+				err = w.startRebase(files, writer, delta, task.RoundID)
+			}
 			if err != nil {
-				outcome.Error, outcome.NeedsBackup, outcome.Leader = err.Error(), errors.Is(err, layers.ErrNeedsBackup), w.config.Exporter.GetLeader(delta.Partition)
+				outcome.Error, outcome.Leader = err.Error(), w.config.Exporter.GetLeader(delta.Partition)
+				outcome.NeedsBackup = !outcome.IsRebasing && errors.Is(err, layers.ErrNeedsBackup)
 			}
 		})
 	}
-	writers.Wait()
+	deltas.Wait()
 	if err := bundler.Flush(ctx); err != nil {
 		return TaskResult{}, err
 	}
+	written := map[*rangeWriter]layers.Entry{}
 	for index, outcome := range outcomes {
-		if outcome.IsRollupDue {
-			w.startRollup(files, task.Deltas[index].Partition, outcome.Entry)
+		delta := task.Deltas[index]
+		if delta.Previous = outcome.Entry; outcome.IsRebaseDue {
+			_ = w.startRebase(files, writers[index], delta, task.RoundID) // The chain continues meanwhile.
+		} else if outcome.IsRollupDue {
+			w.startRollup(files, delta.Partition, writers[index], outcome.Entry)
 		}
+		written[writers[index]] = outcome.Entry
 	}
+	w.startChainChecks(files, written)
 	return TaskResult{Deltas: outcomes}, nil
 }
 
@@ -131,26 +161,4 @@ func (w *Worker) useLeaderView(ctx context.Context, partition wire.PartitionID, 
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	return w.config.Exporter.UsePacedView(ctx, partition, duration, use)
-}
-
-// startRollup does nothing while another rollup runs. The next round asks again.
-func (w *Worker) startRollup(files *taskRepository, partition wire.PartitionID, entry layers.Entry) {
-	d, writer := &w.deltaWriters, w.deltaWriters.getWriter(entry.Range)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.isStopped || d.cancelRollup != nil || time.Since(writer.rollupStartedAt) < rollupRetryDelay {
-		return
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	d.cancelRollup, writer.rollupStartedAt = cancel, time.Now()
-	w.goroutines.Go(func() {
-		defer cancel()
-		err := w.useLeaderView(ctx, partition, rollupDuration, func(view export.View) error { return writer.WriteRollup(ctx, files, view, entry) })
-		if err != nil && ctx.Err() == nil {
-			w.config.Logger.Warn("writing a rollup of restore points failed", "partition", partition, "error", err)
-		}
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.cancelRollup = nil
-	})
 }

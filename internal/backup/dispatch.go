@@ -23,6 +23,8 @@ const (
 	// idleTimeout ends a task whose requests to the repository hang. It exceeds the
 	// time for which the S3 client waits out throttling.
 	idleTimeout = 20 * time.Minute
+	// downNodeIdleTimeout replaces it for a copy on a node that is down, or no longer holds the partition.
+	downNodeIdleTimeout = 20 * time.Second
 	// TaskExpiry is how long after its last poll a task has certainly been
 	// canceled on a running node.
 	TaskExpiry = taskLease + 2*time.Second
@@ -140,10 +142,15 @@ func (r *jobRun) pollTask(ctx context.Context, node wire.NodeID, task *Task) (Ta
 					r.updatePercent()
 				}
 			})
-			if previous = result; result.IsRunning && time.Since(activeAt) < idleTimeout {
+			timeout := idleTimeout
+			// A node whose disk hangs still answers, while its partitions have other leaders.
+			if task.Kind == TaskCopy && !slices.Contains(r.Cluster.ListTaskNodes(task.Partition), node) {
+				timeout = downNodeIdleTimeout
+			}
+			if previous = result; result.IsRunning && time.Since(activeAt) < timeout {
 				continue
 			} else if result.IsRunning {
-				err = fmt.Errorf("node %s has completed no request to the repository for %s: %w", node, idleTimeout, wire.ErrUnavailable)
+				err = fmt.Errorf("node %s has completed no request to the repository for %s: %w", node, timeout, wire.ErrUnavailable)
 			}
 		}
 		if errors.Is(err, wire.ErrUnavailable) && task.writesToCluster() {

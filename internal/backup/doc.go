@@ -48,18 +48,24 @@
 // truncation of a log waits for it, and a round without changes writes nothing. A time never selects a backup of
 // release 0.5.0 or earlier, whose end is unknown.
 //
+// layers.Entry.GetCompleteness is the one definition of the time before which a copy has every write.
+//
 //   - The repository or the key archive is unreachable: That time has no restore points, and the next round catches
-//     up.
+//     up. It first reads back the new files, since a copy of the repository may have been mounted.
 //   - A partition is unavailable, or takes over 20 s: The restore point has its earlier state, and is partial. No
-//     prune deletes the files since then.
-//   - A user has over 256 MiB of new chunks that are not copied within two thirds of the interval, or an unavailable
-//     chunk: The same holds for that user alone. After 20 rounds an unavailable object is stored as damaged, so that
-//     the others are protected again.
-//   - A restore or a recovery has replaced a partition or the controller, or a partition has purged deletions since
-//     its last round: The cluster starts a backup, and those users have no new restore points until it ends.
-//   - A file of a round is damaged: The restore points from that round on are damaged for its users, until a rollup or
-//     a backup replaces it. A restore exits with 1 and names the file, whose name has the round's time: choose an
-//     earlier time.
+//     prune deletes the files since then. A new leader of the partition takes over in the next round.
+//   - A user's new chunks are not copied within 10 s (two thirds of the interval if they exceed 256 MiB), or one is
+//     unavailable: The same holds for that user alone. After 20 rounds an unavailable object is stored as damaged, so
+//     that the others are protected again. Each round retries it, and it holds back the recovery point.
+//   - The cluster has no intact copy of a new object: It is stored as damaged, retried, and counted in `status`.
+//   - No backup exists, a restore or a recovery has replaced a partition or the controller, a partition has purged
+//     deletions since its last round, or the repository was moved: The leader of each affected partition writes a
+//     rebase, and its users have no new restore points until that ends. Below cluster version 6 they wait for a backup.
+//   - The newest backup is partial: An intact chain stays on its earlier base. Any other gets a rebase once the
+//     missing chunks are available.
+//   - A file of a round is damaged: The restore points from that round on are damaged for its users, until a job or
+//     the leader's background check finds that, and a rebase follows. A restore exits with 1 and names the file, whose
+//     name has the round's time: choose an earlier time.
 //
 // A rollback writes only the objects that differ. It keeps bucket settings, open uploads and the tokens of batches.
 //

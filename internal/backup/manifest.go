@@ -42,6 +42,8 @@ type Manifest struct {
 	// Only a restore point has RoundID, the round that began at StartedAt, and BaseID, the newest backup then.
 	RoundID string `json:"round_id,omitempty"`
 	BaseID  string `json:"base_id,omitempty"`
+	// Repository is the location to which a restore point was written. Release 0.6.0 wrote none.
+	Repository string `json:"repository,omitempty"`
 	// PreviousID and PreviousRecoveryPoint are the ArchiveStatus before a restore point. They record the rounds that found no change.
 	PreviousID            string    `json:"previous_id,omitempty"`
 	PreviousRecoveryPoint time.Time `json:"previous_recovery_point,omitzero"`

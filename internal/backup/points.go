@@ -20,7 +20,7 @@ import (
 const (
 	pointPrefix = "points/"
 	// pointSuffix also ends the IDs of rounds, after which the files of deltas are named.
-	pointSuffix = "P"
+	pointSuffix = layers.RoundSuffix
 )
 
 // maxSelectionGap is the recovery point objective of the continuous backup.
@@ -63,18 +63,6 @@ func (s *Store) readPoint(ctx context.Context, id string) (storedBackup, error) 
 		return storedBackup{id: id, err: fmt.Errorf("restore point %s: %w", id, err)}, nil
 	}
 	return stored, err
-}
-
-// markLaggingEntries makes the entries of a restore point that lack some write from before its round those of a partial backup.
-func (m *Manifest) markLaggingEntries() {
-	for index := range m.Entries {
-		entry := &m.Entries[index]
-		if head := &entry.Chain; head.CopiedFrom < m.RoundID {
-			entry.IsUnavailable, entry.CarriedFrom = true, getOldestID(entry.CarriedFrom, head.CopiedFrom, head.DeferredFrom)
-		} else if head.DeferredObjects > 0 {
-			entry.UnavailableObjects, entry.CarriedFrom = entry.UnavailableObjects+head.DeferredObjects, getOldestID(entry.CarriedFrom, head.DeferredFrom)
-		}
-	}
 }
 
 // getOldestID ignores empty IDs.

@@ -75,7 +75,8 @@ func (r *jobRun) selectPoints(ctx context.Context, expired, kept []storedBackup)
 		}
 		selection.expiredIDs, selection.oldest, selection.firstRoundID = ids[:slices.Index(ids, id)], stored.Manifest, stored.RoundID
 		for _, entry := range stored.Entries {
-			selection.firstRoundID = getOldestID(selection.firstRoundID, entry.Chain.FirstRoundID)
+			// A rebase of a range that lags may have begun in any round since CopiedFrom.
+			selection.firstRoundID = getOldestID(selection.firstRoundID, entry.Chain.FirstRoundID, entry.Chain.CopiedFrom)
 		}
 		if stored.BaseID >= minBaseID || id == ids[len(ids)-1] {
 			break

@@ -207,7 +207,7 @@ func (q *Queue) ListRunnable() []Job {
 				job.Damage = q.Damage
 			}
 			job.CreateIDs, job.LastPointID = q.listCreateIDs(), q.LastPointID
-			if prune := q.GetLastFinished(adminapi.BackupPrune); prune.Error == "" {
+			if prune := q.GetLastFinished(adminapi.BackupPrune); prune.Error == "" && q.LastBackupID != "" { // It is empty after a move of the repository.
 				job.LastPruneID = prune.ID
 			}
 			runnable = append(runnable, job)

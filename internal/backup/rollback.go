@@ -45,13 +45,6 @@ func (r *jobRun) beginRollback(ctx context.Context, source *Manifest) error {
 	return err
 }
 
-// isLagging reports whether the round of a restore point has failed to copy a change of some user of ranges.
-func (m *Manifest) isLagging(ranges []wire.Range) bool {
-	return slices.ContainsFunc(m.Entries, func(entry layers.Entry) bool {
-		return (entry.Chain.CopiedFrom < m.RoundID || entry.Chain.DeferredObjects > 0) && overlapsAny(ranges, entry.Range)
-	})
-}
-
 // setRollbackFields completes a TaskRestore.
 func (r *jobRun) setRollbackFields(task *Task) (err error) {
 	task.IsRollback, task.PreviousCreateID = true, r.job.PreviousCreateID

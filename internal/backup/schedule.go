@@ -52,7 +52,7 @@ func (q *Queue) FindDueBase(lastCreateID string, now time.Time) *Submission {
 	}
 	const requestPrefix = "base of restore points after "
 	last := q.FindJob(lastCreateID)
-	isRetry := last != nil && (last.Error != "" || strings.HasPrefix(last.Request.RequestID, requestPrefix) && !q.HasRestoredSince(lastCreateID))
+	isRetry := last != nil && (last.Error != "" || strings.HasPrefix(last.Request.RequestID, requestPrefix)) && !q.HasRestoredSince(lastCreateID)
 	if isRetry && now.Sub(last.getTime()).Abs() < baseRetryInterval {
 		return nil
 	}

@@ -7,11 +7,16 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
+
+// maxConcurrentManifestCount bounds the concurrent reads of small files by a key node.
+const maxConcurrentManifestCount = 32
 
 // Store reads and writes the manifests of a repository. It works only on a key node.
 type Store struct {
@@ -109,18 +114,22 @@ func (s *Store) readManifestCopies(ctx context.Context, id string, readsBoth boo
 
 // addBackups reads those of ids that backups lacks, and returns all that exist, oldest first.
 func (s *Store) addBackups(ctx context.Context, backups []storedBackup, ids []string) ([]storedBackup, error) {
-	for _, id := range ids {
-		if slices.ContainsFunc(backups, func(stored storedBackup) bool { return stored.id == id }) {
-			continue
-		}
-		stored, err := s.readBackup(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		if !stored.isAbsent() {
-			backups = append(backups, stored)
-		}
+	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id string) bool {
+		return slices.ContainsFunc(backups, func(stored storedBackup) bool { return stored.id == id })
+	})
+	added := make([]storedBackup, len(ids))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentManifestCount)
+	for index, id := range ids {
+		reads.Go(func() (err error) {
+			added[index], err = s.readBackup(ctx, id)
+			return err
+		})
 	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	backups = append(backups, slices.DeleteFunc(added, storedBackup.isAbsent)...)
 	sortBackups(backups)
 	return backups, nil
 }
@@ -157,6 +166,22 @@ func (s *Store) readAllBackups(ctx context.Context, knownIDs ...string) ([]store
 		}
 	}
 	return backups, nil
+}
+
+// readNewestBackup returns the findNewestManifest of readAllBackups, without reading the older ones.
+func (s *Store) readNewestBackup(ctx context.Context, knownIDs []string) (*Manifest, error) {
+	ids, err := s.listIDs(ctx)
+	ids = slices.Compact(slices.Sorted(slices.Values(append(ids, knownIDs...))))
+	for count := 1; len(ids) > 0 && err == nil; count = maxConcurrentManifestCount {
+		var backups []storedBackup
+		start := max(0, len(ids)-count)
+		backups, err = s.addBackups(ctx, nil, ids[start:])
+		if newest := findNewestManifest(backups); newest != nil {
+			return newest, nil
+		}
+		ids = ids[:start]
+	}
+	return nil, err
 }
 
 // findNewestManifest returns the newest usable manifest of format 2, or nil.

@@ -46,6 +46,29 @@ type taskProgress struct {
 	transferredBytes, requestCount atomic.Int64
 	isQueued                       atomic.Bool
 	doneFraction                   atomic.Pointer[float64]
+	// firstName is the first file that the task has written, and writeCount counts all.
+	firstName  atomic.Pointer[string]
+	writeCount atomic.Int64
+}
+
+// copyWithNewProgress returns the repository for work that outlasts the task.
+func (r *taskRepository) copyWithNewProgress() *taskRepository {
+	copied := *r
+	copied.taskProgress = &taskProgress{}
+	return &copied
+}
+
+// checkFirstFile fails if the repository has lost the first file of the task, as it does if a copy of it was mounted then.
+// The controller reads back the last one.
+func (r *taskRepository) checkFirstFile(ctx context.Context) error {
+	if r.writeCount.Load() < 2 {
+		return nil
+	}
+	_, err := r.GetRange(ctx, *r.firstName.Load(), 0, 1)
+	if layers.IsDamage(err) {
+		return newReadBackError(err)
+	}
+	return err
 }
 
 func (r *taskRepository) withPriority() *taskRepository {
@@ -93,6 +116,10 @@ func (r *taskRepository) Put(ctx context.Context, name string, content []byte) e
 			options.StorageClass = r.blobStorageClass
 		}
 		err = repository.PutOutsideReserve(r.observeProgress(ctx), r.Repository, name, content, options)
+	}
+	if err == nil {
+		r.firstName.CompareAndSwap(nil, &name)
+		r.writeCount.Add(1)
 	}
 	if repository.IsFull(err) && !errors.Is(err, repository.ErrFull) {
 		err = fmt.Errorf("%w: %w", err, repository.ErrFull)

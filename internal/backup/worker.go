@@ -65,7 +65,7 @@ type Worker struct {
 	config                         WorkerConfig
 	sweepSlots, requestedUserSlots *semaphore.Weighted
 	goroutines                     sync.WaitGroup
-	deltaWriters                   deltaWriters
+	deltaWriters                   *deltaWriters
 
 	mutex        sync.Mutex
 	tasks        map[taskKey]*taskRun
@@ -98,7 +98,7 @@ func StartWorker(config WorkerConfig) *Worker {
 	worker := &Worker{
 		config:     config,
 		sweepSlots: semaphore.NewWeighted(partitionTasksPerNode), requestedUserSlots: semaphore.NewWeighted(maxRequestedUserCount),
-		tasks: map[taskKey]*taskRun{},
+		tasks: map[taskKey]*taskRun{}, deltaWriters: newDeltaWriters(),
 	}
 	transport.HandleJSON(config.Endpoint, methodRunTask, wire.RoleKey, worker.handleTask)
 	transport.HandleJSON(config.Endpoint, methodReadReturned, wire.RoleStorage, func(_ context.Context, _ transport.Peer, request returned.BlockRequest) ([]byte, error) {
@@ -125,7 +125,7 @@ func (w *Worker) Stop() {
 		run.cancel()
 	}
 	w.mutex.Unlock()
-	w.deltaWriters.stopRollups()
+	w.deltaWriters.stop()
 	w.goroutines.Wait()
 }
 
@@ -179,7 +179,9 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 	w.runningCount += weight
 	w.goroutines.Go(func() {
 		defer close(run.done)
-		run.result, run.err = w.executeTask(ctx, run.files, task)
+		if run.result, run.err = w.executeTask(ctx, run.files, task); run.err == nil {
+			run.err = run.files.checkFirstFile(ctx)
+		}
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.runningCount -= weight

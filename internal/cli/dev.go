@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/devcluster"
 )
@@ -17,7 +18,7 @@ import (
 func init() { registerCommand(newDevCommand) }
 
 func newDevCommand() *cobra.Command {
-	var options devcluster.Options
+	options := devcluster.Options{ContinuousBackupSeconds: backup.DefaultRoundSeconds}
 	var basePort int
 	var gatewayArguments []string
 	command := &cobra.Command{

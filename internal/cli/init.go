@@ -110,9 +110,7 @@ func (o *initOptions) completeSettings() (wire.ClusterSettings, error) {
 	if err := repository.CheckNewLocation(settings.BackupRepository); err != nil {
 		return settings, newUsageError("--backup-repository: %v", err)
 	}
-	if settings.BackupRepository != "" {
-		settings.ContinuousBackupSeconds = int64(backup.DefaultRoundInterval / time.Second)
-	}
+	settings.ContinuousBackupSeconds = backup.DefaultRoundSeconds // It also applies to a repository that is added later.
 	node.ChoosePartitions(&settings)
 	for _, keyNode := range o.keyNodes {
 		name, address, hasName := strings.Cut(strings.TrimSpace(keyNode), "=")

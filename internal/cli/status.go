@@ -142,10 +142,13 @@ func printBackupStatus(output io.Writer, status client.BackupStatus) {
 	printIfSet(output, "Backup error", status.LastError)
 	if continuous := status.Continuous; continuous != nil {
 		state := "none"
-		if continuous.LastID != "" {
+		if !continuous.RecoveryPoint.IsZero() {
 			state = fmt.Sprintf("%s (%s), in restore point %s", continuous.RecoveryPoint.Format(time.RFC3339), humanize.Time(continuous.RecoveryPoint), continuous.LastID)
 		}
 		fmt.Fprintf(output, "Recovery point:\t%s\n", state)
+		if continuous.LostObjects > 0 {
+			fmt.Fprintf(output, "Restore points lack:\t%d objects without an intact replica (see `damage list`)\n", continuous.LostObjects)
+		}
 		printIfSet(output, "Restore point error", continuous.Error)
 	}
 	for _, former := range status.FormerRepositories {

@@ -1,8 +1,10 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -10,12 +12,21 @@ import (
 	"github.com/harbornote/shredstore/internal/backup"
 )
 
+const (
+	// firstRoundInterval replaces a longer period until there is a restore point.
+	firstRoundInterval = time.Second
+	// maxRecoveryPointDelay is how much older than the period the recovery point of a healthy cluster may be.
+	maxRecoveryPointDelay = 45 * time.Second
+)
+
 // roundSchedule belongs to the goroutine of writeRestorePoints.
 type roundSchedule struct {
 	startedAt time.Time
 	hasFailed bool
-	// lastBackupID is that of the queue at startedAt.
-	lastBackupID string
+	// enabledAt is when this leader first found the continuous backup on, or nil. Other goroutines read it.
+	enabledAt atomic.Pointer[time.Time]
+	// lastBackupID and location are those at startedAt.
+	lastBackupID, location string
 }
 
 // writeRestorePoints runs a round of the continuous backup if one is due.
@@ -24,11 +35,20 @@ func (l *leader) writeRestorePoints(ctx context.Context) error {
 	interval := time.Duration(policy.ContinuousBackupSeconds) * time.Second
 	// A round may have lacked the backup that has just ended.
 	lastBackupID := l.GetQueue().LastBackupID
-	isDue := time.Since(l.rounds.startedAt) >= interval || lastBackupID != l.rounds.lastBackupID
-	if interval == 0 || !isDue || l.getRepositoryLocation(policy) == "" || time.Since(l.heartbeats.createdAt) < contactWindow {
+	location := l.getRepositoryLocation(policy)
+	if interval == 0 || location == "" {
+		l.rounds.enabledAt.Store(nil)
+	} else {
+		l.rounds.enabledAt.CompareAndSwap(nil, new(time.Now()))
+	}
+	if l.archiver.GetStatus().PointID == "" {
+		interval = min(interval, firstRoundInterval)
+	}
+	isDue := time.Since(l.rounds.startedAt) >= interval || lastBackupID != l.rounds.lastBackupID || location != l.rounds.location
+	if interval == 0 || !isDue || location == "" || l.getClusterVersion() < wire.ClusterVersion5 || time.Since(l.heartbeats.createdAt) < contactWindow {
 		return nil
 	}
-	l.rounds.startedAt, l.rounds.lastBackupID = time.Now(), lastBackupID
+	l.rounds.startedAt, l.rounds.lastBackupID, l.rounds.location = time.Now(), lastBackupID, location
 	store, err := l.openStore(policy)
 	if err != nil {
 		return err
@@ -81,22 +101,45 @@ func (l *leader) describeContinuousBackup(policy adminapi.Policy) *adminapi.Cont
 		return nil
 	}
 	status := l.archiver.GetStatus()
-	described := &adminapi.ContinuousBackupStatus{LastID: status.PointID, RecoveryPoint: status.RecoveryPoint}
+	described := &adminapi.ContinuousBackupStatus{
+		LastID: status.PointID, RecoveryPoint: status.RecoveryPoint,
+		PendingObjects: status.Completeness.PendingObjectCount, LostObjects: status.Completeness.LostObjectCount,
+	}
 	if status.Err != nil {
 		described.Error = status.Err.Error()
+	} else if queue := l.GetQueue(); queue.LastPointID == "" && status.PointID == "" {
+		described.Error = "the first restore point has not been written yet"
+	} else if age, isMeasured := l.measureRecoveryPointAge(policy, &queue); isMeasured && age > getMaxRecoveryPointAge(policy) {
+		described.Error = "the current round has not ended"
 	}
 	return described
 }
 
-// measureRecoveryPointAge returns how much a disaster would lose now. It reports false while the continuous backup is off, has
-// no backup to start from, or has not yet ended its first round on this leader.
+func getMaxRecoveryPointAge(policy adminapi.Policy) time.Duration {
+	return time.Duration(policy.ContinuousBackupSeconds)*time.Second + maxRecoveryPointDelay
+}
+
+// measureRecoveryPointAge returns how much a disaster would lose now. It reports false while the continuous backup is off.
+// A round without changes writes nothing, so a new leader cannot know the age until its first round has ended or is overdue.
 func (l *leader) measureRecoveryPointAge(policy adminapi.Policy, jobs *backup.Queue) (time.Duration, bool) {
-	status := l.archiver.GetStatus()
-	if status.RecoveryPoint.IsZero() && status.Err != nil {
-		status.RecoveryPoint = jobs.GetLastBackupTime()
+	status, now, enabledAt := l.archiver.GetStatus(), l.getClusterTime(), l.rounds.enabledAt.Load()
+	if enabledAt == nil || now.IsZero() {
+		return 0, false
 	}
-	now := l.getClusterTime()
-	return max(now.Sub(status.RecoveryPoint), 0), policy.ContinuousBackupSeconds > 0 && !status.RecoveryPoint.IsZero() && !now.IsZero()
+	age := max(now.Sub(cmp.Or(status.RecoveryPoint, jobs.GetLastBackupTime(), jobs.CreatedAt)), 0)
+	isFirstRound := status.Err == nil && age > time.Since(*enabledAt)
+	return age, !isFirstRound || time.Since(*enabledAt) > maxRecoveryPointDelay
+}
+
+// enableContinuousBackup precedes the raise of the cluster version from version. Earlier releases left the continuous backup off in
+// some clusters, although no operator had chosen that. A cluster that has had restore points keeps its policy.
+func (l *leader) enableContinuousBackup(ctx context.Context, version wire.ClusterVersion) error {
+	isOffByDefault := l.config.Settings.ContinuousBackupSeconds == 0 && l.getPolicy().ContinuousBackupSeconds == 0 && l.GetQueue().LastPointID == ""
+	if version >= wire.ClusterVersion6 || !isOffByDefault {
+		return nil
+	}
+	_, err := l.propose(ctx, command{PolicyChanges: map[string]int64{continuousBackupField: backup.DefaultRoundSeconds}})
+	return err
 }
 
 func (l *leader) selectBackup(ctx context.Context, selector string) (adminapi.Backup, error) {

@@ -39,8 +39,9 @@ func assessCluster(status *adminapi.ClusterStatus, keyStatus *keyapi.Status) (ad
 	problems.addKeyProblems(keyStatus)
 	problems.addNodeProblems(status.Nodes)
 	problems.addIf(status.Backup.LastError != "", adminapi.VerdictDegraded, "the last backup job failed or found damage")
-	if continuous := status.Backup.Continuous; continuous != nil && status.Backup.LastID != "" {
+	if continuous := status.Backup.Continuous; continuous != nil {
 		problems.addIf(continuous.Error != "", adminapi.VerdictDegraded, "the continuous backup does not advance")
+		problems.addCount(int(continuous.LostObjects), adminapi.VerdictDegraded, "objects that restore points lack (see `damage list`)")
 	}
 	if len(problems) == 0 {
 		return adminapi.VerdictHealthy, nil

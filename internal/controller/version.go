@@ -37,6 +37,9 @@ func (l *leader) raiseClusterVersion(ctx context.Context) error {
 		}
 		membership := l.group.GetStatus().Membership
 		if o.isSupportedByAll(wire.MaxClusterVersion, slices.Concat(membership.Voters, membership.Learners)) {
+			if err := l.enableContinuousBackup(ctx, version); err != nil {
+				return err
+			}
 			version = wire.MaxClusterVersion
 		}
 	}

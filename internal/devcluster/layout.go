@@ -39,6 +39,8 @@ type Options struct {
 	SealDirectory string
 	// BackupRepository defaults to a subdirectory of Directory.
 	BackupRepository string
+	// ContinuousBackupSeconds is the first value of that policy in a new cluster.
+	ContinuousBackupSeconds int64
 	// Executable is the path of the shredstore binary.
 	Executable string
 
@@ -130,7 +132,7 @@ func (l *Layout) loadTokens() (node.Tokens, error) {
 	settings := wire.ClusterSettings{
 		ClusterID: existing.ClusterID, InitialVersion: existing.InitialVersion,
 		Region: node.DefaultRegion, PartitionCount: cmp.Or(l.PartitionCount, existing.PartitionCount), InitialRecordNodes: existing.InitialRecordNodes,
-		InitialStorageNodes: l.StorageNodeCount, BackupRepository: l.BackupRepository,
+		InitialStorageNodes: l.StorageNodeCount, BackupRepository: l.BackupRepository, ContinuousBackupSeconds: existing.ContinuousBackupSeconds,
 	}
 	node.ChoosePartitions(&settings)
 	l.PartitionCount = settings.PartitionCount
@@ -140,6 +142,7 @@ func (l *Layout) loadTokens() (node.Tokens, error) {
 		})
 	}
 	if isNew {
+		settings.ContinuousBackupSeconds = l.ContinuousBackupSeconds
 		l.AccessKey = wire.GenerateAccessKey(wire.AllPermissions)
 		return node.CreateCluster(settings, wire.AccessKey{}, time.Time{})
 	}

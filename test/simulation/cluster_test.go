@@ -65,6 +65,8 @@ type cluster struct {
 	admin *client.Client
 	// load runs from the start. Its clients record a history, which the end of the scenario checks.
 	load *workload.Workload
+	// archivedUsers are compared before and after restoreRecoveryPoint.
+	archivedUsers []*archivedUsers
 	// allowsExits means that a node may exit by itself, as it may after a disk error.
 	allowsExits atomic.Bool
 	// faultGeneration counts the calls of endFaults.

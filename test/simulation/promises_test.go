@@ -31,6 +31,9 @@ func (c *cluster) finish() *outcome {
 	c.endFaults()
 	c.waitForRepair()
 	operations := c.load.CompleteHistory()
+	if c.restoreRecoveryPoint() {
+		operations = c.load.CompleteHistory()
+	}
 	c.readDeviceVersions()
 	forEach(c.machines, (*machine).kill)
 	c.logEvent("finished after %s of virtual time", time.Since(c.startedAt).Round(time.Second))

@@ -162,25 +162,31 @@ func (c *cluster) injectFaults(faults []fault) {
 	}
 }
 
+// injectFaultsWithContinuousBackup also makes the scenario end with a restore of its recovery point.
+func (c *cluster) injectFaultsWithContinuousBackup(faults []fault) {
+	c.setContinuousBackup(15 * time.Second)
+	c.injectFaults(faults)
+}
+
 func TestCrashes(t *testing.T) {
-	simulate(t, layout{}, func(c *cluster) { c.injectFaults(crashFaults) })
+	simulate(t, layout{}, func(c *cluster) { c.injectFaultsWithContinuousBackup(crashFaults) })
 }
 
 func TestNetworkFaults(t *testing.T) {
-	simulate(t, layout{}, func(c *cluster) { c.injectFaults(networkFaults) })
+	simulate(t, layout{}, func(c *cluster) { c.injectFaultsWithContinuousBackup(networkFaults) })
 }
 
 func TestGrayFaults(t *testing.T) {
-	simulate(t, layout{}, func(c *cluster) { c.injectFaults(grayFaults) })
+	simulate(t, layout{}, func(c *cluster) { c.injectFaultsWithContinuousBackup(grayFaults) })
 }
 
 func TestDiskFaults(t *testing.T) {
-	simulate(t, layout{}, func(c *cluster) { c.injectFaults(diskFaults) })
+	simulate(t, layout{}, func(c *cluster) { c.injectFaultsWithContinuousBackup(diskFaults) })
 }
 
 func TestClockFaults(t *testing.T) {
 	simulate(t, layout{}, func(c *cluster) {
-		c.injectFaults(clockFaults)
+		c.injectFaultsWithContinuousBackup(clockFaults)
 		c.checkReceiptTimes(maxSmallOffset + time.Second)
 	})
 }

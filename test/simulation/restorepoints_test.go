@@ -37,6 +37,7 @@ func (c *cluster) createArchivedUsers(userCount int) *archivedUsers {
 	for index := range userCount {
 		u.userIDs = append(u.userIDs, fmt.Sprint("archived-", index))
 	}
+	c.archivedUsers = append(c.archivedUsers, u)
 	c.createVersionedUser(u.userIDs[0])
 	testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), u.userIDs[1:]...))
 	return u

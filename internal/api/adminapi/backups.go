@@ -224,6 +224,10 @@ type ContinuousBackupStatus struct {
 	// LastID is the newest restore point. It has every write that was acknowledged before RecoveryPoint.
 	LastID        string    `json:"last_id,omitempty"`
 	RecoveryPoint time.Time `json:"recovery_point,omitzero"`
+	// PendingObjects counts the objects that wait to be copied, and so hold back RecoveryPoint.
+	PendingObjects int64 `json:"pending_objects,omitempty"`
+	// LostObjects counts the objects that LastID lacks because the cluster has no intact copy. Each round tries them again.
+	LostObjects int64 `json:"lost_objects,omitempty"`
 	// Error says why the round has not advanced RecoveryPoint.
 	Error string `json:"error,omitempty"`
 }

@@ -41,11 +41,16 @@ type ChainHead struct {
 	SourceID string `json:"source_id,omitempty"`
 	// CopiedFrom is an ID whose time precedes every write that the chain lacks, except those of deferred users.
 	CopiedFrom string `json:"copied_from,omitempty"`
-	// DeferredFrom is the same for the deferred users, who wait for the blobs of DeferredObjects records.
+	// DeferredFrom is the same for the DeferredObjects records whose blobs were late or unavailable. Their users are
+	// deferred, or after a long outage the records are stored as lost.
 	DeferredFrom    string `json:"deferred_from,omitempty"`
 	DeferredObjects int64  `json:"deferred_objects,omitempty"`
-	// IsClosed means that the chain may be of another history of the cluster, and so must not be extended.
-	IsClosed bool `json:"closed,omitempty"`
+	// LostObjects counts the records that are stored as lost because the cluster had no intact copy.
+	LostObjects int64 `json:"lost_objects,omitempty"`
+	// IsClosed means that the chain must not be extended, because it may be of another history of the cluster, or
+	// lack files. IsDamaged means that it does lack one.
+	IsClosed  bool `json:"closed,omitempty"`
+	IsDamaged bool `json:"damaged,omitempty"`
 }
 
 // HasDeltas reports whether the entry is more than its base.
@@ -65,6 +70,8 @@ type delta struct {
 	// These are as in Index.
 	IncompleteUsers []ObjectAddress    `json:"incomplete_users,omitempty"`
 	LostSpans       storageapi.SpanSet `json:"lost_spans,omitempty"`
+	// CompletedUsers are IncompleteUsers of earlier layers whose lost records this delta has copied or replaced.
+	CompletedUsers []ObjectAddress `json:"completed_users,omitempty"`
 	// Deferred lists, in order, the users whose changes the delta omits.
 	Deferred []deferredUser `json:"deferred,omitempty"`
 
@@ -170,9 +177,15 @@ func (c *chain) buildIndex() Index {
 		return c.base
 	}
 	index, last := c.base, c.recent[len(c.recent)-1]
-	index.Layers, index.IncompleteUsers = slices.Clip(index.Layers), slices.Clip(index.IncompleteUsers)
+	index.Layers, index.IncompleteUsers = slices.Clip(index.Layers), slices.Clone(index.IncompleteUsers)
 	for _, next := range c.listDeltas() {
 		index.addLayer(next.Layer)
+		if len(next.CompletedUsers) > 0 && !c.entry.IsPartial() { // A partial base lacks objects that no lost record stands for.
+			index.IncompleteUsers = slices.DeleteFunc(index.IncompleteUsers, func(user ObjectAddress) bool {
+				_, isCompleted := slices.BinarySearchFunc(next.CompletedUsers, user, ObjectAddress.Compare)
+				return isCompleted
+			})
+		}
 		index.IncompleteUsers = append(index.IncompleteUsers, next.IncompleteUsers...)
 	}
 	var deferredRanges []wire.Range
@@ -198,10 +211,16 @@ func (x *Index) getMaxLogIndex() uint64 {
 	return index
 }
 
-// dropDeltasUpTo returns those of deltas that have changes after logIndex.
+// dropDeltasUpTo returns those of deltas that have changes after logIndex. An unchanged backup keeps the
+// index of the one before it, so the empty deltas since then would otherwise stay in the chain.
 func dropDeltasUpTo(deltas []*delta, logIndex uint64) []*delta {
-	return slices.DeleteFunc(slices.Clone(deltas), func(other *delta) bool { return other.Position.LogIndex <= logIndex })
+	return slices.DeleteFunc(slices.Clone(deltas), func(other *delta) bool {
+		return other.Position.LogIndex <= logIndex || other.isEmpty()
+	})
 }
+
+// isEmpty reports whether the delta matters only while it is the last one.
+func (d *delta) isEmpty() bool { return len(d.Layer.Records)+len(d.CompletedUsers) == 0 }
 
 func listLocations(deltas []*delta) (links []link) {
 	for _, next := range deltas {

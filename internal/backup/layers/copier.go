@@ -98,10 +98,30 @@ func (c *blobCopier) loadDeltaBlobs(ctx context.Context, entries []Entry) error 
 		if err == nil {
 			blobs, err = reader.readDeltaBlobs(ctx, loaded.listDeltas(), entry.Range)
 		}
+		if err == nil && entry.isRebased() {
+			err = reader.addBaseBlobs(ctx, loaded.base, blobs)
+		}
 		if err != nil && !IsDamage(err) {
 			return err
 		}
 		maps.Copy(c.deltaBlobs, blobs)
+	}
+	return nil
+}
+
+// addBaseBlobs adds those blobs of base to blobs that rounds have copied.
+func (r *Reader) addBaseBlobs(ctx context.Context, base Index, blobs map[userBlob]blobCopy) error {
+	for next, err := range r.mergeCatalog(ctx, base, base.Range) {
+		if err != nil {
+			return err
+		} else if next.item == nil {
+			continue
+		}
+		for _, blob := range next.item.blobs {
+			if (fileName{jobID: blob.jobID}).isOfRound() {
+				blobs[userBlob{next.item.User, blob.id}] = blob
+			}
+		}
 	}
 	return nil
 }
@@ -134,18 +154,13 @@ func (c *blobCopier) startCopies(ctx context.Context, queued *queuedItem, stored
 				defer c.transfers.Release(weight)
 				defer queued.copies.Done()
 				// The check that precedes a backup has not covered the files of restore points.
-				if !isTrusted || !c.hasPart(ctx, blob.describePart(queued.User, partIndex)) {
+				if !isTrusted || blob.describePart(queued.User, partIndex).checkSize(ctx, c.files) != nil {
 					queued.recordError(c.copyPart(ctx, queued.User, source, &blob, partIndex, isStored))
 				}
 			})
 		}
 	}
 	return nil
-}
-
-func (c *blobCopier) hasPart(ctx context.Context, part Part) bool {
-	_, err := c.files.GetRange(ctx, part.Name, part.SizeBytes-1, 1)
-	return err == nil
 }
 
 func (c *blobCopier) isSuspect(user wire.StorageID, blob *blobCopy, partIndex int) bool {

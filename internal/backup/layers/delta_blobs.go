@@ -1,9 +1,10 @@
 package layers
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -21,10 +22,12 @@ const (
 	// A user's catalog costs about as much to read as maxUncheckedChunkCount chunks. Fewer chunks
 	// of new records are copied without that read, although a rename may have moved them from the base.
 	maxUncheckedChunkCount = 8
-	// A user with more new chunks than maxUndeferredChunkCount is copied last, within the time limit.
+	// A user with more new chunks than maxUndeferredChunkCount is copied after the others, within the time limit.
 	maxUndeferredChunkCount = 256
+	// minSmallUserTimeLimit is the least time limit for the other users.
+	minSmallUserTimeLimit = 10 * time.Second
 	// maxOutageCount is the number of deltas after which the record of an unavailable chunk is stored as
-	// lost, so that the user's other objects are protected again.
+	// lost, so that the user's other objects are protected again. Later deltas keep trying to copy it.
 	maxOutageCount = 20
 )
 
@@ -34,6 +37,8 @@ type chainBlobs struct {
 	stored map[userBlob]blobCopy
 	// pending holds the copies that no delta may name yet. Some of their parts may be zero.
 	pending map[userBlob]blobCopy
+	// isAbsentFromBase marks those of pending that findInBase has looked for.
+	isAbsentFromBase map[userBlob]bool
 }
 
 // missingBlobs are the blobs of one user that no delta has.
@@ -49,54 +54,144 @@ type missingBlobs struct {
 type missingBlob struct {
 	storageapi.BlobRef
 	revision storageapi.Revision
+	// isRetry means that the chain already stores the record as lost, so the blob defers nobody.
+	isRetry bool
+	// inheritedParts are the indexes of the parts that an earlier request has written.
+	inheritedParts []int
 	// err is why a part was not copied. The mutex of the transfer guards it.
 	err error
 }
 
 // copyBlobs sets the blobs, the omitted users and the deferred users of s.
 func (s *changeSet) copyBlobs(ctx context.Context) error {
-	s.blobs, s.omittedUsers = map[userBlob]blobCopy{}, map[wire.StorageID]bool{}
-	deadline := time.Now().Add(s.timeLimit)
+	s.blobs, s.blobErrors, s.omittedUsers = map[userBlob]blobCopy{}, map[userBlob]error{}, map[wire.StorageID]bool{}
 	users, err := s.findMissingBlobs(ctx)
 	if err != nil {
 		return err
 	}
-	pending := map[userBlob]blobCopy{}
-	var smallUsers, largeUsers []*missingBlobs
+	known := s.chain.blobs
+	earlierAbsent := known.isAbsentFromBase
+	known.isAbsentFromBase = map[userBlob]bool{}
 	for _, missing := range users {
-		if missing.hasOldWrite || missing.chunkCount > maxUncheckedChunkCount {
-			if err := s.findInBase(ctx, missing); err != nil {
-				return err
+		for _, blob := range missing.blobs {
+			if key := (userBlob{missing.user, blob.ID}); earlierAbsent[key] {
+				known.isAbsentFromBase[key] = true
 			}
 		}
+	}
+	err = s.findInBase(ctx, users, func(missing *missingBlobs) bool {
+		return missing.hasOldWrite || missing.chunkCount > maxUncheckedChunkCount
+	})
+	if err != nil {
+		return err
+	}
+	s.preparePending(users)
+	for _, group := range s.orderTransfers(users) {
+		if err := s.transferBlobs(ctx, group.users, group.deadline); err != nil {
+			return err
+		}
+	}
+	err = s.findInBase(ctx, users, func(missing *missingBlobs) bool {
+		return slices.ContainsFunc(missing.blobs, func(blob *missingBlob) bool { return blob.err != nil && !errors.Is(blob.err, errTimeLimit) })
+	})
+	if err == nil {
+		err = s.checkInheritedParts(ctx, users)
+	}
+	deferred := map[wire.StorageID]deferredUser{}
+	for _, earlier := range s.chain.listDeferred() {
+		deferred[earlier.Position.User] = earlier
+	}
+	for index := 0; index < len(users) && err == nil; index++ {
+		err = s.settleUser(users[index], deferred)
+	}
+	return err
+}
+
+// preparePending keeps the pending copies that users need, and adds those that they lack.
+func (s *changeSet) preparePending(users []*missingBlobs) {
+	pending := map[userBlob]blobCopy{}
+	for _, missing := range users {
 		for _, blob := range missing.blobs {
 			key := userBlob{missing.user, blob.ID}
 			if pending[key] = s.chain.blobs.pending[key]; pending[key].chunkCount != blob.ChunkCount {
 				pending[key] = blobCopy{id: blob.ID, chunkCount: blob.ChunkCount, jobID: s.bundler.roundID, parts: make([]blobPart, countParts(blob.ChunkCount))}
 			}
-		}
-		if s.timeLimit > 0 && missing.chunkCount > maxUndeferredChunkCount {
-			largeUsers = append(largeUsers, missing)
-		} else {
-			smallUsers = append(smallUsers, missing)
+			for partIndex, part := range pending[key].parts {
+				if part != (blobPart{}) {
+					blob.inheritedParts = append(blob.inheritedParts, partIndex)
+				}
+			}
 		}
 	}
 	s.chain.blobs.pending = pending
-	if err := s.transferBlobs(ctx, smallUsers, time.Time{}); err != nil {
-		return err
+}
+
+// transferGroup is the arguments of transferBlobs.
+type transferGroup struct {
+	users    []*missingBlobs
+	deadline time.Time
+}
+
+// orderTransfers returns the users with few new chunks, those with many, and those with only retries. In
+// the first two groups the user who has waited longest comes first.
+func (s *changeSet) orderTransfers(users []*missingBlobs) (groups [3]transferGroup) {
+	small, large, retried := &groups[0], &groups[1], &groups[2]
+	if s.timeLimit > 0 {
+		large.deadline = s.startedAt.Add(s.timeLimit)
+		small.deadline = s.startedAt.Add(max(s.timeLimit, minSmallUserTimeLimit))
+		retried.deadline = large.deadline
 	}
-	if err := s.transferBlobs(ctx, largeUsers, deadline); err != nil {
-		return err
-	}
-	for _, missing := range users {
-		if err := s.settleUser(ctx, missing); err != nil {
-			return err
+	for _, missing := range slices.SortedStableFunc(slices.Values(users), func(a, b *missingBlobs) int { return cmp.Compare(a.sinceIndex, b.sinceIndex) }) {
+		switch {
+		case !slices.ContainsFunc(missing.blobs, func(blob *missingBlob) bool { return !blob.isRetry }):
+			retried.users = append(retried.users, missing)
+		case missing.chunkCount > maxUndeferredChunkCount:
+			large.users = append(large.users, missing)
+		default:
+			small.users = append(small.users, missing)
 		}
 	}
-	if s.chain.blobs.stored != nil {
-		maps.Copy(s.chain.blobs.stored, s.blobs)
+	// Chunks that stay unavailable must not use the time limit in every round.
+	rand.Shuffle(len(retried.users), func(a, b int) { retried.users[a], retried.users[b] = retried.users[b], retried.users[a] })
+	return groups
+}
+
+// checkInheritedParts confirms that the parts from earlier requests exist, before a delta names them. Those
+// requests may have seen another mount, and a prune may have followed them.
+func (s *changeSet) checkInheritedParts(ctx context.Context, users []*missingBlobs) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxConcurrentReadCount)
+	for _, missing := range users {
+		if missing.countErrors(errTimeLimit) > 0 {
+			continue
+		}
+		for _, blob := range missing.blobs {
+			copied := s.chain.blobs.pending[userBlob{missing.user, blob.ID}]
+			checks.Go(func() error {
+				for _, partIndex := range blob.inheritedParts {
+					if err := copied.describePart(missing.user, partIndex).checkSize(ctx, s.bundler.files); IsDamage(err) {
+						copied.parts[partIndex], blob.err = blobPart{}, cmp.Or(blob.err, errTimeLimit)
+					} else if err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
 	}
-	return nil
+	return checks.Wait()
+}
+
+// loadStoredBlobs reads the blobs of the deltas of c, unless they are known.
+func (c *cachedChain) loadStoredBlobs(ctx context.Context, reader *Reader) error {
+	if c.blobs.stored != nil {
+		return nil
+	}
+	stored, err := reader.readDeltaBlobs(ctx, c.listDeltas(), c.entry.Range)
+	if err == nil {
+		c.blobs.stored = stored
+	}
+	return err
 }
 
 // findMissingBlobs returns their users in order, and adds the other blobs of the changed records to s.blobs.
@@ -105,12 +200,10 @@ func (s *changeSet) findMissingBlobs(ctx context.Context) (users []*missingBlobs
 	incarnation := placement.GetIncarnationOrder(s.chain.base.Lineage.Incarnation)
 	err := s.visitRanges(func(changes export.View, part wire.Range, sinceIndex uint64) error {
 		return changes.VisitBlobRecords(part, func(next *export.Item) error {
-			if known.stored == nil {
-				stored, err := s.reader.readDeltaBlobs(ctx, s.chain.listDeltas(), s.chain.entry.Range)
-				if err != nil {
-					return err
-				}
-				known.stored = stored
+			if !s.isSelected(next.User, next.Record.Revision, sinceIndex) {
+				return nil
+			} else if err := s.chain.loadStoredBlobs(ctx, s.reader); err != nil {
+				return err
 			}
 			for _, blob := range next.Record.Blobs {
 				key := userBlob{next.User, blob.ID}
@@ -125,7 +218,9 @@ func (s *changeSet) findMissingBlobs(ctx context.Context) (users []*missingBlobs
 				missing.hasOldWrite = missing.hasOldWrite || write.Incarnation != incarnation || storageapi.GetEntryIndex(write.Revision) <= sinceIndex
 				if !isListed[key] {
 					isListed[key], missing.chunkCount = true, missing.chunkCount+uint64(blob.ChunkCount)
-					missing.blobs = append(missing.blobs, &missingBlob{BlobRef: blob, revision: next.Record.Revision})
+					missing.blobs = append(missing.blobs, &missingBlob{
+						BlobRef: blob, revision: next.Record.Revision, isRetry: s.isRetry(next.User, next.Record.Revision, sinceIndex),
+					})
 				}
 			}
 			return nil
@@ -134,26 +229,43 @@ func (s *changeSet) findMissingBlobs(ctx context.Context) (users []*missingBlobs
 	return users, err
 }
 
-// findInBase moves the blobs that the base has from missing to s.blobs.
-func (s *changeSet) findInBase(ctx context.Context, missing *missingBlobs) error {
-	stored := map[storageapi.BlobID]blobCopy{}
-	for next, err := range s.reader.mergeCatalog(ctx, s.chain.base, GetUserRange(missing.user, missing.user)) {
-		if err != nil {
-			return err
-		} else if next.item == nil {
+// findInBase moves the blobs that the base has to s.blobs, from those of users that isIncluded accepts.
+func (s *changeSet) findInBase(ctx context.Context, users []*missingBlobs, isIncluded func(*missingBlobs) bool) error {
+	isAbsent, needed := s.chain.blobs.isAbsentFromBase, map[userBlob]uint32{}
+	var ids []wire.StorageID
+	for _, missing := range users {
+		if !isIncluded(missing) {
 			continue
 		}
-		for _, blob := range next.item.blobs {
-			stored[blob.id] = blob
+		for _, blob := range missing.blobs {
+			if key := (userBlob{missing.user, blob.ID}); !isAbsent[key] {
+				needed[key], ids = blob.ChunkCount, append(ids, missing.user)
+			}
 		}
 	}
-	missing.blobs = slices.DeleteFunc(missing.blobs, func(blob *missingBlob) bool {
-		copied, exists := stored[blob.ID]
-		if exists = exists && copied.chunkCount == blob.ChunkCount; exists {
-			s.blobs[userBlob{missing.user, blob.ID}], missing.chunkCount = copied, missing.chunkCount-uint64(blob.ChunkCount)
+	readCatalog := func(users wire.Range) elementSequence { return s.reader.mergeCatalog(ctx, s.chain.base, users) }
+	err := s.reader.visitUsers(ctx, slices.Compact(ids), readCatalog, func(stored *item) {
+		for _, blob := range stored.blobs {
+			if key := (userBlob{stored.User, blob.id}); needed[key] == blob.chunkCount {
+				s.blobs[key] = blob
+			}
 		}
-		return exists
 	})
+	if err != nil {
+		return err
+	}
+	for _, missing := range users {
+		missing.blobs = slices.DeleteFunc(missing.blobs, func(blob *missingBlob) bool {
+			key := userBlob{missing.user, blob.ID}
+			_, exists := s.blobs[key]
+			if _, isNeeded := needed[key]; exists {
+				missing.chunkCount -= uint64(blob.ChunkCount)
+			} else if isNeeded {
+				isAbsent[key] = true
+			}
+			return exists
+		})
+	}
 	return nil
 }
 
@@ -203,32 +315,27 @@ func (s *changeSet) transferBlobs(ctx context.Context, users []*missingBlobs, de
 	return transfers.Wait()
 }
 
-// settleUser omits the user of missing, or adds the blobs that were copied to s.blobs.
-func (s *changeSet) settleUser(ctx context.Context, missing *missingBlobs) error {
-	countErrors := func(target error) (count int64) {
-		for _, blob := range missing.blobs {
-			if errors.Is(blob.err, target) {
-				count++
-			}
+// countErrors counts the blobs that are no retries, and have failed with target.
+func (m *missingBlobs) countErrors(target error) (count int64) {
+	for _, blob := range m.blobs {
+		if !blob.isRetry && errors.Is(blob.err, target) {
+			count++
 		}
-		return count
 	}
-	if countErrors(wire.ErrErased) > 0 {
+	return count
+}
+
+// settleUser omits the user of missing, or adds the blobs that were copied to s.blobs. earlier holds the deferred users of the chain.
+func (s *changeSet) settleUser(missing *missingBlobs, earlier map[wire.StorageID]deferredUser) error {
+	if slices.ContainsFunc(missing.blobs, func(blob *missingBlob) bool { return errors.Is(blob.err, wire.ErrErased) }) {
 		s.omittedUsers[missing.user] = true // A later delta has the fence.
 		return nil
 	}
-	if slices.ContainsFunc(missing.blobs, func(blob *missingBlob) bool { return blob.err != nil && !errors.Is(blob.err, errTimeLimit) }) {
-		if err := s.findInBase(ctx, missing); err != nil {
-			return err
-		}
+	deferred, wasDeferred := earlier[missing.user]
+	if !wasDeferred {
+		deferred = deferredUser{Position: ObjectAddress{User: missing.user}, SinceIndex: s.chain.getLogIndex(), CopiedFrom: s.chain.entry.Chain.CopiedFrom}
 	}
-	deferred := deferredUser{Position: ObjectAddress{User: missing.user}, SinceIndex: s.chain.getLogIndex(), CopiedFrom: s.chain.entry.Chain.CopiedFrom}
-	for _, earlier := range s.chain.listDeferred() {
-		if earlier.Position == deferred.Position {
-			deferred = earlier
-		}
-	}
-	unavailableCount, lateCount := countErrors(export.ErrChunkUnavailable), countErrors(errTimeLimit)
+	unavailableCount, lateCount := missing.countErrors(export.ErrChunkUnavailable), missing.countErrors(errTimeLimit)
 	if unavailableCount > 0 {
 		deferred.OutageCount++
 	}
@@ -243,6 +350,8 @@ func (s *changeSet) settleUser(ctx context.Context, missing *missingBlobs) error
 			s.blobs[key] = s.chain.blobs.pending[key]
 		} else if s.isRollup && errors.Is(blob.err, export.ErrChunkUnavailable) && storageapi.GetEntryIndex(blob.revision) > deferred.SinceIndex {
 			return blob.err // A recent delta that the rollup would replace may get this blob.
+		} else {
+			s.blobErrors[key] = blob.err
 		}
 	}
 	return nil

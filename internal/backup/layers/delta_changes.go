@@ -2,6 +2,7 @@ package layers
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,13 +22,20 @@ type changeSet struct {
 	bundler    *Bundler
 	chain      *cachedChain
 	sinceIndex uint64
-	timeLimit  time.Duration
+	// startedAt and timeLimit are as in DeltaRequest.
+	startedAt time.Time
+	timeLimit time.Duration
 	// isRollup means that no user can be deferred.
 	isRollup bool
 
 	ranges []changedRange
 	// blobs holds the copy of each blob that a changed record refers to, unless it is lost.
 	blobs map[userBlob]blobCopy
+	// blobErrors says why the others have no copy, and writtenBlobs holds those that the layer names.
+	blobErrors   map[userBlob]error
+	writtenBlobs map[userBlob]blobCopy
+	// omissions replaces that of the chain.
+	omissions omissionSet
 	// omittedUsers are deferred, or were erased after the view was opened.
 	omittedUsers        map[wire.StorageID]bool
 	deferred            []deferredUser
@@ -41,20 +49,27 @@ type changedRange struct {
 	sinceIndex uint64
 }
 
-// divideRange gives each deferred user a range of its own, which begins at an earlier index.
+// divideRange gives each user who is deferred or has an omission a range of its own, whose view begins at an earlier index.
 func (s *changeSet) divideRange() {
-	addRange := func(users wire.Range, sinceIndex uint64) {
-		s.ranges = append(s.ranges, changedRange{s.view.SelectChanges(sinceIndex), users, sinceIndex})
+	sinceIndexes := map[wire.StorageID]uint64{}
+	for user := range s.chain.omissions {
+		sinceIndexes[user] = s.sinceIndex
 	}
-	var deferredRanges []wire.Range
 	for _, deferred := range s.chain.listDeferred() {
-		if users := GetUserRange(deferred.Position.User, deferred.Position.User); !s.isRollup {
-			deferredRanges = append(deferredRanges, users)
-			addRange(users, deferred.SinceIndex)
+		if !s.isRollup {
+			sinceIndexes[deferred.Position.User] = deferred.SinceIndex
 		}
 	}
-	for _, users := range s.chain.entry.Range.ListGaps(deferredRanges) {
-		addRange(users, s.sinceIndex)
+	var separate []wire.Range
+	for _, user := range slices.SortedFunc(maps.Keys(sinceIndexes), wire.StorageID.Compare) {
+		users, viewIndex := GetUserRange(user, user), sinceIndexes[user]
+		for revision := range s.chain.omissions[user] {
+			viewIndex = min(viewIndex, max(storageapi.GetEntryIndex(revision), 1)-1)
+		}
+		separate, s.ranges = append(separate, users), append(s.ranges, changedRange{s.view.SelectChanges(viewIndex), users, sinceIndexes[user]})
+	}
+	for _, users := range s.chain.entry.Range.ListGaps(separate) {
+		s.ranges = append(s.ranges, changedRange{s.view.SelectChanges(s.sinceIndex), users, s.sinceIndex})
 	}
 	slices.SortFunc(s.ranges, func(a, b changedRange) int { return a.users.Start.Compare(b.users.Start) })
 }
@@ -77,21 +92,30 @@ func (s *changeSet) writeLayer(ctx context.Context) (*delta, error) {
 	if s.isRollup {
 		records.targetBytes = targetSegmentBytes
 	}
-	writeItem := func(source *export.Item, isDamaged bool) error {
-		next := s.convertItem(source, isDamaged)
-		if next.isLost {
-			added.IncompleteUsers = append(added.IncompleteUsers, ObjectAddress{User: next.User})
+	s.writtenBlobs, s.omissions = map[userBlob]blobCopy{}, omissionSet{}
+	err := s.visitRanges(func(changes export.View, users wire.Range, sinceIndex uint64) error {
+		isSelected := func(user wire.StorageID, revision storageapi.Revision) bool {
+			return !s.omittedUsers[user] && s.isSelected(user, revision, sinceIndex)
 		}
-		_, err := records.addItem(ctx, &next)
-		if err == nil && len(next.blobs) > 0 {
-			_, err = catalog.addItem(ctx, next.stripPayload())
-		}
-		return err
-	}
-	isSelected := func(user wire.StorageID, _ storageapi.Revision) bool { return !s.omittedUsers[user] }
-	err := s.visitRanges(func(changes export.View, users wire.Range, _ uint64) error {
-		return changes.VisitItems(ctx, users, isSelected, writeItem)
+		return changes.VisitItems(ctx, users, isSelected, func(source *export.Item, isDamaged bool) error {
+			next := s.convertItem(source, isDamaged)
+			if next.isLost {
+				if s.recordOmission(source); s.isRetry(source.User, source.Record.Revision, sinceIndex) {
+					return nil
+				}
+				added.IncompleteUsers = append(added.IncompleteUsers, ObjectAddress{User: next.User})
+			}
+			for _, blob := range next.blobs {
+				s.writtenBlobs[userBlob{next.User, blob.id}] = blob
+			}
+			_, err := records.addItem(ctx, &next)
+			if err == nil && len(next.blobs) > 0 {
+				_, err = catalog.addItem(ctx, next.stripPayload())
+			}
+			return err
+		})
 	})
+	added.CompletedUsers = s.finishOmissions()
 	if err == nil {
 		err = records.flushSegment(ctx)
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,8 +25,13 @@ const (
 	maxRollupCount = 48
 )
 
-// ErrNeedsBackup means that no delta can continue the backups of a range, as after a restore has re-created its partition.
-var ErrNeedsBackup = errors.New("the changes since the last backup are unknown, so restore points need a new one")
+var (
+	// ErrNeedsBackup means that no delta can continue the copies of a range, as after a restore has re-created its partition.
+	// It needs a rebase or a backup.
+	ErrNeedsBackup = errors.New("the changes since the last backup are unknown, so restore points need a new one")
+	// ErrChainDamaged is ErrNeedsBackup after a file of the chain was found damaged.
+	ErrChainDamaged = fmt.Errorf("a file of the restore points is damaged: %w", ErrNeedsBackup)
+)
 
 // DeltaRequest asks for the next delta of the users of Base.Range.
 type DeltaRequest struct {
@@ -36,8 +42,15 @@ type DeltaRequest struct {
 	Lineage  Lineage `json:"lineage"`
 	// LastCreateID is as Request.PreviousCreateID.
 	LastCreateID string `json:"last_create_id"`
-	// TimeLimit, unless zero, defers the users with many new chunks that have not been copied by then.
+	// TimeLimit, unless zero, defers the users with many new chunks that have not been copied that long after
+	// StartedAt, which defaults to the time of the call. Other users get at least minSmallUserTimeLimit.
 	TimeLimit time.Duration `json:"time_limit,omitempty"`
+	StartedAt time.Time     `json:"-"`
+	// AllowsRebase means that the caller answers ErrNeedsBackup and IsRebaseDue with DeltaWriter.WriteRebase.
+	// It needs wire.ClusterVersion6.
+	AllowsRebase bool `json:"allows_rebase,omitempty"`
+	// Damage lists the files of the range that jobs have found damaged.
+	Damage DamageList `json:"damage,omitempty"`
 }
 
 // DeltaResult describes the chain after a request.
@@ -47,6 +60,8 @@ type DeltaResult struct {
 	// IsRollupDue asks the caller for DeltaWriter.WriteRollup. IsRollupOverdue means that those keep failing.
 	IsRollupDue     bool `json:"-"`
 	IsRollupOverdue bool `json:"rollup_overdue,omitempty"`
+	// IsRebaseDue means that the base is partial, or that the partition has purged deletions which a rollup needs.
+	IsRebaseDue bool `json:"-"`
 }
 
 // DeltaWriter extends the chain of one range. It keeps that chain in memory, so that a round
@@ -60,11 +75,20 @@ type DeltaWriter struct {
 	current, next *cachedChain
 	// rollup, unless nil, waits for the next delta.
 	rollup *finishedRollup
+	// rebase, unless nil, is the result of the last WriteRebase, which ended at rebasedAt.
+	rebase    *finishedRebase
+	rebasedAt time.Time
+	// damage is what CheckChain has found last.
+	damage DamageList
 }
 
 type cachedChain struct {
 	chain
 	blobs *chainBlobs
+	// addedBlobs are those of the last delta. They join blobs only once a request shows that the caller has stored it.
+	addedBlobs map[userBlob]blobCopy
+	// omissions is nil until it is read.
+	omissions omissionSet
 }
 
 type finishedRollup struct {
@@ -72,6 +96,8 @@ type finishedRollup struct {
 	source chain
 	// rollups replace those of source.
 	rollups []*delta
+	// omissions are those of the base and rollups.
+	omissions omissionSet
 }
 
 func (c *cachedChain) isOf(entry *Entry) bool {
@@ -95,52 +121,132 @@ func (w *DeltaWriter) WriteDelta(ctx context.Context, view export.View, bundler 
 		return DeltaResult{}, err
 	}
 	current := w.current
-	changes := changeSet{reader: reader, view: view, bundler: bundler, chain: current, sinceIndex: current.getLogIndex(), timeLimit: request.TimeLimit}
+	if err := current.loadOmissions(ctx, reader); err != nil {
+		return DeltaResult{}, err
+	}
+	changes := changeSet{
+		reader: reader, view: view, bundler: bundler, chain: current, sinceIndex: current.getLogIndex(),
+		startedAt: cmp.Or(request.StartedAt, time.Now()), timeLimit: request.TimeLimit,
+	}
 	added, err := changes.writeLayer(ctx)
 	if err != nil {
 		return DeltaResult{}, err
 	}
 
 	next := *current
-	isShortened := w.shortenChain(&next, newBase, added.Deferred)
+	next.addedBlobs, next.omissions = changes.writtenBlobs, changes.omissions
+	isShortened := w.shortenChain(ctx, bundler.files, &next, newBase, added.Deferred)
 	head := &next.entry.Chain
 	head.LogIndex, head.CopiedFrom = view.GetIndex(), bundler.roundID
 	if isShortened || current.needsDelta(added) {
 		if err := next.appendDelta(ctx, bundler, added); err != nil {
 			return DeltaResult{}, err
 		}
-		head.DeferredObjects = changes.deferredObjectCount
 	}
+	changes.describeOmissions(head)
 	w.next = &next
 	dueCount := cmp.Or(w.rollupDeltaCount, defaultRollupDeltaCount)
-	return DeltaResult{Entry: next.entry, IsRollupDue: len(next.recent) >= dueCount && w.rollup == nil, IsRollupOverdue: len(next.recent) >= 3*dueCount}, nil
+	result := DeltaResult{Entry: next.entry, IsRollupDue: len(next.recent) >= dueCount && w.rollup == nil, IsRollupOverdue: len(next.recent) >= 3*dueCount}
+	if request.AllowsRebase && (next.entry.IsPartial() || result.IsRollupDue && !view.KnowsChangesSince(next.getRollupStart().getLogIndex())) {
+		result.IsRebaseDue, result.IsRollupDue = true, false
+	}
+	return result, nil
+}
+
+// describeOmissions sets the fields of head that say what the chain lacks after the layer of s.
+func (s *changeSet) describeOmissions(head *ChainHead) {
+	unavailableCount, lostCount := s.omissions.countRecords()
+	head.DeferredFrom, head.DeferredObjects, head.LostObjects = "", s.deferredObjectCount+unavailableCount, lostCount
+	if earlier := &s.chain.entry.Chain; unavailableCount > 0 {
+		head.DeferredFrom = cmp.Or(earlier.DeferredFrom, earlier.CopiedFrom)
+	}
+	for _, deferred := range s.deferred {
+		head.DeferredFrom = min(cmp.Or(head.DeferredFrom, deferred.CopiedFrom), deferred.CopiedFrom)
+	}
+}
+
+func (c *cachedChain) loadOmissions(ctx context.Context, reader *Reader) error {
+	if c.omissions != nil {
+		return nil
+	}
+	omissions, err := reader.readOmissions(ctx, &c.chain)
+	if err == nil {
+		c.omissions = omissions
+	}
+	return err
+}
+
+// PrefetchChain reads what WriteDelta would read of entry, its Previous, so that the reads of many ranges can overlap.
+// WriteDelta repeats a read that has failed, and reports its error.
+func (w *DeltaWriter) PrefetchChain(ctx context.Context, files repository.Repository, entry Entry) {
+	if entry.IsMissing() || entry.Chain.IsClosed || !w.mutex.TryLock() {
+		return
+	}
+	defer w.mutex.Unlock()
+	if reader := NewReader(files); !w.next.isOf(&entry) && !w.current.isOf(&entry) {
+		if loaded, err := reader.readChain(ctx, entry); err == nil {
+			w.setCurrent(&cachedChain{chain: loaded, blobs: &chainBlobs{}})
+			_ = w.current.loadStoredBlobs(ctx, reader)
+			w.damage = w.damage.Add(reader.ListDamage()...)
+		}
+	}
+}
+
+func (w *DeltaWriter) setCurrent(c *cachedChain) {
+	if c.blobs.stored != nil {
+		maps.Copy(c.blobs.stored, c.addedBlobs)
+	}
+	w.current, w.next, c.addedBlobs = c, nil, nil
 }
 
 // selectChain sets current. It also returns the chain of request.Base, if that should replace the base of current.
 func (w *DeltaWriter) selectChain(ctx context.Context, reader *Reader, view export.View, request *DeltaRequest) (newBase *cachedChain, _ error) {
 	previous, err := w.loadChain(ctx, reader, view, request, request.Previous)
-	if err != nil {
+	failure := ErrNeedsBackup
+	if errors.Is(err, ErrChainDamaged) {
+		failure = err
+	} else if err != nil {
 		return nil, err
 	}
-	if previous == nil || previous.entry.Chain.BaseID != request.Base.Chain.BaseID {
-		if newBase, err = w.loadChain(ctx, reader, view, request, request.Base); err != nil {
+	var replacements []Entry
+	if w.rebase != nil && (w.rebase.sourceIndex != request.Previous.Index || previous != nil && w.rebase.entry.Index == request.Previous.Index) {
+		w.rebase = nil
+	} else if w.rebase != nil {
+		replacements = append(replacements, w.rebase.entry)
+	}
+	// A partial backup may have older copies than an intact chain, and a rebase reuses the blobs of a broken one.
+	isLaterBackup := request.Previous.Chain.BaseID != request.Base.Chain.BaseID
+	if previous == nil && (isLaterBackup || !request.AllowsRebase) || isLaterBackup && !request.Base.IsPartial() {
+		replacements = append(replacements, request.Base)
+	}
+	for _, entry := range replacements {
+		loaded, err := w.loadChain(ctx, reader, view, request, entry)
+		if err != nil && !errors.Is(err, ErrChainDamaged) {
 			return nil, err
+		} else if loaded != nil && (newBase == nil || loaded.base.LogIndex >= newBase.base.LogIndex) {
+			newBase = loaded
 		}
+	}
+	if newBase == nil {
+		w.rebase = nil
 	}
 	switch {
 	case previous == nil && newBase == nil:
-		return nil, ErrNeedsBackup
+		return nil, failure
 	case previous == nil || newBase != nil && newBase.base.LogIndex >= previous.getLogIndex():
-		w.current = newBase
+		w.setCurrent(newBase)
 		return nil, nil
 	case newBase != nil && newBase.base.LogIndex < previous.base.LogIndex:
+		if previous.entry.isRebased() { // It needs no manifest, so a prune may delete the earlier backup.
+			previous.entry.Chain.BaseID = request.Base.Chain.BaseID
+		}
 		newBase = nil // The deltas do not reach back that far.
 	}
-	w.current = previous
+	w.setCurrent(previous)
 	return newBase, nil
 }
 
-// loadChain returns nil if the chain of entry is damaged, or if view cannot continue it.
+// loadChain returns nil if view cannot continue the chain of entry, and also ErrChainDamaged if that is damaged.
 func (w *DeltaWriter) loadChain(ctx context.Context, reader *Reader, view export.View, request *DeltaRequest, entry Entry) (*cachedChain, error) {
 	if entry.IsMissing() || entry.Chain.IsClosed {
 		return nil, nil
@@ -155,12 +261,11 @@ func (w *DeltaWriter) loadChain(ctx context.Context, reader *Reader, view export
 	default:
 		loaded.chain, err = reader.readChain(ctx, entry)
 	}
-	if errors.Is(err, wire.ErrCorrupt) {
-		return nil, nil
+	if loaded.entry = entry; errors.Is(err, wire.ErrCorrupt) || err == nil && (loaded.hasDamagedFile(w.damage) || loaded.hasDamagedFile(request.Damage)) {
+		return nil, ErrChainDamaged
 	} else if err != nil {
 		return nil, err
 	}
-	loaded.entry = entry
 	// A log index means nothing in another history; see planLayer.
 	isSameHistory := loaded.base.Lineage == request.Lineage && loaded.base.JobID <= request.LastCreateID
 	isKnown := view.KnowsChangesSince(loaded.getMinLogIndex()) && max(loaded.getLogIndex(), loaded.base.getMaxLogIndex()) <= view.GetIndex()
@@ -172,11 +277,15 @@ func (w *DeltaWriter) loadChain(ctx context.Context, reader *Reader, view export
 
 // shortenChain replaces the base of c with newBase, or else some of its deltas with the finished rollup. Neither
 // may have a later state of a user than the deltas have, so both wait for the users who were deferred before them.
-func (w *DeltaWriter) shortenChain(c *cachedChain, newBase *cachedChain, deferred []deferredUser) (isShortened bool) {
+func (w *DeltaWriter) shortenChain(ctx context.Context, files repository.Repository, c *cachedChain, newBase *cachedChain, deferred []deferredUser) (isShortened bool) {
 	isAfterDeferred := func(logIndex uint64) bool {
 		return slices.ContainsFunc(deferred, func(user deferredUser) bool { return user.SinceIndex < logIndex })
 	}
 	if w.rollup != nil && (w.rollup.source.entry.Index != c.entry.Index || !slices.Equal(listLocations(w.rollup.source.rollups), listLocations(c.rollups))) {
+		w.rollup = nil
+	}
+	// A recent delta may have copied what the rollup lacks, and the rollup may have gone to another mount.
+	if w.rollup != nil && (!c.omissions.includesUnavailable(w.rollup.omissions) || w.rollup.checkLastDelta(ctx, files) != nil) {
 		w.rollup = nil
 	}
 	switch {
@@ -189,15 +298,30 @@ func (w *DeltaWriter) shortenChain(c *cachedChain, newBase *cachedChain, deferre
 		return false
 	}
 	// A prune may delete the blobs to which only the dropped deltas refer.
-	c.blobs = &chainBlobs{pending: c.blobs.pending}
+	c.blobs, c.omissions = &chainBlobs{pending: c.blobs.pending}, nil
 	return true
 }
 
 func (r *finishedRollup) getLogIndex() uint64 { return r.rollups[len(r.rollups)-1].Position.LogIndex }
 
+func (r *finishedRollup) checkLastDelta(ctx context.Context, files repository.Repository) error {
+	_, err := r.rollups[len(r.rollups)-1].location.readContent(ctx, files)
+	return err
+}
+
+// getRollupStart returns the part of c that the next rollup follows.
+func (c *chain) getRollupStart() *chain {
+	start := &chain{entry: c.entry, base: c.base}
+	start.entry.Chain.LogIndex = c.base.LogIndex
+	if count := len(c.rollups); count > 0 && count < maxRollupCount {
+		start.rollups, start.entry.Chain.LogIndex = slices.Clip(c.rollups), c.rollups[count-1].Position.LogIndex
+	}
+	return start
+}
+
 // needsDelta is false if added says nothing new. A merge of returned replicas may have changed only its coverage.
 func (c *chain) needsDelta(added *delta) bool {
-	if len(c.recent) == 0 || len(added.Layer.Records)+len(added.Deferred)+len(c.listDeferred()) > 0 {
+	if len(c.recent) == 0 || !added.isEmpty() || len(added.Deferred)+len(c.listDeferred()) > 0 {
 		return true
 	}
 	isSameLoss := slices.Equal(added.LostSpans, c.recent[len(c.recent)-1].LostSpans.SelectUsers(c.entry.Range))
@@ -219,16 +343,15 @@ func (c *chain) appendDelta(ctx context.Context, bundler *Bundler, added *delta)
 		return err
 	}
 	c.recent = append(slices.Clip(c.recent), added)
-	if c.entry.IsUnavailable {
-		c.entry.IsUnavailable, c.entry.CarriedFrom = false, ""
+	if c.entry.IsUnavailable { // The deltas reach back to the copy that the backup has carried over, which may be partial itself.
+		if c.entry.IsUnavailable, c.entry.UnavailableObjects = false, int64(len(c.base.IncompleteUsers)); !c.entry.IsPartial() {
+			c.entry.CarriedFrom = ""
+		}
 	}
 	head := &c.entry.Chain
-	head.Last, head.SourceID, head.FirstRoundID, head.DeferredFrom = added.location, "", added.RoundID, ""
+	head.Last, head.SourceID, head.FirstRoundID = added.location, "", added.RoundID
 	for _, other := range c.listDeltas() {
 		head.FirstRoundID = min(head.FirstRoundID, other.RoundID)
-	}
-	for _, deferred := range added.Deferred {
-		head.DeferredFrom = min(cmp.Or(head.DeferredFrom, deferred.CopiedFrom), deferred.CopiedFrom)
 	}
 	return nil
 }
@@ -256,15 +379,18 @@ func (w *DeltaWriter) WriteRollup(ctx context.Context, files repository.Reposito
 	if err != nil {
 		return err
 	}
-	rollup, sinceIndex := &finishedRollup{source: source}, source.base.LogIndex
-	if count := len(source.rollups); count > 0 && count < maxRollupCount {
-		rollup.rollups, sinceIndex = slices.Clip(source.rollups), source.rollups[count-1].Position.LogIndex
-	}
+	start := source.getRollupStart()
+	rollup, sinceIndex := &finishedRollup{source: source, rollups: start.rollups}, start.getLogIndex()
 	if !view.GetRange().Covers(entry.Range) || !view.KnowsChangesSince(sinceIndex) || view.GetIndex() < source.getLogIndex() {
 		return fmt.Errorf("the partition does not know the changes of range %s after index %d: %w", entry.Range, sinceIndex, wire.ErrStale)
 	}
+	omissions, err := reader.readOmissions(ctx, start) // A recent delta may have copied them.
+	if err != nil {
+		return err
+	}
 	changes := changeSet{
-		reader: reader, view: view, bundler: bundler, chain: &cachedChain{chain: source, blobs: &chainBlobs{}}, sinceIndex: sinceIndex, isRollup: true,
+		reader: reader, view: view, bundler: bundler, sinceIndex: sinceIndex, isRollup: true,
+		chain: &cachedChain{chain: source, blobs: &chainBlobs{}, omissions: omissions},
 	}
 	added, err := changes.writeLayer(ctx)
 	if err == nil {
@@ -273,7 +399,7 @@ func (w *DeltaWriter) WriteRollup(ctx context.Context, files repository.Reposito
 	if err != nil {
 		return err
 	}
-	rollup.rollups = append(rollup.rollups, added)
+	rollup.rollups, rollup.omissions = append(rollup.rollups, added), changes.omissions
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.rollup = rollup

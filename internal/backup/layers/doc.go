@@ -26,10 +26,12 @@
 //   - `blobs/UU/UU/USER-ID-BLOB.PART`: Up to eight chunks of a blob, each after its 4-byte length. In a bucket, the
 //     same name with `.r1` to `.r9` replaces a damaged file.
 //   - `points/IDP.json`: A restore point: a manifest whose entries are those of a backup, each with a `chain` that
-//     names its `last` delta.
+//     names its `last` delta. From cluster version 6, the index and segments of an entry may instead be those of a
+//     rebase, whose `ID` is that of a round. `repository` is the location to which the restore point was written.
 //   - `records/UU/UU/USER-IDP-N.bundle`: Up to about 16 MiB of the deltas that one node wrote in a round. A delta is
-//     the segments of one layer, and a JSON description that names them, its `position`, its `deferred` users and the
-//     deltas before it. Each hour a rollup replaces the recent deltas of a range with one.
+//     the segments of one layer, and a JSON description that names them, its `position`, its `deferred` users, the
+//     `completed_users` whose lost records it has copied, and the deltas before it.
+//     Each hour a rollup replaces the recent deltas of a range with one.
 //   - `data/PARTITION/ID-N.json`, `.NNNNNN`: The format of 0.2.0: an index with a CRC-32C for each MiB, and an export
 //     stream in parts of 16 MiB.
 //

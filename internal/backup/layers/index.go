@@ -46,7 +46,7 @@ type Entry struct {
 // Index lists the segments that hold the users of Range.
 type Index struct {
 	Range wire.Range `json:"range"`
-	// JobID is the newest job that contributed.
+	// JobID is the newest job that contributed, or the last create job before a rebase.
 	JobID   string  `json:"job_id"`
 	Lineage Lineage `json:"lineage"`
 	// LogIndex is a Raft index up to which the layers hold every change.
@@ -214,13 +214,13 @@ func (r *Reader) readBaseIndex(ctx context.Context, entry Entry) (index Index, e
 }
 
 // writeIndex stores index and returns its entry, without sizes.
-func writeIndex(ctx context.Context, files repository.Repository, index Index) (Entry, error) {
+func writeIndex(ctx context.Context, files repository.Repository, jobID string, index Index) (Entry, error) {
 	encoded, err := repository.EncodeDocument(index)
 	if err != nil {
 		return Entry{}, err
 	}
 	entry := Entry{Range: index.Range, Extent: index.Range, Digest: sha256.Sum256(encoded)}
-	entry.Index = generateRecordFileName(index.Range.Start, index.JobID, indexSuffix)
+	entry.Index = generateRecordFileName(index.Range.Start, jobID, indexSuffix)
 	for _, segment := range index.listSegments() {
 		if segment.First.User.Compare(entry.Extent.Start) < 0 {
 			entry.Extent.Start = segment.First.User

@@ -20,6 +20,9 @@ const (
 	catalogSuffix = ".catalog"
 	indexSuffix   = ".json"
 
+	// RoundSuffix ends the ID of a round, and distinguishes it from that of a job.
+	RoundSuffix = "P"
+
 	// A damaged blob file has up to maxReplacementCount replacements, whose names add replacementInfix and a number to its own.
 	replacementInfix    = ".r"
 	maxReplacementCount = 9
@@ -64,6 +67,9 @@ type fileName struct {
 	user      wire.StorageID
 	jobID, id string
 }
+
+// isOfRound reports whether a round of the continuous backup has written the file.
+func (n fileName) isOfRound() bool { return strings.HasSuffix(n.jobID, RoundSuffix) }
 
 func parseFileName(name string) (parsed fileName, isValid bool) {
 	fields := strings.Split(path.Base(name), "-")

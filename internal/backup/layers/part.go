@@ -77,3 +77,9 @@ func (o *objectSource) CopyPart(ctx context.Context, upload *storageclient.Uploa
 	c.partIndex++
 	return part.ChunkCount
 }
+
+// checkSize fails unless files has a file of the part's name and at least its size.
+func (p Part) checkSize(ctx context.Context, files repository.Repository) error {
+	_, err := files.GetRange(ctx, p.Name, p.SizeBytes-1, 1)
+	return err
+}

@@ -56,7 +56,8 @@ func (r *Reader) planLayer(ctx context.Context, view export.View, request *Reque
 		} else if err != nil {
 			return nil, err
 		}
-		if request.StoresLocations && !parent.HasLocations || p.keepsTombstones && !parent.keepsTombstones() {
+		// A prune selects bundles by their age, so no index may name one.
+		if entry.Chain.HasDeltas() || request.StoresLocations && !parent.HasLocations || p.keepsTombstones && !parent.keepsTombstones() {
 			p.rewritten = append(p.rewritten, entry.Range)
 		}
 		// A log index means nothing in another history, such as that of a cluster

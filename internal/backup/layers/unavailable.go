@@ -26,7 +26,7 @@ func (e *Entry) IsPartial() bool { return e.IsUnavailable || e.UnavailableObject
 
 // WriteMissing returns the entry of users who are unavailable and have no previous copy.
 func WriteMissing(ctx context.Context, files repository.Repository, jobID string, users wire.Range) (Entry, error) {
-	entry, err := writeIndex(ctx, files, Index{Range: users, JobID: jobID})
+	entry, err := writeIndex(ctx, files, jobID, Index{Range: users, JobID: jobID})
 	entry.IsUnavailable = true
 	return entry, err
 }

@@ -42,6 +42,9 @@ type Request struct {
 	// OutageTimeout is how long to wait for unavailable chunks. Their objects then keep their
 	// copies in Parents. If it is zero, such a chunk fails the request.
 	OutageTimeout time.Duration `json:"-"`
+
+	// isRebase means that JobID is that of a round, and that Parents may have deltas.
+	isRebase bool
 }
 
 // Result describes a backup of the users from the start of Request.Range.
@@ -108,7 +111,7 @@ func Write(ctx context.Context, files repository.Repository, view export.View, r
 	if err != nil {
 		return Result{}, err
 	}
-	result.Entry, err = writeIndex(ctx, files, index)
+	result.Entry, err = writeIndex(ctx, files, request.JobID, index)
 	result.Entry.SizeBytes, result.Entry.BlobCount, result.Damage = sizes.SizeBytes, sizes.BlobCount, checker.ListDamage()
 	result.Entry.UnavailableObjects = w.unavailableCount
 	return result, err
@@ -119,6 +122,9 @@ func (w *layerWriter) buildIndex(covered wire.Range) Index {
 	kept := covered.ListGaps(w.plan.rewritten)
 	index := w.plan.base.clip(kept...)
 	index.Range, index.JobID, index.Lineage, index.LogIndex = covered, w.request.JobID, w.request.Lineage, w.view.GetIndex()
+	if w.request.isRebase {
+		index.JobID = w.request.PreviousCreateID
+	}
 	index.Positions = []CopyPosition{newCopyPosition(w.view, covered)}
 	index.HasLocations, index.LostSpans = w.request.StoresLocations, w.view.GetLostSpans().SelectUsers(covered)
 	if len(kept) == 0 {
