@@ -34,6 +34,7 @@ var getSharedTransport = sync.OnceValues(func() (*http.Transport, error) {
 	if err == nil {
 		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 		transport.ResponseHeaderTimeout = 0 // An attemptMonitor bounds each attempt.
+		transport.DialContext = resetOnClose(transport.DialContext)
 	}
 	return transport, err
 })
@@ -120,7 +121,9 @@ func (b *bucket) putObject(ctx context.Context, name string, content []byte, opt
 	digest := ComputeChecksum(content)
 	options.DisableContentSha256 = true
 	var maxOffset atomic.Int64
+	defer trackUpload(len(content))()
 	return b.accessFile(ctx, name, func(ctx context.Context, client *minio.Core) error {
+		getMonitor(ctx).isUpload.Store(true)
 		body := &monitoredReader{Reader: bytes.NewReader(content), monitor: getMonitor(ctx), maxOffset: &maxOffset}
 		_, err := client.PutObject(ctx, b.name, b.keyPrefix+name, body, int64(len(content)),
 			base64.StdEncoding.EncodeToString(digest[:]), "", options)

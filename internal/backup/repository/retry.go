@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,9 @@ type attemptMonitor struct {
 	hasProgressed  atomic.Bool
 	// retryAfter is the time.Duration that the last response asked the client to wait.
 	retryAfter atomic.Int64
+	// isUpload extends the stall timeout by getUploadAllowance. extension is the time.Duration of it that has been granted.
+	isUpload  atomic.Bool
+	extension atomic.Int64
 }
 
 // getMonitor returns the monitor of the attempt that ctx belongs to.
@@ -58,7 +62,22 @@ func getMonitor(ctx context.Context) *attemptMonitor {
 }
 
 // recordActivity postpones the stall timeout, because bytes were transferred.
-func (m *attemptMonitor) recordActivity() { m.stallTimer.Reset(m.stallTimeout) }
+func (m *attemptMonitor) recordActivity() {
+	m.extension.Store(0)
+	m.stallTimer.Reset(m.stallTimeout)
+}
+
+// extendTimeout reports whether the attempt may continue after its stall timer has expired.
+func (m *attemptMonitor) extendTimeout() bool {
+	allowance := getUploadAllowance()
+	addedDuration := allowance - time.Duration(m.extension.Load())
+	if !m.isUpload.Load() || addedDuration <= 0 {
+		return false
+	}
+	m.extension.Store(int64(allowance))
+	m.stallTimer.Reset(addedDuration)
+	return true
+}
 
 // recordProgress resets every limit of the request, because it has advanced further than in any earlier attempt.
 func (m *attemptMonitor) recordProgress() {
@@ -93,7 +112,13 @@ func (r *monitoredReader) Read(buffer []byte) (int, error) {
 func runAttempt(ctx context.Context, stallTimeout time.Duration, attempt func(context.Context) error) (*attemptMonitor, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	monitor := &attemptMonitor{stallTimer: time.AfterFunc(stallTimeout, func() { cancel(errStalled) }), stallTimeout: stallTimeout}
+	monitor := &attemptMonitor{stallTimeout: stallTimeout}
+	monitor.stallTimer = time.AfterFunc(math.MaxInt64, func() {
+		if ctx.Err() == nil && !monitor.extendTimeout() {
+			cancel(errStalled)
+		}
+	})
+	monitor.recordActivity()
 	defer monitor.stallTimer.Stop()
 	monitor.reportProgress, _ = ctx.Value(progressCallbackKey{}).(func())
 	err := attempt(context.WithValue(ctx, attemptMonitorKey{}, monitor))
