@@ -80,6 +80,9 @@
 // rest, and fails. `--keep-last` is refused while a damaged file awaits its replacement, or if each kept backup lacks
 // more damaged objects than a deleted one.
 //
+// If the repository is full and `--keep-last` expires no backup, the prune keeps only the newest restore point, and of the
+// blobs that rounds have copied only those which that or a backup needs. Each partition then gets a rebase.
+//
 // With daily backups, a deleted photo leaves the repository with the last backup that has it. A deleted note or photo
 // record leaves within the retention plus 13 days, because each partition's records are written in full every 12 days.
 // That also happens after 24 backups, or when their files reach twice the size of the live records.

@@ -26,6 +26,17 @@ type pointSelection struct {
 	oldest *Manifest
 	// firstRoundID is the oldest round whose files are kept even if no manifest names them.
 	firstRoundID string
+	// firstBlobRoundID, unless empty, replaces it for blob files. release, unless nil, must follow the prune.
+	firstBlobRoundID string
+	release          func()
+}
+
+func (s *pointSelection) setOldest(point *Manifest) {
+	s.oldest, s.firstRoundID = point, point.RoundID
+	for _, entry := range point.Entries {
+		// A rebase of a range that lags may have begun in any round since CopiedFrom.
+		s.firstRoundID = getOldestID(s.firstRoundID, entry.Chain.FirstRoundID, entry.Chain.CopiedFrom)
+	}
 }
 
 // selectPoints keeps the restore point that was the newest when the retention began, and all later ones.
@@ -33,9 +44,10 @@ type pointSelection struct {
 func (r *jobRun) selectPoints(ctx context.Context, expired, kept []storedBackup) (selection pointSelection, _ error) {
 	retention := min(pointRetention, time.Duration(r.policy.BackupRetentionSeconds)*time.Second)
 	selection.firstRoundID = formatPointID(r.job.getTime().Add(-pointRetention))
+	var roundErr error
 	if r.job.Request.KeepLast > 0 && r.policy.ContinuousBackupSeconds > 0 {
 		// A restore point on the newest backup frees the earlier one. The prune must also work where none can be written.
-		_, _ = r.Archiver.RunRound(ctx, r.Coordinator, r.policy)
+		_, roundErr = r.Archiver.RunRound(ctx, r.Coordinator, r.policy)
 	}
 	ids, err := r.ListPointIDs(ctx)
 	if err != nil {
@@ -46,6 +58,11 @@ func (r *jobRun) selectPoints(ctx context.Context, expired, kept []storedBackup)
 	}
 	if len(ids) == 0 {
 		return selection, nil
+	} else if r.mayTrimPoints(expired) && r.isRepositoryFull(roundErr) {
+		trimmed, err := r.trimPoints(ctx, ids)
+		if selection.release = trimmed.release; err != nil || trimmed.oldest != nil {
+			return trimmed, err
+		}
 	}
 	startID := formatPointID(r.job.getTime().Add(-retention))
 	var minBaseID string
@@ -73,11 +90,8 @@ func (r *jobRun) selectPoints(ctx context.Context, expired, kept []storedBackup)
 		} else if stored.err != nil || selection.oldest != nil && id < selection.oldest.ID {
 			continue
 		}
-		selection.expiredIDs, selection.oldest, selection.firstRoundID = ids[:slices.Index(ids, id)], stored.Manifest, stored.RoundID
-		for _, entry := range stored.Entries {
-			// A rebase of a range that lags may have begun in any round since CopiedFrom.
-			selection.firstRoundID = getOldestID(selection.firstRoundID, entry.Chain.FirstRoundID, entry.Chain.CopiedFrom)
-		}
+		selection.expiredIDs = ids[:slices.Index(ids, id)]
+		selection.setOldest(stored.Manifest)
 		if stored.BaseID >= minBaseID || id == ids[len(ids)-1] {
 			break
 		}

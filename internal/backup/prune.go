@@ -13,7 +13,7 @@ import (
 )
 
 // pruneBackups deletes the expired manifests, and then every file that no remaining
-// backup or progress manifest needs. It writes nothing, so it works in a full repository.
+// backup or progress manifest needs. It needs no space outside the reserve, so it works in a full repository.
 //
 // A later backup reuses files only through the manifests and the progress manifest that are
 // kept here, and writes new ones under its own ID. So a prune is harmless even if it
@@ -25,6 +25,9 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 	}
 	expired, kept := r.selectExpired(backups)
 	points, err := r.selectPoints(ctx, expired, kept)
+	if points.release != nil {
+		defer points.release()
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was pruned: %w", err)
 	}
@@ -68,6 +71,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 		}
 		for _, task := range tasks {
 			task.DryRun, task.KnownBackupIDs, task.FirstRoundID = r.job.Request.DryRun, knownIDs, points.firstRoundID
+			task.Inspection.FirstBlobRoundID = points.firstBlobRoundID
 		}
 		err = r.runWhileSaving(ctx, r.saveState, func() error { return r.runRepositoryPhase(ctx, phasePrune, tasks) })
 	}

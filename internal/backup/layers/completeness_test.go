@@ -231,3 +231,27 @@ func TestDeltaReadsTheBaseOfManyUsersConcurrently(t *testing.T) {
 		}
 	})
 }
+
+func TestTrimDeletesOnlyTheBlobsOfReplacedRecords(t *testing.T) {
+	m := newPointModel(t, 1, 1)
+	photo := recordName{m.users[0], formatKey(1, 0)}
+	m.createBase()
+	m.putRecord(photo, 10, 1)
+	first := m.items[photo]
+	for range 4 {
+		m.runRebasingRound()
+		m.putRecord(photo, 10, 1)
+	}
+	point, _, _ := m.runRebasingRound()
+	point.entries[0].Chain.IsClosed = true
+	m.inspectBackups([]modelBackup{point, m.backups[0]}, func(inspection Inspection, ctx context.Context, files repository.Repository) (InspectionResult, error) {
+		inspection.FirstBlobRoundID = "999999P"
+		return pruneFiles(ctx, inspection, files, func(string) (bool, error) { return false, nil })
+	})
+	if names := m.listFiles(blobDirectory); len(names) != 1 {
+		t.Errorf("blob files = %v, expected only that of the last photo", names)
+	}
+	m.checkBackup(point)
+	m.setItem(first.Kind, photo, first.Record) // A restore brings a deleted blob back under its ID.
+	m.requireCompletePoint()
+}

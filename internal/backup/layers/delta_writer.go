@@ -209,7 +209,7 @@ func (w *DeltaWriter) selectChain(ctx context.Context, reader *Reader, view expo
 		return nil, err
 	}
 	var replacements []Entry
-	if w.rebase != nil && (w.rebase.sourceIndex != request.Previous.Index || previous != nil && w.rebase.entry.Index == request.Previous.Index) {
+	if w.rebase != nil && (!w.rebase.isFor(&request.Previous) || previous != nil && w.rebase.entry.Index == request.Previous.Index) {
 		w.rebase = nil
 	} else if w.rebase != nil {
 		replacements = append(replacements, w.rebase.entry)

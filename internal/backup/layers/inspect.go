@@ -20,6 +20,8 @@ type Inspection struct {
 	Backups [][]Entry `json:"backups"`
 	// VerifyAfterJobID, unless empty, makes Check also compare the files of later jobs with their digests.
 	VerifyAfterJobID string `json:"verify_after_job_id,omitempty"`
+	// FirstBlobRoundID, unless empty, makes the blob files of earlier rounds eligible for FindUnneeded, whatever its filter says.
+	FirstBlobRoundID string `json:"first_blob_round_id,omitempty"`
 	// SampleFraction, unless zero, makes Verify read only that part of the bytes, and rely on stored checksums for the others.
 	SampleFraction float64 `json:"sample_fraction,omitempty"`
 }

@@ -89,8 +89,10 @@ func (v *inventory) addEntry(ctx context.Context, entry Entry, isNewest bool) er
 		return err
 	}
 	// A later delta may refer to any blob of these, even to one whose record has been deleted and is then restored.
-	if err := v.reader.visitDeltaBlobs(ctx, loaded.listDeltas(), v.users, func(record *item) { v.addBlobs(record, isNewest) }); err != nil {
-		return err
+	if !entry.Chain.IsClosed {
+		if err := v.reader.visitDeltaBlobs(ctx, loaded.listDeltas(), v.users, func(record *item) { v.addBlobs(record, isNewest) }); err != nil {
+			return err
+		}
 	}
 	index := loaded.buildIndex()
 	for _, segment := range index.listSegments() {

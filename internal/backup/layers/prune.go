@@ -20,7 +20,7 @@ func (n Inspection) FindUnneeded(ctx context.Context, files repository.Repositor
 	}
 	listed, err := n.listFiles(ctx, files)
 	if err == nil {
-		v.result.Unneeded, err = v.selectUnneeded(listed, isEligible)
+		v.result.Unneeded, err = v.selectUnneeded(listed, isEligible, n.FirstBlobRoundID)
 	}
 	if err == nil {
 		err = v.checkListing(ctx, files, listed)
@@ -38,11 +38,11 @@ func (n Inspection) ConfirmUnneeded(ctx context.Context, files repository.Reposi
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(file repository.VersionedFile) bool {
 		return !strings.HasPrefix(file.Name, blobDirectory+n.Prefix.formatPath()) && !strings.HasPrefix(file.Name, recordDirectory+n.Prefix.formatPath())
 	})
-	unneeded, err := v.selectUnneeded(candidates, isEligible)
+	unneeded, err := v.selectUnneeded(candidates, isEligible, n.FirstBlobRoundID)
 	return InspectionResult{Unneeded: unneeded}, err
 }
 
-func (v *inventory) selectUnneeded(listed []repository.VersionedFile, isEligible JobFilter) (unneeded []repository.VersionedFile, err error) {
+func (v *inventory) selectUnneeded(listed []repository.VersionedFile, isEligible JobFilter, firstBlobRoundID string) (unneeded []repository.VersionedFile, err error) {
 	eligibleJobs := map[string]bool{}
 	for _, file := range listed {
 		parsed, isValid := parseFileName(file.Name)
@@ -52,7 +52,8 @@ func (v *inventory) selectUnneeded(listed []repository.VersionedFile, isEligible
 				return nil, err
 			}
 		}
-		if (isUnneeded && eligibleJobs[parsed.jobID]) || repository.IsTemporary(file.Name) {
+		isTrimmed := IsBlobFile(file.Name) && parsed.isOfRound() && parsed.jobID < firstBlobRoundID
+		if isUnneeded && (eligibleJobs[parsed.jobID] || isTrimmed) || repository.IsTemporary(file.Name) {
 			unneeded = append(unneeded, file)
 		}
 	}

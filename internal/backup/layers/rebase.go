@@ -22,9 +22,13 @@ const (
 
 // finishedRebase waits for the next delta.
 type finishedRebase struct {
-	// sourceIndex is the Index of the entry that it replaces.
-	sourceIndex string
-	entry       Entry
+	// source is the entry that it replaces.
+	source, entry Entry
+}
+
+// isFor reports whether the rebase may replace previous. A prune that closes a chain gives it a new SourceID, and may delete its blobs.
+func (r *finishedRebase) isFor(previous *Entry) bool {
+	return r.source.Index == previous.Index && (!previous.Chain.IsClosed || r.source.Chain.SourceID == previous.Chain.SourceID)
 }
 
 // isRebased reports whether a rebase has written the index of the entry.
@@ -83,7 +87,7 @@ func (w *DeltaWriter) WriteRebase(ctx context.Context, files repository.Reposito
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.rebase, w.rebasedAt = &finishedRebase{sourceIndex: request.Previous.Index, entry: entry}, time.Now()
+	w.rebase, w.rebasedAt = &finishedRebase{source: request.Previous, entry: entry}, time.Now()
 	return nil
 }
 
