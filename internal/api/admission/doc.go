@@ -32,9 +32,9 @@
 //     overloaded, or if one is fast while requests wait 2 s longer than that stall. Any other backlog has 30 s to
 //     drain, in which a request waits for up to 5 s.
 //  4. In an overload, requests may wait for 30 ms, and the excess gets 503. If pauses of the resource would leave it
-//     idle, that time grows up to 500 ms. After 2 s of over two refusals for each completion, up to 512 requests may
-//     wait that long, which ends the retries of a small closed loop. If refusals go on, this is not tried again for
-//     30 s.
+//     idle, that time grows up to 500 ms. After 2 s of over two refusals for each completion, in this queue and in all
+//     overloaded ones together, up to 512 requests may wait that long, which ends the retries of a small closed loop.
+//     If refusals go on, this is not tried again for 30 s.
 //  5. A user with over a quarter of a window waits behind all others. One with 128 requests in a gateway that lacks
 //     CPU is refused first.
 //  6. The overload ends after 1 s without a refusal, once the resource has spare capacity.

@@ -88,3 +88,20 @@ func TestWaiterThatLeavesHoldsNothing(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+// A trial shrinks the window far below the active cost. That must not make each of many equal owners dominant.
+func TestEqualOwnersAreNotDominantInATrial(t *testing.T) {
+	const ownerCount, costPerOwner = 32, 10
+	queue, ownerCosts := NewQueue(Config{}), make([]atomic.Int32, ownerCount)
+	for index := range ownerCosts {
+		_, _, _ = queue.enterAt(0, &ownerCosts[index], costPerOwner)
+	}
+	queue.window.limit, queue.window.trial = 7, new(trial)
+	queue.isOpen.Store(false)
+	for index := range ownerCosts {
+		_, _, _ = queue.enterAt(0, &ownerCosts[index], 1)
+	}
+	if queue.dominant.cost != 0 || queue.ordinary.cost != ownerCount {
+		t.Errorf("dominant cost = %d and ordinary cost = %d, expected 0 and %d", queue.dominant.cost, queue.ordinary.cost, ownerCount)
+	}
+}

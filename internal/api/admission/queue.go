@@ -140,7 +140,9 @@ func (q *Queue) getLimitLocked() int64 {
 }
 
 func (q *Queue) enqueueLocked(ticket Ticket) (*waiter, error) {
-	list, shareCost := &q.ordinary, max((q.window.limit+q.ordinary.cost)/ownerShareDivisor, 2*minActiveCost)
+	// An owner's cost includes its active requests, which exceed the window after that has closed.
+	servedCost := max(q.window.limit, q.activeCost.Load())
+	list, shareCost := &q.ordinary, max((servedCost+q.ordinary.cost)/ownerShareDivisor, 2*minActiveCost)
 	if ticket.ownerCost != nil && int64(ticket.ownerCost.Load()) >= shareCost {
 		list, q.hasDominantOwner = &q.dominant, true
 	}
@@ -262,7 +264,7 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	} else if hasTrial && q.window.limit == unlimitedWindow {
 		q.shedder.restartBacklog(float64(waitingCost)/float64(runningTrial.sampleCount), float64(waitingCost))
 	}
-	q.retryLoop.addSample(completed.cost, q.shedder.allowedWait > 0 && !q.window.isDegraded)
+	q.retryLoop.addSample(group, completed.cost, q.shedder.allowedWait > 0 && !q.window.isDegraded)
 	q.updateWaitLimitsLocked(now)
 	q.longestWait, q.hasRefused, q.hasDrained, q.hasDominantOwner = 0, false, false, false
 }

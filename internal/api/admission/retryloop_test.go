@@ -52,3 +52,20 @@ func TestOpenLoopIsRarelyTakenForARetryLoop(t *testing.T) {
 		t.Errorf("the p99 exceeded %s in %d of 60 seconds, expected at most %d", maxLatency, slowSecondCount, maxSlowSecondCount)
 	}
 }
+
+// Partitions that share a disk get unequal windows, so one may refuse far more than the whole load explains.
+func TestOneQueueOfAModerateOverloadSuspectsNoRetryLoop(t *testing.T) {
+	const capacity = 4
+	model := newLoadModel(3, 0)
+	model.runLoad(10*time.Second, 2*capacity, capacity)
+	model.clients[0].weight, model.clients[1].weight, model.clients[2].weight = 1, 1, 1
+	model.clients[0].queue.window.throughput /= 4
+	for step := range 100 {
+		model.runLoad(sampleInterval, 5*capacity/2, capacity)
+		for index, client := range model.clients {
+			if client.queue.retryLoop.isSuspected {
+				t.Fatalf("queue %d suspects a retry loop after %d intervals at 2.5 times the capacity", index, step)
+			}
+		}
+	}
+}
