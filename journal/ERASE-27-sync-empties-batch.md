@@ -5,4 +5,4 @@
 - **Fix:** before any change, `--sync` refuses a list of several users of whom none has a file in the source.
 - **Test:** `TestSyncEmptiesNoBatchThatTheSourceHasLost` in test/migration, and the tester's script.
 - **Cost:** one listing for each user up to the first who has a file. Users who have all really deleted everything must be listed alone, or with another user.
-- **Limit:** a single user without files cannot be told from one who has deleted every object, whose deletions `--sync` must carry over.
+- **Limit:** a single user without files cannot be told from one who has deleted every object, whose deletions `--sync` must carry over. [OBJECT-72](OBJECT-72-sync-empties-user.md) leaves that to the operator.

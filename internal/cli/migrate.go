@@ -50,6 +50,7 @@ func newMigrateCommand() *cobra.Command {
 	flags.BoolVar(&options.AssumesUnused, "assume-unused", false,
 		"state that the app does not use these users yet, to continue after a restore of their partition or a run of release 0.4.0")
 	flags.BoolVar(&options.isSync, "sync", false, "also replace objects that differ, and delete those that the source no longer has")
+	flags.BoolVar(&options.AllowsEmpty, "allow-empty", false, "let --sync delete all objects of a user for whom the source has no file")
 	flags.BoolVar(&options.isCheck, "check", false, "change nothing; fail unless content, metadata and tags are equal on both sides")
 	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask for confirmation of --sync")
 	flags.IntVar(&options.Concurrency, "concurrency", 64, "objects to transfer at a time")
@@ -57,6 +58,9 @@ func newMigrateCommand() *cobra.Command {
 		checkUsage: func([]string) error {
 			if options.isSync && options.isCheck {
 				return newUsageError("--sync and --check exclude each other")
+			}
+			if options.AllowsEmpty && !options.isSync {
+				return newUsageError("--allow-empty needs --sync")
 			}
 			if options.isSync && !options.isConfirmed && options.idFile.IsStandardInput() {
 				return newUsageError("--file - consumes standard input, so --sync needs --yes")

@@ -10,8 +10,8 @@
 //
 //   - For a user who had objects before the first run, a run adds missing objects, and replaces or deletes none.
 //   - Of two runs that visit one user, only the later can write.
-//   - A run empties only a bucket that has the tag of its source. Once a run with a list of users has visited the
-//     user, only such a run does.
+//   - A run empties a bucket only with Config.AllowsEmpty, and only if it has the tag of its source. Once a run with a
+//     list of users has visited the user, only such a run does.
 //   - A user to whom an earlier run copied another prefix or server is refused. If the tag is removed, later runs
 //     only add objects.
 //   - After a restore or recovery of a partition, only its lost replicas may know that the app has switched. Its
@@ -70,6 +70,8 @@ type Config struct {
 	// SelectedUserIDs, unless it is nil, restricts the run to these distinct users.
 	SelectedUserIDs []string
 	SkipsUnassigned bool
+	// AllowsEmpty lets ModeSync delete the objects of a user for whom the source has no file.
+	AllowsEmpty bool
 	// AssumesUnused is as in adminapi.MigrationRequest.
 	AssumesUnused bool
 	Mode          Mode
@@ -102,6 +104,8 @@ var (
 	errMissing    = errors.New("the user does not have this object")
 	errExtra      = errors.New("the user has this object, and the source does not")
 	errIncomplete = errors.New("the user has the content, but the source withholds some of the object's tags or metadata")
+	// errSourceEmpty needs an operator, because a user who deleted every object looks like one who was removed from the source after the switch.
+	errSourceEmpty = errors.New("the source has no file of this user, so nothing was deleted; if the user has deleted them all, add --allow-empty")
 )
 
 type migration struct {
@@ -220,7 +224,7 @@ func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err err
 		m.config.ReportProblem(sourceKey, err)
 	})
 	isDifference := errors.Is(err, errDiffers) || errors.Is(err, errMissing) || errors.Is(err, errExtra) ||
-		errors.Is(err, errIncomplete) || errors.Is(err, errOtherOrigin) || errors.Is(err, errOtherPrefix) ||
+		errors.Is(err, errIncomplete) || errors.Is(err, errOtherOrigin) || errors.Is(err, errOtherPrefix) || errors.Is(err, errSourceEmpty) ||
 		errors.Is(err, errSelectedEarlier) || errors.Is(err, errEarlierRelease) || hasCode(err, adminapi.CodeMigrationRefused) || hasCode(err, "UserSuspended")
 	if !isDifference && m.consecutiveFailureCount.Add(1) == maxConsecutiveFailureCount {
 		m.stop(fmt.Errorf("stopped after %d failures in a row (rerunning is safe): %w", maxConsecutiveFailureCount, err))
@@ -283,6 +287,8 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 		return errOtherOrigin
 	case !hasSourceFiles && previousOrigin.wasSelected && m.config.SelectedUserIDs == nil:
 		return errSelectedEarlier
+	case !hasSourceFiles && m.config.Mode == ModeSync && !m.config.AllowsEmpty:
+		return errSourceEmpty
 	}
 	for name, copied := range stored {
 		startTask(name, func(source, target location) error { return m.deleteExtraObject(ctx, source, target, copied) })

@@ -261,13 +261,21 @@ func (l location) writeParts(ctx context.Context, write multipartWrite) (err err
 		sums = append(sums, sum...)
 		fmt.Fprintf(completion, "<Part><PartNumber>%d</PartNumber><ETag>%x</ETag></Part>", index+1, sum)
 	}
-	if etag := fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), write.partCount); write.expectedETag != "" && etag != write.expectedETag {
+	etag := fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), write.partCount)
+	if write.expectedETag != "" && etag != write.expectedETag {
 		return errETagMismatch
 	}
 	completion.WriteString("</CompleteMultipartUpload>")
 	header := http.Header{"X-Amz-Mp-Object-Size": {strconv.FormatInt(write.sizeBytes, 10)}}
 	maps.Copy(header, write.condition)
-	_, err = l.call(ctx, request{method: http.MethodPost, query: upload, header: header, body: completion, bodyBytes: int64(completion.Len())}, nil)
+	var result struct {
+		XMLName xml.Name `xml:"CompleteMultipartUploadResult"`
+		ETag    string
+	}
+	_, err = l.call(ctx, request{method: http.MethodPost, query: upload, header: header, body: completion, bodyBytes: int64(completion.Len())}, &result)
+	if err == nil && result.ETag != etag {
+		err = fmt.Errorf("the target reports the ETag %s for parts with the ETag %s", result.ETag, etag)
+	}
 	return err
 }
 

@@ -118,7 +118,7 @@ func (m *migration) checkSourceHasFile(ctx context.Context, users []sourceUser) 
 			return err
 		}
 	}
-	return fmt.Errorf("the source has no object for any of the %d users, as below %q; nothing was deleted. To empty such a user, list that one alone", len(users), users[0].prefix)
+	return fmt.Errorf("the source has no object for any of the %d users, as below %q; nothing was deleted. To empty such a user, list that one alone, with --allow-empty", len(users), users[0].prefix)
 }
 
 // containsFile reports whether an object below l is no directory marker.

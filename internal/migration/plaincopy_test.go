@@ -3,6 +3,7 @@ package migration
 import (
 	"crypto/md5"
 	"encoding/base64"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,16 +17,19 @@ import (
 func TestPlainCopySplitsLargeObjects(t *testing.T) {
 	for content, expected := range map[string][]string{"": {":"}, "abcd": {":abcd"}, "abcdefgh": {"1:abcd", "2:efgh"}, "abcde": {"1:abcd", "2:e"}} {
 		var writes []string
+		var sums []byte
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, received *http.Request) {
 			switch body, _ := io.ReadAll(received.Body); received.Method {
 			case http.MethodGet:
 				writer.Header().Set("ETag", `"opaque"`)
 				_, _ = io.WriteString(writer, content)
 			case http.MethodPost:
-				_, _ = io.WriteString(writer, "<Result><UploadId>1</UploadId></Result>")
+				const result = `<CompleteMultipartUploadResult><UploadId>1</UploadId><ETag>"%x-%d"</ETag></CompleteMultipartUploadResult>`
+				fmt.Fprintf(writer, result, md5.Sum(sums), len(writes))
 			case http.MethodPut:
 				if sum := md5.Sum(body); received.Header.Get("Content-MD5") == base64.StdEncoding.EncodeToString(sum[:]) {
 					writes = append(writes, received.URL.Query().Get("partNumber")+":"+string(body))
+					sums = append(sums, sum[:]...)
 				}
 			}
 		}))

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/xml"
@@ -80,7 +81,14 @@ type request struct {
 	bodyBytes int64
 }
 
-// statusError is a response other than 2xx.
+// lateErrorStatuses holds the status of each final error that can follow the early 200 of a completion. Any other is retried.
+var lateErrorStatuses = map[string]int{
+	"AccessDenied": http.StatusForbidden, "QuotaExceeded": http.StatusForbidden, "UserSuspended": http.StatusForbidden,
+	"EntityTooSmall": http.StatusBadRequest, "NoSuchBucket": http.StatusNotFound, "PreconditionFailed": http.StatusPreconditionFailed,
+	"UserErased": http.StatusGone, adminapi.CodeMigrationRefused: http.StatusConflict,
+}
+
+// statusError is a response other than 2xx, or an Error document in a 2xx.
 type statusError struct {
 	status        int
 	isFromTarget  bool
@@ -188,10 +196,26 @@ func (l location) call(ctx context.Context, sent request, document any) (http.He
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxDocumentBytes))
+	if err == nil {
+		err = l.decodeLateError(body)
+	}
 	if err == nil && document != nil {
 		err = xml.Unmarshal(body, document)
 	}
 	return response.Header, err
+}
+
+// decodeLateError returns nil unless body, which came with a 2xx, is an Error document.
+func (s *service) decodeLateError(body []byte) error {
+	var document struct {
+		XMLName       xml.Name `xml:"Error"`
+		Code, Message string
+	}
+	if xml.Unmarshal(body, &document) != nil {
+		return nil
+	}
+	status := cmp.Or(lateErrorStatuses[document.Code], http.StatusInternalServerError)
+	return &statusError{status: status, isFromTarget: s.isTarget, Code: document.Code, Message: document.Message}
 }
 
 // retryAttempts repeats attempt, which transfers up to sizeBytes, after a failure of the

@@ -67,7 +67,7 @@ func TestDirectoryMarkersDoNotLetSyncEmptyASwitchedUser(t *testing.T) {
 		f.deleteSource(userID + "/note")
 		harness.RequireNoError(t, f.putSource(userID+marker, nil))
 	}
-	f.expectRefusal("only --sync --file", "--sync", "--yes")
+	f.expectRefusal("only --sync --file", "--sync", "--yes", "--allow-empty")
 	f.expectNote("halina", "")
 	f.expectNote("marek", "")
 }

@@ -24,11 +24,11 @@ func TestServersWithOneBucketNameAreDifferentSources(t *testing.T) {
 	firstServer := strings.TrimPrefix(f.endpoint, "http://")
 	f.deleteSource("marek/note")
 	f.insertProxy() // Its address is that of a server on which marek never was.
-	f.expectRefusal("another prefix or server", "--sync", "--yes")
+	f.expectRefusal("another prefix or server", "--sync", "--yes", "--allow-empty")
 	f.expectNote("marek", "")
 
 	f.endpoint += "&server=" + firstServer
-	f.cluster.RunCLI(f.listArguments("--sync", "--yes")...)
+	f.cluster.RunCLI(f.listArguments("--sync", "--yes", "--allow-empty")...)
 	f.expectNote("marek", "NoSuchKey")
 }
 

@@ -46,7 +46,7 @@ func TestUserWhoDeletedEverything(t *testing.T) {
 	f.expectMigration(migration.Result{Users: 3, CopiedObjects: 3})
 	f.deleteSource("marek/note")
 	f.expectRefusal("users/marek/note", "--check")
-	f.cluster.RunCLI(f.listArguments("--sync", "--yes")...)
+	f.cluster.RunCLI(f.listArguments("--sync", "--yes", "--allow-empty")...)
 	f.expectNote("marek", "NoSuchKey")
 	f.expectNote("native", "")
 	f.cluster.RunCLI(f.listArguments("--check")...)
@@ -66,13 +66,13 @@ func TestListedUsersSwitchInBatches(t *testing.T) {
 	// Neither a wrong list nor a run without one empties a user who may be live on the cluster.
 	f.deleteSource("marek/note")
 	for range 2 {
-		f.expectRefusal("nothing was deleted", f.writeList("native\n"), "--sync", "--yes")
-		f.expectRefusal("only --sync --file", "--sync", "--yes")
+		f.expectRefusal("nothing was deleted", f.writeList("native\n"), "--sync", "--yes", "--allow-empty")
+		f.expectRefusal("only --sync --file", "--sync", "--yes", "--allow-empty")
 	}
 	for _, userID := range []string{"native", "marek", "u-1"} {
 		f.expectNote(userID, "")
 	}
-	f.expectMigration(migration.Result{Users: 3, UnchangedObjects: 1, DeletedObjects: 1}, batch, "--sync", "--yes")
+	f.expectMigration(migration.Result{Users: 3, UnchangedObjects: 1, DeletedObjects: 1}, batch, "--sync", "--yes", "--allow-empty")
 	f.deleteSource("halina/note")
 	f.deleteSource("olga/note")
 	f.expectRefusal("has no keys", batch, "--sync", "--yes")
@@ -91,10 +91,10 @@ func TestSyncEmptiesNoBatchThatTheSourceHasLost(t *testing.T) {
 	f.expectMigration(migration.Result{Users: 2, CopiedObjects: 2}, batch)
 	f.deleteSource("halina/note")
 	f.deleteSource("marek/note")
-	f.expectRefusal("nothing was deleted", batch, "--sync", "--yes")
+	f.expectRefusal("nothing was deleted", batch, "--sync", "--yes", "--allow-empty")
 	f.expectNote("halina", "")
 	f.expectNote("marek", "")
-	f.expectMigration(migration.Result{Users: 1, DeletedObjects: 1}, f.writeList("marek\n"), "--sync", "--yes")
+	f.expectMigration(migration.Result{Users: 1, DeletedObjects: 1}, f.writeList("marek\n"), "--sync", "--yes", "--allow-empty")
 	f.expectNote("marek", "NoSuchKey")
 }
 
@@ -127,4 +127,22 @@ func TestSyncRefusesASourceWithOnlyDirectoryMarkers(t *testing.T) {
 func TestPaddedSourceNameWithoutObjectsIsReported(t *testing.T) {
 	f := startWithNotes(t)
 	f.expectRefusal("surrounding spaces", f.writeList("u-1\nu-2\n"), "--map", f.writeMap("\"olga \",u-1\nmarek,u-2\n"))
+}
+
+func TestSyncEmptiesAUserOnlyIfAllowed(t *testing.T) {
+	for _, list := range []string{"", "marek\n", "halina\nmarek\n"} {
+		t.Run(list, func(t *testing.T) {
+			f := startWithNotes(t)
+			flags := []string{"--sync", "--yes"}
+			if list != "" {
+				flags = append(flags, f.writeList(list))
+			}
+			f.cluster.RunCLI(f.listArguments(flags...)...)
+			f.deleteSource("marek/note")
+			f.expectRefusal("--allow-empty", flags...)
+			f.expectNote("marek", "")
+			f.cluster.RunCLI(f.listArguments(append(flags, "--allow-empty")...)...)
+			f.expectNote("marek", "NoSuchKey")
+		})
+	}
 }

@@ -414,7 +414,7 @@ func migrateUser(r *run) {
 	}
 	r.server.deleteFile(prefix + "/" + users[0].id + "/" + v.key)
 	r.runCLI(1, "migrate --check", source)
-	if slices.Contains(tryMigration(r, "migrate --sync --yes", source, users), users[0]) {
+	if slices.Contains(tryMigration(r, "migrate --sync --yes --allow-empty", source, users), users[0]) {
 		deleteAsClient(r, users[0], v.key)
 	} else {
 		r.recordWrite(users[0], version{key: v.key})
