@@ -16,13 +16,13 @@ import (
 )
 
 // withCorruption sends the request that the SDK has signed, as altered by
-// corrupt, and then closes the sending half of the connection.
+// corrupt, and then closes the sending half of the connection. A load balancer would take that for an abort.
 func (f *fixture) withCorruption(t *testing.T, corrupt func(request []byte) []byte) func(*s3.Options) {
 	sendRequest := func(request *http.Request) (*http.Response, error) {
 		var encoded bytes.Buffer
 		request.Header.Del("Expect")
 		harness.RequireNoError(t, request.Write(&encoded))
-		conn := checkCall(net.Dial("tcp", f.getAddress())).requireSuccess(t)
+		conn := checkCall(net.Dial("tcp", request.URL.Host)).requireSuccess(t)
 		if f.isHTTPS {
 			conn = tls.Client(conn, &tls.Config{RootCAs: f.httpClient.Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: request.URL.Hostname()})
 		}

@@ -54,27 +54,35 @@ var scenarios = map[string]func(*testing.T, *fixture){
 	"rclone":                 testRclone,
 }
 
-func TestHTTP(t *testing.T)  { runScenarios(t, false) }
-func TestHTTPS(t *testing.T) { runScenarios(t, true) }
+func TestHTTP(t *testing.T)    { runScenarios(t, false, getGatewayURL) }
+func TestHTTPS(t *testing.T)   { runScenarios(t, true, getGatewayURL) }
+func TestHAProxy(t *testing.T) { runScenarios(t, true, startHAProxy) }
+
+func getGatewayURL(cluster *harness.Cluster) string {
+	return cluster.ListNodes(wire.RoleGateway)[0].S3URL
+}
+
+func startHAProxy(cluster *harness.Cluster) string { return cluster.StartHAProxy("localhost") }
 
 // fixture is a shared cluster and a bucket of one scenario's own.
 type fixture struct {
 	cluster *harness.Cluster
 	isHTTPS bool
-	// client and endpoint use the first gateway, and reader uses the second.
+	// client and endpoint use the first gateway or HAProxy, and reader uses the second gateway.
 	client, reader harness.S3Client
 	endpoint       string
 	httpClient     *http.Client
 	bucket         *string
 }
 
-func runScenarios(t *testing.T, isHTTPS bool) {
+func runScenarios(t *testing.T, isHTTPS bool, getEndpoint func(*harness.Cluster) string) {
 	cluster := harness.Start(t, harness.Options{KeyNodeCount: 3, HTTPS: isHTTPS})
 	httpClient, err := cluster.NewHTTPClient()
 	harness.RequireNoError(t, err)
+	endpoint := getEndpoint(cluster)
 	shared := fixture{
-		cluster: cluster, isHTTPS: isHTTPS, client: cluster.NewS3Client(0), reader: cluster.NewS3Client(1),
-		endpoint: cluster.ListNodes(wire.RoleGateway)[0].S3URL, httpClient: httpClient,
+		cluster: cluster, isHTTPS: isHTTPS, endpoint: endpoint, httpClient: httpClient, reader: cluster.NewS3Client(1),
+		client: cluster.NewS3Client(0, func(options *s3.Options) { options.BaseEndpoint = &endpoint }),
 	}
 	for name, scenario := range scenarios {
 		t.Run(name, func(t *testing.T) {

@@ -62,7 +62,7 @@ func startGrayCluster(b *testing.B) *grayCluster {
 		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--domain=" + gatewayDomain}},
 	})
 	c := &grayCluster{meteredTime: meteredDuration}
-	c.balancer = startBalancer(b, cluster, "global\n", "global\n") // It keeps all its threads.
+	c.balancer = startBalancer(cluster, "global\n", "global\n") // It keeps all its threads.
 	c.client = c.newClient(true)
 	connections := c.client.Options().HTTPClient.(*http.Client).Transport.(*http.Transport)
 	connections.MaxConnsPerHost, connections.MaxIdleConnsPerHost, connections.MaxIdleConns = connectionCount, connectionCount, 0

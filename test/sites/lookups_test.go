@@ -34,7 +34,7 @@ func BenchmarkKeyLookups(b *testing.B) {
 		{"unbounded", "2000", []string{"hash-balance-factor 150", ""}},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
-			cluster := startBalancer(b, startRoutedCluster(b, 16, "--key-cache-users="+variant.cacheUsers), variant.replacements...)
+			cluster := startBalancer(startRoutedCluster(b, 16, "--key-cache-users="+variant.cacheUsers), variant.replacements...)
 			startTime := time.Now().Add(setupTimeout).Truncate(time.Second)
 			command := cluster.NewCommand(cluster.Executable,
 				append(strings.Fields(workload), "--duration", duration.String(), "--start-at", startTime.Format(time.RFC3339))...)

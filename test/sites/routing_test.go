@@ -80,7 +80,7 @@ func TestHAProxyDivertsNoSequentialRequestAtTheShippedBound(t *testing.T) {
 	harness.RequireNoError(t, err)
 	defer os.RemoveAll(directory)
 	socketPath := filepath.Join(directory, "stats")
-	b := startBalancer(t, startRoutedCluster(t, 3), "maxconn 8000\n", "maxconn 8000\n    stats socket "+socketPath+"\n")
+	b := startBalancer(startRoutedCluster(t, 3), "maxconn 8000\n", "maxconn 8000\n    stats socket "+socketPath+"\n")
 	clients, userIDs, body := []harness.S3Client{b.newClient(true), b.newClient(false)}, createUsers(b.Cluster, 60), generateBody(noteBytes)
 	for _, userID := range userIDs {
 		for _, client := range clients {
@@ -98,7 +98,7 @@ func TestHAProxyDivertsNoSequentialRequestAtTheShippedBound(t *testing.T) {
 func TestHAProxyRoutesEachBucketToOneGateway(t *testing.T) {
 	t.Parallel()
 	// HAProxy may still count a request when its successor arrives. Among three idle gateways, the shipped bound then diverts the successor.
-	b := startBalancer(t, startRoutedCluster(t, 3, "--drain-delay=10s"), "hash-balance-factor 150", "hash-balance-factor 300")
+	b := startBalancer(startRoutedCluster(t, 3, "--drain-delay=10s"), "hash-balance-factor 150", "hash-balance-factor 300")
 	pathClient, hostClient := b.newClient(true), b.newClient(false)
 	userIDs := createUsers(b.Cluster, 60)
 	for _, userID := range userIDs {
@@ -139,7 +139,7 @@ func TestHAProxyRoutesEachBucketToOneGateway(t *testing.T) {
 func TestHAProxyReturnsBucketsGradually(t *testing.T) {
 	t.Parallel()
 	// The long ramp makes the test independent of the machine's speed.
-	b := startBalancer(t, startRoutedCluster(t, 2, "--drain-delay=2s"), "slowstart 20s", "slowstart 1h")
+	b := startBalancer(startRoutedCluster(t, 2, "--drain-delay=2s"), "slowstart 20s", "slowstart 1h")
 	client, userIDs, gateway := b.newClient(true), createUsers(b.Cluster, 200), b.ListNodes(wire.RoleGateway)[1]
 	gateway.Stop()
 	b.StartNodes(gateway)
@@ -164,7 +164,7 @@ func TestHAProxyReturnsBucketsGradually(t *testing.T) {
 
 func TestHAProxySpreadsBusyBucket(t *testing.T) {
 	t.Parallel()
-	b := startBalancer(t, startRoutedCluster(t, 6))
+	b := startBalancer(startRoutedCluster(t, 6))
 	clients := make([]harness.S3Client, 16)
 	for index := range clients {
 		clients[index] = b.newClient(true)
@@ -182,7 +182,7 @@ func TestHAProxySpreadsBusyBucket(t *testing.T) {
 func TestHAProxyEndsAMigrationRequestAtAPausedGateway(t *testing.T) {
 	t.Parallel()
 	// The gateway stays in rotation, so that the request reaches it however late it is sent.
-	b := startBalancer(t, startRoutedCluster(t, 1), "set-timeout server 40s", "set-timeout server 1s", "fall 3", "fall 1000", "timeout connect 3s", "timeout connect 6m")
+	b := startBalancer(startRoutedCluster(t, 1), "set-timeout server 40s", "set-timeout server 1s", "fall 3", "fall 1000", "timeout connect 3s", "timeout connect 6m")
 	client := b.newClient(true).Options().HTTPClient
 	gateway := b.ListNodes(wire.RoleGateway)[0]
 	defer gateway.Resume()
@@ -214,7 +214,7 @@ func TestHAProxyEndsAMigrationRequestAtAPausedGateway(t *testing.T) {
 
 func TestHAProxyMovesUsersFromAGatewayWithoutStorage(t *testing.T) {
 	t.Parallel()
-	b := startBalancer(t, harness.Start(t, harness.Options{
+	b := startBalancer(harness.Start(t, harness.Options{
 		KeyNodeCount: 3, GatewayCount: 2, HTTPS: true, Partitionable: true,
 		ExtraArguments: map[wire.Role][]string{wire.RoleGateway: {"--domain=" + gatewayDomain}},
 	}))
@@ -241,7 +241,7 @@ func TestHAProxyMovesUsersFromAGatewayWithoutStorage(t *testing.T) {
 
 func TestHAProxyUsesAllGatewaysIfNoneIsReady(t *testing.T) {
 	t.Parallel()
-	b := startBalancer(t, startRoutedCluster(t, 2, "--drain-delay=10m"))
+	b := startBalancer(startRoutedCluster(t, 2, "--drain-delay=10m"))
 	client, userIDs, gateways := b.newClient(true), createUsers(b.Cluster, 60), b.ListNodes(wire.RoleGateway)
 	// A stopping gateway fails /readyz, and serves until its drain delay has passed.
 	harness.ApplyToNodes(gateways, (*harness.Node).BeginStop)
