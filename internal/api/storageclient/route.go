@@ -16,6 +16,9 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
+// slowLeaderCheckInterval spaces the calls that ask another replica whether a slow leader has handed over.
+const slowLeaderCheckInterval = 200 * time.Millisecond
+
 // route is a client's state for one partition.
 type route struct {
 	client    *Client
@@ -27,6 +30,8 @@ type route struct {
 
 	mutex  sync.Mutex
 	leader wire.NodeID
+	// slowLeaderCheckedAt is when a call last went to another replica because leader was slow.
+	slowLeaderCheckedAt time.Time
 	// seen is the latest position in any reply.
 	seen storageapi.PartitionPosition
 	// observed is the latest entry in any reply to a gateway.
@@ -190,7 +195,8 @@ func (r *route) listNodes() []wire.NodeID {
 	return r.client.placement.GetMap().GetPartition(r.partition).Nodes
 }
 
-// selectNode returns the presumed leader, or zero if the partition has no nodes.
+// selectNode returns the presumed leader, or zero if the partition has no nodes. A slow leader has probably handed
+// over, and would say so slowly. So a healthy replica is asked first, which serves the call or names the leader.
 func (r *route) selectNode() wire.NodeID {
 	nodes := r.listNodes()
 	if len(nodes) == 0 {
@@ -201,8 +207,24 @@ func (r *route) selectNode() wire.NodeID {
 	if !slices.Contains(nodes, r.leader) {
 		r.leader = nodes[0]
 	}
+	if r.isSlow(r.leader) && time.Since(r.slowLeaderCheckedAt) >= slowLeaderCheckInterval {
+		r.slowLeaderCheckedAt = time.Now()
+		if index := slices.IndexFunc(nodes, r.isHealthy); index >= 0 {
+			r.leader = nodes[index]
+		}
+	}
 	return r.leader
 }
+
+func (r *route) hasFailed(node wire.NodeID) bool {
+	return r.client.endpoint.GetHealth(node).HasFailed(time.Now())
+}
+
+func (r *route) isSlow(node wire.NodeID) bool {
+	return r.client.endpoint.GetHealth(node).GetReport(time.Now()).Slowness != peerhealth.NotSlow
+}
+
+func (r *route) isHealthy(node wire.NodeID) bool { return !r.hasFailed(node) && !r.isSlow(node) }
 
 // recordFailure moves on from node: to the leader that err names, or else to the
 // next replica. It skips a node that has failed or is slow, since each call to one may cost a ping timeout.
@@ -213,14 +235,10 @@ func (r *route) recordFailure(node wire.NodeID, err error) {
 	nodes := r.listNodes()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	hasFailed := func(candidate wire.NodeID) bool { return r.client.endpoint.GetHealth(candidate).HasFailed(time.Now()) }
-	isSlow := func(candidate wire.NodeID) bool {
-		return r.client.endpoint.GetHealth(candidate).GetReport(time.Now()).Slowness != peerhealth.NotSlow
-	}
 	if r.leader != node || len(nodes) == 0 {
 		return
 	}
-	if hint := wire.GetLeaderHint(err); slices.Contains(nodes, hint) && !hasFailed(hint) {
+	if hint := wire.GetLeaderHint(err); slices.Contains(nodes, hint) && !r.hasFailed(hint) {
 		r.leader = hint
 		return
 	}
@@ -229,7 +247,7 @@ func (r *route) recordFailure(node wire.NodeID, err error) {
 		r.client.endpoint.GetHealth(node).RequestProbes(time.Now())
 	}
 	next := slices.Index(nodes, node) + 1
-	if hasFailed(nodes[next%len(nodes)]) || isSlow(nodes[next%len(nodes)]) {
+	if !r.isHealthy(nodes[next%len(nodes)]) {
 		next++
 	}
 	r.leader = nodes[next%len(nodes)]

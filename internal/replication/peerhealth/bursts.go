@@ -12,7 +12,7 @@ const (
 	// A burst follows the probe of a round with burstProbeCount copies, evenly spaced. A lost packet delays all later ones
 	// on its connection, so the next probes are then late as often as the requests on a busy link. Without bursts, 5% of
 	// packet loss takes seconds to show on a link with little traffic (journal/peer-health.md).
-	burstProbeCount = 4
+	burstProbeCount = 9
 	burstSpacing    = roundDuration / (burstProbeCount + 1)
 	// maxBurstPendingCount unanswered probes of a node end its bursts, because its connection has stalled anyway.
 	maxBurstPendingCount = 3
@@ -21,7 +21,7 @@ const (
 // needsBurstLocked reports whether t is in doubt, and has too few probers for their probes alone to show packet loss.
 func (g *probeGroup) needsBurstLocked(t *target, now time.Time) bool {
 	report, m := t.peer.GetReport(now), g.monitor
-	isDecided := report.Slowness != NotSlow || t.peer.isSilent() || m.readiness.getState(now) == gatewayUnready
+	isDecided := report.Slowness != NotSlow && !report.IsRecovering || t.peer.isSilent() || m.readiness.getState(now) == gatewayUnready
 	isCostly := g.jitter.isSaturated() || report.proberCount >= sufficientProberCount || len(t.pendingSince) > maxBurstPendingCount
 	return !isDecided && !isCostly && (t.isUnsettled(now) || g.suspectsOwnLinkLocked(now))
 }

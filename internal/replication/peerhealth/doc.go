@@ -13,8 +13,9 @@
 // A round probes up to nine nodes at once: six in turn, and three that have failed or were late. Ten rounds a second
 // follow while a node is in doubt. Rounds are spaced further if a node would get over 500 probes a second, so the cost
 // for one node does not grow with the cluster. Probes use the connections that requests use. A node in doubt with
-// under 32 probers gets each probe five times, 20 ms apart, so that packet loss shows even on an idle link. Probes
-// take about 1% of a core on an idle gateway, and 0.2% on an idle storage node.
+// under 32 probers gets each probe ten times, 10 ms apart, so that packet loss shows even on an idle link. So does one
+// whose verdict has outlasted its evidence. Probes take about 1% of a core on an idle gateway, and 0.2% on an idle
+// storage node.
 //
 // # Slow nodes
 //
@@ -38,9 +39,10 @@
 //     peer passes that on: a gateway (a storage node) cannot reach it.
 //
 // A slow node transfers each partition, the key service and the controller to a caught-up voter that is less slow and
-// has no worse disk. If its peers answer it after 150 ms or more, it steps down instead, because an election among the
-// others is quicker than a transfer. It campaigns 1 s later than others, no preference returns a leadership to it, and
-// downloads avoid it. If no voter is better, nothing moves.
+// has no worse disk. If its peers answer it after 150 ms or more, or their answers stall, it steps down instead,
+// because an election among the others is quicker than a transfer. It campaigns 1 s later than others, no preference
+// returns a leadership to it, and downloads avoid it. Gateways ask another replica whether it still leads. If no voter
+// is better, nothing moves.
 //
 // If a slow leader recovers within 10 s after its handover, the group's own load is the likely cause. The other voters
 // then postpone their handovers of that group by 30 s, and by 2, 8 and 10 minutes as further leaders recover. A slow

@@ -179,12 +179,13 @@ func (m *Monitor) GetTypicalRoundTripTime(role wire.Role) time.Duration {
 	return 0
 }
 
-// ArePeersDelayed reports whether a typical peer currently answers later than any supported distance explains.
+// ArePeersDelayed reports whether a typical peer currently answers later than any supported distance explains,
+// or the answer of some peer has stalled recently, as with packet loss.
 func (m *Monitor) ArePeersDelayed() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	peers := m.getPeerGroupLocked()
-	return peers != nil && peers.isDelayed
+	return peers != nil && (peers.isDelayed || len(peers.stalls) > 0)
 }
 
 // GetLatency returns the time of a round trip to a typical peer plus a log sync, or zero if no sync is recent.

@@ -60,6 +60,10 @@ func (t *target) isUnsettled(now time.Time) bool {
 		return t.failedRoundCount <= minFailedRoundCount
 	}
 	report := t.peer.GetReport(now)
+	if report.IsRecovering {
+		// Without requests and bursts, packet loss stalls too few probes, so the verdict would end before its cause.
+		return report.proberCount < sufficientProberCount
+	}
 	// On saturated hosts, an opinion needs more late samples than history.isUnsettled covers.
 	isUndecided := t.opinion == opinionNormal && t.history.countSamples(lateExcess, unsettledLength) > 0
 	return report.Slowness == NotSlow && (t.isLost(now) || isUndecided || t.history.isUnsettled() || report.isDoubted)
