@@ -97,3 +97,9 @@ The last four full runs took 18, 22 (ended by hand), 15 and 12.5 minutes, and ha
 
 `TestOnlyTheFaultyNodeIsBlamed/small/delayed_gateway` allows 2 s. In 4,000 runs the verdict came after 1.2 to 1.6 s in 3,973, and before 1.9 s in the other 27. In 600 earlier runs the latest came after 1.9 s.
 None failed, so the test and the product are unchanged.
+
+## After 0.6.0
+
+The open failures above have their causes in [K67](K67-wait-in-an-overload.md), [K68](K68-handover-under-packet-loss.md) and [K69](K69-request-at-a-former-leader.md).
+
+- **`TestWriteDuringSyncIsKept` never saw MinIO create its bucket.** An earlier attempt had created it, and every later one got `BucketAlreadyOwnedByYou`. The harness now accepts that answer.

@@ -59,8 +59,12 @@ func startMinIOAt(t testing.TB, executable, address, accessKey, secretKey, bucke
 			exitError = result
 			return nil
 		default:
-			return s3Client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{})
 		}
+		err := s3Client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{})
+		if minio.ToErrorResponse(err).Code == "BucketAlreadyOwnedByYou" {
+			return nil // An attempt during MinIO's start has failed after creating it.
+		}
+		return err
 	})
 	return exitError
 }
