@@ -15,7 +15,7 @@ func TestHealthyReplicaIsAskedBeforeASlowLeader(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		const slowLeader, failedFollower, healthyFollower = wire.NodeID(1), wire.NodeID(2), wire.NodeID(3)
 		gateway := transporttest.NewNetwork(t).AddEndpoint("gateway", wire.RoleGateway)
-		assignment := placement.Assignment{Target: []wire.ReplicaID{slowLeader.Replica(1), failedFollower.Replica(1), healthyFollower.Replica(1)}}
+		assignment := placement.Assignment{Target: []wire.ReplicaID{wire.NewReplicaID(slowLeader, 1), wire.NewReplicaID(failedFollower, 1), wire.NewReplicaID(healthyFollower, 1)}}
 		r := newRoute(New(gateway, placement.NewStaticWatcher(1, assignment)), 0)
 		requireNode := func(expected wire.NodeID) {
 			t.Helper()
