@@ -61,7 +61,7 @@ func (c *Clients) GetParsedDefaults() *ParsedDefaults {
 // ParseStoredDefaults decodes state. If state is malformed, it logs the error and returns no rules.
 func (c *Clients) ParseStoredDefaults(state *adminapi.BucketDefaultsState) *ParsedDefaults {
 	generations, historyErr := storageapi.ParseRuleHistory(state.RuleHistory)
-	defaults, err := validation.ParseBucketDefaults(DescribeDefaults(state).Document)
+	defaults, err := validation.ParseStoredBucketDefaults(DescribeDefaults(state).Document)
 	history := legacy.History{Generations: generations, FrozenCount: state.FrozenGenerationCount}
 	if err := cmp.Or(historyErr, err, json.Unmarshal([]byte(cmp.Or(state.ReplacedRules, "null")), &history.Replaced)); err != nil {
 		c.Logger.Error("ignoring bucket defaults that this release cannot parse", "error", err)

@@ -35,10 +35,11 @@ func CountNodes(document []byte) int {
 	return nodeCount
 }
 
-// Decode unmarshals body into document, or returns model.ErrMalformedXML.
+// Decode unmarshals body into document, a pointer to a struct. It returns model.ErrMalformedXML also for what
+// encoding/xml would drop or replace with a zero value; see strictReader.
 func Decode(body []byte, document any) (err error) {
 	// The decoder's copies of names are then zeroed by the next garbage collection.
-	keymem.Protect(func() { err = xml.Unmarshal(body, document) })
+	keymem.Protect(func() { err = decodeStrictly(body, document) })
 	if err != nil {
 		return model.ErrMalformedXML.WithMessage("The XML is invalid: %q.", err)
 	}

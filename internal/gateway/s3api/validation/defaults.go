@@ -1,16 +1,25 @@
 package validation
 
 import (
-	"bytes"
 	"encoding/json"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/sys/strictjson"
 )
 
 // ParseBucketDefaults validates and decodes a JSON object with the optional members
 // "CORSRules" and "Rules", each as the AWS CLI takes it for one bucket, and "Quota".
-func ParseBucketDefaults(document []byte) (defaults model.BucketDefaults, err error) {
+func ParseBucketDefaults(document []byte) (model.BucketDefaults, error) {
+	return parseBucketDefaults(document, true)
+}
+
+// ParseStoredBucketDefaults is ParseBucketDefaults for a document that an earlier release may have accepted.
+func ParseStoredBucketDefaults(document []byte) (model.BucketDefaults, error) {
+	return parseBucketDefaults(document, false)
+}
+
+func parseBucketDefaults(document []byte, isStrict bool) (defaults model.BucketDefaults, err error) {
 	var input struct {
 		CORSRules []struct {
 			ID                                                            string
@@ -20,10 +29,15 @@ func ParseBucketDefaults(document []byte) (defaults model.BucketDefaults, err er
 		Rules []lifecycleRuleInput
 		Quota adminapi.Quota
 	}
-	decoder := json.NewDecoder(bytes.NewReader(document))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&input); err != nil {
+	decode := json.Unmarshal
+	if isStrict {
+		decode = strictjson.Decode
+	}
+	if err := decode(document, &input); err != nil {
 		return defaults, model.ErrInvalidArgument.WithMessage("The defaults are not the expected JSON: %v.", err)
+	}
+	if err := checkConjunctions(input.Rules); err != nil && isStrict {
+		return defaults, err
 	}
 	if len(input.CORSRules) > MaxCORSRuleCount || len(document) > MaxCORSDocumentBytes {
 		return defaults, model.ErrInvalidArgument.WithMessage("The defaults exceed %d CORS rules or %d bytes.", MaxCORSRuleCount, MaxCORSDocumentBytes)

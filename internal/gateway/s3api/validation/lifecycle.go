@@ -41,7 +41,7 @@ type lifecycleRuleInput struct {
 }
 
 type predicatesInput struct {
-	Prefix                                    string
+	Prefix                                    *string
 	ObjectSizeGreaterThan, ObjectSizeLessThan *int64
 }
 
@@ -67,33 +67,24 @@ func ParseLifecycle(document []byte) ([]model.LifecycleRule, error) {
 		XMLName xml.Name             `xml:"LifecycleConfiguration"`
 		Rules   []lifecycleRuleInput `xml:"Rule"`
 	}
-	// encoding/xml keeps the last of repeated elements, and a lost predicate would
-	// expire more than the rule selects.
-	var repeated struct {
-		Rules []struct {
-			Prefix, Expiration []struct{}
-			Filter             []struct {
-				Prefix, Tag []struct{}
-				And         []struct{ Prefix []struct{} }
-			}
-		} `xml:"Rule"`
-	}
-	if err := cmp.Or(s3xml.Decode(document, &request), s3xml.Decode(document, &repeated)); err != nil {
+	if err := s3xml.Decode(document, &request); err != nil {
 		return nil, err
 	}
-	for index, rule := range repeated.Rules {
-		maxCount := max(len(rule.Prefix), len(rule.Expiration), len(rule.Filter))
-		for _, filter := range rule.Filter {
-			maxCount = max(maxCount, len(filter.Prefix), len(filter.Tag), len(filter.And))
-			for _, conjunction := range filter.And {
-				maxCount = max(maxCount, len(conjunction.Prefix))
-			}
-		}
-		if maxCount > 1 {
-			return nil, model.ErrMalformedXML.WithMessage("Rule %d repeats an element. Several tags belong in one And.", index+1)
-		}
+	if err := checkConjunctions(request.Rules); err != nil {
+		return nil, err
 	}
 	return convertLifecycle(request.Rules)
+}
+
+// checkConjunctions refuses an And without a predicate or with an empty list of tags, which would select more than its author meant.
+func checkConjunctions(inputs []lifecycleRuleInput) error {
+	for index := range inputs {
+		all := inputs[index].Filter.And
+		if all != nil && len(all.Tags)+len(all.Unknown) == 0 && (all.Tags != nil || all.predicatesInput == predicatesInput{}) {
+			return model.ErrMalformedXML.WithMessage("Rule %d has an empty And or Tags. An empty Filter selects all objects.", index+1)
+		}
+	}
+	return nil
 }
 
 func convertLifecycle(inputs []lifecycleRuleInput) (rules []model.LifecycleRule, _ error) {
@@ -128,12 +119,12 @@ func (r *lifecycleRuleInput) convertFilter(rule *model.LifecycleRule) error {
 		return err
 	}
 	legacyPrefix := *cmp.Or(r.Prefix, new(""))
-	filterCount := CountTrue(filter.Prefix != "", filter.Tag != nil, filter.And != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil)
+	filterCount := CountTrue(*cmp.Or(filter.Prefix, new("")) != "", filter.Tag != nil, filter.And != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil)
 	rule.HasLegacyPrefix = r.Prefix != nil && filterCount == 0
 	if filterCount+CountTrue(legacyPrefix != "") > 1 {
 		return model.ErrMalformedXML.WithMessage("Rule %q has several predicates, which belong in Filter.And.", r.ID)
 	}
-	rule.Prefix, rule.SizeGreaterThan, rule.SizeLessThan = cmp.Or(all.Prefix, legacyPrefix), all.ObjectSizeGreaterThan, all.ObjectSizeLessThan
+	rule.Prefix, rule.SizeGreaterThan, rule.SizeLessThan = cmp.Or(*cmp.Or(all.Prefix, new("")), legacyPrefix), all.ObjectSizeGreaterThan, all.ObjectSizeLessThan
 	lower, upper := *cmp.Or(rule.SizeGreaterThan, new(int64(0))), rule.SizeLessThan
 	if lower < 0 || upper != nil && *upper <= lower {
 		return model.ErrInvalidArgument.WithMessage("Rule %q has a negative size, or an ObjectSizeLessThan that does not exceed its ObjectSizeGreaterThan.", r.ID)

@@ -49,13 +49,14 @@ func ParseTagging(document []byte, maxCount int) ([]model.Field, error) {
 	var request struct {
 		XMLName xml.Name `xml:"Tagging"`
 		TagSet  *struct {
-			Tags []tagInput `xml:"Tag"`
+			Tags    []tagInput      `xml:"Tag"`
+			Unknown []s3xml.Element `xml:",any"`
 		}
 	}
 	if err := s3xml.Decode(document, &request); err != nil {
 		return nil, err
 	}
-	if request.TagSet == nil {
+	if request.TagSet == nil || len(request.TagSet.Unknown) > 0 {
 		return nil, model.ErrMalformedXML
 	}
 	return convertTags(request.TagSet.Tags, maxCount)
