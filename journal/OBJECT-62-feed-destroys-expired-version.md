@@ -11,5 +11,6 @@
 - **Wrong first design:** refusing every record without its `BlobRefs` blocks all writes of a key that is already broken, because each moves that version. A record that storage itself has in that form may now move within its object.
 - **Limit:** a multipart object that is smaller than its own encrypted headers and tags looks like an inline one without the key. Only `backup verify --decrypt` reports it.
 - **Test:** `TestVersionThatTheFeedHasBrokenIsReportedAndRepaired` in test/gateway, which starts with 0.6.0, `TestDefaultRestoreReplacesADamagedRecordAndKeepsNewerWrites` in test/manifests, and both scripts of the tester.
-  Every simulation now searches all logs for a write without its `BlobRefs`. Its feed scenarios alternate bodies on both sides of 64 KiB, and read every version at the end. With the fix reverted, `TestFeedReportsTagsExpiryRestoresAndMerges` fails. The model test orders its comparisons by seed.
+  Every simulation now searches all logs for a write without its `BlobRefs`. Its feed scenarios alternate bodies on both sides of 64 KiB, and read every version at the end. With the fix reverted, `TestFeedReportsTagsExpiryRestoresAndMerges` fails. The model test orders its comparisons by seed, and one of them is the first pass of a new device. Twelve random seeds of 40 steps did not find the reverted fix, so a fixed script, `expiry`, now does.
+  Moving the old device's comparison first failed on a correct cluster, because an expiry is a change only once it is committed.
 - **Cost:** a restore reads the existing records of its users once. A feed page grows by the `BlobRefs`.

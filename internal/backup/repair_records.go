@@ -89,7 +89,7 @@ func isCopyOfWrite(copied, damaged *export.Version) bool {
 	switch {
 	case storageapi.IsUploadKey(copied.Key) || storageapi.IsUploadKey(damaged.Key):
 		return slices.Equal(copied.Key, damaged.Key) && actual.Stamps.Write == expected.Stamps.Write
-	case hasVersionID(copied) && hasVersionID(damaged) && !(copied.Label.ID.IsNull() && damaged.Label.ID.IsNull()):
+	case hasVersionID(copied) && hasVersionID(damaged) && (!copied.Label.ID.IsNull() || !damaged.Label.ID.IsNull()):
 		return copied.Label.ID == damaged.Label.ID
 	case actual.ContentSize != 0 && expected.ContentSize != 0 && actual.ContentSize != expected.ContentSize:
 		return false

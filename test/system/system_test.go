@@ -103,6 +103,12 @@ func TestClusterMatchesModel(t *testing.T) {
 			r.script = keyServiceScript
 			r.runSteps(len(r.script))
 		})
+		t.Run("expiry", func(t *testing.T) {
+			t.Parallel()
+			r := startRun(t, executable, 1, append(slices.Clip(steps), trashStep))
+			r.script = []string{trashStep.name, "pass days", "pass days"}
+			r.runSteps(len(r.script))
+		})
 	}
 }
 
