@@ -19,10 +19,14 @@ const (
 	DiskLow
 	// DiskUnusable means that the disk is full or hung, so its node cannot take writes as a leader.
 	DiskUnusable
+	// DiskExhausted is DiskUnusable, and has no room for delete markers either. It needs wire.ClusterVersion6.
+	DiskExhausted
 )
 
-// IsBetterThan is false if either state is unknown.
-func (s DiskState) IsBetterThan(other DiskState) bool { return s != DiskUnknown && s < other }
+// IsBetterThan is false if either state is unknown, or if neither disk can take writes.
+func (s DiskState) IsBetterThan(other DiskState) bool {
+	return s != DiskUnknown && s < min(other, DiskUnusable)
+}
 
 // Slowness says why a node should not lead. Of two values, the greater is the worse.
 type Slowness uint8
@@ -88,7 +92,7 @@ type message struct {
 }
 
 // encodedDiskStates is indexed by the encoded state.
-var encodedDiskStates = []DiskState{DiskHealthy, DiskUnusable, DiskLow, DiskUnknown}
+var encodedDiskStates = []DiskState{DiskHealthy, DiskUnusable, DiskLow, DiskUnknown, DiskExhausted}
 
 // slowLegacyLatency keeps a leader of release 0.5.0 from returning a partition to a slow node, which would hand it back.
 const slowLegacyLatency = 10 * time.Second

@@ -23,7 +23,7 @@ const (
 // isFitToLead reports whether a voter with report may replace a leader with own, if nothing else requires a change.
 func isFitToLead(report, own peerhealth.Report) bool {
 	// With an unusable disk no majority has space, so the leader protects the reserves.
-	return report.Slowness == peerhealth.NotSlow && own.Disk != peerhealth.DiskUnusable && !own.Disk.IsBetterThan(report.Disk)
+	return report.Slowness == peerhealth.NotSlow && own.Disk < peerhealth.DiskUnusable && !own.Disk.IsBetterThan(report.Disk)
 }
 
 // isCaughtUp reports whether node is a voter that lags neither in the group with status nor, as one of catchingUp, in another.

@@ -39,7 +39,7 @@ func (r *replica) superviseMove(status multiraft.Status, disk peerhealth.DiskSta
 		r.move = moveTimer{}
 	case r.move.startedAt.IsZero() || r.move.version != r.Version:
 		r.move = moveTimer{version: r.Version, startedAt: now, checkedAt: now}
-	case !status.IsLeader && disk != peerhealth.DiskUnusable && now.Sub(r.move.checkedAt) >= takeoverDelay:
+	case !status.IsLeader && disk < peerhealth.DiskUnusable && now.Sub(r.move.checkedAt) >= takeoverDelay:
 		r.move.checkedAt = now
 		r.group.RequestTakeover()
 	}

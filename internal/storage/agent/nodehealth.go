@@ -22,7 +22,7 @@ func startNodeHealth(endpoint *transport.Endpoint, server *partition.Server, dis
 	h.setPeers(nil)
 	endpoint.GetMonitor().SetDiskReporter(func() peerhealth.DiskState {
 		if disk.GetHealth().Problem != "" {
-			return peerhealth.DiskUnusable
+			return max(server.GetDiskState(), peerhealth.DiskUnusable)
 		}
 		return server.GetDiskState()
 	})

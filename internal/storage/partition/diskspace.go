@@ -29,6 +29,10 @@ func classifyFreeDisk(freeBytes, reservedBytes int64, previous peerhealth.DiskSt
 func (s *Server) recordFreeDisk(freeBytes int64) {
 	previous := s.GetDiskState()
 	state := classifyFreeDisk(freeBytes, s.config.ReservedDiskBytes, previous)
+	// As for new data, a follower keeps a quarter of the reserve more than a leader, whose knowledge of it lags.
+	if freeBytes < s.config.ReservedDiskBytes*3/4 && s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion6 {
+		state = peerhealth.DiskExhausted
+	}
 	if state != previous {
 		s.diskStateChangedAt.Store(new(time.Now()))
 	}
@@ -60,9 +64,9 @@ func (r *replica) checkLeaderDisk(reservedBytes int64) error {
 	s, status := r.server, r.group.GetStatus()
 	if s.freeDiskBytes.Load() >= reservedBytes {
 		if isDeletion := reservedBytes < s.config.ReservedDiskBytes; isDeletion {
-			return nil
+			return s.checkFollowerDisks(status, peerhealth.DiskExhausted)
 		}
-		return s.checkFollowerDisks(status)
+		return s.checkFollowerDisks(status, peerhealth.DiskUnusable)
 	}
 	if successor := s.FindVoterWithBetterDisk(r.partition.ID(), status, peerhealth.DiskUnusable); successor != 0 {
 		r.group.TransferLeadership(successor)
@@ -74,15 +78,15 @@ func (r *replica) checkLeaderDisk(reservedBytes int64) error {
 	return s.checkFreeDisk(reservedBytes)
 }
 
-// checkFollowerDisks refuses new data whose commit needs a follower with an unusable disk.
+// checkFollowerDisks refuses new data whose commit needs a follower whose disk is in fullState or worse.
 // A follower appends whatever it receives, and closes its store once the disk is full.
-func (s *Server) checkFollowerDisks(status multiraft.Status) error {
+func (s *Server) checkFollowerDisks(status multiraft.Status, fullState peerhealth.DiskState) error {
 	now, voters := time.Now(), status.Membership.Voters
 	unusableCount, failedCount := 0, 0
 	for _, voter := range voters {
 		switch health := s.config.Endpoint.GetHealth(voter.Node()); {
 		case voter == status.Replica:
-		case health.GetReport(now).Disk == peerhealth.DiskUnusable:
+		case health.GetReport(now).Disk >= fullState:
 			unusableCount++
 		case slices.Contains(status.Lagging, voter) && (health.HasFailed(now) || health.GetReport(now).Disk == peerhealth.DiskUnknown):
 			failedCount++
@@ -101,7 +105,7 @@ func (s *Server) awaitsSuccessor(voters []wire.ReplicaID) bool {
 		return false
 	}
 	candidates := slices.DeleteFunc(slices.Clone(voters), func(voter wire.ReplicaID) bool {
-		return voter.Node() == s.config.Endpoint.ID() || s.getPeerDiskState(voter) == peerhealth.DiskUnusable
+		return voter.Node() == s.config.Endpoint.ID() || s.getPeerDiskState(voter) >= peerhealth.DiskUnusable
 	})
 	return len(candidates) > len(voters)/2
 }
@@ -120,5 +124,5 @@ func (s *Server) checkFreeDisk(reservedBytes int64) error {
 
 // ShouldDeferCampaign implements statemachine.CampaignGate.
 func (r *replica) ShouldDeferCampaign() bool {
-	return r.server.GetDiskState() == peerhealth.DiskUnusable
+	return r.server.GetDiskState() >= peerhealth.DiskUnusable
 }

@@ -43,7 +43,7 @@ func (r *replica) listPeers() (peers, voters []wire.ReplicaID) {
 	var healthyPeers, failedPeers []wire.ReplicaID
 	for _, peer := range peers {
 		health := r.server.config.Endpoint.GetHealth(peer.Node())
-		if health.HasFailed(time.Now()) || health.GetReport(time.Now()).Disk == peerhealth.DiskUnusable {
+		if health.HasFailed(time.Now()) || health.GetReport(time.Now()).Disk >= peerhealth.DiskUnusable {
 			failedPeers = append(failedPeers, peer)
 		} else {
 			healthyPeers = append(healthyPeers, peer)
