@@ -35,7 +35,7 @@ var (
 	errKMSDryRun     = model.NewError(http.StatusBadRequest, "DryRunOperationException", "The request would have succeeded, but DryRun is set.")
 	errKMSOperation  = model.NewError(http.StatusBadRequest, "UnsupportedOperationException", "The only supported KMS actions are Encrypt, Decrypt and GenerateDataKey.")
 
-	kmsAliasPattern = regexp.MustCompile(`^(?:arn:aws:kms:[a-z0-9-]*:[0-9]*:)?alias/(.*)$`)
+	kmsAliasPattern = regexp.MustCompile(`^(?:arn:aws[a-z-]*:kms:[a-z0-9-]*:[0-9]*:)?alias/(.*)$`)
 )
 
 // kmsOperations maps the name of each operation to the function that returns the fields of its response.

@@ -42,6 +42,8 @@ type connection struct {
 	// Without mayBlock, Read fails with eventloop.ErrWouldBlock, and Write adds to unsent, instead of waiting.
 	mayBlock bool
 	unsent   []byte
+	// hasSkippedLineEnd means that skipLineEnd has discarded the one empty line that may precede the next request.
+	hasSkippedLineEnd bool
 	// arrivedAt is when the machine received the input of the last Read, or the zero time.
 	arrivedAt time.Time
 

@@ -58,7 +58,10 @@ func (c *connection) Prefetch(depth int) {
 func (s *requestState) findRequest() bool {
 	c := s.connection
 	c.mayBlock = false
-	_, err := s.reader.Peek(1)
+	first, err := s.reader.Peek(1)
+	if err == nil && first[0] == lineEnd[0] && !c.hasSkippedLineEnd {
+		err = s.skipLineEnd()
+	}
 	switch {
 	case err == nil:
 		c.startPhase(true)
@@ -70,6 +73,19 @@ func (s *requestState) findRequest() bool {
 		s.closeConnection()
 	}
 	return false
+}
+
+// skipLineEnd discards the extra CRLF with which some clients end a body, and fails unless more input follows.
+func (s *requestState) skipLineEnd() error {
+	if input, _ := s.reader.Peek(len(lineEnd)); string(input) == lineEnd {
+		_, _ = s.reader.Discard(len(lineEnd)) // Buffered bytes cannot fail.
+		s.connection.hasSkippedLineEnd = true
+	}
+	if s.reader.Buffered() == 0 {
+		s.wipeInput()
+	}
+	_, err := s.reader.Peek(1)
+	return err
 }
 
 // bufferHead reports whether the whole head of the request has arrived. TLS delivers one record for each read.

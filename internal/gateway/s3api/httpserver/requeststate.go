@@ -98,10 +98,10 @@ func (s *requestState) beginRequest() {
 
 func (s *requestState) readRequest() (options connectionOptions, err error) {
 	s.request.Method = ""
-	if s.head, err = appendLines(s.head[:0], &s.reader); err == nil && len(s.head) == 0 {
-		s.head, err = appendLines(s.head, &s.reader) // Some clients end a body with an extra CRLF.
+	if s.head, err = appendLines(s.head[:0], &s.reader); err == nil && len(s.head) == 0 && !s.connection.hasSkippedLineEnd {
+		s.head, err = appendLines(s.head, &s.reader) // The CRLF of skipLineEnd has arrived in two parts.
 	}
-	if err != nil {
+	if s.connection.hasSkippedLineEnd = false; err != nil {
 		return options, err
 	}
 	if s.request.ArrivedAt = s.connection.arrivedAt; s.isPipelined {
