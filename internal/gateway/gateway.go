@@ -154,6 +154,7 @@ func newBackend(config Config) *backend {
 	config = config.withDefaultCacheSizes(heap.ReadMemoryLimit())
 	b := new(backend)
 	b.BucketBackend, b.UploadExpiry = &buckets.Service{Store: &b.Store}, config.UploadExpiry
+	b.ExpireDueEntries = objects.ExpireDueEntries
 	b.Initialize()
 	b.Clients = cluster.Clients{
 		Endpoint:   config.Endpoint,

@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -23,5 +27,50 @@ func TestTokenOutlastsTheDeletionOfItsBucket(t *testing.T) {
 		if body, err := s3Client.Get(ctx, userID, "note"); err != nil || string(body) != "new" {
 			c.t.Errorf("note after the retry = %q, %v, expected the newer write", body, err)
 		}
+	})
+}
+
+func TestBatchThatOnlyReadsHonorsItsTokenWithinTheQuota(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		ctx, userID := c.t.Context(), "halina"
+		readNote := func(token string, count int) ([]client.BatchResult, error) {
+			operations := slices.Repeat([]client.BatchOperation{{Type: client.BatchGet, Key: "note"}}, count)
+			return c.admin.RunBatch(ctx, userID, client.BatchRequest{IdempotencyToken: token, Operations: operations})
+		}
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		c.expectPut(userID, "note", 10_000, "")
+		testutil.RequireNoError(c.t, c.admin.SetQuota(ctx, userID, client.Quota{Bytes: new(int64(10_000))}))
+		testutil.RequireValue(readNote("first", 1))
+		if _, err := readNote("large", 40); !errors.Is(err, client.ErrQuota) {
+			c.t.Errorf("a token for a response of 400 KB = %v, expected ErrQuota", err)
+		}
+		c.expectPut(userID, "note", 1, "")
+		if results, err := readNote("first", 1); err != nil || len(results[0].Body) != 10_000 {
+			c.t.Errorf("the repetition fails with %v, or differs from the first response", err)
+		}
+		if _, err := readNote("first", 2); !errors.Is(err, client.ErrInvalid) {
+			c.t.Errorf("another request with the token = %v, expected ErrInvalid", err)
+		}
+	})
+}
+
+func TestCompletionCanBeRepeatedAfterItsVersionIsGone(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		ctx, s3Client, userID, key := c.t.Context(), c.newS3Client(0), "halina", "video"
+		c.createVersionedUser(userID)
+		upload := testutil.RequireValue(s3Client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &userID, Key: &key}))
+		part := testutil.RequireValue(s3Client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: &userID, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader("part"),
+		}))
+		input := &s3.CompleteMultipartUploadInput{
+			Bucket: &userID, Key: &key, UploadId: upload.UploadId,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}},
+		}
+		first := testutil.RequireValue(s3Client.CompleteMultipartUpload(ctx, input))
+		testutil.RequireValue(s3Client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &userID, Key: &key, VersionId: first.VersionId}))
+		if repeated, err := s3Client.CompleteMultipartUpload(ctx, input); err != nil || *repeated.ETag != *first.ETag || *repeated.VersionId != *first.VersionId {
+			c.t.Errorf("the repetition = %+v, %v, expected %+v", repeated, err, first)
+		}
+		c.expectUsage("the repetition", client.Usage{User: userID})
 	})
 }

@@ -14,7 +14,7 @@
 //
 //   - The gateway's CPU. The wait is measured from the kernel's receipt of a request until the gateway reads it.
 //     Admission starts only with 256 waiting requests, and over 768 outstanding ones.
-//   - Each partition's writes, reads and scans, and the key lookups. The wait is measured in the gateway, behind a
+//   - Each partition's writes, reads, scans and feeds, and the key lookups. The wait is measured in the gateway, behind a
 //     window that bounds what is sent at once. Admission starts only with over 512 pending requests to storage, or
 //     lookups.
 //

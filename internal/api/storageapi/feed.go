@@ -12,7 +12,8 @@ const (
 	// MethodScanChanges takes the partition and a ChangeScan. The leader returns a ChangePage.
 	MethodScanChanges = wire.AgentMethodBase + 128 + iota
 	// MethodWatchUser takes the partition and a ChangeScan with only User and Since. The leader sends an empty
-	// reply once the user may have a change after Since, and at the latest after WatchLifetime.
+	// reply once the user may have a change after Since, and at the latest at the call's deadline or after WatchLifetime.
+	// A call ends the caller's earlier one for the user. From wire.ClusterVersion6 on, a one-way message only does that.
 	MethodWatchUser
 )
 

@@ -26,6 +26,8 @@ const (
 	classWrite requestClass = iota
 	classRead
 	classScan
+	// classFeed keeps the large pages of change feeds from causing refusals of listings.
+	classFeed
 	classCount
 )
 

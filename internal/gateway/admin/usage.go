@@ -13,12 +13,8 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/userdata"
 )
 
-const (
-	// usagePageEntryCount makes the totals of a smaller user's listing a snapshot of one moment.
-	usagePageEntryCount = 1 << 17
-	// minCountedRecords is the size from which a usage request gives a user a counter. Summing fewer records takes under a millisecond.
-	minCountedRecords = 1000
-)
+// minCountedRecords is the size from which a usage request gives a user a counter. Summing fewer records takes under a millisecond.
+const minCountedRecords = 1000
 
 func (h *handlers) handleGetUsage(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	usage := adminapi.Usage{User: request.PathValues["user"]}
@@ -29,7 +25,7 @@ func (h *handlers) handleGetUsage(ctx context.Context, request *model.AdminReque
 	defer cancel()
 	err := h.RunForUser(ctx, usage.User, func(r *userdata.Request) error {
 		if r.GetClusterVersion() < wire.ClusterVersion5 {
-			return visitVersions(r, func(entry *listing.Entry) { addToUsage(&usage, entry) })
+			return objects.VisitEntries(r, listing.ViewVersions, func(entry *listing.Entry) { addToUsage(&usage, entry) })
 		}
 		return readCounters(r, &usage)
 	})
@@ -42,9 +38,9 @@ func readCounters(r *userdata.Request, usage *adminapi.Usage) error {
 	if err != nil {
 		return err
 	}
-	rules, err := r.LoadExpiryRules()
-	if err == nil && (len(rules.Lifecycle) > 0 || !rules.AreApplied || r.GetBucketFlags().IsVersioned() && rules.NoncurrentDays > 0) {
-		if err = visitVersions(r, nil); err == nil {
+	mayHaveDue, err := r.MayHaveDueRecords()
+	if mayHaveDue {
+		if err = objects.ExpireDueEntries(r); err == nil {
 			counted, err = r.LoadUsage()
 		}
 	}
@@ -62,27 +58,6 @@ func readCounters(r *userdata.Request, usage *adminapi.Usage) error {
 		OpenUploads: counted.UploadCount, PartBytes: counted.PartBytes, QuotaBytes: quota.Bytes, QuotaObjects: quota.ObjectCount,
 	}
 	return err
-}
-
-// visitVersions expires the user's due versions, and passes the others to visit unless that is nil.
-func visitVersions(r *userdata.Request, visit func(*listing.Entry)) error {
-	query := listing.Query{MaxCount: usagePageEntryCount}
-	for {
-		var page listing.Page
-		if err := objects.ListPage(r, listing.ViewVersions, &query, &page); err != nil {
-			return err
-		}
-		var entry listing.Entry
-		for index := 0; visit != nil && index < page.GetEntryCount(); index++ {
-			page.ReadEntry(index, &entry)
-			visit(&entry)
-		}
-		if !page.Truncated {
-			return nil
-		}
-		page.ReadEntry(page.GetEntryCount()-1, &entry)
-		query.AfterName, query.AfterOrder = entry.Name, new(entry.Order)
-	}
 }
 
 func addToUsage(usage *adminapi.Usage, entry *listing.Entry) {

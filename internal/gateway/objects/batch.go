@@ -20,6 +20,9 @@ var (
 		storageapi.MaxCommitBytes>>20)
 )
 
+// maxUnchargedReadBytes is how much of the objects that a batch gets its token may keep outside the quota.
+const maxUnchargedReadBytes = 16 << 10
+
 // batch is one call of RunBatch. All its changes are one commit, which requires the revision of each record that it has read.
 type batch struct {
 	request *userdata.Request
@@ -29,6 +32,8 @@ type batch struct {
 	// tokenKey is valid if input.Token is not empty.
 	tokenKey envelope.RecordKey
 	records  recordSet
+	// readBytes is the size of the bodies and headers that the gets of the last plan have returned.
+	readBytes int64
 }
 
 // RunBatch implements model.BatchBackend.
@@ -38,18 +43,17 @@ func (s *Service) RunBatch(ctx context.Context, input model.BatchInput) error {
 			return errBatchNeedsUpgrade
 		}
 		writeIndex := slices.IndexFunc(input.Operations, func(operation model.BatchOperation) bool { return operation.Type.IsWrite() })
-		if writeIndex < 0 {
-			input.Token = ""
-		}
 		b := batch{request: r, input: &input}
 		if err := b.deriveKeys(); err != nil {
 			return err
 		}
-		if writeIndex < 0 {
-			return b.serveReads()
-		}
 		// The request returns to a pool, which must not keep a buffer of several MiB.
 		defer func() { r.Transaction = userdata.Transaction{} }()
+		if writeIndex < 0 && input.Token != "" && input.MayStoreReads {
+			return r.Transact(b.tokenKey.Object, b.planReads)
+		} else if writeIndex < 0 {
+			return b.planReads(nil)
+		}
 		return r.Transact(b.keys[writeIndex].Object, b.planCommit)
 	})
 }
@@ -86,12 +90,31 @@ func (b *batch) listReadKeys(isVersioned bool) (keys []envelope.RecordKey) {
 	return keys
 }
 
-func (b *batch) serveReads() (err error) {
+// planReads serves a batch that changes no object from a snapshot. It adds the record of the token to t, unless t is nil.
+func (b *batch) planReads(t *userdata.Transaction) (err error) {
 	if b.records, err = readSnapshot(b.request, b.listReadKeys(false)); err != nil {
 		return err
+	} else if earlier := b.findTokenRecord(); earlier != nil {
+		return b.repeatResponse(earlier)
 	}
-	_, err = b.planOperations()
-	return err
+	response, err := b.planOperations()
+	if err != nil || t == nil {
+		return err
+	}
+	t.RequireRevision(b.tokenKey, 0)
+	return b.putTokenRecord(response)
+}
+
+func (b *batch) repeatResponse(earlier *userdata.Record) error {
+	if earlier.ETag != b.input.Fingerprint {
+		return model.ErrIdempotencyMismatch
+	}
+	b.input.RepeatResponse(earlier.Inline)
+	return nil
+}
+
+func (b *batch) putTokenRecord(response []byte) error {
+	return b.request.PutTokenRecord(b.tokenKey, b.input.Fingerprint, response, max(b.readBytes-maxUnchargedReadBytes, 0))
 }
 
 // planCommit fills t, unless an earlier attempt with the batch's token has committed.
@@ -107,11 +130,7 @@ func (b *batch) planCommit(t *userdata.Transaction) (err error) {
 		}
 	}
 	if earlier := b.findTokenRecord(); earlier != nil {
-		if earlier.ETag != b.input.Fingerprint {
-			return model.ErrIdempotencyMismatch
-		}
-		b.input.RepeatResponse(earlier.Inline)
-		return nil
+		return b.repeatResponse(earlier)
 	}
 	for _, key := range keys {
 		t.RequireRevision(key, b.records[key].Revision)
@@ -121,7 +140,7 @@ func (b *batch) planCommit(t *userdata.Transaction) (err error) {
 	})
 	response, err := b.planOperations()
 	if err == nil && b.input.Token != "" {
-		err = b.request.PutTokenRecord(b.tokenKey, b.input.Fingerprint, response)
+		err = b.putTokenRecord(response)
 	}
 	if err != nil {
 		return err
@@ -170,9 +189,14 @@ func (b *batch) planOperations() (response []byte, err error) {
 		return nil, err
 	}
 	results := make([]model.BatchResult, len(b.input.Operations))
+	b.readBytes = 0
 	for index := range results {
 		if results[index], err = b.planOperation(index); err != nil {
 			return nil, err
+		}
+		b.readBytes += int64(len(results[index].Body))
+		for _, header := range results[index].Headers {
+			b.readBytes += int64(len(header.Name) + len(header.Value))
 		}
 	}
 	return b.input.EncodeResponse(results)

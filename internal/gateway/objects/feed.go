@@ -63,7 +63,9 @@ func (f *feedReader) readPage() (hasMore bool, _ error) {
 			scan.After = f.cursor.after[:]
 		}
 		page, err := f.scanChanges(scan)
-		if err != nil {
+		if scanCount > 0 && errors.Is(err, wire.ErrOverloaded) {
+			break // A refusal would waste the earlier scans.
+		} else if err != nil {
 			return false, err
 		}
 		if f.cursor.passStart.IsZero() {
@@ -85,6 +87,9 @@ func (f *feedReader) finishPass(position storageapi.Stamp) (hasChanged bool, _ e
 		return false, nil
 	}
 	next, err := f.scanChanges(storageapi.ChangeScan{Since: f.cursor.since, Limit: 1})
+	if errors.Is(err, wire.ErrOverloaded) {
+		return true, nil
+	}
 	return len(next.Records) > 0, err
 }
 
@@ -185,11 +190,6 @@ func (s *Service) AwaitChange(ctx context.Context, bucket, cursorText string) er
 		if err := r.KeyHandle.SetInterrupter(waitInterrupter(cancel)); err != nil {
 			return err
 		}
-		select {
-		case <-r.Storage.WatchUser(r.KeyHandle.StorageID(), cursor.since):
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return r.Storage.WatchUser(ctx, r.KeyHandle.StorageID(), cursor.since)
 	})
 }

@@ -118,7 +118,10 @@ func completeUpload(r *userdata.Request, input model.CompleteInput) (version use
 		}
 		r.Transaction.DeleteUpload(&upload)
 		version.ReservedID = reservedID
-		return planSupervisedVersion(r, &version, &input.Condition, longWrite)
+		if err := planSupervisedVersion(r, &version, &input.Condition, longWrite); err != nil {
+			return err
+		}
+		return planCompletionRecord(r, &version)
 	})
 	return version, err
 }
@@ -131,6 +134,9 @@ func confirmCompletion(r *userdata.Request, input model.CompleteInput, refusal e
 		return userdata.Record{}, cmp.Or(err, refusal)
 	}
 	version, err := findCompletedVersion(r, object, uploadID)
+	if err == nil && version.UploadID != uploadID {
+		version, err = readCompletionRecord(r, object, uploadID)
+	}
 	if err != nil || version.UploadID != uploadID {
 		return userdata.Record{}, cmp.Or(err, refusal)
 	}

@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -76,7 +77,11 @@ func uploadBody(r *userdata.Request, body model.Body, version *userdata.Record) 
 	if err := steps.RequireBlocking(r.Context); err != nil {
 		return err
 	}
-	if err := r.CheckQuotaBeforeUpload(version.Key, body.Size()); err != nil {
+	minSize := body.Size()
+	if file, isForm := body.(interface{ GetMinSize() int64 }); isForm {
+		minSize = max(file.GetMinSize(), 0) // Until a form's file has ended, its Size is an upper bound.
+	}
+	if err := r.CheckQuotaBeforeUpload(version.Key, minSize); err != nil {
 		return err
 	}
 	version.Blobs, version.BlobRefs, err = transfer.UploadBlob(r, body)
@@ -104,6 +109,11 @@ func (s *Service) GetObject(ctx context.Context, ref model.ObjectRef, arena *wip
 		return info, nil, nil
 	}
 	return info, transfer.NewContent(&s.Store, ref.Bucket, &version), nil
+}
+
+// OpenGuardedBody implements model.Backend.
+func (s *Service) OpenGuardedBody(ctx context.Context, body model.GuardedBody) (io.ReadCloser, error) {
+	return transfer.OpenGuardedBody(ctx, &s.Store, body)
 }
 
 // DeleteObject implements model.ObjectBackend.

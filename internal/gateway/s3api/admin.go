@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -153,15 +154,17 @@ func (x *exchange) getSeenPosition() (wire.SeenPosition, error) {
 func (x *exchange) isLongPoll() bool { return x.HasParameter("wait") }
 
 func (x *exchange) runAdminRoute(route *model.AdminRoute, request *model.AdminRequest) (status int, response any, err error) {
+	x.openedUsers = new(model.OpenedUsers)
+	ctx := model.WithOpenedUsers(x.handler.adminContext, x.openedUsers)
 	if !x.isLongPoll() {
-		return route.Handle(x.handler.adminContext, request)
+		return route.Handle(ctx, request)
 	}
 	monitor := pollMonitor{control: x.HTTP.Control}
-	request.PollContext, monitor.endPoll = context.WithCancel(request.PollContext)
+	request.PollContext, monitor.endPoll = context.WithTimeout(request.PollContext, x.LimitWait(math.MaxInt64))
 	defer monitor.endPoll()
 	x.HTTP.Control.SetMonitor(monitor)
 	defer x.HTTP.Control.SetMonitor(nil)
-	if status, response, err = route.Handle(x.handler.adminContext, request); err == nil {
+	if status, response, err = route.Handle(ctx, request); err == nil {
 		err = x.RecheckAccessKey() // The answer can be minutes newer than the request.
 	}
 	return status, response, err

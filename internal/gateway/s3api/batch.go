@@ -3,8 +3,10 @@ package s3api
 import (
 	"encoding/base64"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -34,8 +36,14 @@ func (x *exchange) runBatch() error {
 			return err
 		}
 	}
+	input.MayStoreReads = x.AccessKey.Permissions&wire.PermissionWrite != 0 &&
+		x.CheckScope(temporary.PutObject, model.ObjectRef{Bucket: x.Bucket, Key: input.Operations[0].Key}) == nil
 	document := changeDocument{response: x.response}
 	input.EncodeResponse = func(results []model.BatchResult) ([]byte, error) {
+		// This follows the batch's reads, and precedes its commit.
+		if err := x.recheckCredentials(); err != nil {
+			return nil, err
+		}
 		return encodeBatchResults(&document, input.Operations, results)
 	}
 	input.RepeatResponse = func(encoded []byte) {

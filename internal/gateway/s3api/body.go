@@ -33,7 +33,7 @@ func (x *exchange) bufferSmallBody() error {
 	if _, err := io.ReadFull(x.HTTP.Body, x.body.Bytes); err != nil {
 		return payload.ClassifyReadError(err)
 	}
-	return x.RecheckAccessKey()
+	return x.recheckAfterBody()
 }
 
 // bufferDocument reads a body of up to maxDocumentBytes.
@@ -56,7 +56,7 @@ func (x *exchange) bufferDocument() error {
 		return model.ErrIncompleteBody
 	}
 	x.body = payload.Buffer{IsPresent: true, Bytes: document}
-	return x.RecheckAccessKey()
+	return x.recheckAfterBody()
 }
 
 // readDocument returns a verified XML or JSON payload, which is zeroed with the request.

@@ -50,6 +50,10 @@ type requestState struct {
 	isMigration bool
 	// hasSentXMLHeader reports that a Supervisor has started the response.
 	hasSentXMLHeader bool
+	// isEmptyFeedPage reports that the response is a page of changes that has none.
+	isEmptyFeedPage bool
+	// openedUsers, unless nil, has the users whose keys an admin request has used.
+	openedUsers *model.OpenedUsers
 	// isCORSDecided reports that the bucket's CORS rules have been applied, or that none apply to the request.
 	isCORSDecided bool
 

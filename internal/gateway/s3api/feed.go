@@ -2,9 +2,12 @@ package s3api
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/temporary"
@@ -18,7 +21,13 @@ const (
 	minFeedReadInterval = 25 * time.Millisecond
 	// maxChecksPerClosureTest spaces the system calls by which a waiting request notices that its client has left.
 	maxChecksPerClosureTest = 20
+	// Waiting requests get at most feedWaitPercent of the connections, and one bucket at most maxBucketFeedWaits,
+	// so that other requests can always connect.
+	feedWaitPercent    = 75
+	maxBucketFeedWaits = 256
 )
+
+var errTooManyWaits = model.ErrSlowDown.WithMessage("Too many requests wait for changes at this gateway, or for this user.")
 
 // feedRetryBackoff spreads the reads of all waiting requests after a failure.
 var feedRetryBackoff = wait.Backoff{MinDelay: 100 * time.Millisecond, MaxDelay: 2 * time.Second, Jitter: wait.FullJitter}
@@ -43,6 +52,7 @@ func (x *exchange) readChanges() error {
 	if err != nil {
 		return err
 	}
+	x.isEmptyFeedPage = document.changeCount == 0 && !page.HasMore
 	document.finish(page)
 	x.response.AddHeader("Content-Type", "application/json")
 	x.response.AddHeader("Cache-Control", "no-store")
@@ -62,20 +72,19 @@ func (x *exchange) parseFeedParameters(query *model.ChangeQuery) (waitDuration t
 	if waitDuration, err = time.ParseDuration(x.GetParameter("wait")); err != nil || waitDuration < 0 {
 		return 0, model.ErrInvalidArgument.WithMessage("The parameter wait is %.64q, not a duration such as 30s.", x.GetParameter("wait"))
 	}
-	// A request must not learn of changes after its credentials or its URL have expired.
-	if x.Session != nil {
-		waitDuration = min(waitDuration, time.Unix(x.Session.ExpiresAt, 0).Sub(x.GetGrantTime()))
-	}
-	if x.Authorization.Presigned {
-		waitDuration = min(waitDuration, time.Unix(x.Authorization.ExpiresAt, 0).Sub(x.GetGrantTime()))
-	}
 	return min(waitDuration, maxFeedWait), nil
 }
 
 // awaitChanges continues the feed after page, which is empty, until document has a change or waitDuration has passed. That
 // page was a correct answer, so it outlasts an overload or a failover. The request holds a permit only while it reads.
 func (x *exchange) awaitChanges(query model.ChangeQuery, page model.ChangePage, document *changeDocument, waitDuration time.Duration) (model.ChangePage, error) {
-	ctx, cancel := context.WithTimeout(x.handler.pollContext, waitDuration)
+	bucketWaitCount := x.handler.bucketWaitCounts.GetCounter(x.Bucket)
+	permit, isAdmitted := x.handler.feedWaits.TryAdmit(bucketWaitCount)
+	defer permit.Release()
+	if !isAdmitted || bucketWaitCount.Load() > maxBucketFeedWaits {
+		return page, errTooManyWaits
+	}
+	ctx, cancel := context.WithTimeout(x.handler.pollContext, x.LimitWait(waitDuration))
 	defer cancel()
 	monitor := &feedMonitor{control: x.HTTP.Control, endWait: cancel}
 	defer x.HTTP.Control.SetMonitor(nil)
@@ -84,7 +93,10 @@ func (x *exchange) awaitChanges(query model.ChangeQuery, page model.ChangePage, 
 		x.leaveQueue()
 		x.HTTP.Control.SetMonitor(monitor)
 		if readErr == nil {
-			_ = x.backend.AwaitChange(ctx, x.Bucket, page.Cursor) // The next read reports why the key was revoked.
+			// The next read reports why the key was revoked. While the leader refuses watches, the request polls.
+			if err := x.backend.AwaitChange(ctx, x.Bucket, page.Cursor); errors.Is(err, wire.ErrOverloaded) {
+				_ = wait.Sleep(ctx, feedRetryBackoff.MaxDelay+rand.N(feedRetryBackoff.MaxDelay)) // ctx is checked below.
+			}
 			failureCount = 0
 		} else {
 			_ = feedRetryBackoff.Sleep(ctx, failureCount) // ctx is checked below.

@@ -38,7 +38,11 @@ func (x *exchange) authenticateForm() (err error) {
 	if f.Policy, err = formpolicy.Parse(f.GetField("policy")); err != nil {
 		return errInvalidPolicy.WithMessage("Invalid policy: %v.", err)
 	}
-	switch remaining := f.Policy.ExpiresAt.Sub(x.GetGrantTime()); {
+	// The client may have chosen the fields long after the head.
+	if err := x.CheckExpiry(); err != nil {
+		return err
+	}
+	switch remaining := f.Policy.ExpiresAt.Sub(x.GetCurrentGrantTime()); {
 	case remaining < 0:
 		return model.ErrAccessDenied.WithMessage("The policy has expired.")
 	case remaining > sigv4.MaxPresignedExpiry+sigv4.MaxClockSkew:

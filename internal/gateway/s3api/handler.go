@@ -42,6 +42,9 @@ type Handler struct {
 	adminRequests *admission.Limiter
 	// accessKeyCosts holds the owners of adminRequests.
 	accessKeyCosts admission.OwnerTable
+	// feedWaits bounds the requests that wait for a change, and bucketWaitCounts those of each bucket.
+	feedWaits        *admission.Limiter
+	bucketWaitCounts admission.OwnerTable
 	// anonymousReads bounds the storage reads of unsigned requests.
 	anonymousReads *admission.Limiter
 	transferCount  atomic.Int64
@@ -77,6 +80,7 @@ func NewHandler(ctx context.Context, config Config) *Handler {
 		adminContext:     delayCancellation(ctx, config.DrainDelay+config.Limits.ShutdownTimeout),
 		requests:         admission.NewLimiter(math.MaxInt64),
 		adminRequests:    admission.NewLimiter(maxAdminRequests),
+		feedWaits:        admission.NewLimiter(int64(config.Limits.MaxConnections) * feedWaitPercent / 100),
 		anonymousReads:   admission.NewLimiter(maxAnonymousReads),
 		anonymousLookups: rate.NewLimiter(anonymousLookupsPerSecond, anonymousLookupsPerSecond),
 		errorLog:         rate.Sometimes{First: unthrottledLogCount, Interval: time.Second},
@@ -113,9 +117,9 @@ func (h *Handler) ServeRequest(ctx context.Context, request *httpserver.Request,
 		return
 	}
 	x.step.Complete()
-	if err == nil && request.Method == http.MethodGet {
-		if err = x.reserveResponse(len(response.Body)); err != nil {
-			response.Headers = slices.DeleteFunc(response.Headers, func(header model.Field) bool { return header.Name == "Content-Type" })
+	if err = x.recheckRead(err); err == nil && len(response.Body) > maxBufferedBytes {
+		if err = x.prepareLargeBody(); err != nil {
+			x.discardResponse()
 		}
 	}
 	if err != nil {

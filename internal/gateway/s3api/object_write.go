@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -207,7 +208,7 @@ func (x *exchange) runDeletion(ctx context.Context, entry *deletion, record *sta
 		return model.ErrInvalidArgument.WithMessage("VersionId, ETag and LastModifiedTime must not be empty.")
 	}
 	ref := model.ObjectRef{Bucket: x.Bucket, Key: entry.Key, VersionID: getElementText(entry.VersionID), Stages: record}
-	if err := x.CheckScope(temporary.DeleteObject, ref); err != nil {
+	if err := cmp.Or(x.CheckScope(temporary.DeleteObject, ref), x.recheckCredentials()); err != nil {
 		return err
 	}
 	condition := model.Condition{IfMatch: getElementText(entry.ETag), Size: entry.Size}

@@ -22,9 +22,10 @@ func (r *Request) DeriveTokenKey(token string) (key envelope.RecordKey, err erro
 }
 
 // PutTokenRecord adds the record of a token to the transaction. Its ETag is fingerprint, and its body is response.
-func (r *Request) PutTokenRecord(key envelope.RecordKey, fingerprint string, response []byte) error {
+// chargedBytes of that count against the quota, like a part.
+func (r *Request) PutTokenRecord(key envelope.RecordKey, fingerprint string, response []byte, chargedBytes int64) error {
 	now := r.GetWriteTime()
 	record := Record{Key: key, Expiry: storageapi.Expiry{At: now.Add(TokenLifetime).Unix(), Source: storageapi.SourceFixed}}
-	record.ETag, record.Inline, record.ModifiedMillis = fingerprint, response, now.UnixMilli()
+	record.ETag, record.Inline, record.ModifiedMillis, record.Size = fingerprint, response, now.UnixMilli(), chargedBytes
 	return r.PutRecord(&record)
 }

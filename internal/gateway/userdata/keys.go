@@ -29,7 +29,9 @@ func IsUploadRecord(stored *storageapi.Record) bool {
 }
 
 // isTokenKey reports whether key is a result of DeriveTokenKey.
-func isTokenKey(key envelope.RecordKey) bool { return key.Kind == envelope.KindPart && key.PartNumber == 0 }
+func isTokenKey(key envelope.RecordKey) bool {
+	return key.Kind == envelope.KindPart && key.PartNumber == 0
+}
 
 // GetSortPrefix returns the least ID that starts with rank.
 func GetSortPrefix(rank uint64) (id envelope.ID) {

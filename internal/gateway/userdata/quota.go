@@ -17,7 +17,7 @@ const maxSizesPerCommit = 1000
 
 // getContentSize returns what the record, of which only the summary is needed, adds to its user's usage.
 func (r *Record) getContentSize() storageapi.ContentSize {
-	if isTokenKey(r.Key) || r.DeleteMarker {
+	if isTokenKey(r.Key) && r.Size == 0 || r.DeleteMarker {
 		return storageapi.NoContent
 	}
 	return storageapi.NewContentSize(r.Size)
@@ -51,15 +51,16 @@ func (r *Request) addQuota() (err error) {
 	return err
 }
 
+var errQuotaExceeded = model.NewError(http.StatusForbidden, "QuotaExceeded", "")
+
 func newQuotaError(quota storageapi.Quota) error {
-	refusal := model.NewError(http.StatusForbidden, "QuotaExceeded", "")
 	switch {
 	case quota.ObjectCount == 0:
-		return refusal.WithMessage("The write exceeds the user's quota of %d bytes.", quota.Bytes)
+		return errQuotaExceeded.WithMessage("The write exceeds the user's quota of %d bytes.", quota.Bytes)
 	case quota.Bytes == 0:
-		return refusal.WithMessage("The write exceeds the user's quota of %d objects.", quota.ObjectCount)
+		return errQuotaExceeded.WithMessage("The write exceeds the user's quota of %d objects.", quota.ObjectCount)
 	}
-	return refusal.WithMessage("The write exceeds the user's quota of %d bytes or %d objects.", quota.Bytes, quota.ObjectCount)
+	return errQuotaExceeded.WithMessage("The write exceeds the user's quota of %d bytes or %d objects.", quota.Bytes, quota.ObjectCount)
 }
 
 // CheckQuotaBeforeUpload refuses a body of sizeBytes for the record at key, before its chunks are stored, if its commit
@@ -73,13 +74,25 @@ func (r *Request) CheckQuotaBeforeUpload(key envelope.RecordKey, sizeBytes int64
 	if err != nil || usage.GetChargedBytes()+sizeBytes <= quota.Bytes {
 		return err
 	}
-	// The cached quota may be out of date, and the write may replace a record.
+	// The cached quota may be out of date, records may be due, and the write may replace a record.
 	if _, err := r.LoadOpenConfig(); err != nil {
 		return err
 	}
 	if quota, err = r.LoadQuota(); err != nil {
 		return err
 	}
+	if r.exceedsQuota(quota, key, sizeBytes) && (!r.expireForQuota() || r.exceedsQuota(quota, key, sizeBytes)) {
+		return newQuotaError(quota)
+	}
+	return nil
+}
+
+// exceedsQuota reports whether quota would have refused the write at one instant during the call. After an error
+// it returns false, because the replaced record may be damaged, and the write may be its repair.
+func (r *Request) exceedsQuota(quota storageapi.Quota, key envelope.RecordKey, sizeBytes int64) bool {
+	scan := storageapi.Scan{User: r.KeyHandle.StorageID(), Prefix: key.Append(nil), Limit: 1}
+	start, startErr := r.Storage.Scan(r.Context, scan)
+	usage, err := r.Storage.GetUsage(r.Context, scan.User)
 	after, replacedKeys := usage.Usage, []envelope.RecordKey{key}
 	if key.Kind == envelope.KindCurrent && r.GetBucketFlags().HasFlag(flagVersioningSuspended) {
 		replacedKeys = append(replacedKeys, GetNoncurrentKey(key.Object, envelope.ID{}))
@@ -87,15 +100,28 @@ func (r *Request) CheckQuotaBeforeUpload(key envelope.RecordKey, sizeBytes int64
 	after.PartBytes += sizeBytes
 	for _, replacedKey := range replacedKeys {
 		var replaced Record
-		if r.ReadRecord(replacedKey, &replaced) != nil {
-			return nil // The record may be damaged, and the write may be its repair.
-		}
+		err = cmp.Or(err, r.ReadRecord(replacedKey, &replaced))
 		after.PartBytes -= replaced.Size
 	}
-	if !quota.Allows(&usage.Usage, &after) {
-		return newQuotaError(quota)
+	if startErr != nil || err != nil || quota.Allows(&usage.Usage, &after) {
+		return false
 	}
-	return nil
+	// The replaced records belong to the usage only if none has changed meanwhile.
+	scan.Since = start.Position
+	changes, err := r.Storage.Scan(r.Context, scan)
+	return err == nil && len(changes.Records) == 0
+}
+
+// MayHaveDueRecords reports whether a rule or the cluster's period for noncurrent versions applies to the user.
+func (r *Request) MayHaveDueRecords() (bool, error) {
+	rules, err := r.LoadExpiryRules()
+	return err == nil && (len(rules.Lifecycle) > 0 || !rules.AreApplied || r.GetBucketFlags().IsVersioned() && rules.NoncurrentDays > 0), err
+}
+
+// expireForQuota reports whether it may have freed a part of the quota. A partition counts a record until its expiry is committed.
+func (r *Request) expireForQuota() bool {
+	mayHaveDue, _ := r.MayHaveDueRecords() // After an error the refusal stands.
+	return mayHaveDue && r.ExpireDueEntries(r) == nil
 }
 
 // LoadUsage returns the user's usage at one instant. It counts the versions that are due and not yet deleted.

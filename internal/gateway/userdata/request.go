@@ -86,7 +86,9 @@ func (s *Store) runOperation(ctx context.Context, step *steps.Context, bucket st
 		if err != nil {
 			return err
 		}
-		request.canSuspendRead = true
+		if request.canSuspendRead = true; step == nil {
+			model.RecordOpenedUser(ctx, bucket)
+		}
 	}
 	isSaved := false
 	defer func() {

@@ -26,6 +26,8 @@ type Store struct {
 	Memory *admission.Memory
 	// UploadExpiry is the lifetime of a multipart upload that no lifecycle rule covers.
 	UploadExpiry time.Duration
+	// ExpireDueEntries commits the expiry of the request's due versions and uploads.
+	ExpireDueEntries func(*Request) error
 
 	objectLocks       objectLocks
 	rules             ruleCache

@@ -99,7 +99,7 @@ func (r *Request) Transact(object envelope.ObjectID, plan func(*Transaction) err
 // flags and starts again.
 func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 	t := &r.Transaction
-	for {
+	for hasExpired := false; ; {
 		if !r.commit.IsStarted() {
 			bucketFlags, err := r.getFlagsForWrite()
 			if err != nil {
@@ -120,6 +120,13 @@ func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 		}
 		if t.Upload != nil && errors.Is(err, storageapi.ErrBlobUnavailable) {
 			return errUploadLost
+		}
+		if errors.Is(err, storageapi.ErrQuotaExceeded) && !hasExpired {
+			if err := r.step.RequireBlocking(); err != nil {
+				return err
+			} else if hasExpired = r.expireForQuota(); hasExpired {
+				continue
+			}
 		}
 		if err := r.prepareNextAttempt(err); err != nil {
 			return err

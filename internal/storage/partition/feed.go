@@ -9,8 +9,9 @@ import (
 // maxChangePageBytes is the size at which a page of changes takes no further record.
 const maxChangePageBytes = 2 << 20
 
-func (r *replica) serveScanChanges(request *wire.Decoder, reply []byte) ([]byte, error) {
-	scan, err := storageapi.DecodeChangeScan(request)
+func (c *call) serveScanChanges(reply []byte) ([]byte, error) {
+	r := c.replica
+	scan, err := storageapi.DecodeChangeScan(&c.decoder)
 	if err != nil {
 		return nil, err
 	}
@@ -21,6 +22,9 @@ func (r *replica) serveScanChanges(request *wire.Decoder, reply []byte) ([]byte,
 	var page engine.ChangePage
 	err = retryAfterCorruption(func() (err error) {
 		if page, err = r.partition.ScanChanges(&scan, maxChangePageBytes); err == nil {
+			err = c.reserveReply(page.Items, true, false)
+		}
+		if err == nil {
 			page.Records, err = r.readChangedRecords(page.Items)
 		}
 		return err

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,17 +31,21 @@ type watchTable struct {
 	byUser map[wire.StorageID][]*watch
 }
 
-func (t *watchTable) addWatch(user wire.StorageID, request transport.Request) (*watch, error) {
+// replaceWatch ends the caller's earlier watch of user, which it has abandoned. It returns nil for a one-way message.
+func (t *watchTable) replaceWatch(user wire.StorageID, request transport.Request) (*watch, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.count.Load() >= maxWatchCount {
+	t.removeWatchLocked(user, slices.IndexFunc(t.byUser[user], func(earlier *watch) bool { return earlier.request.Peer.ID == request.Peer.ID }), nil)
+	if request.IsOneWay() {
+		return nil, nil
+	} else if t.count.Load() >= maxWatchCount {
 		return nil, fmt.Errorf("watch count at limit %d: %w", maxWatchCount, wire.ErrOverloaded)
 	}
 	if t.byUser == nil {
 		t.byUser = make(map[wire.StorageID][]*watch)
 	}
 	added := &watch{request: request}
-	added.expiry = time.AfterFunc(storageapi.WatchLifetime, func() { t.finishWatch(user, added, nil) })
+	added.expiry = time.AfterFunc(min(cmp.Or(request.GetTimeout(), storageapi.WatchLifetime), storageapi.WatchLifetime), func() { t.finishWatch(user, added, nil) })
 	t.byUser[user] = append(t.byUser[user], added)
 	t.count.Add(1)
 	return added, nil
@@ -50,10 +55,15 @@ func (t *watchTable) addWatch(user wire.StorageID, request transport.Request) (*
 func (t *watchTable) finishWatch(user wire.StorageID, finished *watch, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	index := slices.Index(t.byUser[user], finished)
+	t.removeWatchLocked(user, slices.Index(t.byUser[user], finished), err)
+}
+
+// removeWatchLocked answers the watch of user at index with err, unless index is negative.
+func (t *watchTable) removeWatchLocked(user wire.StorageID, index int, err error) {
 	if index < 0 {
 		return
 	}
+	finished := t.byUser[user][index]
 	if t.byUser[user] = slices.Delete(t.byUser[user], index, index+1); len(t.byUser[user]) == 0 {
 		delete(t.byUser, user)
 	}
@@ -107,9 +117,9 @@ func (s *Server) handleWatchUser(request transport.Request) {
 	scan, err := storageapi.DecodeChangeScan(decoder)
 	if err == nil {
 		request.Payload = nil // The watch must not keep the connection's buffer alive.
-		added, err = r.watches.addWatch(scan.User, request)
+		added, err = r.watches.replaceWatch(scan.User, request)
 	}
-	if err != nil {
+	if added == nil {
 		request.Reply(nil, err)
 		s.calls.Done()
 		return

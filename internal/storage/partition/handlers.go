@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harbornote/shredstore/internal/api/stages"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -31,6 +33,7 @@ type callLimit struct {
 // own class, because calls of the other classes wait for them.
 type callLimits struct {
 	gets, scans, verifications, chunkReads, peerReads *callLimit
+	replies                                           *replyBudget
 }
 
 func newCallLimits() callLimits {
@@ -43,6 +46,7 @@ func newCallLimits() callLimits {
 		verifications: newLimit("verification", 8, 64),
 		chunkReads:    newLimit("chunk_read", 32, 2048),
 		peerReads:     newLimit("peer_read", 8, 1024),
+		replies:       &replyBudget{node: semaphore.NewWeighted(maxNodeReplyBytes)},
 	}
 }
 
@@ -53,29 +57,34 @@ type handler struct {
 	// isLinearizable runs serve only on a leader that has passed ReadIndex.
 	isLinearizable bool
 	// serve decodes the request after the partition, and appends the reply.
-	serve func(r *replica, request *wire.Decoder, reply []byte) ([]byte, error)
+	serve func(c *call, reply []byte) ([]byte, error)
+}
+
+// bindReplica returns the handler.serve of a method whose replies are small or few.
+func bindReplica(serve func(r *replica, request *wire.Decoder, reply []byte) ([]byte, error)) func(*call, []byte) ([]byte, error) {
+	return func(c *call, reply []byte) ([]byte, error) { return serve(c.replica, &c.decoder, reply) }
 }
 
 func (s *Server) listHandlers() map[wire.Method]handler {
 	const clients, peers = wire.AllRoles, wire.RoleStorage
 	return map[wire.Method]handler{
-		storageapi.MethodGet:                {clients, s.limits.gets, true, (*replica).serveGet},
-		storageapi.MethodGetWithToken:       {wire.RoleGateway, s.limits.gets, true, (*replica).serveGet},
-		storageapi.MethodScan:               {clients, s.limits.scans, true, (*replica).serveScan},
-		storageapi.MethodRetainUploads:      {clients, s.limits.gets, true, (*replica).serveRetainUploads},
-		storageapi.MethodFindUnknownUploads: {wire.RoleKey, s.limits.scans, true, (*replica).serveFindUnknownUploads},
-		storageapi.MethodFindDamaged:        {clients, s.limits.verifications, true, (*replica).serveFindDamaged},
-		storageapi.MethodListFences:         {wire.RoleKey, s.limits.scans, true, (*replica).serveListFences},
-		storageapi.MethodGetChunk:           {clients, s.limits.chunkReads, true, (*replica).serveGetChunk},
-		storageapi.MethodFetchChunk:         {peers, s.limits.peerReads, false, (*replica).serveFetchChunk},
-		storageapi.MethodFetchRecord:        {peers, s.limits.peerReads, false, (*replica).serveFetchRecord},
+		storageapi.MethodGet:                {clients, s.limits.gets, true, bindReplica((*replica).serveGet)},
+		storageapi.MethodGetWithToken:       {wire.RoleGateway, s.limits.gets, true, bindReplica((*replica).serveGet)},
+		storageapi.MethodScan:               {clients, s.limits.scans, true, (*call).serveScan},
+		storageapi.MethodRetainUploads:      {clients, s.limits.gets, true, bindReplica((*replica).serveRetainUploads)},
+		storageapi.MethodFindUnknownUploads: {wire.RoleKey, s.limits.scans, true, bindReplica((*replica).serveFindUnknownUploads)},
+		storageapi.MethodFindDamaged:        {clients, s.limits.verifications, true, bindReplica((*replica).serveFindDamaged)},
+		storageapi.MethodListFences:         {wire.RoleKey, s.limits.scans, true, bindReplica((*replica).serveListFences)},
+		storageapi.MethodGetChunk:           {clients, s.limits.chunkReads, true, bindReplica((*replica).serveGetChunk)},
+		storageapi.MethodFetchChunk:         {peers, s.limits.peerReads, false, bindReplica((*replica).serveFetchChunk)},
+		storageapi.MethodFetchRecord:        {peers, s.limits.peerReads, false, bindReplica((*replica).serveFetchRecord)},
 
-		storageapi.MethodListReferencedVolumes: {wire.RoleKey, s.limits.scans, true, (*replica).serveListReferencedVolumes},
-		storageapi.MethodScanChanges:           {wire.RoleGateway, s.limits.scans, true, (*replica).serveScanChanges},
-		storageapi.MethodScanChangedUsers:      {wire.RoleGateway, s.limits.scans, true, (*replica).serveScanChangedUsers},
-		storageapi.MethodGetUsage:              {wire.RoleGateway, s.limits.scans, true, (*replica).serveGetUsage},
-		storageapi.MethodCheckObservedEntry:    {wire.RoleGateway, s.limits.gets, false, (*replica).serveCheckObservedEntry},
-		storageapi.MethodListSplitEntries:      {wire.RoleGateway, s.limits.gets, false, (*replica).serveListSplitEntries},
+		storageapi.MethodListReferencedVolumes: {wire.RoleKey, s.limits.scans, true, bindReplica((*replica).serveListReferencedVolumes)},
+		storageapi.MethodScanChanges:           {wire.RoleGateway, s.limits.scans, true, (*call).serveScanChanges},
+		storageapi.MethodScanChangedUsers:      {wire.RoleGateway, s.limits.scans, true, bindReplica((*replica).serveScanChangedUsers)},
+		storageapi.MethodGetUsage:              {wire.RoleGateway, s.limits.scans, true, bindReplica((*replica).serveGetUsage)},
+		storageapi.MethodCheckObservedEntry:    {wire.RoleGateway, s.limits.gets, false, bindReplica((*replica).serveCheckObservedEntry)},
+		storageapi.MethodListSplitEntries:      {wire.RoleGateway, s.limits.gets, false, bindReplica((*replica).serveListSplitEntries)},
 	}
 }
 
@@ -110,6 +119,8 @@ type call struct {
 	// buffer and err are the result of computeReply. buffer belongs to replyPool.
 	buffer *[]byte
 	err    error
+	// releaseReply, unless nil, ends the reservation of reserveReply.
+	releaseReply func()
 	// readDuration is the part of the time since admittedAt that computeReply took. The rest is the wait for Raft.
 	admittedAt   time.Time
 	readDuration time.Duration
@@ -155,7 +166,6 @@ func (c *call) run(ctx context.Context) { c.computeReply(ctx, c.sendReply) }
 func (c *call) computeReply(ctx context.Context, finish func()) {
 	growStack(0)
 	readStart := time.Since(c.admittedAt)
-	c.buffer = replyPool.Get().(*[]byte)
 	select {
 	case c.handler.limit.running <- struct{}{}:
 	case <-ctx.Done():
@@ -164,11 +174,17 @@ func (c *call) computeReply(ctx context.Context, finish func()) {
 		return
 	}
 	defer func() { <-c.handler.limit.running }()
+	if c.hasCallerLeft() {
+		c.err = errCallerLeft
+		finish()
+		return
+	}
+	c.buffer = replyPool.Get().(*[]byte)
 	reply := (*c.buffer)[:0]
 	if c.handler.isLinearizable {
 		reply = c.replica.appendReplyPrefix(reply, c.request.Peer.Role)
 	}
-	*c.buffer, c.err = c.handler.serve(c.replica, &c.decoder, reply)
+	*c.buffer, c.err = c.handler.serve(c, reply)
 	c.readDuration += time.Since(c.admittedAt) - readStart
 	if ctx.Err() != nil || c.replica.server.failure.Err() != nil {
 		// The client must ask another replica instead of reporting this one's errors.
@@ -179,14 +195,14 @@ func (c *call) computeReply(ctx context.Context, finish func()) {
 
 func (c *call) sendReply() {
 	if c.err != nil {
+		c.discardReply()
 		c.fail(c.err)
-		replyPool.Put(c.buffer)
 		return
 	}
 	if c.handler.isLinearizable {
 		*c.buffer = storageapi.AppendReplyStages(*c.buffer, stages.Storage{Raft: time.Since(c.admittedAt) - c.readDuration, Read: c.readDuration})
 	}
-	c.request.ReplyWithoutCopy(*c.buffer, func() { replyPool.Put(c.buffer) })
+	c.request.ReplyWithoutCopy(*c.buffer, c.discardReply)
 	c.releaseAdmission()
 }
 

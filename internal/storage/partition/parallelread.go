@@ -56,7 +56,7 @@ func (r *parallelRead) ObserveApplied(isApplied bool) {
 		return
 	}
 	go r.computeReply(r.replica.ctx, func() {
-		if len(*r.buffer) > maxParkedReplyBytes {
+		if r.buffer != nil && len(*r.buffer) > maxParkedReplyBytes {
 			r.confirmation.Wait()
 		}
 		r.finishPart()
@@ -75,11 +75,12 @@ func (r *parallelRead) finishPart() {
 	if r.finishedCount.Add(1) < 2 {
 		return
 	}
-	if r.isConfirmed && r.buffer != nil {
+	if r.isConfirmed && (r.buffer != nil || r.err != nil) {
 		r.sendReply()
 		return
 	}
 	r.replica.server.metrics.repeatedReads.Inc()
-	r.decoder, r.buffer = r.unreadRequest, nil
+	r.discardReply()
+	r.decoder, r.err = r.unreadRequest, nil
 	r.replica.group.ReadIndex(r.resumeAfterReadIndex)
 }

@@ -34,7 +34,8 @@ func retryAfterCorruption(read func() error) (err error) {
 	return err
 }
 
-func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error) {
+func (c *call) serveScan(reply []byte) ([]byte, error) {
+	r, request := c.replica, &c.decoder
 	scan := storageapi.DecodeScan(request)
 	if err := request.Finish(); err != nil {
 		return nil, err
@@ -50,6 +51,9 @@ func (r *replica) serveScan(request *wire.Decoder, reply []byte) ([]byte, error)
 	var result storageapi.ScanResult
 	err := retryAfterCorruption(func() error {
 		page, err := r.partition.Scan(&scan, maxBytes)
+		if err == nil {
+			err = c.reserveReply(page.Items, scan.IncludeValues, len(scan.After) > 0)
+		}
 		if err != nil {
 			return err
 		}

@@ -99,7 +99,11 @@ func (r *SignedRequest) findAccessKey(id, sessionToken string) (*wire.AccessKey,
 		return r.findSessionKey(id, sessionToken)
 	}
 	r.PermanentKeyID = id
-	accessKey, err := r.Authenticator.AccessKeys.GetAccessKey(r.Context, id)
+	return r.loadPermanentKey()
+}
+
+func (r *SignedRequest) loadPermanentKey() (*wire.AccessKey, error) {
+	accessKey, err := r.Authenticator.AccessKeys.GetAccessKey(r.Context, r.PermanentKeyID)
 	if errors.Is(err, wire.ErrNotFound) {
 		return nil, model.ErrInvalidAccessKey
 	}
@@ -108,7 +112,7 @@ func (r *SignedRequest) findAccessKey(id, sessionToken string) (*wire.AccessKey,
 
 // RecheckAccessKey fails if the request's key was revoked while the request waited, as it does for its body.
 func (r *SignedRequest) RecheckAccessKey() error {
-	_, err := r.findAccessKey(r.PermanentKeyID, "")
+	_, err := r.loadPermanentKey()
 	return err
 }
 

@@ -29,6 +29,9 @@ type Backend interface {
 	// wraps wire.ErrNotFound. It is called for every request, and must clone id
 	// to retain it. The server does not modify the result.
 	GetAccessKey(ctx context.Context, id string) (*wire.AccessKey, error)
+	// OpenGuardedBody returns a reader of body.Bytes that is like that of a large Content: it fails once the key of
+	// one of body.Users is revoked. Its Close zeroes body.Bytes.
+	OpenGuardedBody(ctx context.Context, body GuardedBody) (io.ReadCloser, error)
 
 	BucketBackend
 	ObjectBackend

@@ -68,8 +68,10 @@ type BatchResult struct {
 type BatchInput struct {
 	Bucket     string
 	Operations []BatchOperation
-	// Token, unless empty, identifies all attempts of a batch that writes. Fingerprint identifies their parameters.
+	// Token, unless empty, identifies all attempts of a batch. Fingerprint identifies their parameters.
 	Token, Fingerprint string
+	// MayStoreReads means that the credentials may write, so a batch that only reads stores its Token too.
+	MayStoreReads bool
 	// EncodeResponse replaces the response with one for results, and returns its bytes. It is called before
 	// each attempt to commit, so that its error changes nothing.
 	EncodeResponse func(results []BatchResult) ([]byte, error)

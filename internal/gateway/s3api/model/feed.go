@@ -18,6 +18,7 @@ type FeedBackend interface {
 	ReadChanges(ctx context.Context, query ChangeQuery) (ChangePage, error)
 	// AwaitChange returns nil once there may be a change after cursor, which ReadChanges has returned without HasMore.
 	// It fails when ctx ends, and when the user's key is revoked, as by an erasure or a suspension.
+	// After wire.ErrOverloaded the caller should delay its next call.
 	AwaitChange(ctx context.Context, bucket, cursor string) error
 }
 

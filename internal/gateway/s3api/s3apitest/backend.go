@@ -80,6 +80,11 @@ func (*Backend) GetAccessKey(_ context.Context, id string) (*wire.AccessKey, err
 	return &wire.AccessKey{ID: strings.Clone(id), Secret: Secret, Permissions: permissions}, nil
 }
 
+// OpenGuardedBody implements model.Backend.
+func (*Backend) OpenGuardedBody(_ context.Context, body model.GuardedBody) (io.ReadCloser, error) {
+	return io.NopCloser(bytes.NewReader(body.Bytes)), nil
+}
+
 // HeadBucket implements model.Backend.
 func (*Backend) HeadBucket(context.Context, string) error { return nil }
 

@@ -85,6 +85,12 @@ func (a *Authorization) Verify(secret string, message sigv4.Message, now time.Ti
 	return nil
 }
 
+// GetExpiry returns the Unix time at which a URL that has passed Verify expires.
+func (a *Authorization) GetExpiry() int64 {
+	expires, _ := strconv.ParseInt(a.expires, 10, 64)
+	return expires
+}
+
 // VerifyText returns sigv4.ErrSignatureMismatch unless signature is that of text.
 func VerifyText(secret string, text []byte, signature string) error {
 	mac := hmac.New(sha1.New, []byte(secret))

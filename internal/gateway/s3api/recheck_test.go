@@ -1,0 +1,60 @@
+package s3api_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
+)
+
+// expiringBackend lets two days pass during the authentication of a request, after its expiry has been checked.
+type expiringBackend struct {
+	model.Backend
+	offset atomic.Int64
+}
+
+func (b *expiringBackend) GetAccessKey(ctx context.Context, id string) (*wire.AccessKey, error) {
+	b.offset.Store(int64(48 * time.Hour))
+	return b.Backend.GetAccessKey(ctx, id)
+}
+
+func (*expiringBackend) ReadChanges(_ context.Context, query model.ChangeQuery) (model.ChangePage, error) {
+	query.AddChange(&model.ObjectInfo{Key: "late"}, true)
+	return model.ChangePage{}, nil
+}
+
+func (*expiringBackend) RunBatch(_ context.Context, input model.BatchInput) error {
+	_, err := input.EncodeResponse(make([]model.BatchResult, len(input.Operations)))
+	return err
+}
+
+func TestCredentialsThatExpireDuringARequestGrantOnlyItsUpload(t *testing.T) {
+	backend, padding := new(expiringBackend), strings.Repeat(" ", 100<<10)
+	server := startServer(t, func(config *s3api.Config) {
+		backend.Backend, config.Backend = config.Backend, backend
+		config.GetGrantTime = func() time.Time { return time.Now().Add(time.Duration(backend.offset.Load())) }
+	})
+	issuer := startServer(t)
+	session := issuer.assumeRole(t, s3apitest.AccessKeyID, "user")
+	send := func(method, target, body string) reply {
+		backend.offset.Store(0)
+		return server.sendCall(t, session.signCall(method, target, body, nil))
+	}
+	send("PUT", "/user/photo", padding).expectStatus(t, 200, "")
+	for _, sent := range [][3]string{
+		{"GET", "/user/photo"}, {"HEAD", "/user/photo"}, {"GET", "/user/absent"}, {"GET", "/user?list-type=2"}, {"GET", "/user?changes="},
+		{"DELETE", "/user/photo", padding[:60<<10]},
+		{"POST", "/user?delete", "<Delete><Object><Key>photo</Key></Object></Delete>" + padding},
+		{"POST", "/user?batch=", `{"operations": [{"type": "get", "key": "photo"}]}`},
+	} {
+		if actual := send(sent[0], sent[1], sent[2]); actual.status != 400 || actual.header.Get("ETag") != "" || sent[0] != "HEAD" && actual.findElement("Code") != "ExpiredToken" {
+			t.Errorf("%s %s = %d %v %.200s, expected only ExpiredToken", sent[0], sent[1], actual.status, actual.header, actual.body)
+		}
+	}
+}
