@@ -3,14 +3,13 @@ package keyservice
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
@@ -24,15 +23,18 @@ const (
 // registerScheduleHandlers also registers the RPCs of the event log and of authentication tags.
 func (n *node) registerScheduleHandlers() {
 	const gateways = wire.RoleGateway
-	submitErasures := transport.AcceptRequestIdentity(onLeader(n, withRootUnderLease, leaderCall.submitErasures))
-	n.Endpoint.Handle(keyapi.MethodSubmitErasures, gateways, gateCalls(maxErasureCallCount, submitErasures))
-	handleJSON(n, keyapi.MethodCancelErasures, gateways, func(c leaderCall, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
+	exchange := &referenceExchange{keys: map[keymem.EphemeralPublicKey]*keymem.EphemeralKey{}}
+	transport.HandleJSON(n.Endpoint, keyapi.MethodOpenExchange, gateways, onLeader(n, withRootUnderLease, exchange.openExchange))
+	submitErasures := onLeader(n, withRootUnderLease, leaderCall.submitErasures)
+	n.Endpoint.Handle(keyapi.MethodSubmitErasures, gateways, gateCalls(maxErasureCallCount, transport.AdaptJSON(submitErasures)))
+	n.Endpoint.Handle(keyapi.SealedMethods[keyapi.MethodSubmitErasures], gateways, gateCalls(maxErasureCallCount, adaptSealed(exchange, submitErasures)))
+	handleWithReferences(n, exchange, keyapi.MethodCancelErasures, func(c leaderCall, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
 		return c.logic.CancelErasures(c.ctx, cancellation)
 	})
-	handleJSON(n, keyapi.MethodChangeHolds, gateways, func(c leaderCall, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
+	handleWithReferences(n, exchange, keyapi.MethodChangeHolds, func(c leaderCall, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
 		return c.logic.ChangeHolds(c.ctx, change)
 	})
-	handleJSON(n, keyapi.MethodGetSchedules, gateways, leaderCall.getSchedules)
+	handleWithReferences(n, exchange, keyapi.MethodGetSchedules, leaderCall.getSchedules)
 	handleJSON(n, keyapi.MethodAbortClosure, gateways, func(c leaderCall, abandoned keyapi.AbandonedClosure) (struct{}, error) {
 		return struct{}{}, c.logic.AbortClosure(c.ctx, abandoned)
 	})
@@ -41,7 +43,7 @@ func (n *node) registerScheduleHandlers() {
 	})
 	// onLeader stores the error of the handler.
 	handleJSON(n, keyapi.MethodCommitOutcome, gateways, func(_ leaderCall, refusal wire.Refusal) (struct{}, error) { return struct{}{}, refusal.Err() })
-	handleJSON(n, keyapi.MethodListSchedules, gateways, func(c leaderCall, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
+	handleWithReferences(n, exchange, keyapi.MethodListSchedules, func(c leaderCall, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
 		page, err := c.logic.ListSchedules(query)
 		return page, cmp.Or(err, c.logic.CheckHistory())
 	})
@@ -56,7 +58,7 @@ func (n *node) registerScheduleHandlers() {
 		return c.logic.UpdatePolicy(c.ctx, change)
 	})
 	handleJSON(n, keyapi.MethodRecordEvent, gateways|wire.RoleKey, leaderCall.recordEvent)
-	handleJSON(n, keyapi.MethodListEvents, gateways, leaderCall.listEvents)
+	handleWithReferences(n, exchange, keyapi.MethodListEvents, leaderCall.listEvents)
 	transport.HandleJSON(n.Endpoint, keyapi.MethodComputeTag, wire.RoleKey, onLeader(n, driver.WithRootAtAnyVersion, leaderCall.computeTag))
 }
 
@@ -70,16 +72,8 @@ func (c leaderCall) getSchedules(userIDs []string) (keyapi.SchedulePage, error) 
 }
 
 // submitErasures needs no ReadIndex: a tombstone is permanent, and all else is proposed.
-func (c leaderCall) submitErasures(payload []byte) ([]byte, error) {
-	var submission keyapi.ErasureSubmission
-	if err := json.Unmarshal(payload, &submission); err != nil {
-		return nil, fmt.Errorf("decode erasure submission: %w", wire.ErrInvalid)
-	}
-	erasures, err := c.logic.SubmitErasures(c.ctx, submission)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(erasures)
+func (c leaderCall) submitErasures(submission keyapi.ErasureSubmission) ([]adminapi.Erasure, error) {
+	return c.logic.SubmitErasures(c.ctx, submission)
 }
 
 func (c leaderCall) listEvents(query keyapi.EventQuery) (adminapi.EventsResponse, error) {

@@ -1,6 +1,9 @@
 package credentials
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/mirrorapi"
@@ -84,12 +87,13 @@ var methodGroups = []methodGroup{
 	{"user keys and leases", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodLookupKeys, keyapi.MethodLookupKeysUnderLease, keyapi.MethodRenewLease, keyapi.MethodReleaseLease,
 	}},
-	{"users, erasures, receipts and events", wire.RoleKey, wire.RoleGateway, []wire.Method{
+	{"users, erasures, receipts and events", wire.RoleKey, wire.RoleGateway, slices.AppendSeq([]wire.Method{
 		keyapi.MethodCreateUsers, keyapi.MethodFindUserIDs, keyapi.MethodSubmitErasures,
 		keyapi.MethodCancelErasures, keyapi.MethodGetErasureStates, keyapi.MethodGetCompressedErasures, keyapi.MethodChangeHolds,
 		keyapi.MethodGetSchedules, keyapi.MethodListSchedules, keyapi.MethodUpdateErasurePolicy, keyapi.MethodGetSalts, keyapi.MethodAbortClosure,
 		keyapi.MethodListCheckpoints, keyapi.MethodReadLog, keyapi.MethodGetPublication, keyapi.MethodListEvents, keyapi.MethodFindOutcome, keyapi.MethodCommitOutcome,
-	}},
+		keyapi.MethodOpenExchange,
+	}, maps.Values(keyapi.SealedMethods))},
 	{"access keys and tokens", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodCreateAccessKey, keyapi.MethodListAccessKeys, keyapi.MethodRevokeAccessKey, keyapi.MethodCreateToken,
 		keyapi.MethodListTokens, keyapi.MethodRevokeToken, keyapi.MethodRetireLegacyTokens, keyapi.MethodRotateAuthority, keyapi.MethodConfirmAccessKeys,

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"testing"
@@ -194,10 +193,5 @@ func TestCollectionZeroesListedNames(t *testing.T) {
 		t.Fatal("the scan does not find the names in the listing cache")
 	}
 	cluster.EraseUsers(user.id)
-	harness.WaitUntil(t, "garbage collections have zeroed the listed names", func() error {
-		response, err := http.Get(gateway.MetricsURL + "/debug/pprof/heap?gc=1")
-		harness.RequireNoError(t, err)
-		harness.RequireNoError(t, response.Body.Close())
-		return markers.checkAbsent(t, gateway)
-	})
+	markers.waitUntilCollected(t, gateway)
 }

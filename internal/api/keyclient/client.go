@@ -6,6 +6,7 @@
 package keyclient
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
@@ -26,6 +27,10 @@ type Client struct {
 	exchange    keymem.Exchange
 	clock       *clock.Clock
 	startedAt   time.Duration
+
+	// referenceExchange and leaderKey are those of callWithReferences. leaderKey is nil until the first call.
+	referenceExchange keymem.Exchange
+	leaderKey         atomic.Pointer[keymem.EphemeralPublicKey]
 
 	leasedLookups, confirmedLookups *lookupQueue
 }

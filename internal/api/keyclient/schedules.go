@@ -21,22 +21,25 @@ import (
 
 // SubmitErasures returns once the requests are durable, with one state per user ID.
 func (c *Client) SubmitErasures(ctx context.Context, submission keyapi.ErasureSubmission) ([]adminapi.Erasure, error) {
+	if submission.Reference != "" {
+		return callWithReferences[[]adminapi.Erasure](ctx, c, c.changes, transport.LaneDefault, keyapi.MethodSubmitErasures, submission)
+	}
 	return transport.CallJSON[[]adminapi.Erasure](ctx, c.changes, transport.LaneDefault, keyapi.MethodSubmitErasures, submission)
 }
 
 // CancelErasures drops requests that have not started.
 func (c *Client) CancelErasures(ctx context.Context, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
-	return c.changeSchedules(ctx, keyapi.MethodCancelErasures, cancellation, cancellation.Users)
+	return changeSchedules(ctx, c, keyapi.MethodCancelErasures, cancellation, cancellation.Users)
 }
 
 // ChangeHolds returns once the users' partitions have committed the change too.
 func (c *Client) ChangeHolds(ctx context.Context, change keyapi.HoldChange) (keyapi.SchedulePage, error) {
-	return c.changeSchedules(ctx, keyapi.MethodChangeHolds, change, change.Users)
+	return changeSchedules(ctx, c, keyapi.MethodChangeHolds, change, change.Users)
 }
 
 // changeSchedules completes a reply that the leader has abridged.
-func (c *Client) changeSchedules(ctx context.Context, method wire.Method, change any, userIDs []string) (keyapi.SchedulePage, error) {
-	page, err := transport.CallJSON[keyapi.SchedulePage](ctx, c.changes, transport.LaneDefault, method, change)
+func changeSchedules[Change any](ctx context.Context, c *Client, method wire.Method, change Change, userIDs []string) (keyapi.SchedulePage, error) {
+	page, err := callWithReferences[keyapi.SchedulePage](ctx, c, c.changes, transport.LaneDefault, method, change)
 	if err != nil || page.AbridgedCount == 0 {
 		return page, err
 	}
@@ -53,10 +56,10 @@ func (c *Client) changeSchedules(ctx context.Context, method wire.Method, change
 
 // GetSchedules returns the schedule of each user. From wire.ClusterVersion6 on, one reply may cover only the first users.
 func (c *Client) GetSchedules(ctx context.Context, userIDs []string) (keyapi.SchedulePage, error) {
-	page, err := transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodGetSchedules, userIDs)
+	page, err := callWithReferences[keyapi.SchedulePage](ctx, c, c.leader, transport.LaneDefault, keyapi.MethodGetSchedules, userIDs)
 	for err == nil && len(page.Schedules) < len(userIDs) {
 		var next keyapi.SchedulePage
-		next, err = transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneDefault, keyapi.MethodGetSchedules, userIDs[len(page.Schedules):])
+		next, err = callWithReferences[keyapi.SchedulePage](ctx, c, c.leader, transport.LaneDefault, keyapi.MethodGetSchedules, userIDs[len(page.Schedules):])
 		page.Schedules = append(page.Schedules, next.Schedules...)
 	}
 	return page, err
@@ -64,7 +67,7 @@ func (c *Client) GetSchedules(ctx context.Context, userIDs []string) (keyapi.Sch
 
 // ListSchedules returns one page of the scheduled erasures or of the holds.
 func (c *Client) ListSchedules(ctx context.Context, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
-	return transport.CallJSON[keyapi.SchedulePage](ctx, c.leader, transport.LaneBulk, keyapi.MethodListSchedules, query)
+	return callWithReferences[keyapi.SchedulePage](ctx, c, c.leader, transport.LaneBulk, keyapi.MethodListSchedules, query)
 }
 
 // ListHeld returns the page of held users after cursor, which is empty for the first.
@@ -112,7 +115,7 @@ func truncateDetails(details map[string]string) map[string]string {
 func (c *Client) ListEvents(ctx context.Context, cursor string, wait time.Duration) (adminapi.EventsResponse, error) {
 	for deadline := time.Now().Add(wait); ; {
 		query := keyapi.EventQuery{Cursor: cursor, Wait: min(time.Until(deadline), keyapi.MaxReceiptWait)}
-		page, err := transport.CallJSON[adminapi.EventsResponse](ctx, c.leader, transport.LaneBulk, keyapi.MethodListEvents, query)
+		page, err := callWithReferences[adminapi.EventsResponse](ctx, c, c.leader, transport.LaneBulk, keyapi.MethodListEvents, query)
 		if err != nil || len(page.Events) > 0 || query.Wait < keyapi.MaxReceiptWait {
 			return page, err
 		}

@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/cluster"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/tracing"
@@ -60,7 +62,7 @@ func (h *handlers) applyRules(route model.AdminRoute) adminHandler {
 	if recorded, isRecorded := recordedRoutes[name]; isRecorded {
 		handle = h.addEventRecording(handle, recorded)
 	}
-	return func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
+	return rule.protectUserText(func(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 		if route.Method != http.MethodGet {
 			ctx = h.AddRequestIdentity(ctx, request) // It covers the body as it was sent, as in earlier releases.
 		}
@@ -68,6 +70,24 @@ func (h *handlers) applyRules(route model.AdminRoute) adminHandler {
 			return 0, nil, err
 		}
 		return handle(userdata.ExemptFromRestrictions(ctx), request)
+	})
+}
+
+// protectUserText lets the collector zero whatever handle allocates, and encodes the response so that no other copy remains. Names,
+// contents and references then last at most two minutes. A goroutine that handle starts needs its own keymem.Protect.
+func (r *routeRule) protectUserText(handle adminHandler) adminHandler {
+	return func(ctx context.Context, request *model.AdminRequest) (status int, response any, err error) {
+		// A name with an escape could spell a reference.
+		if r.skipsWiping && !bytes.Contains(request.Body, []byte("reference")) && !bytes.Contains(request.Body, []byte(`\`)) {
+			return handle(ctx, request)
+		}
+		keymem.Protect(func() {
+			status, response, err = handle(ctx, request)
+			if _, isEncoded := response.(model.EncodedJSON); err == nil && !isEncoded {
+				response, err = model.EncodeJSON(response)
+			}
+		})
+		return status, response, err
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/lifecycle"
 	"github.com/harbornote/shredstore/internal/gateway/objects"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
@@ -161,7 +162,7 @@ func describeDamage(r *userdata.Request, userID string, stored storageapi.Record
 	object := adminapi.DamagedObject{User: userID, ObjectID: hex.EncodeToString(stored.Key[:storageapi.ObjectIDBytes]), IsHeld: isRetained}
 	var summary envelope.Summary
 	if err := r.DecryptSummary(&stored, &summary); err == nil {
-		object.Key = strings.Clone(summary.Name)
+		keymem.Protect(func() { object.Key = strings.Clone(summary.Name) })
 		if summary.VersionID != (envelope.ID{}) {
 			object.VersionID = objects.FormatID(summary.VersionID)
 		}

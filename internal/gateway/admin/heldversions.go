@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -67,7 +66,7 @@ func (h *handlers) serveHeldVersions(serve func(*userdata.Request, *model.AdminR
 			if err != nil {
 				return nil, err
 			}
-			return json.Marshal(response)
+			return model.EncodeJSON(response)
 		})
 		return http.StatusOK, response, err
 	}

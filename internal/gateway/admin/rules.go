@@ -25,6 +25,8 @@ type routeRule struct {
 	gatesAsUnimplemented bool
 	// changesPartition means that neither the key service nor the controller applies the change, so neither stores its outcome by itself.
 	changesPartition bool
+	// skipsWiping is for a busy route whose only user text is a reference in its body, which still gets protectUserText.
+	skipsWiping bool
 	// stallTimeout replaces cluster.AdminTimeout as the longest time without progress.
 	stallTimeout time.Duration
 }
@@ -39,7 +41,16 @@ var routeRules = map[string]routeRule{
 	"POST tokens/retire-legacy": {takesNoMembers: true},
 	"POST authority/rotate":     {takesNoMembers: true},
 
-	"POST erasures": {emptyMembers: []string{"reference"}},
+	"POST users":                  {skipsWiping: true},
+	"POST user-states":            {skipsWiping: true},
+	"POST receipts":               {skipsWiping: true},
+	"GET erasures/{user}":         {skipsWiping: true},
+	"GET changed-users":           {skipsWiping: true},
+	"GET receipt-log/entries":     {skipsWiping: true},
+	"GET receipt-log/checkpoints": {skipsWiping: true},
+	"GET receipt-log/publication": {skipsWiping: true},
+	"POST receipt-log/salts":      {skipsWiping: true},
+	"POST erasures":               {emptyMembers: []string{"reference"}, skipsWiping: true},
 	"POST erasure-cancellations": {
 		emptyMembers:       []string{"reference", "request_reference", "cursor"},
 		minVersionByMember: map[string]wire.ClusterVersion{"request_reference": wire.ClusterVersion5},

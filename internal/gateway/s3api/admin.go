@@ -14,6 +14,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
@@ -86,7 +87,7 @@ func (x *exchange) serveAdmin() error {
 	if request.SeenPosition, err = x.getSeenPosition(); err != nil {
 		return err
 	}
-	request.Body, request.ReceivedAt = bytes.Clone(body), x.getArrivalTime()
+	request.Body, request.ReceivedAt = body, x.getArrivalTime()
 	status, response, err := x.runAdminRoute(route, request)
 	if err != nil {
 		return err
@@ -189,11 +190,19 @@ func (x *exchange) writeJSON(status int, value any) error {
 	}
 	x.response.AddHeader("Content-Type", "application/json")
 	if encoded, isEncoded := value.(model.EncodedJSON); isEncoded {
-		x.response.Body = append(x.response.Body, encoded...)
+		x.response.Body = append(httpserver.GrowBody(x.response.Body, len(encoded)), encoded...)
 		return nil
 	}
 	body := bytes.NewBuffer(x.response.Body)
 	err := json.NewEncoder(body).Encode(value)
 	x.response.Body = body.Bytes()
 	return err
+}
+
+// writeAdminError keeps the message, which may quote the request, out of memory that nobody zeroes.
+func (x *exchange) writeAdminError(failure *model.Error) {
+	keymem.Protect(func() {
+		encoded, _ := model.EncodeJSON(failure) // Encoding two strings cannot fail.
+		_ = x.writeJSON(failure.Status, encoded)
+	})
 }

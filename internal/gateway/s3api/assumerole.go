@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/incoming"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
@@ -50,7 +51,13 @@ func (x *exchange) checkOperationScope(selected *operation) error {
 	return x.CheckScope(selected.action, ref)
 }
 
-func (x *exchange) serveAssumeRole() error {
+// serveAssumeRole lets the collector zero its copies of the prefixes and keys that the request names.
+func (x *exchange) serveAssumeRole() (err error) {
+	keymem.Protect(func() { err = x.issueSession() })
+	return err
+}
+
+func (x *exchange) issueSession() error {
 	if x.HTTP.ContentLength < 0 || x.HTTP.ContentLength > maxSTSRequestBytes {
 		return errValidation.WithMessage("An STS request needs a Content-Length of at most %d.", maxSTSRequestBytes)
 	}

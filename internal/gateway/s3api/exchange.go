@@ -280,7 +280,7 @@ func (x *exchange) writeError(err error) {
 		if failure == model.ErrInternal || failure == model.ErrUnavailable {
 			failure = failure.WithMessage("%v", err)
 		}
-		_ = x.writeJSON(failure.Status, failure) // Encoding two strings cannot fail.
+		x.writeAdminError(failure)
 	default:
 		x.addRefusalCORSHeaders(failure)
 		writeErrorXML(x.response, failure, x.requestID)

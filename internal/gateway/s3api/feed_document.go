@@ -3,7 +3,6 @@ package s3api
 import (
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/httpserver"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
@@ -85,20 +84,8 @@ func (d *changeDocument) addSyntax(pieces ...string) {
 
 // addString adds syntax and then text as a JSON string. A header that is not UTF-8 was sent in Latin-1.
 func (d *changeDocument) addString(syntax, text string) {
-	const hexDigits, maxEscapeBytes = "0123456789abcdef", len(`\u0000`)
-	isLatin1 := !utf8.ValidString(text)
 	d.addSyntax(syntax)
-	body := append(httpserver.GrowBody(d.response.Body, len(`""`)+maxEscapeBytes*len(text)), '"')
-	for _, character := range wipe.AliasBytes(text) {
-		switch {
-		case character == '"' || character == '\\':
-			body = append(body, '\\', character)
-		case character < ' ' || isLatin1 && character >= utf8.RuneSelf:
-			body = append(body, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&0xf])
-		default:
-			body = append(body, character)
-		}
-	}
-	d.response.Body = body
+	body := append(httpserver.GrowBody(d.response.Body, len(`""`)+wipe.MaxJSONEscapeBytes*len(text)), '"')
+	d.response.Body = wipe.AppendEscapedJSON(body, text)
 	d.addSyntax(`"`)
 }

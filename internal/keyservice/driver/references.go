@@ -8,6 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const (
@@ -29,7 +30,7 @@ func (t *Term) hashReference(subject wire.Subject, reference string) []byte {
 	if reference == "" {
 		return nil
 	}
-	sum := t.Unlocked.SubjectKey().Sum(referenceHashLabel, subject[:], []byte(reference))
+	sum := t.Unlocked.SubjectKey().Sum(referenceHashLabel, subject[:], wipe.AliasBytes(reference))
 	return sum[:referenceHashBytes]
 }
 
@@ -44,7 +45,9 @@ func (t *Term) inspectUser(subject wire.Subject, reference string) (user inspect
 	if user.storageID = key.StorageID(); reference != "" {
 		cipher, nonce := key.DeriveCipher(referenceCipherLabel), keymem.GenerateNonce()
 		defer cipher.Destroy()
-		user.reference.Ciphertext = cipher.Seal(nonce[:], nonce[:], []byte(reference), user.reference.Hash)
+		keymem.Protect(func() {
+			user.reference.Ciphertext = cipher.Seal(nonce[:], nonce[:], wipe.AliasBytes(reference), user.reference.Hash)
+		})
 	}
 	return user, nil
 }
@@ -69,12 +72,9 @@ func (t *Term) openReferences(subject wire.Subject, references ...sealedReferenc
 	cipher := key.DeriveCipher(referenceCipherLabel)
 	defer cipher.Destroy()
 	for _, reference := range references {
-		nonce, ciphertext := reference.Ciphertext[:keymem.NonceSize], reference.Ciphertext[keymem.NonceSize:]
-		plaintext, err := cipher.Open(nil, nonce, ciphertext, reference.Hash)
-		if err != nil {
+		if *reference.text, err = keyapi.OpenReference(cipher, reference.Ciphertext, reference.Hash); err != nil {
 			return fmt.Errorf("open a reference of subject %x: %w", subject[:], wire.ErrCorrupt)
 		}
-		*reference.text = string(plaintext)
 	}
 	return nil
 }

@@ -46,15 +46,20 @@ func CallJSON[Response any](ctx context.Context, caller Caller, lane Lane, metho
 func HandleJSON[Input, Output any](endpoint *Endpoint, method wire.Method, roles wire.Role,
 	handle func(ctx context.Context, peer Peer, request Input) (Output, error),
 ) {
-	endpoint.Handle(method, roles, AcceptRequestIdentity(func(ctx context.Context, peer Peer, payload []byte) ([]byte, error) {
+	endpoint.Handle(method, roles, AdaptJSON(handle))
+}
+
+// AdaptJSON returns the Handler that HandleJSON registers.
+func AdaptJSON[Input, Output any](handle func(ctx context.Context, peer Peer, request Input) (Output, error)) Handler {
+	return AcceptRequestIdentity(func(ctx context.Context, peer Peer, payload []byte) ([]byte, error) {
 		var request Input
 		if err := json.Unmarshal(payload, &request); err != nil {
-			return nil, fmt.Errorf("decode request of method %#x: %w: %w", method, wire.ErrInvalid, err)
+			return nil, fmt.Errorf("decode request of type %T: %w: %w", request, wire.ErrInvalid, err)
 		}
 		response, err := handle(ctx, peer, request)
 		if err != nil {
 			return nil, err
 		}
 		return json.Marshal(response)
-	}))
+	})
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const (
@@ -47,7 +49,7 @@ func (v Value) NewMissingError() error {
 	if v.Depth == 0 {
 		return fmt.Errorf("the document is %.32s", v.Encoded)
 	}
-	return fmt.Errorf("the member %.64q has %.32s in place of a value; give it one or omit it", v.Name, v.Encoded)
+	return wipe.Errorf("the member %.64q has %.32s in place of a value; give it one or omit it", v.Name, string(v.Encoded))
 }
 
 // VisitValues passes each value of data to visit, a container after its contents. It refuses malformed JSON, text for which
@@ -134,7 +136,7 @@ func (s *scanner) scanName(seenNames map[string]bool) (string, error) {
 	}
 	foldedName := FoldName(name)
 	if seenNames[foldedName] {
-		return "", fmt.Errorf("the member %.64q appears twice in one object, or differs from another only in case", name)
+		return "", wipe.Errorf("the member %.64q appears twice in one object, or differs from another only in case", name)
 	} else if len(seenNames) >= maxMemberCount {
 		return "", fmt.Errorf("an object has more than %d members", maxMemberCount)
 	}

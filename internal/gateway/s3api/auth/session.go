@@ -23,7 +23,7 @@ func (r *SignedRequest) findSessionToken() string {
 // findSessionKey returns the credential that token describes, and sets r.Session.
 // Neither is authentic until the request's signature has been verified.
 func (r *SignedRequest) findSessionKey(id, token string) (*wire.AccessKey, error) {
-	session, err := temporary.ParseToken(token)
+	session, err := temporary.ParseTokenInArena(&r.HTTP.Arena, token)
 	if err != nil || session.AccessKeyID != id {
 		return nil, errInvalidToken
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/strictjson"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // AdminPathPrefix starts the path of every admin route.
@@ -51,7 +52,13 @@ func (r *AdminRoute) MatchPath(path string) (values map[string]string, ok bool) 
 // EncodedJSON is a response of an AdminRoute that is sent as it is.
 type EncodedJSON []byte
 
-// AdminRequest is an authenticated request for an AdminRoute, which may retain it.
+// EncodeJSON returns the response with value. Call it under keymem.Protect, so that the collector zeroes each copy of its texts.
+func EncodeJSON(value any) (EncodedJSON, error) {
+	encoded, err := wipe.MarshalJSON(value)
+	return append(encoded, '\n'), err
+}
+
+// AdminRequest is an authenticated request for an AdminRoute.
 type AdminRequest struct {
 	AccessKey *wire.AccessKey
 	// Source is the client's network address.
@@ -75,7 +82,7 @@ type AdminRequest struct {
 	// PathValues holds the decoded segment for each name in braces.
 	PathValues map[string]string
 	Query      url.Values
-	// Body is the verified payload.
+	// Body is the verified payload. It is zeroed after the response.
 	Body []byte
 }
 

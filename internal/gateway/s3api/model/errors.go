@@ -3,12 +3,13 @@ package model
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // Error is an error response. S3 requests receive it as XML, and admin requests
@@ -33,9 +34,11 @@ func (e *Error) Is(target error) bool {
 }
 
 // WithMessage returns a copy of e with a formatted message. The message is sent
-// to the client and never logged.
+// to the client and never logged. It may quote a user's text, so the collector zeroes it.
 func (e *Error) WithMessage(format string, arguments ...any) *Error {
-	return &Error{Status: e.Status, Code: e.Code, Message: fmt.Sprintf(format, arguments...)}
+	response := &Error{Status: e.Status, Code: e.Code}
+	keymem.Protect(func() { response.Message = wipe.Sprintf(format, arguments...) })
+	return response
 }
 
 // Errors that a Backend or an admin handler may return.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/harbornote/shredstore/internal/sys/strictjson"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 // ResourcePrefix starts the ARN of a bucket or of its objects.
@@ -60,7 +61,7 @@ func parseResource(arn string) (resource, error) {
 	bucket, pattern, namesObjects := strings.Cut(name, "/")
 	prefix, hasWildcard := strings.CutSuffix(pattern, "*")
 	if !isS3 || strings.ContainsAny(bucket+prefix, "*?") || strings.Contains(prefix, "${") {
-		return resource{}, fmt.Errorf("the resource %q is not %sBUCKET, BUCKET/KEY or BUCKET/PREFIX*", arn, ResourcePrefix)
+		return resource{}, wipe.Errorf("the resource %q is not %sBUCKET, BUCKET/KEY or BUCKET/PREFIX*", arn, ResourcePrefix)
 	}
 	return resource{bucket, namesObjects, Grant{Prefix: prefix, IsSingleKey: namesObjects && !hasWildcard}}, nil
 }
@@ -72,7 +73,7 @@ func ParsePolicy(document string) (Scope, error) {
 		Statement   oneOrMany[statement]
 	}
 	if err := decodeStrictly(document, &policy); err != nil {
-		return Scope{}, fmt.Errorf("the policy is not JSON with only Effect, Action, Resource and Condition in each statement: %w", err)
+		return Scope{}, wipe.Errorf("the policy is not JSON with only Effect, Action, Resource and Condition in each statement: %v", err)
 	}
 	bucket, named, err := findResources(policy.Statement)
 	if err != nil {
@@ -106,7 +107,7 @@ func findResources(statements []statement) (bucket string, named []Grant, _ erro
 			case err != nil:
 				return "", nil, err
 			case bucket != "" && parsed.bucket != bucket:
-				return "", nil, fmt.Errorf("the resource %q is a second bucket, and the limit is one", arn)
+				return "", nil, wipe.Errorf("the resource %q is a second bucket, and the limit is one", arn)
 			case parsed.namesObjects && !slices.Contains(named, parsed.Grant):
 				named = append(named, parsed.Grant)
 			}
@@ -153,7 +154,7 @@ func (s *statement) listGrants(named []Grant) (grants []Grant, _ error) {
 	}
 	listed, actions := selectListedPrefixes(patterns, named), s.matchActions()
 	if len(listed) == 0 && len(s.Resource) > 0 {
-		return nil, fmt.Errorf("the s3:prefix condition %q has no PREFIX*, and names no prefix of the objects", patterns)
+		return nil, wipe.Errorf("the s3:prefix condition %q has no PREFIX*, and names no prefix of the objects", strings.Join(patterns, ", "))
 	}
 	namesBucket := false
 	for _, arn := range s.Resource {

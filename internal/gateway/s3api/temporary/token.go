@@ -1,6 +1,7 @@
 package temporary
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/base32"
 	"encoding/base64"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/sigv4"
+	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
 const (
@@ -35,7 +38,7 @@ type Claims struct {
 // NewSession returns a session with a random access key ID, and its token.
 func NewSession(parentKeyID string, scope Scope, expiresAt time.Time) (Claims, string, error) {
 	session := Claims{AccessKeyID: ("ST" + rand.Text())[:accessKeyIDLength], ParentKeyID: parentKeyID, ExpiresAt: expiresAt.Unix(), Scope: scope}
-	encoded, err := json.Marshal(session)
+	encoded, err := wipe.MarshalJSON(session)
 	if err != nil {
 		return session, "", fmt.Errorf("encode the session: %w", err)
 	}
@@ -43,14 +46,43 @@ func NewSession(parentKeyID string, scope Scope, expiresAt time.Time) (Claims, s
 }
 
 // ParseToken decodes a token without authenticating it.
-func ParseToken(token string) (*Claims, error) {
+func ParseToken(token string) (*Claims, error) { return ParseTokenInArena(new(wipe.Arena), token) }
+
+// ParseTokenInArena is ParseToken, and keeps the prefixes, which are parts of object names, in arena.
+func ParseTokenInArena(arena *wipe.Arena, token string) (*Claims, error) {
 	text, hasPrefix := strings.CutPrefix(token, tokenPrefix)
-	encoded, err := base64.RawURLEncoding.DecodeString(text)
-	session := new(Claims)
-	if !hasPrefix || err != nil || json.Unmarshal(encoded, session) != nil {
+	encoded, err := base64.RawURLEncoding.AppendDecode(arena.Reserve(base64.RawURLEncoding.DecodedLen(len(text))), wipe.AliasBytes(text))
+	var decoded struct {
+		Claims
+		// These fields hide those of Claims with the same JSON names.
+		Prefix      aliasedText `json:"prefix"`
+		OtherGrants []struct {
+			Grant
+			Prefix aliasedText `json:"prefix"`
+		} `json:"other_grants"`
+	}
+	if !hasPrefix || err != nil || json.Unmarshal(encoded, &decoded) != nil {
 		return nil, ErrInvalidToken
 	}
+	session := &decoded.Claims
+	session.Prefix = string(decoded.Prefix)
+	for _, other := range decoded.OtherGrants {
+		other.Grant.Prefix = string(other.Prefix)
+		session.OtherGrants = append(session.OtherGrants, other.Grant)
+	}
 	return session, nil
+}
+
+// aliasedText is a JSON string that refers to its document. One with an escape is copied to memory that the collector zeroes.
+type aliasedText string
+
+func (t *aliasedText) UnmarshalJSON(encoded []byte) (err error) {
+	if encoded[0] == '"' && !bytes.Contains(encoded, []byte(`\`)) {
+		*t = aliasedText(wipe.AliasString(encoded[1 : len(encoded)-1]))
+		return nil
+	}
+	keymem.Protect(func() { err = json.Unmarshal(encoded, (*string)(t)) })
+	return err
 }
 
 // DeriveSecret returns the secret access key that belongs to token.
