@@ -73,13 +73,21 @@ func (c *Client) ListChanges(ctx context.Context, userID string, request Changes
 	return page, err
 }
 
-// FollowChanges passes visit each page of the change feed of userID that has a change, as soon as that is committed.
+// FollowChanges passes visit each page of the change feed of userID that has a change, as soon as that is committed. It also passes
+// the first page without HasMore after the start or after one with HasMore, even if that is empty, because it ends a pass.
 // It keeps polling through outages, until ctx ends, visit fails, or the feed fails, as with ErrCursorExpired or ErrErased.
 func (c *Client) FollowChanges(ctx context.Context, userID string, request ChangesRequest, visit func(ChangesPage) error) error {
-	request.Wait = cmp.Or(request.Wait, receiptPollWait)
-	fetchPage := func() (ChangesPage, error) { return c.ListChanges(ctx, userID, request) }
+	wait, isPassOpen := cmp.Or(request.Wait, receiptPollWait), true
+	fetchPage := func() (ChangesPage, error) {
+		if request.Wait = wait; isPassOpen {
+			request.Wait = 0
+		}
+		return c.ListChanges(ctx, userID, request)
+	}
 	return followPages(ctx, fetchPage, func(page ChangesPage) error {
-		if request.Cursor = page.Cursor; len(page.Changes) == 0 {
+		endsPass := isPassOpen && !page.HasMore
+		request.Cursor, isPassOpen = page.Cursor, page.HasMore
+		if len(page.Changes) == 0 && !endsPass {
 			return nil
 		}
 		return visit(page)
