@@ -185,6 +185,7 @@ class ThumbnailWorker:
     """
 
     ALL_USERS = ""  # The row of the table cursors for the feed of changed users.
+    SKIPPED_CODES = ("UserErased", "UserSuspended", "NoSuchBucket")
 
     def __init__(self, app: PhotoApp, shrink_photo: Callable[[bytes], bytes]) -> None:
         self.app, self.shrink_photo = app, shrink_photo
@@ -207,7 +208,7 @@ class ThumbnailWorker:
             self.store_cursor(self.ALL_USERS, cursor)
 
     def process_user(self, user_id: str) -> None:
-        """Apply the user's changes under photos/, unless her account is closed."""
+        """Apply the user's changes under photos/, unless her account is closed, or her bucket is deleted or was never created."""
         try:
             for page in read_changes(self.app.session, self.app.endpoint, user_id, "photos/", self.load_cursor(user_id)):
                 if page["is_restart"]:
@@ -216,10 +217,11 @@ class ThumbnailWorker:
                     self.update_thumbnail(user_id, change["key"].removeprefix("photos/"))
                 self.store_cursor(user_id, page["cursor"])
         except urllib.error.HTTPError as error:
-            if error.code != HTTPStatus.GONE and b"UserSuspended" not in error.read():
+            body = error.read()
+            if not any(code.encode() in body for code in self.SKIPPED_CODES):
                 raise
         except ClientError as error:
-            if error.response["Error"]["Code"] not in ("UserErased", "UserSuspended"):
+            if error.response["Error"]["Code"] not in self.SKIPPED_CODES:
                 raise
 
     def recheck_thumbnails(self, user_id: str) -> None:

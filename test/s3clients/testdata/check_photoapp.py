@@ -118,6 +118,13 @@ class PhotoAppTest(unittest.TestCase):
         self.assertEqual(app.get_used_bytes(full_user_id), len("sunset"))
         self.assertRaisesRegex(phone.s3.exceptions.ClientError, "AccessDenied", phone.s3.put_object, Bucket=user_id, Key="thumbnails/b")
 
+    def test_worker_skips_users_without_a_bucket(self):
+        app = PhotoApp(sqlite3.connect(":memory:"))
+        worker, user_id = ThumbnailWorker(app, lambda photo: photo), app.sign_up("deleted-bucket@example.test")
+        app.s3.delete_bucket(Bucket=user_id)
+        worker.process_user(user_id)
+        worker.process_user("never-created")
+
     def test_closure_of_an_unknown_id_stays_open(self):
         app = PhotoApp(sqlite3.connect(":memory:"))
         app.close_account("u-of-another-cluster")
