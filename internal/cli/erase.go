@@ -152,8 +152,14 @@ func requestErasures(command *cobra.Command, cluster *client.Client, request cli
 	progress, userIDs := console.NewProgressLine(command), request.Users
 	defer progress.Clear()
 	erasures := make([]client.Erasure, 0, len(userIDs))
-	for request.Users = range slices.Chunk(userIDs, client.MaxBatchUsers) {
+	for batchCount := client.MaxBatchUsers; len(erasures) < len(userIDs); {
+		request.Users = userIDs[len(erasures):min(len(erasures)+batchCount, len(userIDs))]
 		accepted, err := cluster.ScheduleErasures(command.Context(), request)
+		// A batch beyond the daily quota is refused whole. Smaller ones use the rest, so that the next day's run advances.
+		if errors.Is(err, client.ErrQuota) && len(request.Users) > 1 {
+			batchCount = len(request.Users) / 2
+			continue
+		}
 		if errors.Is(err, client.ErrOutcomeUnknown) {
 			err = fmt.Errorf("%w. These users may be erased; `shredstore erasure list` with the same IDs shows their state", err)
 		}
