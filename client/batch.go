@@ -33,7 +33,8 @@ type BatchOperation struct {
 	Body        []byte            `json:"body,omitempty"`
 	ContentType string            `json:"content_type,omitempty"`
 	Metadata    map[string]string `json:"metadata,omitempty"`
-	// IfMatch and IfNoneMatch are conditions on Key: an ETag, or "*" for any object.
+	// IfMatch and IfNoneMatch are conditions on Key: an ETag, or "*" for any object. An empty one is no
+	// condition. So if a get has found no object, and thus no ETag, write with IfNoneMatch "*".
 	IfMatch     string `json:"if_match,omitempty"`
 	IfNoneMatch string `json:"if_none_match,omitempty"`
 }

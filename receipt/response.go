@@ -5,6 +5,9 @@ import (
 	"fmt"
 )
 
+// ErrNoReceipt means that a saved response describes an erasure that is not complete. It also matches ErrMalformed.
+var ErrNoReceipt = fmt.Errorf("%w: the response has no receipt", ErrMalformed)
+
 // erasureResponse is the response of GET erasures/USER or, with Erasures, that of POST receipts.
 type erasureResponse struct {
 	User     string            `json:"user"`
@@ -32,7 +35,7 @@ func ExtractFromResponse(data []byte) ([]byte, error) {
 		response = response.Erasures[0]
 	}
 	if response.Receipt == nil {
-		return nil, fmt.Errorf("%w: the response has no receipt; its state is %.32q", ErrMalformed, response.State)
+		return nil, fmt.Errorf("%w; its state is %.32q", ErrNoReceipt, response.State)
 	}
 	if parsed, err := Parse(response.Receipt); err == nil && response.User != "" && response.User != parsed.User {
 		return nil, fmt.Errorf("%w: the response names user %.64q, but its receipt user %.64q", ErrMalformed, response.User, parsed.User)

@@ -3,12 +3,12 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/cli/offline"
 	"github.com/harbornote/shredstore/receipt"
 )
@@ -47,11 +47,9 @@ func newReceiptGetCommand() *cobra.Command {
 			} else if status.State != client.ErasureComplete {
 				return fmt.Errorf("the erasure of %q is still pending after %s; `shredstore status` shows what blocks it", userID, wait)
 			}
-			// Windows PowerShell decodes redirected output in a legacy code page, which
-			// would corrupt the only character of a receipt that is not ASCII.
-			encoded, err := json.MarshalIndent(status.Receipt, "", "  ")
+			encoded, err := json.MarshalIndent(adminapi.EscapeReceipt(status.Receipt), "", "  ")
 			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), strings.ReplaceAll(string(encoded), "\u2014", `\u2014`))
+				_, err = fmt.Fprintln(command.OutOrStdout(), string(encoded))
 			}
 			return err
 		},

@@ -15,6 +15,7 @@ const FAILURE_TEXTS = {
   wrong_cluster: ["This receipt is from a different system", "The receipt and the trust file do not belong together, so nothing is proven. Check that both come from the same service."],
   no_majority: ["This receipt is not valid", "Too few of the servers that this trust file accepts have signed it, so it proves nothing. Ask the service for a new copy."],
   malformed_receipt: ["This file is not a readable receipt", "It is another kind of file, or it is incomplete or was edited. Choose the receipt exactly as you got it."],
+  no_receipt: ["This file has no receipt yet", "It describes an erasure that was not complete when the file was saved. Ask the service for the receipt once it is."],
   malformed_trust: ["This file is not a readable trust file", "It is another kind of file, or it is incomplete or was edited. Download the trust file again."],
   trust_as_receipt: ["That is a trust file, not a receipt", "Choose it in step 2, and your receipt in step 1."],
   receipt_as_trust: ["That is a receipt, not a trust file", "Choose it in step 1, and the service's trust file in step 2."],

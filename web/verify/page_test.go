@@ -69,7 +69,7 @@ func listScenarioCases(t *testing.T) []pageCase {
 		{"response", trust, `{"user": "halina", "state": "complete", "receipt": ` + valid + `}`, []string{validHeadline, "halina"}, nil},
 		{"batch-response", trust, `{"erasures": [{"user": "halina", "receipt": ` + valid + `}]}`, []string{validHeadline, "halina"}, nil},
 		{"response-of-other-user", trust, `{"user": "marek", "receipt": ` + valid + `}`, []string{"not a readable receipt", "marek"}, noResult},
-		{"pending-response", trust, `{"user": "halina", "state": "pending"}`, []string{"has no receipt"}, noResult},
+		{"pending-response", trust, `{"user": "halina", "state": "pending"}`, []string{"has no receipt yet"}, noResult},
 		{"two-responses", trust, `{"erasures": [{"receipt": ` + valid + `}, {"receipt": ` + unknown + `}]}`, []string{"2 erasures"}, noResult},
 		{"nested", trust, nested, []string{"not a readable receipt", "levels deep"}, noResult},
 		{"nested-trust", nested, valid, []string{"not a readable trust file", "levels deep"}, noResult},

@@ -20,7 +20,7 @@ func NewVerifyCommand() *cobra.Command {
 		Use:   "verify FILE",
 		Short: "Verify a receipt offline",
 		Long: "Verify a receipt without contacting the cluster. It fails if any field was altered or a majority\n" +
-			"of key nodes did not sign. FILE may be - for standard input.",
+			"of key nodes did not sign. FILE may be a saved response of the HTTP API, or - for standard input.",
 		Example: "  shredstore receipt verify halina.json --trust trust.json --user halina",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -28,7 +28,12 @@ func NewVerifyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result, err := parseDocument(command, arguments[0], receipt.NewVerifier(trust).VerifyJSON)
+			result, err := parseDocument(command, arguments[0], func(data []byte) (result receipt.Result, err error) {
+				if data, err = receipt.ExtractFromResponse(data); err != nil {
+					return result, err
+				}
+				return receipt.NewVerifier(trust).VerifyJSON(data)
+			})
 			if err != nil {
 				return err
 			}

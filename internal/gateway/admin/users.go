@@ -149,7 +149,9 @@ func (h *handlers) getErasureStatuses(ctx context.Context, request *model.AdminR
 	}
 	statuses := make([]adminapi.ErasureStatus, len(erasures))
 	for index, erasure := range erasures {
-		statuses[index] = adminapi.ErasureStatus{User: query.Users[index], State: adminapi.ErasureState(erasure.State.String()), DueAt: erasure.DueAt, Receipt: erasure.Receipt}
+		statuses[index] = adminapi.ErasureStatus{
+			User: query.Users[index], State: adminapi.ErasureState(erasure.State.String()), DueAt: erasure.DueAt, Receipt: adminapi.EscapeReceipt(erasure.Receipt),
+		}
 	}
 	return statuses, nil
 }

@@ -42,6 +42,7 @@ func (x *exchange) findAdminRoute() (*model.AdminRoute, map[string]string, error
 // serveAdmin answers an admin request. These have a limit of their own, so that
 // neither long polls nor an overload of S3 requests can starve the other kind.
 func (x *exchange) serveAdmin() error {
+	x.Bucket = ""
 	if err := x.authenticatePermanentKey(); err != nil {
 		return err
 	}
@@ -49,6 +50,7 @@ func (x *exchange) serveAdmin() error {
 	if err != nil {
 		return err
 	}
+	x.Bucket = pathValues["user"] // The trace names this user.
 	if err := x.RequirePermission(route.Permission); err != nil {
 		return err
 	}

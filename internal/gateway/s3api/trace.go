@@ -25,12 +25,15 @@ func (x *exchange) recordOutcome(err error) {
 		SizeBytes:   receivedBytes + sentBytes,
 		TraceParent: x.GetHeader("traceparent"),
 		IsUntimed:   x.operationName == adminOperationName || x.isLongPoll(),
+		IsAdmin:     x.operationName == adminOperationName,
 	}
 	if err != nil {
 		request.ErrorCode = model.ClassifyError(err).Code
 	}
 	// Anyone can send an unsigned request for any bucket, so it does not count as that user's.
-	if x.AccessKey != nil && x.operationName != adminOperationName {
+	if x.AccessKey != nil && x.Session != nil {
+		request.UserID = x.Session.Bucket // Its holder cannot make another user look busy.
+	} else if x.AccessKey != nil {
 		request.UserID = x.Bucket
 	}
 	x.handler.config.Traces.RecordRequest(&request)

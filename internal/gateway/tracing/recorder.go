@@ -56,13 +56,15 @@ type Request struct {
 	TraceParent          string
 	Operation, ErrorCode string
 	Status               int
-	// UserID is empty unless the request is authenticated and addresses a bucket.
+	// UserID is empty unless the request is authenticated and concerns one user.
 	UserID     string
 	SizeBytes  int64
 	ReceivedAt time.Time
 	Stages     *stages.Record
 	// IsUntimed marks a request that may wait by design. It is never slow.
 	IsUntimed bool
+	// IsAdmin marks a request of the HTTP API, which is no load of its user.
+	IsAdmin bool
 }
 
 // traceClass separates the traces, so that a flood of one class neither evicts nor silences the others.
@@ -132,7 +134,7 @@ func (r *Recorder) RecordRequest(request *Request) {
 	case isSample && !request.IsUntimed:
 		r.histograms.observeRequest(&request.Stages.Durations, sampleWeight)
 	}
-	if request.UserID != "" {
+	if request.UserID != "" && !request.IsAdmin {
 		r.countLoad(request, isSlow, isSample)
 	}
 	switch {

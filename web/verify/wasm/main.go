@@ -37,7 +37,9 @@ func verifyReceipt(trustFile, receiptFile []byte) outcome {
 		return inspectTrust(trustFile)
 	}
 	document, err := receipt.ExtractFromResponse(receiptFile)
-	if err != nil {
+	if errors.Is(err, receipt.ErrNoReceipt) {
+		return outcome{Failure: "no_receipt", Detail: err.Error()}
+	} else if err != nil {
 		return outcome{Failure: "malformed_receipt", Detail: err.Error()}
 	}
 	result, err := receipt.NewVerifier(trust).VerifyJSON(document)
