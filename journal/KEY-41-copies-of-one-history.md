@@ -12,6 +12,7 @@
 **Fix.** `mirrorComparison` treats the repository and the mirrors as copies of one history.
 - Each term is verified again: by a majority of voters that were verified since their start and share its history, or else by the repository or two mirrors. No gateway is served until one copy agrees.
 - The leader asks every storage node, since a rolled-back state may name former mirrors. A mirror with a signed file outside the history stops the service. The state lists it (`RecordDivergedMirrors`, cluster version 6) until an operator has emptied it, so neither a new leader nor the mirror's absence ends the conflict. No code deletes such a mirror.
+- A leader that goes on without two mirrors keeps the checksums of the next 65,536 commands (`KeepChecksums`). Without them, a mirror that the rolled-back history had overtaken looked merely stale after a restart, and was replaced (`TestMirrorThatARolledBackHistoryHasOvertakenIsStillAConflict`).
 - `confirm-archive` fails at once during that conflict, and says why.
 - Positions are skipped after each accepted rollback: an emptied mirror, or the confirmation of an unverified history.
 - A restarted replica that misses a voter reads the end of the copies, and votes for no candidate with a shorter log. The cluster then waits for the third node, and needs no recovery.
@@ -22,11 +23,11 @@ Within one incarnation every foreign command counts, also a harmless one, becaus
 
 The tester's script for the reused positions expects `confirm-archive` to succeed beside the newer mirrors. An adapted copy requires the refusal, deletes the mirrors, confirms again, and then requires the hold and its event. It shows the fault on 0.6.0.
 
-**Cost.**
+**Cost.** In virtual time, with three key nodes and 10 runs of each, the first sign-up followed a stop of the leader after 141 to 168 ms (0.6.0: 134 to 160), its restart after 8 to 10 ms (6 to 10), and a restart of all three after 260 to 304 ms (9 to 12). These include the changes to Raft of the same release.
 - After a restart of all key nodes, gateways wait for two mirrors, or for 4 s if those do not answer. If neither the repository nor any mirror answers, no gateway is served; 0.6.0 served the known users.
 - A restarted voter that misses another waits for up to 2 s for copies that hang.
 - To accept a rollback, an operator must now delete the mirrors.
 
 **Failed attempt.** At first `confirm-archive` gave up diverged mirrors that did not answer. A test showed that a confirmation from before the conflict then ended it at the next restart.
 
-**What remains.** If the repository was rolled back too, or an empty one is confirmed, while every newer mirror is stopped, the old state is served until one returns. If that state has by then passed the mirror's end and the leader has restarted, it no longer has the checksums that would expose the mirror, and replaces it. Skipped positions do not cover a rollback to before a recovery.
+**What remains.** If the repository was rolled back too, or an empty one is confirmed, while every newer mirror is stopped, the old state is served until one returns. The kept checksums miss a mirror only if it has replaced its segments with a base more than 65,536 commands after the fork, and the old state has passed that too. Skipped positions do not cover a rollback to before a recovery.

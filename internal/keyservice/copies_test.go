@@ -279,3 +279,36 @@ func TestRestartedLeaderWithholdsOnlyUnstoredUsers(t *testing.T) {
 		requireErrorClass(t, err, wire.ErrUnavailable)
 	})
 }
+
+func TestRolledBackVoterElectsNoLeaderThatLacksAHold(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		storageID := c.createUser("halina")
+		stopped := c.holdWithRolledBackVoter()
+		c.requireGatewaysRefused("halina", 3*comparisonTimeout)
+		c.startNodes(stopped)
+		c.requireLive("halina", storageID)
+		if status := c.getStatus(); status.HoldCount != 1 || c.storage.isFenced(storageID) {
+			t.Errorf("status = %+v, expected 1 hold and no fence", status)
+		}
+	})
+}
+
+func TestMirrorThatARolledBackHistoryHasOvertakenIsStillAConflict(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		rollBack, rollBackRepository := c.saveKeyDirectories(), c.saveRepository()
+		c.createUser("halina")
+		rollBack()
+		rollBackRepository()
+		stopMirrors(c.mirrors...)
+		c.startNodes(c.nodes...)
+		for range 10 {
+			testutil.RequireNoError(t, c.client.CreateAccessKey(c.ctx, wire.GenerateAccessKey(wire.AllPermissions)))
+		}
+		time.Sleep(maxTailCheckAge)
+		c.restartKeyNodes() // No buffer has the commands that overtook the mirrors.
+		c.startMirrors(c.mirrors...)
+		c.waitForMirrorConflict()
+	})
+}

@@ -250,10 +250,16 @@ func (c *mirrorComparison) verifyWithCopies(ctx context.Context, checks mirrorCh
 		c.hasAgreeingCopy.Store(hasAgreeingCopy && !errors.Is(err, errMirrorConflict))
 		return err
 	}
+	isAccepted := isVerified || !hasMirrors || repository == repositoryConfirmed
+	if isAccepted && hasMirrors && agreeingCount < record.Majority() && view.Version >= wire.ClusterVersion6 {
+		if _, err := c.term.propose(ctx, &state.KeepChecksums{}); err != nil {
+			return err
+		}
+	}
 	if isVerified && !c.term.archiver.hasConflict() {
 		c.term.logic.MarkHistoryVerified()
 	}
-	if c.hasAgreeingCopy.Store(hasAgreeingCopy); isVerified || !hasMirrors || repository == repositoryConfirmed {
+	if c.hasAgreeingCopy.Store(hasAgreeingCopy); isAccepted {
 		return nil
 	}
 	return fmt.Errorf("%d of the key archive's %d mirrors agree with the state: %w", agreeingCount, len(record.Nodes), c.term.logic.CheckHistory())

@@ -10,7 +10,16 @@ import (
 
 func TestRollingUpgradeDuringARepositoryOutageKeepsSignUps(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Version4Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2})
+	testUpgradeDuringOutage(t, harness.Version4Release)
+}
+
+func TestRollingUpgradeFromVersion5DuringARepositoryOutageKeepsSignUps(t *testing.T) {
+	t.Parallel()
+	testUpgradeDuringOutage(t, harness.Version5Release)
+}
+
+func testUpgradeDuringOutage(t *testing.T, release *harness.Release) {
+	cluster := release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2})
 	cluster.CreateUsers("marek")
 	cluster.RunCLI("erase", "marek", "--yes", "--wait") // A receipt proves that the archive exists.
 	harness.RequireNoError(t, os.Rename(cluster.BackupRepository, cluster.BackupRepository+".unmounted"))

@@ -91,7 +91,7 @@ func mayLoseCommand(command state.Command, view *state.View) bool {
 	switch command := command.(type) {
 	case *state.CommitEpoch, *state.LogRemovals, *state.OpenRound, *state.PublishSealKey, *state.Cosign, *state.CloseRound,
 		*state.RegisterLease, *state.DropLeases, *state.FinishFenceScan, *state.ConfirmHolds, *state.RejoinMember,
-		*state.CreateAccessKey, *state.CreateToken, *state.RecordStoredUsers:
+		*state.CreateAccessKey, *state.CreateToken, *state.RecordStoredUsers, *state.KeepChecksums:
 		return true
 	case *state.RecordEvent:
 		// An event that waits for the archive does so for the command before it.

@@ -10,6 +10,9 @@ import (
 // maxPrunedChecksumCount bounds the work of one RecordArchive.
 const maxPrunedChecksumCount = 1 << 16
 
+// keptChecksumCount covers the first segments of a mirror that has diverged, in under 1 MB.
+const keptChecksumCount = 1 << 16
+
 // ArchiveRecord is what the key service knows about its key archive.
 type ArchiveRecord struct {
 	// Sequence is a HistoryPosition.Sequence that the archive has held, or zero. A repository
@@ -28,6 +31,8 @@ type ArchiveRecord struct {
 	IsOriginUnverified bool `json:"origin_unverified,omitempty"`
 	// DivergedMirrors have commands that this history lacks, and await an operator. It needs wire.ClusterVersion6.
 	DivergedMirrors []Mirror `json:"diverged_mirrors,omitempty"`
+	// KeptChecksumEnd ends the checksums that no RecordArchive deletes. It needs wire.ClusterVersion6.
+	KeptChecksumEnd uint64 `json:"kept_checksum_end,omitempty"`
 	// StoredChunkCount counts the listing chunks whose users a recovery would find. It needs wire.ClusterVersion6.
 	StoredChunkCount uint64 `json:"stored_chunk_count,omitempty"`
 
@@ -67,7 +72,7 @@ func (c *RecordArchive) apply(tx *transaction) (any, error) {
 	first, end := record.Sequence, min(c.Sequence, tx.View().Mark.Sequence)
 	if first != 0 {
 		end = min(end, first+maxPrunedChecksumCount)
-		for sequence := first; sequence < end; sequence++ {
+		for sequence := max(first, record.KeptChecksumEnd); sequence < end; sequence++ {
 			tx.deleteRecord(encodeIndexKey(checksumPrefix, sequence))
 		}
 	}
@@ -76,6 +81,15 @@ func (c *RecordArchive) apply(tx *transaction) (any, error) {
 	if c.SignersHash == tx.next.GetApprovedSigners().Hash() {
 		record.SignersHash = c.SignersHash
 	}
+	return nil, nil
+}
+
+// KeepChecksums keeps the marks of the next commands for good. They expose a mirror that was
+// not compared before them, even if this history has passed its end by the time it returns.
+type KeepChecksums struct{}
+
+func (*KeepChecksums) apply(tx *transaction) (any, error) {
+	tx.editControl().Archive.KeptChecksumEnd = tx.next.Mark.Sequence + keptChecksumCount
 	return nil, nil
 }
 
@@ -97,7 +111,7 @@ func (tx *transaction) recordChecksum() {
 	}
 }
 
-// GetMark returns the mark that this history had at sequence. It is kept from
+// GetMark returns the mark that this history had at sequence. It is kept after a KeepChecksums and from
 // ArchiveRecord.Sequence on, except for the commands before the first RecordArchive.
 func (s *State) GetMark(sequence uint64) (mark HistoryPosition, found bool, err error) {
 	mark.Sequence = sequence

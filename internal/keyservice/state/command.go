@@ -77,6 +77,7 @@ var commandTypes = []reflect.Type{
 	// The commands below need wire.ClusterVersion6.
 	reflect.TypeFor[RecordDivergedMirrors](),
 	reflect.TypeFor[RecordStoredUsers](),
+	reflect.TypeFor[KeepChecksums](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.
