@@ -70,6 +70,17 @@ if ! has_programs haproxy; then
   ln -sf /usr/sbin/haproxy "$tools_directory/bin/haproxy"
 fi
 
+# test/tpmdevice boots Debian's kernel, which is unpacked and not installed.
+if [ "$(uname -m)" = x86_64 ] && ! { has_programs qemu-system-x86_64 cpio && [ -s "$tools_directory/bin/guest-vmlinuz" ]; }; then
+  "${run_as_root[@]}" apt-get update
+  "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends qemu-system-x86 cpio
+  package_directory=$(mktemp -d)
+  kernel_package=$(apt-cache depends linux-image-amd64 | awk '/Depends:/ && !found++ { print $2 }')
+  (cd "$package_directory" && apt-get download "$kernel_package" && dpkg-deb --fsys-tarfile ./*.deb | tar -x --wildcards './boot/vmlinuz-*')
+  install -D "$package_directory"/boot/vmlinuz-* "$tools_directory/bin/guest-vmlinuz"
+  rm -r "$package_directory"
+fi
+
 if ! has_programs litewitness witnessctl; then
   GOBIN=$tools_directory/bin go install filippo.io/torchwood/cmd/{litewitness,witnessctl}@v0.6.1
 fi

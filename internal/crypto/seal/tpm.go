@@ -14,6 +14,7 @@ import (
 	"github.com/google/go-tpm/tpm2"
 	"github.com/google/go-tpm/tpm2/transport"
 	"github.com/google/go-tpm/tpm2/transport/linuxudstpm"
+	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
@@ -93,7 +94,13 @@ func openTPMDevice(path string) (*tpmDevice, error) {
 	device := &tpmDevice{sleep: time.Sleep, isEmulator: info.Mode()&fs.ModeSocket != 0}
 	switch {
 	case info.Mode()&fs.ModeCharDevice != 0:
-		device.lockedFile, err = durable.OpenFile(vfs.Default, path, os.O_RDWR, 0)
+		if device.lockedFile, err = durable.OpenFile(vfs.Default, path, os.O_RDWR, 0); err != nil {
+			return nil, err
+		}
+		// Go makes the device non-blocking. The driver then only queues a command, and an early read of its response returns no bytes.
+		if err := unix.SetNonblock(int(device.lockedFile.Fd()), false); err != nil {
+			return nil, errors.Join(err, device.Close())
+		}
 		device.tpm = transport.FromReadWriter(device.lockedFile)
 	case device.isEmulator:
 		device.tpm = emulatorSocket(path)
