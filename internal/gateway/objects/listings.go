@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -188,6 +189,8 @@ func resolveMarker(r *userdata.Request, view listing.View, query *model.ListQuer
 	}
 	if view == listing.ViewUploads {
 		return nil, errInvalidUploadMarker
+	} else if !strings.HasPrefix(query.AfterKey, query.Prefix) {
+		return nil, nil // The page has no version of that key, which temporary credentials may not read.
 	}
 	object, err := r.DeriveObjectID(query.AfterKey)
 	if err != nil {

@@ -49,7 +49,7 @@ func planSupervisedVersion(r *userdata.Request, version *userdata.Record, condit
 	return confirmLongWrite(write, version.VersionID)
 }
 
-// confirmLongWrite fails if the client has left, or has been told another versionID. write may be nil.
+// confirmLongWrite fails if the access key is revoked, or the client has left or has been told another versionID. write may be nil.
 func confirmLongWrite(write *longwrite.Supervisor, versionID envelope.ID) error {
 	switch {
 	case write == nil:

@@ -195,6 +195,7 @@ func (x *exchange) writePartCopy(content model.Content, selected byteRange, part
 type copyBody struct {
 	source               io.ReadCloser
 	ctx                  context.Context
+	checkAccess          func() error
 	digester             payload.Digester
 	size, remainingBytes int64
 	err                  error
@@ -205,7 +206,7 @@ func (x *exchange) openCopyBody(content model.Content, selected byteRange, algor
 		return nil, model.ErrInvalidRequest.WithMessage("The copy source has %d bytes, more than the limit of %d.", selected.length, payload.MaxPayloadBytes)
 	}
 	body = &copyBody{
-		source: http.NoBody, ctx: x.Context, digester: x.hashes.NewDigester(false, algorithm),
+		source: http.NoBody, ctx: x.Context, checkAccess: x.RecheckAccessKey, digester: x.hashes.NewDigester(false, algorithm),
 		size: selected.length, remainingBytes: selected.length,
 	}
 	if selected.length > 0 {
@@ -225,7 +226,7 @@ func (b *copyBody) Read(buffer []byte) (int, error) {
 	if b.err != nil || b.remainingBytes == 0 {
 		return 0, cmp.Or(b.err, io.EOF)
 	}
-	if b.err = b.ctx.Err(); b.err != nil {
+	if b.err = cmp.Or(b.ctx.Err(), b.checkAccess()); b.err != nil {
 		return 0, b.err
 	}
 	buffer = buffer[:min(int64(len(buffer)), b.remainingBytes)]

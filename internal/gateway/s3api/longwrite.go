@@ -23,7 +23,7 @@ const (
 func (x *exchange) runLongWrite(isLarge bool, write func() error) error {
 	headers := append(slices.Clone(x.response.Headers),
 		model.Field{Name: model.EncryptionHeader, Value: model.EncryptionAlgorithm}, model.Field{Name: "Content-Type", Value: "application/xml"})
-	supervised := longwrite.NewSupervisor(x.HTTP, headers, isLarge)
+	supervised := longwrite.NewSupervisor(x.HTTP, headers, isLarge, x.RecheckAccessKey)
 	limits := x.handler.config.Limits
 	delay := limits.KeepAliveDelay
 	if !isLarge {

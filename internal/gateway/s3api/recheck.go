@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 )
 
-// revocationRecheckAge is the age from which a request looks its access key up again before it acts or answers.
+// revocationRecheckAge is the age from which a read looks its access key up again before it answers.
 const revocationRecheckAge = time.Second
 
 // recheckAfterBody fails if the credentials have ended while the body arrived. As in S3, their expiry does not
@@ -20,18 +20,11 @@ func (x *exchange) recheckAfterBody() error {
 	if x.operationName == "PutObject" || x.operationName == "UploadPart" {
 		return x.RecheckAccessKey()
 	}
-	return cmp.Or(x.CheckExpiry(), x.RecheckAccessKey())
+	return x.recheckCredentials()
 }
 
-// recheckCredentials fails if the credentials have ended while the request waited. It is safe for concurrent use.
-func (x *exchange) recheckCredentials() error {
-	if x.step.MayBlock() && time.Since(x.StartedAt) > revocationRecheckAge {
-		if err := x.RecheckAccessKey(); errors.Is(err, model.ErrInvalidAccessKey) {
-			return err
-		}
-	}
-	return x.CheckExpiry()
-}
+// recheckCredentials fails if the credentials have ended since the request's authentication. It is safe for concurrent use.
+func (x *exchange) recheckCredentials() error { return cmp.Or(x.CheckExpiry(), x.RecheckAccessKey()) }
 
 // recheckRead discards the response of a read, which has ended with err, if its credentials have ended
 // meanwhile. It may show writes that followed their end.
@@ -39,7 +32,13 @@ func (x *exchange) recheckRead(err error) error {
 	if method := x.HTTP.Method; method != http.MethodGet && method != http.MethodHead || x.AccessKey == nil || x.isEmptyFeedPage {
 		return err
 	}
-	refusal := x.recheckCredentials()
+	refusal := x.CheckExpiry()
+	if refusal == nil && x.step.MayBlock() && time.Since(x.StartedAt) > revocationRecheckAge {
+		// A gateway that has lost its lease must still answer what needs no key, such as the status.
+		if err := x.RecheckAccessKey(); errors.Is(err, model.ErrInvalidAccessKey) {
+			refusal = err
+		}
+	}
 	if refusal != nil {
 		x.discardResponse()
 	}

@@ -58,3 +58,28 @@ func TestCredentialsThatExpireDuringARequestGrantOnlyItsUpload(t *testing.T) {
 		}
 	}
 }
+
+// deletingBackend counts the deletions.
+type deletingBackend struct {
+	revokingBackend
+	deletionCount atomic.Int64
+}
+
+func (b *deletingBackend) DeleteObject(context.Context, model.ObjectRef, model.Condition) (model.WriteResult, error) {
+	b.deletionCount.Add(1)
+	b.remainingCount.Store(0)
+	return model.WriteResult{}, nil
+}
+
+func TestRevocationEndsARunningCopyAndDeletions(t *testing.T) {
+	backend := new(deletingBackend)
+	server := startServer(t, func(config *s3api.Config) { backend.Backend, config.Backend = config.Backend, backend })
+	backend.remainingCount.Store(100)
+	server.putObject(t, "/halina/photo", "photo", nil)
+	server.sendCall(t, call{method: "POST", target: "/halina?delete", body: "<Delete>" + strings.Repeat("<Object><Key>photo</Key></Object>", 3) + "</Delete>"})
+	if count := backend.deletionCount.Load(); count != 1 {
+		t.Errorf("deletion count = %d, expected only the one before the revocation", count)
+	}
+	backend.remainingCount.Store(1)
+	server.sendCall(t, call{method: "PUT", target: "/halina/copy", headers: headers{"x-amz-copy-source": "halina/photo"}}).expectStatus(t, 403, "InvalidAccessKeyId")
+}

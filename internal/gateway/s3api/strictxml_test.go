@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/gateway/s3api/validation"
@@ -30,6 +31,8 @@ func TestXMLThatWouldLoseAValueIsRefused(t *testing.T) {
 	for _, content := range []string{`<Key>other</Key>`, `<ETag>a</ETag><ETag>*</ETag>`, `<VersionId>a</VersionId><VersionId>b</VersionId>`, `<Size/>`} {
 		send("POST", "/halina?delete", deletion, content).expectStatus(t, 400, "MalformedXML")
 	}
+	send("PUT", "/halina?lifecycle", rule, `<Filter><Tag><Key>a</Key><Values>b</Values></Tag></Filter>`).expectStatus(t, 501, "NotImplemented")
+	send("PUT", "/halina?lifecycle", strings.Replace(rule, "<Rule>", "<rule/><Rule>", 1), `<Filter/>`).expectStatus(t, 501, "NotImplemented")
 	const versioning = `<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>`
 	send("PUT", "/halina?versioning", `<VersioningConfiguration><Status>Enabled</Status>%s</VersioningConfiguration>`, `<Status>Suspended</Status>`).expectStatus(t, 400, "MalformedXML")
 	send("PUT", "/halina?versioning", versioning+"%s", versioning).expectStatus(t, 400, "MalformedXML")

@@ -107,6 +107,10 @@ func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 			}
 			t.Begin(r.KeyHandle.StorageID(), bucketFlags)
 			if err := plan(t); err != nil || len(t.Commit.Mutations) == 0 {
+				// No commit will reveal a migration that only the plan's reads have seen, and even a refused write ends it.
+				if !bucketFlags.HasFlag(flagMigrating) && r.GetBucketFlags().HasFlag(flagMigrating) && !r.step.IsInterrupted() {
+					continue
+				}
 				return err
 			}
 			if err := r.addQuota(); err != nil {

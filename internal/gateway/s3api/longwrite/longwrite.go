@@ -28,6 +28,8 @@ var (
 type Supervisor struct {
 	request *httpserver.Request
 	isLarge bool
+	// checkAccess fails once the request's access key has been revoked.
+	checkAccess func() error
 	// headers is the head of the early response, without the version ID.
 	headers []model.Field
 
@@ -38,8 +40,8 @@ type Supervisor struct {
 }
 
 // NewSupervisor returns the supervisor of request. An early response has the given headers, and the version ID.
-func NewSupervisor(request *httpserver.Request, headers []model.Field, isLarge bool) *Supervisor {
-	return &Supervisor{request: request, headers: headers, isLarge: isLarge}
+func NewSupervisor(request *httpserver.Request, headers []model.Field, isLarge bool, checkAccess func() error) *Supervisor {
+	return &Supervisor{request: request, headers: headers, isLarge: isLarge, checkAccess: checkAccess}
 }
 
 type longWriteKey struct{}
@@ -64,6 +66,8 @@ func (w *Supervisor) IsLarge() bool { return w != nil && w.isLarge }
 func (w *Supervisor) Confirm(versionID string) error {
 	if w.request.Control.HasClientClosed() {
 		return errClientClosed
+	} else if err := w.checkAccess(); err != nil {
+		return err
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

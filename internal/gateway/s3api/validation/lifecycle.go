@@ -66,11 +66,12 @@ func ParseLifecycle(document []byte) ([]model.LifecycleRule, error) {
 	var request struct {
 		XMLName xml.Name             `xml:"LifecycleConfiguration"`
 		Rules   []lifecycleRuleInput `xml:"Rule"`
+		Unknown []s3xml.Element      `xml:",any"`
 	}
 	if err := s3xml.Decode(document, &request); err != nil {
 		return nil, err
 	}
-	if err := checkConjunctions(request.Rules); err != nil {
+	if err := cmp.Or(s3xml.RejectElements(request.Unknown), checkConjunctions(request.Rules)); err != nil {
 		return nil, err
 	}
 	return convertLifecycle(request.Rules)

@@ -35,10 +35,16 @@ func CheckTags(tags []model.Field, maxCount int) error {
 }
 
 // tagInput is a tag as XML and JSON documents spell it.
-type tagInput struct{ Key, Value string }
+type tagInput struct {
+	Key, Value string
+	Unknown    []s3xml.Element `xml:",any" json:"-"`
+}
 
 func convertTags(inputs []tagInput, maxCount int) (tags []model.Field, _ error) {
 	for _, tag := range inputs {
+		if err := s3xml.RejectElements(tag.Unknown); err != nil {
+			return nil, err
+		}
 		tags = append(tags, model.Field{Name: tag.Key, Value: tag.Value})
 	}
 	return tags, CheckTags(tags, maxCount)
