@@ -68,6 +68,7 @@ func (c *Client) GetErasure(ctx context.Context, userID string, wait time.Durati
 		return status, err
 	}
 	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "erasures/" + userID, Query: encodeWait(wait), Wait: wait}, &status)
+	status.Receipt = adminapi.UnescapeReceipt(status.Receipt)
 	return status, err
 }
 
@@ -79,6 +80,9 @@ func (c *Client) GetErasures(ctx context.Context, request ReceiptsRequest, wait 
 		var response ReceiptsResponse
 		body := ReceiptsRequest{Users: batch, StatesOnly: request.StatesOnly}
 		err := c.Call(ctx, Request{Method: http.MethodPost, Path: "receipts", Query: encodeWait(wait), Body: body, Wait: wait}, &response)
+		for index, status := range response.Erasures {
+			response.Erasures[index].Receipt = adminapi.UnescapeReceipt(status.Receipt)
+		}
 		return response.Erasures, err
 	})
 }

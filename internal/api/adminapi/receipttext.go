@@ -10,3 +10,8 @@ import (
 func EscapeReceipt(encoded json.RawMessage) json.RawMessage {
 	return bytes.ReplaceAll(encoded, []byte("\u2014"), []byte(`\u2014`))
 }
+
+// UnescapeReceipt undoes EscapeReceipt, so that a receipt has the same bytes from every release. Each dash follows the escape of a line break.
+func UnescapeReceipt(encoded json.RawMessage) json.RawMessage {
+	return bytes.ReplaceAll(encoded, []byte(`n\u2014`), []byte("n\u2014"))
+}
