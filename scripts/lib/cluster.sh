@@ -54,5 +54,8 @@ start_cluster() {
 		"$binary" policy --continuous-backup "$SHREDSTORE_CONTINUOUS_BACKUP" \
 			${SHREDSTORE_BACKUP_REPOSITORY:+--backup-repository "$SHREDSTORE_BACKUP_REPOSITORY"} >/dev/null
 		"$binary" backup create >/dev/null
+	else
+		# A binary of release 0.5.0 or earlier has no such policy.
+		"$binary" policy --continuous-backup 0 >/dev/null 2>&1 || true
 	fi
 }
