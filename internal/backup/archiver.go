@@ -16,7 +16,7 @@ import (
 const (
 	// DefaultRoundSeconds is the policy until an operator changes it.
 	DefaultRoundSeconds  = 15
-	DefaultRoundInterval = DefaultRoundSeconds * time.Second
+	defaultRoundInterval = DefaultRoundSeconds * time.Second
 	// deltaTimeout is how long a round waits for deltas. A later restore point takes those that arrive afterwards.
 	deltaTimeout = 20 * time.Second
 	// pointTimeout bounds the other steps of a round, so that a repository that hangs is reported.

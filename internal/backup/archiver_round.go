@@ -144,7 +144,7 @@ func (r *round) listRequests(partition wire.PartitionID, lineage Lineage, ranges
 				Base: layers.ClipEntries([]layers.Entry{base}, previous.Range)[0], Previous: previous,
 				Lineage: lineage, LastCreateID: r.queue.LastCreateID, TimeLimit: r.getInterval() * 2 / 3, Damage: r.queue.Damage.Select(previous.Range),
 				// A running backup is already copying all the blobs of a range that has no copy.
-				AllowsRebase: r.allowsRebase && !(previous.IsMissing() && r.queue.getLastFinishedCreateID() != r.queue.LastCreateID),
+				AllowsRebase: r.allowsRebase && (!previous.IsMissing() || r.queue.getLastFinishedCreateID() == r.queue.LastCreateID),
 			}})
 		}
 	}
@@ -153,7 +153,7 @@ func (r *round) listRequests(partition wire.PartitionID, lineage Lineage, ranges
 
 // getInterval returns the time within which a task should end.
 func (r *round) getInterval() time.Duration {
-	return min(max(time.Duration(r.run.policy.ContinuousBackupSeconds)*time.Second, time.Second), DefaultRoundInterval)
+	return min(max(time.Duration(r.run.policy.ContinuousBackupSeconds)*time.Second, time.Second), defaultRoundInterval)
 }
 
 func (r *round) runTask(node wire.NodeID, deltas []PartitionDelta, attemptIndex int) {

@@ -74,8 +74,9 @@ type rangeWriter struct {
 	// deltaWriters.mutex guards these.
 	usedAt, rollupStartedAt, checkedAt time.Time
 	// lastEntry, unless zero, is the last durable result. It has not been checked.
-	lastEntry  layers.Entry
-	isRebasing bool
+	lastEntry layers.Entry
+	// cancelRebase is nil unless a rebase is running.
+	cancelRebase context.CancelFunc
 	// rebaseErr is the error of the last rebase.
 	rebaseErr error
 }
@@ -99,7 +100,7 @@ func (d *deltaWriters) getWriter(location string, users wire.Range) *rangeWriter
 	}
 	d.byRange[users].usedAt = time.Now()
 	maps.DeleteFunc(d.byRange, func(_ wire.Range, writer *rangeWriter) bool {
-		return time.Since(writer.usedAt) > deltaWriterLifetime && !writer.isRebasing
+		return time.Since(writer.usedAt) > deltaWriterLifetime && writer.cancelRebase == nil
 	})
 	return d.byRange[users]
 }
@@ -129,6 +130,8 @@ func (w *Worker) writeDeltas(ctx context.Context, files *taskRepository, task Ta
 			}
 			if outcome.IsRebasing = delta.AllowsRebase && errors.Is(err, layers.ErrNeedsBackup); outcome.IsRebasing {
 				err = w.startRebase(files, writer, delta, task.RoundID)
+			} else if err == nil && !outcome.IsRebaseDue || errors.Is(err, layers.ErrNeedsBackup) {
+				w.deltaWriters.stopRebase(writer) // A backup has made it unnecessary, or is copying the same blobs.
 			}
 			if err != nil {
 				outcome.Error, outcome.Leader = err.Error(), w.config.Exporter.GetLeader(delta.Partition)

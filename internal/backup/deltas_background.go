@@ -55,26 +55,38 @@ func (w *Worker) startRebase(files *taskRepository, writer *rangeWriter, delta P
 	d := w.deltaWriters
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !writer.isRebasing {
-		writer.isRebasing = true
+	if writer.cancelRebase == nil {
+		ctx, cancel := context.WithCancel(d.lifetime)
+		writer.cancelRebase = cancel
 		w.goroutines.Go(func() {
-			err := d.rebaseSlots.Acquire(d.lifetime, 1)
+			defer cancel()
+			err := d.rebaseSlots.Acquire(ctx, 1)
 			if err == nil {
 				files := files.copyWithNewProgress()
-				err = w.useLeaderView(d.lifetime, delta.Partition, 0, func(view export.View) error {
-					return writer.WriteRebase(d.lifetime, files, view, delta.DeltaRequest, layers.Round{ID: roundID, StartedAt: parseID(roundID), CheckFiles: files.checkFirstFile})
+				err = w.useLeaderView(ctx, delta.Partition, 0, func(view export.View) error {
+					return writer.WriteRebase(ctx, files, view, delta.DeltaRequest, layers.Round{ID: roundID, StartedAt: parseID(roundID), CheckFiles: files.checkFirstFile})
 				})
 				d.rebaseSlots.Release(1)
 			}
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
-			writer.isRebasing, writer.rebaseErr = false, err
+			if writer.cancelRebase, writer.rebaseErr = nil, err; ctx.Err() != nil {
+				writer.rebaseErr = nil
+			}
 		})
 	}
 	if writer.rebaseErr != nil {
 		return fmt.Errorf("its restore points need a new copy of its records, and the last attempt has failed: %w", writer.rebaseErr)
 	}
 	return errors.New("its restore points wait for a new copy of its records")
+}
+
+func (d *deltaWriters) stopRebase(writer *rangeWriter) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if writer.cancelRebase != nil {
+		writer.cancelRebase()
+	}
 }
 
 // startChainChecks checks the entries of writers in the background, unless the checks of an earlier round are running.

@@ -123,7 +123,7 @@ func getMaxRecoveryPointAge(policy adminapi.Policy) time.Duration {
 // A round without changes writes nothing, so a new leader cannot know the age until its first round has ended or is overdue.
 func (l *leader) measureRecoveryPointAge(policy adminapi.Policy, jobs *backup.Queue) (time.Duration, bool) {
 	status, now, enabledAt := l.archiver.GetStatus(), l.getClusterTime(), l.rounds.enabledAt.Load()
-	if enabledAt == nil || now.IsZero() {
+	if policy.ContinuousBackupSeconds == 0 || enabledAt == nil || now.IsZero() {
 		return 0, false
 	}
 	age := max(now.Sub(cmp.Or(status.RecoveryPoint, jobs.GetLastBackupTime(), jobs.CreatedAt)), 0)

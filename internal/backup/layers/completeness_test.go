@@ -77,6 +77,18 @@ func (m *pointModel) requireCompletePoint() {
 	m.checkBackup(point)
 }
 
+// checkRounds restores each of count restore points that claims every write.
+func (m *pointModel) checkRounds(count int) {
+	for range count {
+		if point, completeness, isCurrent := m.runRebasingRound(); isCurrent && completeness.LostObjectCount == 0 {
+			m.checkBackup(point)
+		}
+		if m.random.IntN(2) == 0 {
+			m.writeRollups()
+		}
+	}
+}
+
 func TestRestorePointHasEveryWriteThatItsCompletenessClaims(t *testing.T) {
 	virtualtime.RunInProcess(t, func(t *testing.T) {
 		for seed := range uint64(8) {
@@ -84,16 +96,6 @@ func TestRestorePointHasEveryWriteThatItsCompletenessClaims(t *testing.T) {
 			m.chunkBytes, m.unavailableBlobs = 20, map[storageapi.BlobID]bool{}
 			m.putRecord(m.drawName(), 10)
 			m.createBase()
-			runRounds := func(count int) {
-				for range count {
-					if point, completeness, isCurrent := m.runRebasingRound(); isCurrent && completeness.LostObjectCount == 0 {
-						m.checkBackup(point)
-					}
-					if m.random.IntN(2) == 0 {
-						m.writeRollups()
-					}
-				}
-			}
 			for range 300 {
 				switch name, step := m.drawName(), m.random.IntN(100); {
 				case step < 15:
@@ -119,15 +121,13 @@ func TestRestorePointHasEveryWriteThatItsCompletenessClaims(t *testing.T) {
 				case step < 55:
 					m.lineage.HistoryID++
 				case step < 59:
-					runRounds(maxOutageCount)
+					m.checkRounds(maxOutageCount)
 				case step < 66:
 					clear(m.unavailableBlobs)
-					isRepaired := len(m.damagedBlobs) == 0
-					if clear(m.damagedBlobs); isRepaired || step < 63 {
-						m.requireCompletePoint()
-					}
+					clear(m.damagedBlobs)
+					m.requireCompletePoint()
 				default:
-					runRounds(1)
+					m.checkRounds(1)
 				}
 			}
 		}

@@ -345,12 +345,12 @@ func (s *changeSet) settleUser(missing *missingBlobs, earlier map[wire.StorageID
 		return nil
 	}
 	for _, blob := range missing.blobs {
-		key := userBlob{missing.user, blob.ID}
-		if blob.err == nil {
+		switch key := (userBlob{missing.user, blob.ID}); {
+		case blob.err == nil:
 			s.blobs[key] = s.chain.blobs.pending[key]
-		} else if s.isRollup && errors.Is(blob.err, export.ErrChunkUnavailable) && storageapi.GetEntryIndex(blob.revision) > deferred.SinceIndex {
+		case s.isRollup && errors.Is(blob.err, export.ErrChunkUnavailable) && storageapi.GetEntryIndex(blob.revision) > deferred.SinceIndex:
 			return blob.err // A recent delta that the rollup would replace may get this blob.
-		} else {
+		default:
 			s.blobErrors[key] = blob.err
 		}
 	}
