@@ -24,6 +24,8 @@ import (
 const (
 	maxTaggingBytes = 1 << 20
 	maxPutBytes     = 5 << 30
+	// maxTaggingHeaderBytes leaves room for 8 KiB of stored headers in a request's head of 16 KiB.
+	maxTaggingHeaderBytes = 4 << 10
 )
 
 var (
@@ -42,6 +44,7 @@ type description struct {
 	sizeBytes int64
 	// header has the stored headers, and the tags as X-Amz-Tagging.
 	header http.Header
+	tags   tagging
 	// hasMD5 reports that etag is made of the MD5 of the content or of its parts.
 	hasMD5 bool
 	// isIncomplete reports that the object may have tags or metadata that header lacks.
@@ -53,6 +56,31 @@ func (d description) checkComplete() error {
 		return errIncomplete
 	}
 	return nil
+}
+
+func (d description) hasLongTags() bool {
+	return len(d.header.Get("X-Amz-Tagging")) > maxTaggingHeaderBytes
+}
+
+// buildWriteHeader leaves long tags to finishCopy.
+func (d description) buildWriteHeader() http.Header {
+	header := d.header.Clone()
+	if d.hasLongTags() {
+		header.Del("X-Amz-Tagging")
+	}
+	return header
+}
+
+// finishCopy takes the result of the write of original's content, and returns that of the whole copy.
+func (l location) finishCopy(ctx context.Context, original description, writeErr error) error {
+	if writeErr != nil || !original.hasLongTags() {
+		return cmp.Or(writeErr, original.checkComplete())
+	}
+	body, err := xml.Marshal(original.tags)
+	if err == nil {
+		_, err = l.call(ctx, request{method: http.MethodPut, query: url.Values{"tagging": {""}}, body: bytes.NewReader(body), bodyBytes: int64(len(body))}, nil)
+	}
+	return cmp.Or(err, original.checkComplete())
 }
 
 // readTags returns no tags if the server ignores the subresource and sends the object.
@@ -99,6 +127,7 @@ func (l location) describeResponse(ctx context.Context, received http.Header) (d
 	case err != nil:
 		return described, fmt.Errorf("read tags: %w", err)
 	}
+	described.tags = document
 	tags := url.Values{}
 	for _, tag := range document.Tags {
 		tags.Set(tag.Key, tag.Value)
@@ -198,13 +227,14 @@ func copyObject(ctx context.Context, source, target location, listed listedObjec
 	if err := listed.checkSize(original.sizeBytes); err != nil {
 		return err
 	}
-	original.header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sum))
-	maps.Copy(original.header, condition)
-	_, err = target.relayBody(ctx, response, request{header: original.header})
+	header := original.buildWriteHeader()
+	header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sum))
+	maps.Copy(header, condition)
+	_, err = target.relayBody(ctx, response, request{header: header})
 	if hasCode(err, "BadDigest") {
 		return errETagMismatch
 	}
-	return cmp.Or(err, original.checkComplete())
+	return target.finishCopy(ctx, original, err)
 }
 
 // relayBody writes the body of response, and checks that the target has hashed the same bytes.
@@ -224,61 +254,6 @@ func (l location) relayBody(ctx context.Context, response *http.Response, write 
 	return sum, nil
 }
 
-// multipartWrite describes one multipart upload.
-type multipartWrite struct {
-	header, condition http.Header
-	sizeBytes         int64
-	partCount         int
-	// expectedETag may be empty.
-	expectedETag string
-	// writePart uploads the part at index with query, and returns its MD5.
-	writePart func(index int, query url.Values) ([]byte, error)
-}
-
-// writeParts completes the upload, or aborts it.
-func (l location) writeParts(ctx context.Context, write multipartWrite) (err error) {
-	var created struct {
-		UploadID string `xml:"UploadId"`
-	}
-	if _, err := l.call(ctx, request{method: http.MethodPost, query: url.Values{"uploads": {""}}, header: write.header}, &created); err != nil {
-		return err
-	}
-	upload := url.Values{"uploadId": {created.UploadID}}
-	defer func() {
-		if err != nil {
-			abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
-			defer cancel()
-			_, _ = l.call(abortContext, request{method: http.MethodDelete, query: upload}, nil) // The upload expires in any case.
-		}
-	}()
-	var sums []byte
-	completion := bytes.NewBufferString("<CompleteMultipartUpload>")
-	for index := range write.partCount {
-		sum, err := write.writePart(index, url.Values{"uploadId": upload["uploadId"], "partNumber": {strconv.Itoa(index + 1)}})
-		if err != nil {
-			return fmt.Errorf("part %d: %w", index+1, err)
-		}
-		sums = append(sums, sum...)
-		fmt.Fprintf(completion, "<Part><PartNumber>%d</PartNumber><ETag>%x</ETag></Part>", index+1, sum)
-	}
-	etag := fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), write.partCount)
-	if write.expectedETag != "" && etag != write.expectedETag {
-		return errETagMismatch
-	}
-	completion.WriteString("</CompleteMultipartUpload>")
-	header := http.Header{"X-Amz-Mp-Object-Size": {strconv.FormatInt(write.sizeBytes, 10)}}
-	maps.Copy(header, write.condition)
-	var result struct {
-		XMLName xml.Name `xml:"CompleteMultipartUploadResult"`
-		ETag    string
-	}
-	_, err = l.call(ctx, request{method: http.MethodPost, query: upload, header: header, body: completion, bodyBytes: int64(completion.Len())}, &result)
-	if err == nil && result.ETag != etag {
-		err = fmt.Errorf("the target reports the ETag %s for parts with the ETag %s", result.ETag, etag)
-	}
-	return err
-}
-
 // copyParts keeps the boundaries of the source's parts, and with them its ETag.
 func copyParts(ctx context.Context, source, target location, listed listedObject, partCount int, condition http.Header) error {
 	original, err := source.describeObject(ctx)
@@ -288,7 +263,7 @@ func copyParts(ctx context.Context, source, target location, listed listedObject
 	if err := listed.checkSize(original.sizeBytes); err != nil {
 		return err
 	}
-	write := multipartWrite{header: original.header, condition: condition, sizeBytes: original.sizeBytes, partCount: partCount, expectedETag: original.etag}
+	write := multipartWrite{header: original.buildWriteHeader(), condition: condition, sizeBytes: original.sizeBytes, partCount: partCount, expectedETag: original.etag}
 	write.writePart = func(_ int, query url.Values) ([]byte, error) {
 		read := request{method: http.MethodGet, query: url.Values{"partNumber": query["partNumber"]}, header: http.Header{"If-Match": {original.etag}}}
 		response, err := source.sendRequest(ctx, read)
@@ -309,5 +284,5 @@ func copyParts(ctx context.Context, source, target location, listed listedObject
 	if err = target.writeParts(ctx, write); hasCode(err, "EntityTooSmall") {
 		return errUnverifiable // The source allows smaller parts than S3.
 	}
-	return cmp.Or(err, original.checkComplete())
+	return target.finishCopy(ctx, original, err)
 }

@@ -62,16 +62,17 @@ func copyWithPlainReads(ctx context.Context, source, target location, listed lis
 		_, err := target.call(ctx, request{method: http.MethodPut, query: query, header: header, body: io.LimitReader(body, length), bodyBytes: length}, nil)
 		return err
 	}
+	header := original.buildWriteHeader()
 	if len(sums) == 1 {
-		maps.Copy(original.header, condition)
-		err = writePart(0, nil, original.header)
+		maps.Copy(header, condition)
+		err = writePart(0, nil, header)
 	} else {
 		err = target.writeParts(ctx, multipartWrite{
-			header: original.header, condition: condition, sizeBytes: sizeBytes, partCount: len(sums),
+			header: header, condition: condition, sizeBytes: sizeBytes, partCount: len(sums),
 			writePart: func(index int, query url.Values) ([]byte, error) {
 				return sums[index], writePart(index, query, http.Header{})
 			},
 		})
 	}
-	return cmp.Or(err, original.checkComplete())
+	return target.finishCopy(ctx, original, err)
 }

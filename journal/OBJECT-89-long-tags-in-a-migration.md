@@ -1,0 +1,13 @@
+# OBJECT-89: `migrate` could not copy an object with long tags
+
+**Found by** an independent tester of clients.
+
+**Symptom.** Ten tags of 200 Japanese characters gave 400 `RequestHeaderSectionTooLarge`, and the command exited with 1.
+
+**Cause.** All tags went percent-encoded into one header.
+
+**Fix.** Tags above 4 KiB are written by PutObjectTagging after the content. An interruption between the two leaves a difference, which the next run reports and `--sync` repairs.
+
+**Test.** `TestTagsThatExceedAHeaderAreCopied`.
+
+**Cost.** One more request for such an object.
