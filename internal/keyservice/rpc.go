@@ -120,6 +120,7 @@ func (n *node) registerClientHandlers() {
 	handleJSON(n, keyapi.MethodFindUserIDs, gateways, leaderCall.findUserIDs)
 	handleJSON(n, keyapi.MethodListErased, everyRole, leaderCall.listErased)
 	handleJSON(n, keyapi.MethodCheckErased, everyRole, leaderCall.checkErased)
+	transport.HandleJSON(n.Endpoint, keyapi.MethodListUserStates, wire.RoleStorage, onLeader(n, withoutRoot, leaderCall.listUserStates))
 	handleJSON(n, keyapi.MethodRenewLease, gateways, leaderCall.renewLease)
 	handleJSON(n, keyapi.MethodReleaseLease, gateways, leaderCall.releaseLease)
 	handleJSON(n, keyapi.MethodCreateAccessKey, gateways, leaderCall.createAccessKey)

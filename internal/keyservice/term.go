@@ -42,9 +42,10 @@ type term struct {
 	// receiptSlots holds one element for each call that is building receipts.
 	receiptSlots chan struct{}
 
-	adminKeyApprovals approvalTable
-	authorityFile     authorityFile
-	userIndexBuilder  singleflight.Group
+	adminKeyApprovals                approvalTable
+	authorityFile                    authorityFile
+	userIndexBuilder                 singleflight.Group
+	pendingUserStates, allUserStates userStateLister
 }
 
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {

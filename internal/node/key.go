@@ -115,6 +115,7 @@ func (n *instance) runKeyNode(ctx context.Context, disk *diskprobe.Monitor) erro
 	n.serveDiscovery()
 	storage := storageclient.New(n.endpoint, n.watcher)
 	storage.SetVolumes(n.blobs)
+	storage.StartObserver(n.Logger)
 	return keyservice.Run(ctx, keyservice.Config{
 		Name: n.self.Name, Address: n.self.Address, DataDirectory: n.pinnedDataDirectory, Disk: disk, Endpoint: n.endpoint,
 		Settings: n.Token.Settings, InitialAccessKey: initialAccessKey, Token: n.Token, AdmitNode: n.admitNode,

@@ -14,7 +14,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,7 +26,6 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/durable"
-	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // Config configures one node. Token selects the role.
@@ -246,11 +244,11 @@ func (n *instance) runRole(ctx context.Context) error {
 	n.watcher = placement.NewWatcher(placement.WatcherConfig{
 		Endpoint: n.endpoint, Self: n.self, PartitionCount: n.Token.Settings.PartitionCount, IsReady: n.readiness.isReady,
 		InitialVersion: n.Token.Settings.InitialVersion, DescribeKeyWiping: n.describeKeyWiping, Disk: disk, Logger: n.Logger,
+		ObserveClusterVersion: n.endpoint.RaiseClusterVersion,
 	})
 	isWatching.Store(true)
 	n.endpoint.WatchKeyNodes()
 	n.background.Go(func() { n.watcher.Run(backgroundCtx) })
-	n.background.Go(func() { n.followClusterVersion(backgroundCtx) })
 	n.startVolumeWatcher(backgroundCtx)
 	switch n.self.Role {
 	case wire.RoleKey:
@@ -259,17 +257,6 @@ func (n *instance) runRole(ctx context.Context) error {
 		return n.runStorageNode(ctx)
 	default:
 		return n.runGateway(ctx)
-	}
-}
-
-// followClusterVersion makes the endpoint refuse nodes that do not support the cluster version.
-func (n *instance) followClusterVersion(ctx context.Context) {
-	const interval = 100 * time.Millisecond
-	for {
-		n.endpoint.RaiseClusterVersion(n.watcher.GetClusterVersion())
-		if n.endpoint.GetClusterVersion() == wire.MaxClusterVersion || wait.Sleep(ctx, interval) != nil {
-			return
-		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbornote/shredstore/internal/api/keyclient"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/storage/agent"
 	"github.com/harbornote/shredstore/internal/storage/keymirror"
@@ -47,6 +48,6 @@ func (n *instance) runRecordStore(ctx context.Context, repositories *backup.Repo
 	return agent.Run(ctx, agent.Config{
 		DataDirectory: n.DataDirectory, Endpoint: n.endpoint, Placement: n.watcher, Volumes: n.blobs, Settings: n.Token.Settings,
 		Repositories: repositories, Logger: n.Logger, Metrics: n.metrics, SetReady: setReady, FS: n.Environment.FS, Exit: n.Environment.Exit,
-		SegmentBytes: n.Storage.SegmentBytes,
+		SegmentBytes: n.Storage.SegmentBytes, UserStates: keyclient.New(n.endpoint),
 	})
 }

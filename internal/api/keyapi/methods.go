@@ -53,6 +53,8 @@ const (
 	MethodConfirmAccessKeys
 	// MethodFindUserIDs needs wire.ClusterVersion5.
 	MethodFindUserIDs
+	// MethodListUserStates needs wire.ClusterVersion6.
+	MethodListUserStates
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

@@ -30,6 +30,8 @@ type WatcherConfig struct {
 	PartitionCount int
 	// InitialVersion is as in wire.ClusterSettings.
 	InitialVersion wire.ClusterVersion
+	// ObserveClusterVersion, if not nil, receives each result of GetClusterVersion before the map of the same update is visible.
+	ObserveClusterVersion func(wire.ClusterVersion)
 	// Disk, if not nil, is reported to the controller.
 	Disk *diskprobe.Monitor
 	// DescribeKeyWiping, if not nil, returns wire.Build.KeyWiping.
@@ -63,7 +65,7 @@ func NewWatcher(config WatcherConfig) *Watcher {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	watcher := NewStaticWatcher(config.PartitionCount)
 	watcher.config, watcher.client = config, NewClient(config.Endpoint)
-	watcher.clusterVersion.Store(uint32(max(config.InitialVersion, wire.ClusterVersion1)))
+	watcher.raiseClusterVersion(max(config.InitialVersion, wire.ClusterVersion1))
 	watcher.processID = rand.Uint64() | 1
 	watcher.needsJoin = config.Self.Role == wire.RoleKey
 	return watcher
@@ -98,6 +100,13 @@ func (w *Watcher) GetNodeName(id wire.NodeID) string {
 // It is current once the watcher has published its first map.
 func (w *Watcher) GetClusterVersion() wire.ClusterVersion {
 	return wire.ClusterVersion(w.clusterVersion.Load())
+}
+
+func (w *Watcher) raiseClusterVersion(version wire.ClusterVersion) {
+	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), version)))
+	if observe := w.config.ObserveClusterVersion; observe != nil {
+		observe(w.GetClusterVersion())
+	}
 }
 
 // GetMap returns the current map with one atomic load. It never returns nil.
@@ -147,7 +156,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), update.ClusterVersion)))
+	w.raiseClusterVersion(update.ClusterVersion)
 	w.clusterClock.SetInterval(clustertime.ChooseReading(update.ClusterInterval, update.ClusterTime), requestedAt)
 	w.clockOutlier.recordUpdate(update.IsClockOutlier, requestedAt)
 	if update.BucketDefaults != nil {

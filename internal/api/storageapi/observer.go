@@ -4,8 +4,8 @@ import "github.com/harbornote/shredstore/internal/api/wire"
 
 // These methods need wire.ClusterVersion5.
 const (
-	// MethodListObservedEntries is served by gateways. It takes a sequence of partitions (AppendPartition), and
-	// returns for each the latest CommittedEntry that the gateway has received, or the zero value.
+	// MethodListObservedEntries is served by gateways and key nodes. It takes a sequence of partitions (AppendPartition), and
+	// returns for each the latest CommittedEntry that the node has received, or the zero value.
 	MethodListObservedEntries = wire.AgentMethodBase + 48 + iota
 	// MethodCheckObservedEntry is served by any replica. It takes the partition and a CommittedEntry, and
 	// returns a boolean that is true if the replica's history excludes that entry.

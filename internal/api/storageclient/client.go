@@ -34,7 +34,7 @@ type Client struct {
 	userCosts             [classCount]admission.OwnerTable
 	queueGroups           [classCount]admission.Group
 	overlappingWriteCount atomic.Int64
-	// observer is nil except on a gateway. hasLostHistory means that its lostHistories is not empty.
+	// observer is nil on a storage node. hasLostHistory means that its lostHistories is not empty.
 	observer       *observer
 	hasLostHistory atomic.Bool
 	// volumes is nil on a node that reads and writes no blobs.

@@ -14,6 +14,7 @@ import (
 
 // A gateway is an observer of the entries that its replies name. A replica whose disk may have been rolled back asks for
 // them before it votes. If a group loses such an entry nevertheless, the gateway refuses to serve its users.
+// A key node observes its fences and holds in the same way. It refuses nothing, since that would block receipts.
 
 // observer is the state of a client that has called StartObserver.
 type observer struct {
@@ -28,7 +29,7 @@ type lostHistory struct {
 	incarnation uint64
 }
 
-// StartObserver makes the client of a gateway an observer, and serves storageapi.MethodListObservedEntries.
+// StartObserver makes the client of a gateway or key node an observer, and serves storageapi.MethodListObservedEntries.
 // It must precede every request.
 func (c *Client) StartObserver(logger *slog.Logger) {
 	c.observer = &observer{logger: logger}
@@ -73,7 +74,7 @@ func (r *route) observeEntryLocked(ctx context.Context, node wire.NodeID, entry 
 		}
 	}
 	var checked storageapi.CommittedEntry
-	for r.observed != checked && r.observed.Incarnation == entry.Incarnation && r.observed.Term < entry.Term {
+	for r.client.endpoint.Role() == wire.RoleGateway && r.observed != checked && r.observed.Incarnation == entry.Incarnation && r.observed.Term < entry.Term {
 		checked = r.observed
 		r.mutex.Unlock()
 		err := r.checkObservedEntry(ctx, node, checked)

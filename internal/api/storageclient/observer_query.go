@@ -26,7 +26,7 @@ type GatewayLister interface {
 	ListGateways(ctx context.Context) ([]placement.Gateway, error)
 }
 
-// ObserverQuery asks the gateways on behalf of a storage node. It is safe for concurrent use.
+// ObserverQuery asks the gateways and key nodes on behalf of a storage node. It is safe for concurrent use.
 type ObserverQuery struct {
 	Endpoint   *transport.Endpoint
 	Controller GatewayLister
@@ -34,8 +34,9 @@ type ObserverQuery struct {
 	silentSince sync.Map
 }
 
-// CollectObservedEntries returns, for each of partitions, the entry of each gateway that answers within 30 s.
-// It does not wait for a gateway whose host refuses connections, since a process that has ended knows no entry.
+// CollectObservedEntries returns, for each of partitions, the entry of each gateway that answers within 30 s, and of each
+// key node that answers within 1 s: a partition can fetch lost fences and holds again.
+// It does not wait for a node whose host refuses connections, since a process that has ended knows no entry.
 func (q *ObserverQuery) CollectObservedEntries(ctx context.Context, partitions []wire.PartitionID) map[wire.PartitionID][]storageapi.CommittedEntry {
 	ctx, cancel := context.WithTimeout(ctx, observerTimeout)
 	defer cancel()
@@ -47,10 +48,18 @@ func (q *ObserverQuery) CollectObservedEntries(ctx context.Context, partitions [
 	for _, partition := range partitions {
 		request = storageapi.AppendPartition(request, partition)
 	}
-	replies := make([][]byte, len(gateways))
+	var keyNodes []transport.PeerInfo
+	if q.Endpoint.GetClusterVersion() >= wire.ClusterVersion6 {
+		keyNodes = q.Endpoint.ListPeers(wire.RoleKey)
+	}
+	replies := make([][]byte, len(gateways)+len(keyNodes))
 	var calls sync.WaitGroup
+	for index, keyNode := range keyNodes {
+		calls.Go(func() { replies[len(gateways)+index] = q.callObserver(ctx, keyNode.ID, true, request) })
+	}
 	for index, gateway := range gateways {
-		calls.Go(func() { replies[index] = q.callGateway(ctx, gateway, request) })
+		q.Endpoint.SetPeer(transport.PeerInfo{ID: gateway.ID(), Role: wire.RoleGateway, Address: gateway.Address})
+		calls.Go(func() { replies[index] = q.callObserver(ctx, gateway.ID(), gateway.IsDown, request) })
 	}
 	calls.Wait()
 
@@ -66,17 +75,15 @@ func (q *ObserverQuery) CollectObservedEntries(ctx context.Context, partitions [
 	return entries
 }
 
-// callGateway returns nil if gateway does not answer.
-func (q *ObserverQuery) callGateway(ctx context.Context, gateway placement.Gateway, request []byte) []byte {
-	id := gateway.ID()
+// callObserver returns nil if the node does not answer.
+func (q *ObserverQuery) callObserver(ctx context.Context, id wire.NodeID, hasShortTimeout bool, request []byte) []byte {
 	silentSince, wasSilent := q.silentSince.Load(id)
-	isDown := gateway.IsDown || wasSilent && time.Since(silentSince.(time.Time)) < silentObserverLifetime
+	isDown := hasShortTimeout || wasSilent && time.Since(silentSince.(time.Time)) < silentObserverLifetime
 	if isDown {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, downObserverTimeout)
 		defer cancel()
 	}
-	q.Endpoint.SetPeer(transport.PeerInfo{ID: id, Role: wire.RoleGateway, Address: gateway.Address})
 	for attempt := 0; ; attempt++ {
 		reply, err := q.Endpoint.Call(ctx, id, transport.LaneControl, storageapi.MethodListObservedEntries, request)
 		if err == nil || !wire.IsTransient(err) || q.Endpoint.GetHealth(id).IsStopped(time.Now()) {

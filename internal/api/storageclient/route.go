@@ -34,7 +34,7 @@ type route struct {
 	slowLeaderCheckedAt time.Time
 	// seen is the latest position in any reply.
 	seen storageapi.PartitionPosition
-	// observed is the latest entry in any reply to a gateway.
+	// observed is the latest entry in any reply to an observer.
 	observed storageapi.CommittedEntry
 	// splitEntry is the latest entry of the partition that created one from which the gateway has a reply.
 	splitEntry storageapi.CommittedEntry

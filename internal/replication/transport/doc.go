@@ -31,7 +31,7 @@
 //   - Access keys, tokens, the authority, cluster administration: gateway.
 //   - Listing users, looking up their states, recording an event: gateway, key.
 //   - Placement, status, the trust file, erased storage IDs: storage, gateway, key.
-//   - Registration of stores and disks, heartbeats: storage.
+//   - Registration of stores and disks, heartbeats, the fences and holds of a range, observed log positions: storage.
 //   - The list of gateways: storage, gateway.
 //
 // Every node serves these RPCs, to the roles named after each:
@@ -45,6 +45,7 @@
 //   - Reading and watching a user's changes, finding changed users, reading usage: gateway.
 //   - Raft and repair: storage.
 //   - The generation of the default rules, checking an observed entry: gateway.
+//   - The splits that created a partition: gateway, key.
 //   - Listing a volume's uploads: storage, key.
 //   - Backup tasks, listing fences, split keys, describing replicas, reading returned records, finding unknown
 //     uploads: key.
@@ -56,5 +57,6 @@
 //   - The observed log position of a partition: storage. A false answer can delay an election while a voter is missing.
 //   - Traces and the busiest users, by subject: gateway. A query can name a user ID.
 //
-// Among writes of records, only a key node can fence a user or set a hold.
+// Among writes of records, only a key node can fence a user or set a hold. A partition's leader also commits those
+// that the key service lists for it.
 package transport

@@ -20,6 +20,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
 	"github.com/harbornote/shredstore/internal/replication/transport"
+	"github.com/harbornote/shredstore/internal/storage/partition"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -36,6 +37,8 @@ type Config struct {
 	Repositories *backup.Repositories
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer
+	// UserStates is as in partition.Config.
+	UserStates partition.UserStateSource
 	// SegmentBytes is as in partition.Config.
 	SegmentBytes int64
 	// SetReady is told whether the node is registered and runs its replicas.

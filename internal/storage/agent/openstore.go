@@ -56,6 +56,7 @@ func (a *agent) openServer(opened *store, metrics prometheus.Registerer) (*parti
 	return partition.Open(partition.Config{
 		Directory: a.stores.getPinnedPath(opened), Endpoint: a.Endpoint, Client: a.storage, Logger: a.Logger, Metrics: metrics,
 		Observers:             &storageclient.ObserverQuery{Endpoint: a.Endpoint, Controller: a.controller},
+		UserStates:            a.UserStates,
 		InitialPartitionCount: a.Settings.PartitionCount, SegmentBytes: a.SegmentBytes, FS: a.FS, Exit: a.Exit,
 	})
 }

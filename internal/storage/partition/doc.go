@@ -34,6 +34,7 @@
 //     128 KiB.
 //   - Fence: permanent; every later operation on the user fails. Only key nodes may write one.
 //   - Hold: makes the partition retain the user's replaced records. Only key nodes may set or release one.
+//     userStateGate says when a replica fetches the fences and holds that it may have missed or lost.
 //
 // A commit changes several records of one user atomically, up to 8 MiB. Its conditions (absent, present, at a
 // revision, no record under a prefix) are decided when the entry is applied. A commit without conditions, blobs or

@@ -2,19 +2,22 @@ package partition
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
 // deleteExpired frees those of items whose time had passed at now and on most key nodes, and was given
 // by the current rules. The others wait until a gateway has evaluated them again.
 func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) {
+	if r.server.canListUserStates() && r.userStates.getProgress().comparedAt.Before(now) {
+		if err := r.compareUserStates(); err != nil {
+			return err
+		}
+	}
 	var histories storageapi.RuleHistories
 	passedSeconds := r.server.config.Endpoint.GetClock().ToWallTime(now).Unix()
 	if client := r.server.config.Client; client != nil {
@@ -45,16 +48,7 @@ func (r *replica) deleteExpired(items []engine.Item, now time.Time) (err error) 
 		commands = slices.Insert(commands, 0, *r.newPartitionCommand(storageapi.CommandSetDefaultsGeneration, uint64(histories.Defaults.GetGeneration())))
 	}
 	// Waiting paces the deletions by what the group can apply.
-	applied := make(chan error, 1)
-	r.group.Propose(multiraft.Proposal{Data: r.encodeCommands(commands), Done: func(_ any, err error) { applied <- err }})
-	select {
-	case err := <-applied:
-		return err
-	case <-time.After(deletionTimeout):
-		return fmt.Errorf("the deletion of %d expired records has not committed: %w", len(commands), wire.ErrUnavailable)
-	case <-r.ctx.Done():
-		return r.ctx.Err()
-	}
+	return r.commitCommands(commands)
 }
 
 // planExpiry returns a commit without mutations if item must stay.

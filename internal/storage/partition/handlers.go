@@ -84,7 +84,7 @@ func (s *Server) listHandlers() map[wire.Method]handler {
 		storageapi.MethodScanChangedUsers:      {wire.RoleGateway, s.limits.scans, true, bindReplica((*replica).serveScanChangedUsers)},
 		storageapi.MethodGetUsage:              {wire.RoleGateway, s.limits.scans, true, bindReplica((*replica).serveGetUsage)},
 		storageapi.MethodCheckObservedEntry:    {wire.RoleGateway, s.limits.gets, false, bindReplica((*replica).serveCheckObservedEntry)},
-		storageapi.MethodListSplitEntries:      {wire.RoleGateway, s.limits.gets, false, bindReplica((*replica).serveListSplitEntries)},
+		storageapi.MethodListSplitEntries:      {wire.RoleGateway | wire.RoleKey, s.limits.gets, false, bindReplica((*replica).serveListSplitEntries)},
 	}
 }
 

@@ -31,6 +31,8 @@ func (s *Server) startMaintenance() {
 	s.runPeriodically(newMigrator(s).runRounds)
 	s.runPeriodically(s.reclaimIfDue)
 	s.runPeriodically(s.runLeaderWork)
+	s.runPeriodically(s.reapplyFences)
+	s.background.Go(s.runUserStateComparisons)
 	if s.engine.HadDamagedPack() {
 		s.RequestScrub()
 	}

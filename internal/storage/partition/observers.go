@@ -16,7 +16,7 @@ type ObserverQuery interface {
 	CollectObservedEntries(ctx context.Context, partitions []wire.PartitionID) map[wire.PartitionID][]storageapi.CommittedEntry
 }
 
-// observerState is what a replica exchanges with the gateways, which observe committed entries.
+// observerState is what a replica exchanges with the gateways and key nodes, which observe committed entries.
 type observerState struct {
 	// applied is the last entry that the replica has applied since its start.
 	applied atomic.Pointer[storageapi.CommittedEntry]
@@ -47,7 +47,7 @@ func (r *replica) IsNodeRemoved(node wire.NodeID) bool {
 	return r.server.config.Endpoint.IsDenied(node)
 }
 
-// queryObservers asks the gateways about requester and every other replica that no query covers yet, since
+// queryObservers asks the observers about requester and every other replica that no query covers yet, since
 // the replicas of a node usually restart together.
 func (s *Server) queryObservers(requester *replica) {
 	var replicas []*replica
@@ -78,7 +78,9 @@ func (s *Server) queryObservers(requester *replica) {
 // appendReplyPrefix starts a leader's reply to a caller of role.
 func (r *replica) appendReplyPrefix(reply []byte, role wire.Role) []byte {
 	applied := r.observer.applied.Load()
-	if role != wire.RoleGateway || applied == nil || r.server.config.Endpoint.GetClusterVersion() < wire.ClusterVersion5 {
+	version := r.server.config.Endpoint.GetClusterVersion()
+	isObserver := role == wire.RoleGateway && version >= wire.ClusterVersion5 || role == wire.RoleKey && version >= wire.ClusterVersion6
+	if !isObserver || applied == nil {
 		return reply
 	}
 	return applied.AppendReplyPrefix(reply)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -46,14 +47,15 @@ type replica struct {
 
 	applier state.Applier
 	// voters is the voter set of the last applied entry.
-	voters    []wire.ReplicaID
-	fetcher   chunkFetcher
-	idle      maintenance.IdleTracker
-	deletions maintenance.DeletionQueue
-	usage     usageMeter
-	repairs   repairQueue
-	observer  observerState
-	watches   watchTable
+	voters     []wire.ReplicaID
+	fetcher    chunkFetcher
+	idle       maintenance.IdleTracker
+	deletions  maintenance.DeletionQueue
+	usage      usageMeter
+	repairs    repairQueue
+	observer   observerState
+	watches    watchTable
+	userStates userStateGate
 }
 
 func newReplica(server *Server, config ReplicaConfig) *replica {
@@ -129,6 +131,9 @@ func (r *replica) ObserveLeadership(leadership multiraft.Leadership) {
 	r.deletions.Reset()
 	r.watches.notifyAll()
 	r.leader.Store(uint64(leadership.Leader))
+	if r.userStates.observeLeadership(leadership, time.Now()) {
+		r.server.requestUserStateComparisons()
+	}
 }
 
 // IsReadyToVote reports whether the replica holds every chunk that was committed

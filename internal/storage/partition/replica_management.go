@@ -32,6 +32,7 @@ type ReplicaConfig struct {
 	IsRestoring  bool
 	isFirstStart bool
 	silentVoters []wire.ReplicaID
+	userStates   userStateProgress
 }
 
 // StartReplica starts a stored replica or creates one, unless it is running. It fails
@@ -76,9 +77,10 @@ func (s *Server) startReplica(config ReplicaConfig) (err error) {
 		group.Origin = &multiraft.Origin{Term: origin.Term, Index: r.partition.GetAppliedIndex(), Voters: origin.Voters}
 		pending, _ := s.pendingChildren.LoadAndDelete(config.Partition)
 		if child, exists := pending.(ReplicaConfig); exists && child.Replica == config.Replica {
-			group.IsFirstStart, group.SilentVoters = child.isFirstStart, child.silentVoters
+			group.IsFirstStart, group.SilentVoters, config.userStates = child.isFirstStart, child.silentVoters, child.userStates
 		}
 	}
+	r.userStates.initialize(r.id.Node(), config.userStates)
 	if r.group, err = s.host.StartGroup(group); err != nil {
 		r.cancel()
 		return err
@@ -86,6 +88,7 @@ func (s *Server) startReplica(config ReplicaConfig) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replicas[config.Partition] = r
+	s.requestUserStateComparisons()
 	return nil
 }
 
@@ -237,6 +240,9 @@ func (s *Server) beginCall(partition wire.PartitionID, caller wire.Role) (*repli
 	}
 	if caller == wire.RoleGateway && (r.isRestoring.Load() || r.isRecovering.Load()) {
 		return nil, fmt.Errorf("partition %d is being restored: %w", partition, wire.ErrNotLeader)
+	}
+	if caller == wire.RoleGateway && r.userStates.isClosed.Load() && s.canListUserStates() {
+		return nil, fmt.Errorf("partition %d waits for its fences and holds from the key service: %w", partition, wire.ErrNotLeader)
 	}
 	s.calls.Add(1)
 	return r, nil

@@ -42,8 +42,10 @@ type Config struct {
 	// Client reaches the volumes, and the partitions of this node. Without one that has
 	// volumes, the server keeps blobs in chunk files.
 	Client *storageclient.Client
-	// Observers, unless nil, asks the gateways which entries they have seen committed.
+	// Observers, unless nil, asks the gateways and key nodes which entries they have seen committed.
 	Observers ObserverQuery
+	// UserStates, unless nil, lists the fences and holds that a partition may lack.
+	UserStates UserStateSource
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// Exit is as in engine.Config.
@@ -119,6 +121,7 @@ type Server struct {
 	calls      sync.WaitGroup
 
 	splitEvents        chan struct{}
+	comparisonRequests chan struct{}
 	freeDiskBytes      atomic.Int64
 	diskState          atomic.Uint32 // a peerhealth.DiskState
 	diskStateChangedAt atomic.Pointer[time.Time]
@@ -144,7 +147,7 @@ type Server struct {
 func Open(config Config) (*Server, error) {
 	config.setDefaults()
 	s := &Server{
-		config: config, limits: newCallLimits(),
+		config: config, limits: newCallLimits(), comparisonRequests: make(chan struct{}, 1),
 		splitEvents: make(chan struct{}, 1), replicas: make(map[wire.PartitionID]*replica),
 	}
 	s.failure, s.fail = context.WithCancelCause(context.Background())

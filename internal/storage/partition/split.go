@@ -82,7 +82,7 @@ func (r *replica) applySplit(entry *multiraft.Entry) error {
 	s, startedAt := r.server, time.Now()
 	child := ReplicaConfig{
 		Partition: split.child, Replica: r.id, PreferredLeader: wire.NodeID(r.leader.Load()),
-		isFirstStart: !entry.IsCatchingUp, silentVoters: entry.SilentVoters,
+		isFirstStart: !entry.IsCatchingUp, silentVoters: entry.SilentVoters, userStates: r.userStates.getProgress(),
 	}
 	// StartReplica may start the child before startChild does.
 	s.pendingChildren.Store(split.child, child)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -131,6 +132,14 @@ func (r *replica) proposeCommands(commands []storageapi.Command) {
 	for group := range slices.Chunk(commands, storageapi.MaxBatchCommands) {
 		r.group.Propose(multiraft.Proposal{Data: r.encodeCommands(group)})
 	}
+}
+
+// commitCommands proposes one batch of the leader's own commands, and waits until it is applied.
+func (r *replica) commitCommands(commands []storageapi.Command) error {
+	ctx, cancel := context.WithTimeout(r.ctx, deletionTimeout)
+	defer cancel()
+	_, err := r.group.ProposeAndWait(ctx, r.encodeCommands(commands))
+	return err
 }
 
 // encodeCommands returns a batch of at most storageapi.MaxBatchCommands commands.

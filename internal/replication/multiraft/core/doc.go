@@ -50,7 +50,8 @@
 // heard from cannot have committed an entry with it. With three voters, it needs both others. It stops waiting after
 // 10 minutes without a leader, or once the missing storage node has started with an empty disk.
 //
-// Gateways observe what a partition has committed:
+// Gateways observe what a partition has committed. From cluster version 6, so do key nodes for their fences and holds,
+// except that a replica waits only 1 s for them, and that they refuse no partition.
 //
 //  1. Each reply to a gateway names the leader's last applied entry. The gateway keeps the latest one of each
 //     partition in memory.
@@ -67,12 +68,12 @@
 //     restored or recovered.
 //
 // A rollback escapes every check only if no node recorded the lost position, and every other copy and every observer
-// of the lost entries is unreachable or has restarted. The key nodes' groups have no such observers, and neither have
-// fences and holds, so the wait after an unreadable last batch applies even if every gateway answers. The group then
+// of the lost entries is unreachable or has restarted. An observer that has restarted answers too, so
+// the wait after an unreadable last batch applies even if all answer. After an escape, the group
 // continues without those entries, and a replica that had committed them is diverged. Each response to the leader
 // names the follower's last committed entry, so the leader counts such a replica toward no majority. A restarted
 // replica raises its term to the Unix time in milliseconds before it votes without conclusive reports, so a lost
-// vote cannot give a term two leaders. A storage node keeps it as a returned replica and takes a snapshot; a key node
+// vote cannot give a term two leaders. A storage node keeps a diverged replica as a returned replica and takes a snapshot; a key node
 // rejoins.
 //
 // # Groups that start from existing data

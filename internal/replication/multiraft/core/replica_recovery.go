@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
 )
 
 const (
@@ -25,8 +26,6 @@ const (
 	// write is indistinguishable from a damaged batch, and a majority must resume after a power loss. It is measured
 	// in uptime, because congestion lengthens ticks.
 	damagedTailTimeout = 10 * time.Minute
-	// skippedTermCount exceeds the number of elections that an undetected rollback can undo.
-	skippedTermCount = 256
 )
 
 // recoveryState restricts a replica from its start until it has caught up with
@@ -168,7 +167,7 @@ func (r *Replica) skipUnknownTerms(term uint64) bool {
 		return false
 	}
 	// A rollback can also undo an earlier skip. The wall clock survives a rollback, so the new term depends on it.
-	term = max(max(term, r.raftStatus.Term)+skippedTermCount, uint64(max(r.environment.GetWallTime().UnixMilli(), 0)))
+	term = max(max(term, r.raftStatus.Term)+statemachine.SkippedTermCount, uint64(max(r.environment.GetWallTime().UnixMilli(), 0)))
 	r.raiseTerm(term)
 	state.firstNewTerm = term
 	r.election.campaignDelayTicks = 0

@@ -46,6 +46,15 @@ type Leadership struct {
 	IsLeader bool
 }
 
+// SkippedTermCount exceeds the number of elections that an undetected rollback can undo. A restarted replica
+// skips at least that many terms before it votes without a voter that may have a longer log.
+const SkippedTermCount = 256
+
+// HasSkippedTermsSince reports whether such a vote may have happened after previous, so the group may have lost entries.
+func (l Leadership) HasSkippedTermsSince(previous Leadership) bool {
+	return previous.Term != 0 && l.Term >= previous.Term+SkippedTermCount
+}
+
 // StateMachine is the replicated state of one group.
 //
 // Apply, OpenSnapshot and ObserveLeadership run on the group's worker, one at
