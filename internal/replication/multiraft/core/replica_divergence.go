@@ -22,10 +22,12 @@ func (r *Replica) setCommitTerm(m *Message) {
 	}
 }
 
-// isFromDivergedFollower reports whether m is a response that names a committed entry which the leader lacks.
+// isFromDivergedFollower reports whether m is a response that names a committed entry which the leader lacks. A
+// partition's follower whose entry is too old to judge counts too, so that its node keeps it instead of overwriting it.
 func (r *Replica) isFromDivergedFollower(m *Message) bool {
 	return r.leading != nil && m.Kind == KindRaft && m.Term == r.raftStatus.Term &&
-		m.commitTerm != 0 && r.log.Excludes(m.getCommitPosition())
+		m.commitTerm != 0 &&
+		(r.log.Excludes(m.getCommitPosition()) || IsPartition(r.log.Group) && r.log.MayHaveForgottenSkipAfter(m.getCommitPosition()))
 }
 
 // excludeFollower handles such a response in place of Raft, so the follower counts toward no majority.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
-	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
 )
 
 const (
@@ -167,7 +166,7 @@ func (r *Replica) skipUnknownTerms(term uint64) bool {
 		return false
 	}
 	// A rollback can also undo an earlier skip. The wall clock survives a rollback, so the new term depends on it.
-	term = max(max(term, r.raftStatus.Term)+statemachine.SkippedTermCount, uint64(max(r.environment.GetWallTime().UnixMilli(), 0)))
+	term = max(max(term, r.raftStatus.Term)+raftlog.SkippedTermCount, uint64(max(r.environment.GetWallTime().UnixMilli(), 0)))
 	r.raiseTerm(term)
 	state.firstNewTerm = term
 	r.election.campaignDelayTicks = 0

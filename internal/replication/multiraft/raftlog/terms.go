@@ -5,15 +5,32 @@ import (
 	"slices"
 )
 
-// A log keeps the first entries of its truncated terms, to recognize a diverged follower.
+// A log keeps the first entries of its truncated terms, to recognize a diverged follower: those of the latest
+// maxTermStartCount terms, and of as many earlier ones that follow a skip. Only such a term can lack committed entries.
 const maxTermStartCount = 16
 
-// MergeTermStarts returns the lowest known entry of each of the latest terms.
+// SkippedTermCount exceeds the number of elections that an undetected rollback can undo. A restarted replica
+// skips at least that many terms before it votes without a voter that may have a longer log.
+const SkippedTermCount = 256
+
+// MergeTermStarts returns the lowest known entry of each term that a log keeps.
 func MergeTermStarts(known []EntryID, added ...EntryID) []EntryID {
 	starts := slices.Concat(known, added)
 	slices.SortFunc(starts, func(a, b EntryID) int { return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index)) })
 	starts = slices.CompactFunc(starts, func(a, b EntryID) bool { return a.Term == b.Term })
-	return starts[max(len(starts)-maxTermStartCount, 0):]
+	earlierCount := max(len(starts)-maxTermStartCount, 0)
+	var skips []EntryID
+	for index, start := range starts[:earlierCount] {
+		if index == 0 && start.Term >= SkippedTermCount || index > 0 && start.Term >= starts[index-1].Term+SkippedTermCount {
+			skips = append(skips, start)
+		}
+	}
+	return append(skips[max(len(skips)-maxTermStartCount, 0):], starts[earlierCount:]...)
+}
+
+// MayHaveForgottenSkipAfter reports whether Excludes cannot judge position, because so many skips have followed it.
+func (l *Log) MayHaveForgottenSkipAfter(position EntryID) bool {
+	return len(l.TruncatedTermStarts) == 2*maxTermStartCount && position.Term < l.TruncatedTermStarts[0].Term
 }
 
 // ListTermStarts returns the term starts up to lastIndex, which must be committed.

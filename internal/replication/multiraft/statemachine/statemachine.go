@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
@@ -46,13 +47,9 @@ type Leadership struct {
 	IsLeader bool
 }
 
-// SkippedTermCount exceeds the number of elections that an undetected rollback can undo. A restarted replica
-// skips at least that many terms before it votes without a voter that may have a longer log.
-const SkippedTermCount = 256
-
-// HasSkippedTermsSince reports whether such a vote may have happened after previous, so the group may have lost entries.
+// HasSkippedTermsSince reports whether the group may have lost entries after previous; see raftlog.SkippedTermCount.
 func (l Leadership) HasSkippedTermsSince(previous Leadership) bool {
-	return previous.Term != 0 && l.Term >= previous.Term+SkippedTermCount
+	return previous.Term != 0 && l.Term >= previous.Term+raftlog.SkippedTermCount
 }
 
 // StateMachine is the replicated state of one group.

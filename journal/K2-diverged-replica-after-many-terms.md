@@ -1,0 +1,13 @@
+# K2: a diverged replica that stayed away for 16 terms was overwritten
+
+**Found by** reading the code, as a limit of DISK-7. `TestDivergedReplicaIsRecognizedAfterManyTerms` in internal/replication/multiraft/core reproduces it in the Raft simulation.
+
+**Symptom.** The only replica with writes that a rollback had cost got a snapshot, instead of being kept as a returned replica.
+
+**Cause.** A log kept the first entries of its last 16 truncated terms. Without the first term after the loss, the leader could not prove the divergence.
+
+**Fix.** Only an election that skips terms can lose committed entries. A log now also keeps the first entries of the last 16 earlier terms that follow a skip. If even those do not reach back to a partition's follower, its node keeps it as a returned replica.
+
+**Rejected.** Keeping every follower that is older than 16 terms. Ordinary handovers would then produce returned replicas, which need an operator.
+
+**Cost.** Up to 64 records without entries at each truncation, instead of 32. Earlier releases read them and keep 16 terms. An intact replica that misses more than 32 elections after restarts, and the truncation of the log, is kept although it has nothing new.
