@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -11,7 +13,11 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
-func TestDivergedReplicaIsKeptAndRebuilt(t *testing.T) {
+func TestDivergedReplicaIsKeptAndRebuilt(t *testing.T) { checkDivergedReplica(t, false) }
+
+func TestDivergedReplicaThatCannotBeExportedStopsAlone(t *testing.T) { checkDivergedReplica(t, true) }
+
+func checkDivergedReplica(t *testing.T, isDiskFull bool) {
 	virtualtime.Run(t, func(t *testing.T) {
 		const diverged, rolledBack, stale = "storage-1", "storage-2", "storage-3"
 		c := startTestCluster(t)
@@ -43,10 +49,25 @@ func TestDivergedReplicaIsKeptAndRebuilt(t *testing.T) {
 		c.startStorageNode(stale)
 		c.waitForPartitions(testPartitionCount)
 
+		listReturned := func() []string {
+			return testutil.RequireValue(filepath.Glob(filepath.Join(c.directory, diverged, "returned", "0-*")))
+		}
+		temporaryPath := filepath.Join(c.directory, diverged, "returned", "incomplete")
+		if isDiskFull { // The first export fails with ENOSPC, and removes the link.
+			testutil.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(temporaryPath), 0o700), os.Symlink("/dev/full", temporaryPath)))
+		}
 		c.startStorageNode(diverged)
-		testutil.WaitUntil(t, testTimeout/2, "the diverged replica of partition 0 is kept", func() bool {
-			return len(testutil.RequireValue(filepath.Glob(filepath.Join(c.directory, diverged, "returned", "0-*")))) > 0
-		})
+		if isDiskFull {
+			testutil.WaitUntil(t, testTimeout/2, "the export has failed", func() bool {
+				_, err := os.Lstat(temporaryPath)
+				return err != nil
+			})
+			time.Sleep(3 * time.Second)
+			if len(listReturned()) > 0 {
+				t.Fatal("the export was repeated before its retry delay, so the node has reopened its store")
+			}
+		}
+		testutil.WaitUntil(t, testTimeout/2, "the diverged replica of partition 0 is kept", func() bool { return len(listReturned()) > 0 })
 		c.waitForPartitions(0)
 		stopNode(stale)
 		commitRecord()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +29,8 @@ const (
 	directoryName = "returned"
 	temporaryName = "incomplete"
 	blockBytes    = 4 << 20
+	// minFreeBytes remain for the node's log and index, which stop its whole store on ENOSPC.
+	minFreeBytes = 64 << 20
 )
 
 // Store holds the returned replicas of one node. It is safe for concurrent use.
@@ -115,7 +119,7 @@ func (s *Store) SaveReplica(replica placement.ReturnedReplica, writeItems func(p
 	itemCount, err := writeItems(replica, func(fill *storageapi.RecoveryState, tombstoneHorizon uint64, coverage storageapi.Coverage) (*export.Writer, error) {
 		description, err := json.Marshal(Description{ReturnedReplica: replica, EncodedFill: fill.Append(nil), TombstoneHorizon: tombstoneHorizon, Coverage: coverage})
 		if err == nil {
-			writer, err = export.NewWriter(file, export.Header{Partition: replica.Partition, Index: replica.LastIndex, ReplicaState: description})
+			writer, err = export.NewWriter(&reserveWriter{file: file}, export.Header{Partition: replica.Partition, Index: replica.LastIndex, ReplicaState: description})
 		}
 		return writer, err
 	})
@@ -130,6 +134,22 @@ func (s *Store) SaveReplica(replica placement.ReturnedReplica, writeItems func(p
 		return err
 	}
 	return s.addFile(path)
+}
+
+// reserveWriter fails with ENOSPC before the disk has less than minFreeBytes.
+type reserveWriter struct {
+	file           *os.File
+	uncheckedBytes int
+}
+
+func (w *reserveWriter) Write(data []byte) (int, error) {
+	if w.uncheckedBytes += len(data); w.uncheckedBytes >= blockBytes {
+		w.uncheckedBytes = 0
+		if usage, err := vfs.Default.GetDiskUsage(w.file.Name()); err == nil && usage.TotalBytes > 0 && usage.AvailBytes < minFreeBytes {
+			return 0, fmt.Errorf("the disk has %d bytes free, expected at least %d: %w", usage.AvailBytes, minFreeBytes, syscall.ENOSPC)
+		}
+	}
+	return w.file.Write(data)
 }
 
 // ListReplicas returns the replicas in the order of their names.

@@ -27,7 +27,7 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 	s.replicas = map[wire.PartitionID]*replica{}
 	for _, placed := range current.ListPartitions() {
 		id, assigned := placed.Partition, placed.FindReplica(s.self)
-		if assigned == 0 || (s.hasUnassignedReplicas() && cmp.Or(stored[id], assigned) != assigned) {
+		if assigned == 0 || s.diverged[id] || (s.hasUnassignedReplicas() && cmp.Or(stored[id], assigned) != assigned) {
 			continue
 		}
 		if err := s.server.StartReplica(describeReplica(placed, assigned)); errors.Is(err, engine.ErrOverlap) || errors.Is(err, wire.ErrConflict) {
@@ -81,7 +81,7 @@ func (s *replicaSet) removeReplicas(current *placement.Map) (isComplete bool, er
 	var unassigned, released []wire.PartitionID
 	for id, replica := range stored {
 		switch {
-		case current.GetPartition(id).FindReplica(s.self) == replica:
+		case current.GetPartition(id).FindReplica(s.self) == replica, s.diverged[id]:
 		case slices.ContainsFunc(unreported, func(split placement.StoredReplica) bool { return split.Partition == id }):
 			isComplete = false
 		case s.released[id] == replica:

@@ -213,7 +213,7 @@ func (s *openStore) sendHeartbeat(ctx context.Context) (placement.Version, error
 	heartbeat.Usage, heartbeat.CPUCount = s.server.TakeUsage(time.Now()), cpus.GetCount()
 	heartbeat.DiskBytes, heartbeat.FreeBytes = usage.DiskTotalBytes, usage.DiskFreeBytes
 	heartbeat.Disk, heartbeat.Returned = s.disk.GetHealth(), s.returned.ListReplicas()
-	heartbeat.KeptCopyCount = int(s.stores.retiredCount.Load()) + s.replicas.undecidedCount
+	heartbeat.KeptCopyCount = int(s.stores.retiredCount.Load()) + s.replicas.undecidedCount + len(s.replicas.diverged)
 	heartbeat.StaleReplicas = s.replicas.staleTimers.recordSample(s.listStaleReplicas(), time.Now())
 	const spaceAmplification = 2
 	heartbeat.ReplicaBytes = spaceAmplification * usage.LiveBytes / uint64(max(len(s.replicas.replicas), 1))

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type replicaSet struct {
 	releaseReplicas func([]wire.PartitionID) ([]wire.PartitionID, error)
 	// keepDivergedReplica is inactiveReplicaManager.keepDivergedReplica.
 	keepDivergedReplica func(wire.PartitionID) error
+	// diverged holds the stopped replicas that keepDivergedReplica has not saved yet. The map does not apply to them.
+	diverged map[wire.PartitionID]bool
 	// released holds the replicas that releaseReplicas has returned, and that a later pass deletes.
 	released map[wire.PartitionID]wire.ReplicaID
 	// maxRemovalDuration ends the deletions of one pass, which delay the next heartbeat.
@@ -48,7 +51,7 @@ type replicaSet struct {
 
 func newReplicaSet(server *partition.Server, self wire.NodeID) *replicaSet {
 	return &replicaSet{
-		server: server, self: self, replicas: map[wire.PartitionID]*replica{},
+		server: server, self: self, replicas: map[wire.PartitionID]*replica{}, diverged: map[wire.PartitionID]bool{},
 		reported: map[wire.PartitionID]placement.StoredReplica{}, maxRemovalDuration: maxHeartbeatInterval,
 	}
 }
@@ -128,6 +131,7 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 	defer cancel()
 	heartbeat := placement.Heartbeat{Build: wire.GetBuild(), Placement: s.version, Slowness: s.health.endpoint.GetMonitor().GetSlowness().String()}
 	heartbeat.DamagedRecordCount = s.server.CountDamagedRecords()
+	heartbeat.Recovering = slices.Collect(maps.Keys(s.diverged))
 	var mutex sync.Mutex
 	var confirmations sync.WaitGroup
 	for id, r := range s.replicas {

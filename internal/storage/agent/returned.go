@@ -20,7 +20,7 @@ import (
 // copyVerdictTimeout bounds the delay of the next heartbeat.
 const copyVerdictTimeout = 2 * time.Second
 
-// saveBackoff spaces the saves that fail with ENOSPC, because each attempt fills the disk.
+// saveBackoff spaces the saves that fail with ENOSPC, because each attempt nearly fills the disk.
 var saveBackoff = wait.Backoff{MinDelay: 5 * time.Second, MaxDelay: 10 * time.Minute}
 
 // errSavePostponed means that a replica stays stored until the disk has space for its export.
