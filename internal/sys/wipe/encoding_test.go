@@ -22,7 +22,7 @@ func TestSprintfMatchesPackageFmt(t *testing.T) {
 
 // fillValue gives every field below value one that is not zero.
 func fillValue(value reflect.Value) {
-	const text = "ż \"\\\n<\xff{"
+	const text = "ż \"\\\n<{"
 	switch value.Interface().(type) {
 	case time.Time:
 		value.Set(reflect.ValueOf(time.Unix(1_800_000_000, 5).UTC()))
@@ -81,5 +81,13 @@ func TestMarshalJSONMatchesPackageJSON(t *testing.T) {
 			}
 			fillValue(reflect.ValueOf(response).Elem())
 		}
+	}
+}
+
+func TestMarshalJSONKeepsLatin1Text(t *testing.T) {
+	encoded, err := wipe.MarshalJSON(adminapi.HeldVersion{Headers: map[string]string{"x-amz-meta-author": "M\xfcller"}})
+	var decoded adminapi.HeldVersion
+	if err := errors.Join(err, json.Unmarshal(encoded, &decoded)); err != nil || decoded.Headers["x-amz-meta-author"] != "Müller" {
+		t.Errorf("headers = %q with error %v, expected Müller", decoded.Headers, err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 // MarshalJSON is json.Marshal, but keeps strings and bytes out of that package's pooled buffers, which nobody zeroes. Under
 // keymem.Protect, the collector then zeroes every copy. Numbers and types with their own encoding still go through that package.
+// A string that is not UTF-8 is taken for Latin-1, as a header was sent.
 func MarshalJSON(value any) ([]byte, error) {
 	var encoder jsonEncoder
 	encoder.addValue(reflect.ValueOf(value))
@@ -120,9 +121,6 @@ func (e *jsonEncoder) addSeparator() {
 func (e *jsonEncoder) addSyntax(text string) { e.buffer = append(e.buffer, text...) }
 
 func (e *jsonEncoder) addString(text string) {
-	if !utf8.ValidString(text) {
-		text = string([]rune(text)) // As in encoding/json, each invalid byte becomes U+FFFD.
-	}
 	e.buffer = append(AppendEscapedJSON(append(e.buffer, '"'), text), '"')
 }
 
