@@ -14,6 +14,7 @@ func newDamageDeleteCommand() *cobra.Command {
 		Use:   "delete ID OBJECT_ID",
 		Short: "Delete the damaged records of an object, even if its name is unknown",
 		Long: "Delete the versions, uploads and parts of one object that `damage list` shows, and keep its intact ones.\n" +
+			"If the current version is among them, the newest intact one becomes current.\n" +
 			"Use it if no backup has the object. While an object's name is damaged, its bucket cannot be listed.",
 		Example: "  shredstore damage delete halina 5d41402abc4b2a76b9719d911017c592",
 		Args:    cobra.ExactArgs(2),

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -35,7 +36,7 @@ func (h *handlers) listDamageRoutes() []model.AdminRoute {
 	}
 }
 
-// handleDamageDeletion deletes the damaged records of one object. It takes the object ID and decrypts nothing, so it
+// handleDamageDeletion deletes the damaged records of one object. It takes the object ID and decrypts none of them, so it
 // also reaches records whose name is unreadable, which no S3 request can delete.
 func (h *handlers) handleDamageDeletion(ctx context.Context, request *model.AdminRequest) (int, any, error) {
 	var deletion adminapi.DamageDeletion
@@ -60,19 +61,40 @@ func (h *handlers) handleDamageDeletion(ctx context.Context, request *model.Admi
 		} else if len(records) == 0 {
 			return 0, errNoDamagedRecord
 		}
-		deletedCount := 0
-		for batch := range slices.Chunk(records, userdata.MaxDeletedRecordsPerCommit) {
-			if err := deleteUnchangedRecords(r, batch); err != nil && deletedCount > 0 {
-				return 0, fmt.Errorf("%d records are deleted, and the others are %w: %s", deletedCount, wire.ErrUnavailable, err.Error())
-			} else if err != nil {
-				return 0, err
-			}
-			deletedCount += len(batch)
-			progress.Report(ctx)
+		deletedCount, err := deleteDamagedRecords(r, envelope.ObjectID(objectID), records)
+		if err != nil && deletedCount > 0 {
+			err = fmt.Errorf("%d records are deleted, and the others are %w: %s", deletedCount, wire.ErrUnavailable, err.Error())
 		}
-		return deletedCount, nil
+		return deletedCount, err
 	})
 	return http.StatusOK, deletion, err
+}
+
+// deleteDamagedRecords deletes the current record last, so that the newest intact version can take its place in the same commit.
+func deleteDamagedRecords(r *userdata.Request, object envelope.ObjectID, records []storageapi.Record) (deletedCount int, err error) {
+	var current []storageapi.Record
+	// The zero ID stands for what a restore has omitted, and has no versions.
+	if bytes.Equal(records[0].Key, object[:]) && object != (envelope.ObjectID{}) {
+		current, records = records[:1], records[1:]
+	}
+	for batch := range slices.Chunk(records, userdata.MaxDeletedRecordsPerCommit) {
+		if err := deleteUnchangedRecords(r, batch); err != nil {
+			return deletedCount, err
+		}
+		deletedCount += len(batch)
+		progress.Report(r.Context)
+	}
+	if len(current) == 0 {
+		return deletedCount, nil
+	}
+	isReplaced, err := objects.ReplaceDamagedVersion(r, object, current[0].Revision)
+	if err == nil && !isReplaced {
+		err = deleteUnchangedRecords(r, current)
+	}
+	if err != nil {
+		return deletedCount, err
+	}
+	return deletedCount + 1, nil
 }
 
 func (h *handlers) handleDamageCheck(ctx context.Context, request *model.AdminRequest) (int, any, error) {

@@ -136,14 +136,40 @@ func planVersionDeletion(r *userdata.Request, object envelope.ObjectID, versionI
 		r.Transaction.DeleteRecord(version.Key)
 		return version, lifecycle.PlanMarkerRetention(r, &version)
 	}
+	return version, planPromotion(r, &successor)
+}
+
+// planPromotion adds to the transaction what makes the noncurrent version successor replace the current record. It modifies successor.
+func planPromotion(r *userdata.Request, successor *userdata.Record) error {
 	r.Transaction.RequireRevision(successor.Key, successor.Revision)
 	r.Transaction.DeleteRecord(successor.Key)
-	successor.Key, successor.SupersededAt = version.Key, 0
+	successor.Key, successor.SupersededAt = envelope.RecordKey{Object: successor.Key.Object}, 0
 	// The successor stays for at least a day. If it were already due, making it current would only expire it.
 	if !successor.DeleteMarker {
 		successor.Expiry.NotBefore = max(successor.Expiry.NotBefore, r.GetWriteTime().Unix()+expiry.SecondsPerDay)
 	}
-	return version, lifecycle.PutScheduledRecord(r, &successor)
+	return lifecycle.PutScheduledRecord(r, successor)
+}
+
+// ReplaceDamagedVersion makes the newest noncurrent version of object replace its current record, which it does not decrypt. It changes
+// nothing if there is no such version, and fails with wire.ErrConflict if the record no longer has revision. It is no change of a client.
+func ReplaceDamagedVersion(r *userdata.Request, object envelope.ObjectID, revision storageapi.Revision) (isReplaced bool, _ error) {
+	successor, err := findNewestNoncurrent(r, object)
+	if err != nil || !successor.Exists() {
+		return false, err
+	}
+	// The successor's expiry follows the rules, so the commit depends on the config.
+	if _, err := r.LoadConfig(); err != nil {
+		return false, err
+	}
+	transaction := &r.Transaction
+	transaction.Begin(r.KeyHandle.StorageID(), r.GetBucketFlags())
+	transaction.Commit.IsInternal, transaction.Commit.IsDeletion = true, true
+	transaction.RequireRevision(envelope.RecordKey{Object: object}, revision)
+	if err = planPromotion(r, &successor); err == nil {
+		_, err = r.Storage.Commit(r.Context, &transaction.Commit)
+	}
+	return err == nil, err
 }
 
 // planAbsentVersionDeletion leaves a tombstone, so that neither a running restore nor a returned
