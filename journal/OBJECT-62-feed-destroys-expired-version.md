@@ -9,7 +9,7 @@
   - `Record.IsMissingBlobs` recognizes a broken record without its key: it has no blob, and its size exceeds its value. The scrub, `damage list` and `backup verify` report it.
   - The repair phase of a restore reads the records too, unless it has `--lost-only`. It gives a broken record the blobs of the same write in the backup, and replaces a record that is damaged on every replica (K37). The put is conditional, and keeps the record's expiry and stamps. It never takes an earlier write, or earlier tags.
 - **Wrong first design:** refusing every record without its `BlobRefs` blocks all writes of a key that is already broken, because each moves that version. A record that storage itself has in that form may now move within its object.
-- **Limit:** a multipart object that is smaller than its own encrypted headers and tags looks like an inline one without the key. Only `backup verify --decrypt` reports it.
+- **Limit:** a multipart object that is smaller than its own encrypted headers and tags looks like an inline one without the key. Only `backup verify --decrypt` reports it. A restore recognizes it by the blobs that the backup has of the same write.
 - **Test:** `TestVersionThatTheFeedHasBrokenIsReportedAndRepaired` in test/gateway, which starts with 0.6.0, `TestDefaultRestoreReplacesADamagedRecordAndKeepsNewerWrites` in test/manifests, and both scripts of the tester.
   Every simulation now searches all logs for a write without its `BlobRefs`. Its feed scenarios alternate bodies on both sides of 64 KiB, and read every version at the end. With the fix reverted, `TestFeedReportsTagsExpiryRestoresAndMerges` fails. The model test orders its comparisons by seed, and one of them is the first pass of a new device. Twelve random seeds of 40 steps did not find the reverted fix, so a fixed script, `expiry`, now does.
   Moving the old device's comparison first failed on a correct cluster, because an expiry is a change only once it is committed.

@@ -87,6 +87,8 @@ func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, t
 			if len(task.Entries) > 0 {
 				pass.finder = reader.NewBlobFinder(task.Entries[0])
 				defer pass.finder.Close()
+				pass.visitFinder = reader.NewBlobFinder(task.Entries[0])
+				defer pass.visitFinder.Close()
 			}
 			err := pass.repairView(ctx, view)
 			if task.RepairedUsers == nil && !task.DryRun {
@@ -109,8 +111,8 @@ func (w *Worker) repairUsers(ctx context.Context, files repository.Repository, t
 type repairPass struct {
 	storage *storageclient.Client
 	task    *Task
-	// finder is nil for a backup of format 1.
-	finder *layers.BlobFinder
+	// The finders are nil for a backup of format 1. visitFinder serves the visit, which is a batch ahead of the repairs.
+	finder, visitFinder *layers.BlobFinder
 	// outageDeadline is set when a volume first fails to answer.
 	outageDeadline time.Time
 
@@ -120,9 +122,6 @@ type repairPass struct {
 	hasConflict     atomic.Bool
 	// replacedCount counts the records that all passes have repaired without a copy of a blob, which leaves no mark.
 	replacedCount *atomic.Uint64
-	// copiedRecords are the backup's records of the object at copiedAddress.
-	copiedAddress storageapi.ObjectAddress
-	copiedRecords []storageapi.Record
 }
 
 // repairItem is a record that has blobs or is damaged. Only one that has lost its blobs has Meta and Value.
@@ -152,7 +151,11 @@ func (p *repairPass) repairView(ctx context.Context, view export.View) error {
 			users.End = item.User
 			return errRepairTimeLimit
 		}
-		if previous = item; storageapi.IsRetainedKey(item.Record.Key) || !isDamaged && !item.Record.IsMissingBlobs() {
+		isMissingBlobs, err := p.isMissingBlobs(ctx, item)
+		if err != nil {
+			return err
+		}
+		if previous = item; storageapi.IsRetainedKey(item.Record.Key) || !isDamaged && !isMissingBlobs {
 			isDamaged, item.Record.Meta, item.Record.Value = false, nil, nil
 		} else {
 			isDamaged, item.Record.Meta, item.Record.Value = true, slices.Clone(item.Record.Meta), slices.Clone(item.Record.Value)

@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 )
 
 var errNoRecordCopy = fmt.Errorf("the backup has no copy of the damaged record's write: %w", wire.ErrNotFound)
@@ -22,6 +23,35 @@ type recordRepair struct {
 	replacement export.Item
 	// blobs are those of replacement that must be copied from the backup.
 	blobs []blobRepair
+}
+
+// isMissingBlobs is Record.IsMissingBlobs. It also recognizes a multipart object that is shorter than its value, by
+// the blobs that the backup has of the same write.
+func (p *repairPass) isMissingBlobs(ctx context.Context, stored *export.Item) (bool, error) {
+	record := &stored.Record
+	hasBody := len(record.Value) > 0 && record.Attributes.ContentSize > storageapi.NewContentSize(0)
+	if record.IsMissingBlobs() || !hasBody || len(record.Blobs) > 0 || p.visitFinder == nil {
+		return record.IsMissingBlobs(), nil
+	}
+	version := export.ParseVersion(*record)
+	if version.Label.GetSequence() == 0 {
+		return false, nil // Only a version of a versioned bucket was ever written without its blobs.
+	}
+	address := getObjectAddress(stored)
+	hasBlobs, err := p.visitFinder.HasBlobs(ctx, address)
+	var copies []storageapi.Record
+	if hasBlobs && err == nil {
+		copies, err = p.visitFinder.FindRecords(ctx, address)
+	}
+	if layers.IsDamage(err) {
+		return false, nil // The reader has recorded the file.
+	}
+	copied, isFound := selectCopy(copies, &version)
+	return isFound && len(copied.Blobs) > 0, err
+}
+
+func getObjectAddress(stored *export.Item) storageapi.ObjectAddress {
+	return storageapi.NewPrefixSpan(stored.User, stored.Record.Key[:storageapi.ObjectIDBytes]).First
 }
 
 // planRecordRepair takes only what stored has lost from the backup's copy of the same write. It never selects an
@@ -62,24 +92,23 @@ func (p *repairPass) findRecordCopy(ctx context.Context, stored *export.Item) (e
 	if p.finder == nil {
 		return export.Version{}, errNoRecordCopy
 	}
-	if address := storageapi.NewPrefixSpan(stored.User, stored.Record.Key[:storageapi.ObjectIDBytes]).First; address != p.copiedAddress {
-		records, err := p.finder.FindRecords(ctx, address)
-		if err != nil {
-			return export.Version{}, err
+	copies, err := p.finder.FindRecords(ctx, getObjectAddress(stored))
+	copied, isFound := selectCopy(copies, new(export.ParseVersion(stored.Record)))
+	if err == nil && !isFound {
+		err = errNoRecordCopy
+	}
+	return copied, err
+}
+
+// selectCopy finds nothing unless exactly one of copies is that of damaged.
+func selectCopy(copies []storageapi.Record, damaged *export.Version) (selected export.Version, isFound bool) {
+	matchCount := 0
+	for _, record := range copies {
+		if copied := export.ParseVersion(record); isCopyOfWrite(&copied, damaged) {
+			selected, matchCount = copied, matchCount+1
 		}
-		p.copiedAddress, p.copiedRecords = address, records
 	}
-	damaged := export.ParseVersion(stored.Record)
-	var matches []export.Version
-	for _, record := range p.copiedRecords {
-		if copied := export.ParseVersion(record); isCopyOfWrite(&copied, &damaged) {
-			matches = append(matches, copied)
-		}
-	}
-	if len(matches) != 1 {
-		return export.Version{}, errNoRecordCopy
-	}
-	return matches[0], nil
+	return selected, matchCount == 1
 }
 
 // isCopyOfWrite reports whether copied has the contents that damaged had. The latter may have only what the index holds.

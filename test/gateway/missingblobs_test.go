@@ -15,9 +15,8 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-// putDueVersion returns the ID of a version of trash/name that is due, and that no request has read.
-func (t *bucketTest) putDueVersion(name string, body []byte) *string {
-	t.putBody(name, body)
+// moveToTrash returns the ID of a version of trash/name that is due, and that no request has read.
+func (t *bucketTest) moveToTrash(name string) *string {
 	results := testutil.RequireValue(t.cluster.Client.RunBatch(t.Context(), *t.bucket, client.BatchRequest{
 		Operations: []client.BatchOperation{{Type: client.BatchRename, Source: name, Key: "trash/" + name}},
 	}))
@@ -56,13 +55,20 @@ func TestVersionThatTheFeedHasBrokenIsReportedAndRepaired(t *testing.T) {
 	test.setVersioning(test.gateways[0], types.BucketVersioningStatusEnabled)
 	test.setRules(newPrefixRule("trash/", &types.LifecycleExpiration{Date: new(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))}))
 	test.putBody("note", []byte("old"))
-	brokenID := test.putDueVersion("broken", photo)
+	test.putBody("broken", photo)
+	uploadID, shortBody := test.createUpload(), []byte("short")
+	test.requireSuccess(test.gateways[0].CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: test.bucket, Key: uploadKey, UploadId: uploadID,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{testutil.RequireValue(test.uploadPart(uploadID, 1, shortBody))}},
+	}))
+	brokenID, shortID := test.moveToTrash("broken"), test.moveToTrash(*uploadKey)
 	earlierBackupID := test.createBackup()
 	test.readFeed()
 	test.putBody("note", []byte("new"))
 
 	upgradeNodes(wire.RoleGateway)
-	keptID := test.putDueVersion("kept", photo)
+	test.putBody("kept", photo)
+	keptID := test.moveToTrash("kept")
 	test.readFeed() // The storage nodes still omit the BlobRefs.
 	test.requireBody(0, s3.GetObjectInput{Key: new("trash/kept"), VersionId: keptID}, photo)
 
@@ -84,6 +90,7 @@ func TestVersionThatTheFeedHasBrokenIsReportedAndRepaired(t *testing.T) {
 	test.requireDamagedKeys()
 	test.requireBody(0, s3.GetObjectInput{Key: new("trash/broken"), VersionId: brokenID}, photo)
 	test.requireBody(0, s3.GetObjectInput{Key: new("trash/broken")}, []byte("later"))
+	test.requireBody(0, s3.GetObjectInput{Key: new("trash/" + *uploadKey), VersionId: shortID}, shortBody)
 	test.requireBody(0, s3.GetObjectInput{Key: new("note")}, []byte("new"))
 	cluster.RunCLI("backup", "verify", test.createBackup(), "--decrypt")
 }

@@ -15,11 +15,13 @@ type BlobFinder struct {
 	entry   Entry
 	index   *Index
 	catalog *itemCursor
-	// records reads the objects of recordUser.
-	records    *itemCursor
-	recordUser wire.StorageID
-	user       wire.StorageID
-	blobs      map[storageapi.BlobID]blobCopy
+	// records reads the objects of the user of foundAddress. foundRecords is the last result of FindRecords.
+	records      *itemCursor
+	foundAddress ObjectAddress
+	foundRecords []storageapi.Record
+	user         wire.StorageID
+	blobs        map[storageapi.BlobID]blobCopy
+	hasBlobs     map[ObjectAddress]bool
 }
 
 // NewBlobFinder returns a finder for the users of entry, which the caller must close.
@@ -45,16 +47,18 @@ func (f *BlobFinder) loadIndex(ctx context.Context) error {
 	return err
 }
 
-// FindRecords returns the backup's intact records of the object at address, with their stamps. Addresses must ascend.
+// FindRecords returns the backup's intact records of the object at address, with their stamps. Addresses must not descend.
 func (f *BlobFinder) FindRecords(ctx context.Context, address ObjectAddress) (records []storageapi.Record, _ error) {
 	if err := f.loadIndex(ctx); err != nil {
 		return nil, err
 	}
-	if f.records == nil || f.recordUser != address.User {
+	if f.records != nil && f.foundAddress == address {
+		return f.foundRecords, nil
+	} else if f.records == nil || f.foundAddress.User != address.User {
 		if f.records != nil {
 			f.records.close()
 		}
-		f.records, f.recordUser = newItemCursor(f.reader.mergeStampedRecords(ctx, *f.index, GetUserRange(address.User, address.User), false)), address.User
+		f.records = newItemCursor(f.reader.mergeStampedRecords(ctx, *f.index, GetUserRange(address.User, address.User), false))
 	}
 	err := f.records.visitSpan(address, address, func(stored *item) error {
 		if record := stored.convertForImport().Record; len(record.Key) > 0 && !stored.isLost && !record.IsMissingBlobs() {
@@ -62,6 +66,7 @@ func (f *BlobFinder) FindRecords(ctx context.Context, address ObjectAddress) (re
 		}
 		return nil
 	})
+	f.foundAddress, f.foundRecords = address, records
 	return records, err
 }
 
@@ -95,6 +100,12 @@ func (f *BlobFinder) FindBlob(ctx context.Context, user wire.StorageID, blob sto
 	}, nil
 }
 
+// HasBlobs reports whether the backup has a blob of the object at address. Users must not descend.
+func (f *BlobFinder) HasBlobs(ctx context.Context, address ObjectAddress) (bool, error) {
+	err := f.selectUser(ctx, address.User)
+	return f.hasBlobs[address], err
+}
+
 func (f *BlobFinder) selectUser(ctx context.Context, user wire.StorageID) error {
 	if f.catalog == nil {
 		if err := f.loadIndex(ctx); err != nil {
@@ -104,10 +115,10 @@ func (f *BlobFinder) selectUser(ctx context.Context, user wire.StorageID) error 
 	} else if f.user == user {
 		return nil
 	}
-	f.user, f.blobs = user, map[storageapi.BlobID]blobCopy{}
+	f.user, f.blobs, f.hasBlobs = user, map[storageapi.BlobID]blobCopy{}, map[ObjectAddress]bool{}
 	return f.catalog.visitUser(user, func(stored *item) error {
 		for _, blob := range stored.blobs {
-			f.blobs[blob.id] = blob
+			f.blobs[blob.id], f.hasBlobs[stored.getAddress()] = blob, true
 		}
 		return nil
 	})
