@@ -38,12 +38,12 @@
 The cluster simulation has `TestRollbackFaults` and `TestPairsOfFaults`. The tester's script for way 2 requires that the stale acknowledgment commits the write, and otherwise ends with a setup error. A copy that accepts 503 there passes.
 `TestSparseWriteCostsOneAppendPerFollower` did not count the heartbeats of a leader's quorum check, and failed 44 of 1,000 seeds before this change. It now counts them exactly.
 
-**Cost.** 16 bytes in each Raft message. Milliseconds from the kill of a storage node to the first write, in the cluster simulation's virtual time:
+**Cost.** 16 bytes in each Raft message. Milliseconds from the kill of a storage node to the first write, in the cluster simulation's virtual time, with two seeds unless stated:
 
-| Case | Restart after | Before (2 seeds) | After (2 seeds) |
+| Case | Restart after | Before | After |
 |---|---|---|---|
 | All up, a follower is killed | 0.1 or 2 s | 1 | 1 |
-| All up, the leader is killed | 0.1 or 2 s | 101 to 161 | 107 to 271 |
+| All up, the leader is killed (14 kills, 4 seeds) | 0.1 to 2 s | 101 to 277 | 107 to 271 |
 | One down, the follower is killed | 0.1 s | 132 to 156 | 215 |
 | One down, the leader is killed | 0.1 s | 701 to 761 | 615 to 830 |
 | One down | 2 s | 2,534 to 3,418 | 2,541 to 3,914 |

@@ -11,3 +11,9 @@
 **Rejected.** Keeping every follower that is older than 16 terms. Ordinary handovers would then produce returned replicas, which need an operator.
 
 **Cost.** Up to 64 records without entries at each truncation, instead of 32. Earlier releases read them and keep 16 terms. An intact replica that misses more than 32 elections after restarts, and the truncation of the log, is kept although it has nothing new.
+
+## Open: a term that a rollback of all disks reuses
+
+If all voters are rolled back, their reports are conclusive and no term is skipped. A later merge then takes the stamps of the lost history for known ones. This was not reproduced: it needs a rollback that the watermarks miss, a fourth copy from the lost history, and then the loss of the partition.
+
+Skipping terms at every restart of a whole group would close it without a new format. It was not built, because a skip makes each node read the list of all erased users (DISK-41), and that would then follow every restart of a cluster.

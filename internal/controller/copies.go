@@ -91,7 +91,9 @@ func assessCopy(records *topology.Records, stored placement.ReplicaCopy, states 
 			hasEntries := state.Partition != stored.Partition ||
 				cmp.Or(cmp.Compare(state.LastTerm, stored.LastTerm), cmp.Compare(state.LastIndex, stored.LastIndex)) >= 0
 			if state.Partition == partition.Partition && slices.Contains(partition.Voters, state.Replica) && hasEntries {
-				currentCount++
+				if currentCount++; stored.WasAbsent && state.MayHaveLostValues {
+					return placement.CopyUnique
+				}
 			}
 		}
 		if currentCount < partition.GetMajority() {

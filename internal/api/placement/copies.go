@@ -11,6 +11,8 @@ import (
 type ReplicaCopy struct {
 	ReturnedReplica
 	Replica wire.ReplicaID `json:"replica"`
+	// WasAbsent means that the replica has not just been stopped, so its group may have given up values without asking it.
+	WasAbsent bool `json:"was_absent,omitempty"`
 }
 
 // CopyVerdict says what a node may do with a ReplicaCopy.

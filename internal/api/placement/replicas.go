@@ -78,6 +78,8 @@ type ReplicaState struct {
 	LastTerm  uint64           `json:"last_term"`
 	LastIndex uint64           `json:"last_index"`
 	Voters    []wire.ReplicaID `json:"voters"`
+	// MayHaveLostValues means that the replica or its node has records of which no peer had an intact copy.
+	MayHaveLostValues bool `json:"may_have_lost_values,omitempty"`
 }
 
 // ReportReplicas returns the version that the node's map must cover to reflect report.

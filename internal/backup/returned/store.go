@@ -58,6 +58,9 @@ func OpenStore(dataDirectory string, logger *slog.Logger) (*Store, error) {
 	return s, nil
 }
 
+// GetDirectory returns the directory of the replicas' files.
+func (s *Store) GetDirectory() string { return s.directory }
+
 func (s *Store) getPath(name string) string {
 	return filepath.Join(s.directory, name+export.ReplicaFileSuffix)
 }

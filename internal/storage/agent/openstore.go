@@ -48,6 +48,9 @@ type openStore struct {
 	stateQueries map[uint64][]wire.PartitionID
 	// stopped describes the replicas with data that do not run.
 	stopped atomic.Pointer[placement.ReplicaReport]
+	// salvaged belongs to the goroutine that has set isSalvaging.
+	isSalvaging atomic.Bool
+	salvaged    []placement.ReturnedReplica
 	// end stops the session with a cause.
 	end context.CancelCauseFunc
 }
@@ -226,6 +229,7 @@ func (s *openStore) sendHeartbeat(ctx context.Context) (placement.Version, error
 	if heartbeat.Position.IsBehind(reply.Watermark) {
 		return placement.Version{}, fmt.Errorf("the running log at %+v is behind its watermark at %+v: %w", heartbeat.Position, reply.Watermark, wire.ErrStale)
 	}
+	s.salvageFromReturnedReplicas(ctx, &heartbeat)
 	s.stateQueries = reply.StateQueries
 	s.isReplaced.Store(reply.IsRejoined || (isDiskLow(usage) && s.replicas.areAdmitted(s.Placement.GetMap())))
 	return reply.Placement, nil

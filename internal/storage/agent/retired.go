@@ -94,7 +94,7 @@ func (s *openStore) superviseRetiredStores(ctx context.Context) error {
 		case err != nil:
 			_ = wait.Sleep(ctx, maxHeartbeatInterval) // The loop's condition notices the end of ctx.
 		case verdict.IsRedundant && s.isReplaced.Load():
-			s.deleteRetiredStores()
+			s.salvageAndDeleteRetiredStores(ctx)
 		case verdict.IsNeeded && verdict.IsCurrentDispensable, !verdict.IsNeeded && verdict.HasMissingReplicas:
 			// The files of a store that is still being copied change during the call.
 			if s.hasInspectableStore(verdict.IsNeeded) && slices.Equal(fingerprints, s.stores.computeFingerprints()) {
@@ -108,6 +108,20 @@ func (s *openStore) superviseRetiredStores(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// salvageAndDeleteRetiredStores requires placement.StoreVerdict.IsRedundant, which considers only log positions.
+func (s *openStore) salvageAndDeleteRetiredStores(ctx context.Context) {
+	var directories []string
+	for _, retired := range s.stores.retired {
+		directories = append(directories, s.stores.getPinnedPath(retired))
+	}
+	if err := s.server.SalvageLostValues(ctx, directories); err == nil {
+		s.deleteRetiredStores()
+	} else if ctx.Err() == nil {
+		s.Logger.Warn("keeping retired stores until they have been searched for lost values", "error", err)
+		_ = wait.Sleep(ctx, inspectionBackoff.MinDelay) // The caller notices the end of ctx.
+	}
 }
 
 // deleteReleasedStores frees a disk that is too full to open a store, once the

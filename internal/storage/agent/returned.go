@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"syscall"
 	"time"
 
@@ -50,12 +51,13 @@ func (m *inactiveReplicaManager) releaseReplicas(ctx context.Context, ids []wire
 	var copies []placement.ReplicaCopy
 	stored := m.server.ListReplicas()
 	for _, id := range ids {
+		wasAbsent := m.server.GetGroup(id) == nil
 		replica, hasData, err := m.server.StopReturnedReplica(id)
 		switch {
 		case err != nil:
 			return nil, describeKeepError(id, err)
 		case hasData:
-			copies = append(copies, placement.ReplicaCopy{ReturnedReplica: replica, Replica: stored[id]})
+			copies = append(copies, placement.ReplicaCopy{ReturnedReplica: replica, Replica: stored[id], WasAbsent: wasAbsent})
 		default:
 			released = append(released, id)
 		}
@@ -117,6 +119,27 @@ func describeKeepError(id wire.PartitionID, err error) error {
 		return err
 	}
 	return fmt.Errorf("keep the returned replica of partition %d: %s", id, err.Error())
+}
+
+// salvageFromReturnedReplicas searches the returned replicas for lost values, once for each list of them, when
+// the node's replicas have caught up.
+func (s *openStore) salvageFromReturnedReplicas(ctx context.Context, heartbeat *placement.Heartbeat) {
+	isRebuilt := len(heartbeat.Recovering) == 0 && !s.replicas.needsMapAgain && len(s.replicas.replicas) > 0
+	if len(heartbeat.Returned) == 0 || !isRebuilt || s.isSalvaging.Swap(true) {
+		return
+	}
+	s.background.Go(func() {
+		defer s.isSalvaging.Store(false)
+		if slices.Equal(s.salvaged, heartbeat.Returned) {
+			return
+		}
+		if err := s.server.SalvageLostValues(ctx, []string{s.returned.GetDirectory()}); err == nil {
+			s.salvaged = heartbeat.Returned
+		} else if ctx.Err() == nil {
+			s.Logger.Warn("searching the returned replicas for lost values failed", "error", err)
+			_ = wait.Sleep(ctx, inspectionBackoff.MinDelay) // It only spaces the attempts.
+		}
+	})
 }
 
 // discardReturned serves placement.MethodDiscardReplicas.

@@ -30,6 +30,8 @@ type repairQueue struct {
 	mutex        sync.Mutex
 	replacements []engine.Replacement
 	sizeBytes    int
+	// hasSentLostValue means that a snapshot has passed over a value, which the next scrub counts.
+	hasSentLostValue atomic.Bool
 	// assignment is nil before SetAssignment.
 	assignment atomic.Pointer[placement.Assignment]
 }

@@ -30,6 +30,7 @@ func (s *Server) DescribeReplica(partition wire.PartitionID) (state placement.Re
 	return placement.ReplicaState{
 		StoredReplica: placement.StoredReplica{Partition: partition, Replica: r.id, Descriptor: descriptor},
 		LastTerm:      status.LastTerm, LastIndex: status.LastIndex, Voters: status.Membership.Voters,
+		MayHaveLostValues: r.repairs.hasSentLostValue.Load() || s.CountDamagedRecords() > 0,
 	}, hasData
 }
 

@@ -143,7 +143,9 @@ func (c *testCluster) loseAcknowledgedUserStates(keys *fakeKeyService) (holder *
 	c.startNode(f.restarted)
 	testutil.RequireNoError(c.t, c.keyClient.SetHolds(c.t.Context(), []wire.StorageID{newUser(1)}, true, 1)[0])
 	testutil.RequireNoError(c.t, c.keyClient.Fence(c.t.Context(), []wire.StorageID{newUser(2)})[0])
-	keys.update(func() { keys.confirmedHolds, keys.erased = keyapi.StorageIDs{newUser(1)}, keyapi.StorageIDs{newUser(2)} })
+	keys.update(func() {
+		keys.confirmedHolds, keys.erased = keyapi.StorageIDs{newUser(1)}, keyapi.StorageIDs{newUser(2)}
+	})
 	f.stopProcess(f.holder)
 	f.stopProcess(f.restarted)
 	f.restarted.config.Directory = f.oldDirectory
