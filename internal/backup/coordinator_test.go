@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -33,10 +34,12 @@ type testCluster struct {
 	Exporter
 	export.View
 	// item is the only record of the view, or nil.
-	item        atomic.Pointer[export.Item]
-	t           *testing.T
-	coordinator *Coordinator
-	network     *transporttest.Network
+	item         atomic.Pointer[export.Item]
+	isItemIntact atomic.Bool
+	lostSpans    atomic.Pointer[storageapi.SpanSet]
+	t            *testing.T
+	coordinator  *Coordinator
+	network      *transporttest.Network
 	// nodes starts with that of the worker.
 	nodes       []wire.NodeID
 	now         time.Time
@@ -76,7 +79,9 @@ func (c *testCluster) IsLeader(wire.PartitionID) bool               { return tru
 func (c *testCluster) GetRange() wire.Range                         { return wire.Range{} }
 func (c *testCluster) GetDateHistory() storageapi.DateHistory       { return storageapi.DateHistory{} }
 
-func (c *testCluster) GetLostSpans() storageapi.SpanSet { return nil }
+func (c *testCluster) GetLostSpans() storageapi.SpanSet {
+	return *cmp.Or(c.lostSpans.Load(), &storageapi.SpanSet{})
+}
 
 func (c *testCluster) WaitForArchivedUsers(context.Context) (keyapi.ArchivedUsers, error) {
 	return keyapi.ArchivedUsers{ListingChunkCount: new(uint64(testListingChunkCount))}, nil
@@ -94,7 +99,7 @@ func (c *testCluster) VisitSizes(wire.Range, func(wire.StorageID, storageapi.Rev
 
 func (c *testCluster) VisitItems(_ context.Context, _ wire.Range, isSelected func(wire.StorageID, storageapi.Revision) bool, visit func(*export.Item, bool) error) error {
 	if item := c.item.Load(); item != nil {
-		return visit(item, isSelected(item.User, item.Record.Revision))
+		return visit(item, isSelected(item.User, item.Record.Revision) && !c.isItemIntact.Load())
 	}
 	return nil
 }

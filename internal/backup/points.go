@@ -56,7 +56,8 @@ func (s *Store) readPoint(ctx context.Context, id string) (storedBackup, error) 
 	if err == nil {
 		stored.Manifest, err = s.decodeManifest(ctx, name, encoded)
 	}
-	if err == nil && (stored.ID != id || stored.RoundID == "") {
+	// Format 1 is not authenticated, and no restore point has it.
+	if err == nil && (stored.ID != id || stored.RoundID == "" || stored.IsFormat1()) {
 		err = fmt.Errorf("file %s is not the manifest of restore point %s: %w", name, id, wire.ErrCorrupt)
 	}
 	if layers.IsDamage(err) {
@@ -125,7 +126,7 @@ func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, 
 	for _, stored := range backups {
 		// A damaged manifest must not make the command select older data without a word.
 		hasEnded := isLatest || stored.err != nil && !stored.getTime().After(limit) || stored.err == nil && !stored.FinishedAt.IsZero() && !stored.FinishedAt.After(limit)
-		if hasEnded && (selected.id == "" || stored.id > selected.id || stored.err == nil && selected.err == nil && stored.id > selected.RoundID) {
+		if hasEnded && (selected.id == "" || stored.isNewerThan(selected)) {
 			selected = stored
 		}
 	}
@@ -149,6 +150,14 @@ func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, 
 		described.RecoveryPoint = partial.OldestCopyAt
 	}
 	return described, err
+}
+
+// isNewerThan reports whether s, a backup, has newer data than other. A partial backup may have older copies than an earlier restore point.
+func (s storedBackup) isNewerThan(other storedBackup) bool {
+	if s.err != nil || other.err != nil || !isPointID(other.id) {
+		return s.id > other.id
+	}
+	return s.id > other.RoundID && s.getCompleteness(wire.Range{}).CompleteBefore >= other.getCompleteness(wire.Range{}).CompleteBefore
 }
 
 // findFirstPoint returns the first of the restore points with ids that exists, which may be damaged, or the zero value.

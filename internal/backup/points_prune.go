@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
@@ -71,7 +70,7 @@ func (r *jobRun) selectPoints(ctx context.Context, expired, kept []storedBackup)
 	}
 	oldestIndex, _ := slices.BinarySearch(ids, startID)
 	isSuperseded := oldestIndex == len(ids) && r.policy.ContinuousBackupSeconds == 0 && slices.ContainsFunc(kept, func(stored storedBackup) bool {
-		return stored.id > ids[len(ids)-1] && stored.err == nil && stored.describePartial(wire.Range{}) == nil
+		return stored.id > ids[len(ids)-1] && stored.isComplete()
 	})
 	if isSuperseded {
 		selection.expiredIDs, selection.firstRoundID = ids, max(selection.firstRoundID, min(ids[len(ids)-1], startID))

@@ -32,6 +32,9 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 		return fmt.Errorf("nothing was pruned: %w", err)
 	}
 	expired, kept = points.keepBases(expired, kept)
+	if expired, kept, err = r.keepSourcesOfLostSpans(ctx, expired, kept); err != nil {
+		return fmt.Errorf("nothing was pruned: %w", err)
+	}
 	progressManifest, err := r.readProgressManifest(ctx, findNewestManifest(backups))
 	if err == nil {
 		err = r.checkEvidence(backups, kept)
@@ -89,7 +92,7 @@ func (r *jobRun) pruneBackups(ctx context.Context) error {
 func (r *jobRun) selectExpired(backups []storedBackup) (expired, kept []storedBackup) {
 	expiredCount, lastCompleteIndex := r.countExpired(backups), -1
 	for index, stored := range backups {
-		if stored.err == nil && stored.describePartial(wire.Range{}) == nil {
+		if stored.isComplete() {
 			lastCompleteIndex = index
 		}
 	}
@@ -103,6 +106,9 @@ func (r *jobRun) selectExpired(backups []storedBackup) (expired, kept []storedBa
 	}
 	return expired, kept
 }
+
+// isComplete reports whether the backup is readable and has every write from before its start.
+func (s storedBackup) isComplete() bool { return s.err == nil && !s.isLagging([]wire.Range{{}}) }
 
 // countExpired returns how many of the oldest backups are beyond the retention.
 func (r *jobRun) countExpired(backups []storedBackup) int {
@@ -140,7 +146,7 @@ func (r *jobRun) checkEvidence(backups, kept []storedBackup) error {
 }
 
 // checkLostObjects refuses KeepLast if a backup of expired lacks fewer objects than each of kept, since it may
-// have their only copy. A prune by age continues, or one lost object would suspend the retention of all users.
+// have their only copy. A prune by age uses keepSourcesOfLostSpans, or one lost object would suspend the retention of all users.
 func (r *jobRun) checkLostObjects(expired, kept []storedBackup) error {
 	for _, stored := range slices.Backward(expired) {
 		if r.job.Request.KeepLast > 0 && stored.err == nil &&
@@ -155,7 +161,7 @@ func (r *jobRun) checkLostObjects(expired, kept []storedBackup) error {
 // checkKeptBackups fails if the oldest and the newest complete backups of kept are both damaged. A prune by age
 // continues if the newest of expired lacks the same files, because a full repository cannot take a new backup without it.
 func (r *jobRun) checkKeptBackups(ctx context.Context, expired, kept []storedBackup) error {
-	candidates := slices.DeleteFunc(slices.Clone(kept), func(stored storedBackup) bool { return stored.describePartial(wire.Range{}) != nil })
+	candidates := slices.DeleteFunc(slices.Clone(kept), func(stored storedBackup) bool { return !stored.isComplete() })
 	if len(candidates) == 0 {
 		candidates = kept
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -201,12 +202,13 @@ func (s *Store) findBackup(ctx context.Context, id string) (storedBackup, error)
 	stored, err := s.readBackup(ctx, id)
 	if err == nil && stored.err == nil && stored.IsFormat1() {
 		var backups []storedBackup
-		backups, err = s.readAllBackups(ctx)
+		backups, err = s.readAllBackups(ctx, id)
+		stored = storedBackup{id: id, err: fmt.Errorf("backup %s: %w", id, wire.ErrNotFound)}
 		if index := slices.IndexFunc(backups, func(other storedBackup) bool { return other.id == id }); index >= 0 {
 			stored = backups[index]
 		}
 	}
-	return stored, errors.Join(err, stored.err)
+	return stored, cmp.Or(err, stored.err)
 }
 
 // Located is a manifest that a key node has authenticated, and its repository.

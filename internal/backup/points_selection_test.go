@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+func TestUnauthenticatedRestorePointIsRefused(t *testing.T) {
+	c := startTestCluster(t, wire.MinClusterVersion)
+	c.createBackups(1)
+	store, id := c.coordinator.Store, formatPointID(c.now.Add(time.Hour))
+	testutil.RequireNoError(t, store.writeManifest(t.Context(), &Manifest{ID: id, RoundID: id, Layers: []string{"planted"}}))
+	testutil.RequireError(t, testutil.RequireValue(store.readPoint(t.Context(), id)).err, wire.ErrCorrupt)
+	for _, selector := range []string{id, adminapi.LatestBackupID} {
+		if selected, err := store.SelectBackup(t.Context(), selector, "", ArchiveStatus{}, time.Time{}); err == nil {
+			t.Errorf("selector %s gave %+v, expected an error", selector, selected)
+		}
+	}
+}
+
+func TestLatestPrefersTheSourceWithTheLaterRecoveryPoint(t *testing.T) {
+	c := startTestCluster(t, wire.MinClusterVersion)
+	c.partitions = []Partition{{ID: 0, Range: wire.GetInitialRange(0, 2)}, {ID: 1, Range: wire.GetInitialRange(1, 2)}}
+	store := c.coordinator.Store
+	requireLatest := func(expectedID string) {
+		t.Helper()
+		if id := testutil.RequireValue(store.SelectBackup(t.Context(), adminapi.LatestBackupID, "", ArchiveStatus{}, time.Time{})).ID; id != expectedID {
+			t.Fatalf("latest = %s, expected %s", id, expectedID)
+		}
+	}
+	createPartial := func() string {
+		c.isUnavailable = map[wire.PartitionID]bool{1: true}
+		defer clear(c.isUnavailable)
+		return c.runJob(time.Hour, newJob(adminapi.BackupCreate)).JobID
+	}
+	point := convertToBase(testutil.RequireValue(store.LocateBackup(t.Context(), c.createBackups(1))).Manifest)
+	point.ID = formatPointID(c.now.Add(time.Minute))
+	point.RoundID, point.Entries[0].Chain.CopiedFrom, point.Entries[1].Chain.CopiedFrom = point.ID, point.ID, point.ID
+	testutil.RequireNoError(t, store.writeManifest(t.Context(), point))
+	createPartial()
+	requireLatest(point.ID)
+	requireLatest(c.createBackups(1))
+	requireLatest(createPartial())
+}
