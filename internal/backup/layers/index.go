@@ -34,7 +34,7 @@ type Entry struct {
 	// IsClipped means that the sizes are those of a larger range.
 	IsClipped bool `json:"clipped,omitempty"`
 	// IsUnavailable means that the users could not be read. Otherwise UnavailableObjects counts
-	// their objects that could not. The entry has the previous copies of those instead.
+	// their objects that could not. The entry has the previous copies of their users instead, or stores those objects as lost.
 	IsUnavailable      bool  `json:"unavailable,omitempty"`
 	UnavailableObjects int64 `json:"unavailable_objects,omitempty"`
 	// CarriedFrom is a backup that is no newer than those copies. It is empty if there are none.

@@ -42,7 +42,7 @@ type layerWriter struct {
 	// previouslyLostCount counts the lost records that the parents lack too.
 	previouslyLostCount int
 	unavailableCount    int64
-	object              pendingObject
+	pending             pendingUser
 	// previous reads the records of the parents.
 	previous *itemCursor
 }
@@ -173,11 +173,11 @@ func (w *layerWriter) writeQueuedItems(ctx context.Context) error {
 		if err := queued.waitForCopies(); err != nil {
 			return err
 		}
-		if err := w.addToObject(ctx, queued); err != nil {
+		if err := w.addToUser(ctx, queued); err != nil {
 			return err
 		}
 	}
-	if err := cmp.Or(ctx.Err(), w.finishObject(ctx)); err != nil {
+	if err := cmp.Or(ctx.Err(), w.finishUser(ctx)); err != nil {
 		return err
 	}
 	return errors.Join(w.records.flushSegment(ctx), w.catalog.flushSegment(ctx))
@@ -191,7 +191,7 @@ func (w *layerWriter) writeItem(ctx context.Context, queued *queuedItem) error {
 			return err
 		}
 	}
-	if queued.isLost {
+	if queued.isLost = queued.isLost || queued.isUnavailable; queued.isLost {
 		queued.blobs, queued.Record = nil, storageapi.Record{Key: queued.Record.Key, Revision: queued.Record.Revision, Deleted: queued.isErased}
 	}
 	sizeBytes, err := w.records.addItem(ctx, &queued.item)

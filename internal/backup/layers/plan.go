@@ -32,6 +32,8 @@ type plan struct {
 	users wire.Range
 	// base joins the parents. It tells which blobs the repository has.
 	base Index
+	// parentRanges holds the users whom base has a copy of.
+	parentRanges []wire.Range
 	// extensible holds the users whose revisions in base compare with those of the view.
 	extensible []wire.Range
 	// The layer holds the changes after base.LogIndex, and everything in rewritten.
@@ -56,6 +58,7 @@ func (r *Reader) planLayer(ctx context.Context, view export.View, request *Reque
 		} else if err != nil {
 			return nil, err
 		}
+		p.parentRanges = append(p.parentRanges, entry.Range)
 		// A prune selects bundles by their age, so no index may name one.
 		if entry.Chain.HasDeltas() || request.StoresLocations && !parent.HasLocations || p.keepsTombstones && !parent.keepsTombstones() {
 			p.rewritten = append(p.rewritten, entry.Range)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -15,8 +16,8 @@ import (
 
 const (
 	outageRetryDelay = 500 * time.Millisecond
-	// maxPendingObjectBytes bounds the records of one object that wait for its later blobs.
-	maxPendingObjectBytes = storageapi.MaxCommitBytes
+	// maxPendingUserBytes bounds the records of one user that wait for that user's later blobs.
+	maxPendingUserBytes = 16 << 20
 )
 
 var errOutageTimeout = errors.New("a chunk stayed unavailable for the outage timeout")
@@ -61,88 +62,102 @@ func (c *blobCopier) buildPartDespiteOutage(ctx context.Context, user wire.Stora
 	}
 }
 
-// pendingObject holds the changes of one object until all of its blobs are copied. A write
-// moves versions between the object's records, so old and new records must not be mixed.
-type pendingObject struct {
-	address   ObjectAddress
+// pendingUser holds the changes of one user until all of that user's blobs are copied. A batch or a
+// rename changes several objects, so old and new records must not be mixed.
+type pendingUser struct {
+	id        wire.StorageID
 	items     []*queuedItem
 	sizeBytes int
 	// isUnavailable means that a chunk of one of the items could not be read.
 	isUnavailable bool
-	// isStreamed means that the object exceeded maxPendingObjectBytes, and some items are written.
+	// isStreamed means that the user exceeded maxPendingUserBytes, and some items are written.
 	isStreamed bool
-	// previousLosses maps the keys of the object's lost records in the parents to their revisions. It is nil until they are read.
+	// lastUnavailable is the last object that has been counted as unavailable, or nil.
+	lastUnavailable *ObjectAddress
+	// previousLosses maps the keys of the user's lost records in the parents to their revisions. It is nil until they are read.
 	previousLosses map[string]storageapi.Revision
 }
 
-func (w *layerWriter) addToObject(ctx context.Context, queued *queuedItem) error {
-	object := &w.object
-	if address := queued.getAddress(); address != object.address {
-		if err := w.finishObject(ctx); err != nil {
+func (w *layerWriter) addToUser(ctx context.Context, queued *queuedItem) error {
+	user := &w.pending
+	if queued.User != user.id {
+		if err := w.finishUser(ctx); err != nil {
 			return err
 		}
-		*object = pendingObject{address: address, items: object.items[:0]}
+		*user = pendingUser{id: queued.User, items: user.items[:0]}
 	}
-	object.isUnavailable = object.isUnavailable || queued.isUnavailable
-	if object.isUnavailable && !object.isStreamed {
+	if address := queued.getAddress(); queued.isUnavailable && (user.lastUnavailable == nil || *user.lastUnavailable != address) {
+		user.lastUnavailable = &address
+		w.unavailableCount++
+		w.markIncomplete(user.id)
+	}
+	if !queued.isWritten && !queued.isLost {
 		return nil
 	}
-	queued.isLost = queued.isLost || queued.isUnavailable
-	if queued.isWritten || queued.isLost {
-		object.items = append(object.items, queued)
-		object.sizeBytes += len(queued.Record.Meta) + len(queued.Record.Value) + itemOverheadBytes
-	}
-	if object.sizeBytes <= maxPendingObjectBytes {
+	user.isUnavailable = user.isUnavailable || queued.isUnavailable
+	user.items = append(user.items, queued)
+	if user.sizeBytes += len(queued.Record.Meta) + len(queued.Record.Value) + itemOverheadBytes; user.sizeBytes <= maxPendingUserBytes {
 		return nil
 	}
-	object.isStreamed = true
-	return w.writePendingItems(ctx)
+	user.isStreamed = true
+	return w.writeItems(ctx, user.items)
 }
 
-func (w *layerWriter) writePendingItems(ctx context.Context) error {
-	for _, queued := range w.object.items {
+// writeItems writes items in place of the pending ones.
+func (w *layerWriter) writeItems(ctx context.Context, items []*queuedItem) error {
+	for _, queued := range items {
 		if err := w.writeItem(ctx, queued); err != nil {
 			return err
 		}
 	}
-	w.object.items = w.object.items[:0]
+	w.pending.items = w.pending.items[:0]
 	return nil
 }
 
-// finishObject writes the changes of the pending object, or keeps its previous copy if it is unavailable.
-func (w *layerWriter) finishObject(ctx context.Context) error {
-	if !w.object.isUnavailable {
-		return w.writePendingItems(ctx)
-	}
-	address := w.object.address
-	w.unavailableCount++
-	w.markIncomplete(address.User)
-	if w.object.isStreamed || !containsUser(w.plan.rewritten, address.User) {
+// finishUser keeps the previous copy of the pending user if a chunk is unavailable. If there is no complete one, it writes
+// the changes, and stores the unavailable records as lost. So an outage keeps a user's other writes out of only one backup.
+func (w *layerWriter) finishUser(ctx context.Context) error {
+	user := &w.pending
+	if !user.isUnavailable || user.isStreamed || !w.plan.hasCompleteCopy(user.id) {
+		return w.writeItems(ctx, user.items)
+	} else if !containsUser(w.plan.rewritten, user.id) {
 		return nil
 	}
-	return w.visitPreviousCopy(func(stored *item) error { return w.writeItem(ctx, &queuedItem{item: *stored}) })
-}
-
-// visitPreviousCopy visits the parents' records of the pending object, which can be read only once.
-func (w *layerWriter) visitPreviousCopy(visit func(*item) error) error {
-	object := &w.object
-	object.previousLosses = map[string]storageapi.Revision{}
-	return w.previous.visitSpan(object.address, object.address, func(stored *item) error {
-		if stored.isLost {
-			object.previousLosses[string(stored.Record.Key)] = stored.Record.Revision
-		}
-		return visit(stored)
+	var previous []*queuedItem
+	err := w.previous.visitUser(user.id, func(stored *item) error {
+		previous = append(previous, &queuedItem{item: *stored})
+		return nil
 	})
+	if err != nil {
+		return err
+	} else if len(w.reader.ListDamage().Select(GetUserRange(user.id, user.id))) > 0 {
+		previous = user.items
+	}
+	return w.writeItems(ctx, previous)
 }
 
-// countPreviousLoss counts lost, a record of the pending object, if the parents lack the same revision.
+// hasCompleteCopy reports whether the parents hold a state that user had.
+func (p *plan) hasCompleteCopy(user wire.StorageID) bool {
+	return containsUser(p.parentRanges, user) && !slices.Contains(p.base.IncompleteUsers, ObjectAddress{User: user}) &&
+		!p.base.LostSpans.Overlaps(storageapi.NewRangeSpan(GetUserRange(user, user)))
+}
+
+// countPreviousLoss counts lost, a record of the pending user, if the parents lack the same revision.
 func (w *layerWriter) countPreviousLoss(lost *item) error {
-	if w.object.previousLosses == nil && len(w.plan.base.IncompleteUsers) > 0 {
-		if err := w.visitPreviousCopy(func(*item) error { return nil }); err != nil {
+	user := &w.pending
+	if user.previousLosses == nil && len(w.plan.base.IncompleteUsers) > 0 {
+		user.previousLosses = map[string]storageapi.Revision{}
+		err := w.previous.visitUser(user.id, func(stored *item) error {
+			if stored.isLost {
+				user.previousLosses[string(stored.Record.Key)] = stored.Record.Revision
+			}
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 	}
-	if revision, wasLost := w.object.previousLosses[string(lost.Record.Key)]; wasLost && revision == lost.Record.Revision {
+	if revision, wasLost := user.previousLosses[string(lost.Record.Key)]; wasLost && revision == lost.Record.Revision {
 		w.previouslyLostCount++
 	}
 	return nil

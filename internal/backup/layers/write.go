@@ -39,7 +39,7 @@ type Request struct {
 	TimeLimit time.Duration `json:"-"`
 	// StoresLocations lets restores adopt chunks. It needs wire.ClusterVersion3.
 	StoresLocations bool `json:"-"`
-	// OutageTimeout is how long to wait for unavailable chunks. Their objects then keep their
+	// OutageTimeout is how long to wait for unavailable chunks. Their users then keep their
 	// copies in Parents. If it is zero, such a chunk fails the request.
 	OutageTimeout time.Duration `json:"-"`
 
