@@ -30,13 +30,14 @@
 // such objects.
 //
 // A partition or blob that is unavailable costs only itself. The backup waits two minutes for the first one and 10 s
-// for each later one, and then carries over the previous copy of those users or objects. Such a backup is partial:
+// for each later one, and then carries over the previous copy of those users. Such a backup is partial:
 //
 //   - `backup create` exits with 1, the alert `ShredstoreBackupFailed` fires, and the schedule tries again in an hour.
 //   - `backup list` shows what was unavailable and how old its copies may be. A restore of those users prints the
 //     same.
-//   - A restore fails for a range of users that has no previous copy. A new object that was unavailable is not in the
-//     backup.
+//   - A restore fails for a range of users that has no previous copy.
+//   - A user whose previous copy is not complete, or whose changes exceed 16 MiB, is copied with the unavailable records
+//     stored as lost. So no backup splits a batch, and a long outage does not leave a user's other writes unprotected.
 //   - No prune deletes the newest complete backup, not even with `--keep-last`.
 //
 // If no partition can be copied, no backup is written. After `key-service recover`, a volume that no disk has reported
@@ -68,6 +69,7 @@
 //     name has the round's time: choose an earlier time.
 //
 // A rollback writes only the objects that differ. It keeps bucket settings, open uploads and the tokens of batches.
+// An object that is due for expiry counts as different. A user is skipped if the undo point could not bring back a change.
 //
 // # Pruning
 //
@@ -78,7 +80,7 @@
 // the prune also requests the manifest of each backup that a recent job, the newest manifest or an unneeded file
 // names. If the repository denies a deletion, the prune keeps that file, or all files of that manifest, deletes the
 // rest, and fails. `--keep-last` is refused while a damaged file awaits its replacement, or if each kept backup lacks
-// more damaged objects than a deleted one.
+// more damaged objects than a deleted one. A prune by age keeps the backups that may fill a lost span of the newest.
 //
 // If the repository is full and `--keep-last` expires no backup, the prune keeps only the newest restore point, and of the
 // blobs that rounds have copied only those which that or a backup needs. Each partition then gets a rebase.

@@ -88,7 +88,8 @@ func (r *jobRun) getIncompletenessError() error {
 	ranges := strings.Join(result.IncompleteRanges, ",")
 	if r.job.Request.Rollback {
 		return fmt.Errorf("reverted %d objects and deleted %d, but some users are not fully rolled back; if the source is partial or damaged, "+
-			"try another with --range %s; if the restore point that would undo this is damaged, first run `shredstore backup create`: %w",
+			"try another with --range %s; if the restore point that would undo this lacks their objects, first resolve what "+
+			"`shredstore status` and `shredstore damage list` name, and run `shredstore backup create`: %w",
 			result.RestoredObjects, result.RemovedObjects, ranges, wire.ErrConflict)
 	}
 	return fmt.Errorf("restored %d objects, but the backup is damaged for some users; an earlier one may help with --range %s: %w", result.RestoredObjects, ranges, wire.ErrCorrupt)

@@ -23,14 +23,15 @@ func (r *jobRun) beginRollback(ctx context.Context, source *Manifest) error {
 	}
 	for deadline := time.Now().Add(stallTimeout); r.state.UndoID == "" && !r.job.Request.DryRun; {
 		point, err := r.Archiver.RunRound(ctx, r.Coordinator, r.policy)
-		if point != nil && !point.isLagging(r.job.listSelectedRanges()) {
+		isOverdue := time.Now().After(deadline)
+		if point != nil && r.acceptsUndoPoint(point, isOverdue) {
 			r.updateState(func() { r.state.UndoID = point.ID })
 			r.undoEntries = point.Entries
 			return r.saveState(ctx)
 		}
 		if errors.Is(err, layers.ErrNeedsBackup) {
 			err = fmt.Errorf("%w; run `shredstore backup create`", err)
-		} else if !errors.Is(err, ErrNoBackup) && time.Now().Before(deadline) && wait.Sleep(ctx, time.Second) == nil {
+		} else if !errors.Is(err, ErrNoBackup) && !isOverdue && wait.Sleep(ctx, time.Second) == nil {
 			continue
 		}
 		return fmt.Errorf("a rollback first writes a restore point that can undo it: %w", errors.Join(err, ctx.Err()))
@@ -43,6 +44,17 @@ func (r *jobRun) beginRollback(ctx context.Context, source *Manifest) error {
 		r.undoEntries = undo.Entries
 	}
 	return err
+}
+
+// acceptsUndoPoint requires that point has every write of the job's users. Once isOverdue, it may lack those of single
+// users, whom OmitIrreversible then leaves. Storage nodes of release 0.6.0 would not.
+func (r *jobRun) acceptsUndoPoint(point *Manifest, isOverdue bool) bool {
+	ranges := r.job.listSelectedRanges()
+	if !point.isLagging(ranges) {
+		return true
+	}
+	return isOverdue && r.Cluster.GetClusterVersion() >= wire.ClusterVersion6 &&
+		slices.ContainsFunc(point.Entries, func(entry layers.Entry) bool { return !entry.IsUnavailable && overlapsAny(ranges, entry.Range) })
 }
 
 // setRollbackFields completes a TaskRestore.
@@ -63,21 +75,27 @@ func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task 
 	if err != nil {
 		return layers.RestoreResult{}, err
 	}
+	comparison := layers.Comparison{Lineage: task.Lineage, LastCreateID: task.PreviousCreateID, StartIndex: task.StartIndex}
+	if comparison.DueObjects, err = w.listDueObjects(ctx, task.Partition); err != nil {
+		return layers.RestoreResult{}, err
+	}
 	var difference layers.Difference
 	err = w.config.Exporter.UseBackupView(ctx, task.Partition, func(view export.View) (err error) {
 		if !view.GetRange().Contains(entry.Range.Start) {
 			return fmt.Errorf("the partition has range %s, which lacks the start of %s: %w", view.GetRange(), entry.Range, wire.ErrStale)
 		}
-		difference, err = reader.CompareWithView(ctx, index, view, task.Lineage, task.PreviousCreateID)
+		difference, err = reader.CompareWithView(ctx, index, view, comparison)
 		return err
 	})
 	if err != nil {
 		return layers.RestoreResult{}, err
 	}
-	if entry.UnavailableObjects > 0 {
-		difference.OmitUsers(index.IncompleteUsers)
-	}
+	difference.OmitUsers(entry.ListOutdatedUsers(index))
 	if err := reader.OmitIrreversible(ctx, task.UndoEntries, &difference); err != nil {
+		return layers.RestoreResult{}, err
+	}
+	removedCount, err := reader.CountRemoved(ctx, task.UndoEntries, &difference)
+	if err != nil {
 		return layers.RestoreResult{}, err
 	}
 	importItems := w.newImporter(task, entry.Range)
@@ -91,7 +109,27 @@ func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task 
 	})
 	removed, err := importItems(ctx, &deletionSource{added})
 	restored.Add(removed)
+	restored.Add(export.ImportSummary{RestoredObjects: difference.RevertedCount, RemovedObjects: removedCount})
 	return restored, err
+}
+
+// listDueObjects returns the objects of partition that have a version whose expiry has passed, but is not committed yet.
+func (w *Worker) listDueObjects(ctx context.Context, partition wire.PartitionID) (addresses []storageapi.ObjectAddress, _ error) {
+	clusterTime, err := w.config.Storage.GetClusterInterval()
+	if err != nil {
+		return nil, err
+	}
+	now := max(clusterTime.Latest.Unix(), w.config.Storage.GetClock().Now().Unix())
+	err = w.config.Exporter.UseRestoreTarget(ctx, partition, func(_ context.Context, target export.Target) error {
+		return target.VisitEntries(func(user wire.StorageID, record storageapi.Record) error {
+			isDue := storageapi.HasPassed(record.Expiry.At, now) || storageapi.HasPassed(record.Expiry.MarkerAt, now)
+			if isDue && !record.Deleted && !storageapi.IsUploadKey(record.Key) && !storageapi.IsRetainedKey(record.Key) {
+				addresses = append(addresses, storageapi.NewPrefixSpan(user, record.Key[:storageapi.ObjectIDBytes]).First)
+			}
+			return ctx.Err()
+		})
+	})
+	return addresses, err
 }
 
 // deletionSource is the export.Source of a deletion of each object.

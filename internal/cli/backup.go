@@ -31,6 +31,9 @@ func describeBackupJob(job client.BackupJob) string {
 	if progress.IsStarting {
 		state += "; not started in every partition, so it may still undo new writes"
 	}
+	if job.Result.UndoID != "" {
+		state += "; a rollback to " + job.Result.UndoID + " undoes it"
+	}
 	return fmt.Sprintf("%s %s: %s", job.Request.Operation, job.ID, state)
 }
 
@@ -40,7 +43,15 @@ func runBackupJob(command *cobra.Command, cluster *client.Client, request client
 	if request.Operation == client.BackupRestore {
 		progress.Update("restore: not begun; waiting until the cluster accepts the job")
 	}
-	job, err := cluster.RunBackupJob(command.Context(), request, func(job client.BackupJob) { progress.Update("%s", describeBackupJob(job)) })
+	var hasPrintedUndoID bool
+	job, err := cluster.RunBackupJob(command.Context(), request, func(job client.BackupJob) {
+		if job.Result.UndoID != "" && !hasPrintedUndoID {
+			progress.Clear()
+			printUndoID(command.ErrOrStderr(), &job)
+			hasPrintedUndoID = true
+		}
+		progress.Update("%s", describeBackupJob(job))
+	})
 	switch {
 	case err == nil || job.ID == "" || job.IsFinished:
 	case errors.Is(err, client.ErrNotFound):

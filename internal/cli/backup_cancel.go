@@ -32,6 +32,7 @@ func newBackupCancelCommand() *cobra.Command {
 		},
 		printText: func(output io.Writer, job client.BackupJob) {
 			fmt.Fprintf(output, "The %s job %s has ended: %s\n", job.Request.Operation, job.ID, cmp.Or(job.Error, "it had already succeeded"))
+			printUndoID(output, &job)
 		},
 	}.attachTo(command)
 }

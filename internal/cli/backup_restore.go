@@ -75,7 +75,7 @@ func newBackupRestoreCommand() *cobra.Command {
 			}
 			job, err := runBackupJob(command, cluster, request)
 			printAddedVersions(command, cluster, &job.Result)
-			return job, addUndoID(err, job.Result.UndoID)
+			return job, addUndoID(err, &job)
 		},
 		printText: func(output io.Writer, job client.BackupJob) {
 			printDryRunNotice(output, job)
@@ -113,11 +113,15 @@ func selectRestoreSource(command *cobra.Command, cluster *client.Client, request
 	return selected.ID, err
 }
 
-func addUndoID(err error, undoID string) error {
-	if err == nil || undoID == "" {
-		return err
+func addUndoID(err error, job *client.BackupJob) error {
+	switch {
+	case err == nil:
+	case job.Result.UndoID != "":
+		return fmt.Errorf("%w; a rollback to %s undoes what this one has changed", err, job.Result.UndoID)
+	case job.Request.Rollback && !job.Request.DryRun && !job.IsFinished:
+		return fmt.Errorf("%w; both print the restore point that undoes it, as does its event restore_finished; that of a repeated command does not undo it", err)
 	}
-	return fmt.Errorf("%w; a rollback to %s undoes what this one has changed", err, undoID)
+	return err
 }
 
 // printRestoreCounts names the backup if the command has selected it.
@@ -137,8 +141,12 @@ func printRestoreCounts(output io.Writer, job *client.BackupJob, isSelected bool
 	if result.RecreatedPartitions > 0 {
 		fmt.Fprintf(output, "Re-created %d lost partitions\n", result.RecreatedPartitions)
 	}
-	if result.UndoID != "" {
-		fmt.Fprintf(output, "To undo this, roll the same users back to %s\n", result.UndoID)
+	printUndoID(output, job)
+}
+
+func printUndoID(output io.Writer, job *client.BackupJob) {
+	if job.Result.UndoID != "" {
+		fmt.Fprintf(output, "To undo this, roll the same users back to %s\n", job.Result.UndoID)
 	}
 }
 

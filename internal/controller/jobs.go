@@ -94,6 +94,9 @@ func (l *leader) describeJob(job backup.Job) adminapi.BackupJob {
 			job.Progress = *progress
 		}
 	}
+	if job.State != nil && !job.IsFinished {
+		job.Result.UndoID = job.State.UndoID
+	}
 	job.Progress.IsStarting = job.IsStarting()
 	return job.BackupJob
 }

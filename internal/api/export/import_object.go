@@ -128,6 +128,9 @@ func (im *importer) addRecord(ctx context.Context, object *importedObject, recor
 	case object.partial != nil:
 		object.partial.addedIDs = append(object.partial.addedIDs, ParseVersion(*record).Label.ID)
 	}
+	if err := im.addEarlierDates(ctx, record); err != nil {
+		return err
+	}
 	if object.recordCount++; object.recordCount == 1 {
 		object.firstRecord = storageapi.Record{Key: record.Key, Meta: record.Meta, Value: record.Value}
 	}

@@ -13,7 +13,7 @@ type WriteAttributes struct {
 	// a record of an earlier release, which has a time only in its summary.
 	ModifiedMillis int64
 	// EarlierDates holds the dates from ModifiedMillis on that deleted versions of the key may have had. It is zero
-	// unless the version was written after a backward step of the clocks.
+	// unless the version was restored, or written after a backward step of the clocks.
 	EarlierDates DateRange
 	// ReplacedMillis, only in a Mutation, is a future date that the object had in an encrypted summary. The object's
 	// next version gets a later one.

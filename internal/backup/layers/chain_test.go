@@ -218,7 +218,7 @@ func TestUnavailableChunkDefersItsWholeUserForALimitedTime(t *testing.T) {
 	}
 	reader := NewReader(m.files)
 	index := testutil.RequireValue(reader.ReadIndex(t.Context(), m.points[0].entries[0]))
-	difference := testutil.RequireValue(reader.CompareWithView(t.Context(), index, modelView{model: m.model}, m.lineage, m.lastID))
+	difference := testutil.RequireValue(reader.CompareWithView(t.Context(), index, modelView{model: m.model}, Comparison{Lineage: m.lineage, LastCreateID: m.lastID}))
 	if difference.OmitUsers(index.IncompleteUsers); len(difference.Changed)+len(difference.Added) > 0 || len(difference.IncompleteRanges) != 1 {
 		t.Errorf("difference = %+v, expected no object of the deferred user, and the range of that user", difference)
 	}

@@ -28,6 +28,20 @@ type Difference struct {
 	Added   []ObjectAddress
 	// IncompleteRanges hold the users with an object that may differ, and of which the backup may lack a record.
 	IncompleteRanges []wire.Range
+	// RevertedCount counts the objects that were made equal to the backup's after Comparison.StartIndex. Deleted holds, in order,
+	// those that the backup lacks and that were deleted after it. An earlier attempt at a rollback leaves both.
+	RevertedCount uint64
+	Deleted       []ObjectAddress
+}
+
+// Comparison describes the partition that CompareWithView reads.
+type Comparison struct {
+	Lineage      Lineage
+	LastCreateID string
+	// StartIndex, unless zero, is the entry at which the rollback began.
+	StartIndex uint64
+	// DueObjects have a version whose expiry had passed before the view was opened. They differ although their records do not.
+	DueObjects []ObjectAddress
 }
 
 // OmitUsers moves the objects of the users at positions from Changed and Added to IncompleteRanges.
@@ -57,17 +71,26 @@ func digestVersion(record *storageapi.Record) Digest {
 	return sha256.Sum256(append(wire.AppendBytes(nil, record.Meta), record.Value...))
 }
 
-// CompareWithView compares the first users of index with view, which is of a partition with lineage.
+// CompareWithView compares the first users of index with view.
 // If the two have one history, it reads only the records of view that have changed since index.
-func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.View, lineage Lineage, lastCreateID string) (Difference, error) {
-	hasOnlyChanges := index.Lineage == lineage && index.JobID <= lastCreateID && view.KnowsChangesSince(index.LogIndex)
+func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.View, comparison Comparison) (Difference, error) {
+	hasOnlyChanges := index.Lineage == comparison.Lineage && index.JobID <= comparison.LastCreateID && view.KnowsChangesSince(index.LogIndex)
 	if hasOnlyChanges {
 		view = view.SelectChanges(index.LogIndex)
 	}
 	difference := Difference{Range: index.Range.Intersect(view.GetRange()), Changed: map[ObjectAddress]bool{}}
-	current, err := r.readVersionDigests(ctx, view, &difference.Range)
-	if err != nil || hasOnlyChanges && len(current) == 0 {
+	current, isChangedSinceStart, err := r.readVersionDigests(ctx, view, &difference.Range, comparison.StartIndex)
+	if err != nil {
 		return difference, err
+	}
+	isDue := map[ObjectAddress]bool{}
+	for _, address := range comparison.DueObjects {
+		if isDue[address] = difference.Range.Contains(address.User) && r.isSelected(address.User); isDue[address] && current[address] == nil {
+			current[address] = versionDigests{}
+		}
+	}
+	if hasOnlyChanges && len(current) == 0 {
+		return difference, nil
 	}
 	addresses, users := slices.SortedFunc(maps.Keys(current), ObjectAddress.Compare), difference.Range
 	if hasOnlyChanges {
@@ -107,19 +130,25 @@ func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.V
 		case isUnknown, hasOtherVersion && !isStored[address] && slices.Contains(index.IncompleteUsers, ObjectAddress{User: address.User}):
 			delete(difference.Changed, address)
 			incomplete = append(incomplete, GetUserRange(address.User, address.User))
-		case hasOtherVersion && isStored[address]:
+		case (hasOtherVersion || isDue[address]) && isStored[address]:
 			difference.Changed[address] = true
 		case hasOtherVersion:
 			difference.Added = append(difference.Added, address)
+		case !isChangedSinceStart[address] || difference.Changed[address]:
+		case isStored[address]:
+			difference.RevertedCount++
+		default:
+			difference.Deleted = append(difference.Deleted, address)
 		}
 	}
 	difference.IncompleteRanges = wire.JoinRanges(incomplete...)
 	return difference, nil
 }
 
-// readVersionDigests reduces users to those that it has read.
-func (r *Reader) readVersionDigests(ctx context.Context, view export.View, users *wire.Range) (map[ObjectAddress]versionDigests, error) {
-	current, recordCount := map[ObjectAddress]versionDigests{}, 0
+// readVersionDigests reduces users to those that it has read. It also returns the objects that have changed after startIndex, unless that is zero.
+func (r *Reader) readVersionDigests(ctx context.Context, view export.View, users *wire.Range, startIndex uint64,
+) (map[ObjectAddress]versionDigests, map[ObjectAddress]bool, error) {
+	current, isChanged, recordCount := map[ObjectAddress]versionDigests{}, map[ObjectAddress]bool{}, 0
 	var lastUser wire.StorageID
 	isSelected := func(user wire.StorageID, _ storageapi.Revision) bool { return r.isSelected(user) }
 	// The digest of a damaged record is that of no version, so the backup replaces it.
@@ -134,7 +163,9 @@ func (r *Reader) readVersionDigests(ctx context.Context, view export.View, users
 				current[address] = versionDigests{}
 			}
 			current[address][string(next.Record.Key)] = digestVersion(&next.Record)
-			recordCount++
+			if recordCount++; startIndex != 0 && next.Record.IsChangedAfter(startIndex) {
+				isChanged[address] = true
+			}
 		}
 		return nil
 	}
@@ -142,10 +173,10 @@ func (r *Reader) readVersionDigests(ctx context.Context, view export.View, users
 		if err := view.VisitItems(ctx, group, isSelected, addItem); errors.Is(err, errTimeLimit) {
 			break
 		} else if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return current, nil
+	return current, isChanged, nil
 }
 
 // RestoreChanged is Restore for the versions of difference.Changed.

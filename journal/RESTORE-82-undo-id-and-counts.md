@@ -1,0 +1,13 @@
+# RESTORE-82: an interrupted rollback printed no undo ID, and a resumed one undercounted
+
+**Found by** an independent tester of restores.
+
+**Symptom.** After SIGINT only the repeated command printed an ID, which undid nothing. A rollback of 600 objects reported 350 after restarts of the storage nodes.
+
+**Cause.** Only the outcome of the job had the ID. A task's counts are lost with its leader, and the next attempt no longer saw the reverted objects as different.
+
+**Fix.** A running job reports the ID from its replicated state, which is committed before the first change. The command prints it at its next poll, and `status` and `backup cancel` print it too. The comparison counts the objects that equal the source and were written after the start, and those that were deleted since and that the undo point has.
+
+**Test.** `TestRunningRollbackReportsItsUndoPoint`, `TestComparisonCountsWhatAnEarlierAttemptHasChanged`.
+
+**Cost.** The command polls once a second, so the job may begin before the ID is printed. A command that is interrupted earlier says where to find it. If a client deletes an object that the rollback was about to delete, it counts as deleted by the rollback.
