@@ -51,6 +51,7 @@ const (
 	methodRecordDestruction
 	methodGetReachability
 	methodMarkSealStore
+	methodGetVerifiedMark
 )
 
 const (
@@ -82,7 +83,7 @@ var methodGroups = []methodGroup{
 	{"shares, removals, approvals and backup tags", wire.RoleKey, wire.RoleKey, []wire.Method{
 		methodGetShare, methodConfirmTerm, keyapi.MethodRemoveNodes, keyapi.MethodApproveAdminKey, keyapi.MethodListHeld, keyapi.MethodComputeTag,
 		keyapi.MethodSaveControllerState, keyapi.MethodGetControllerState, keyapi.MethodCheckAccessKey, methodGetReachability,
-		methodMarkSealStore,
+		methodMarkSealStore, methodGetVerifiedMark,
 	}},
 	{"user keys and leases", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodLookupKeys, keyapi.MethodLookupKeysUnderLease, keyapi.MethodRenewLease, keyapi.MethodReleaseLease,

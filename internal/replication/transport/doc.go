@@ -26,7 +26,7 @@
 //   - Discovery and enrollment: every caller.
 //   - Joining the key service, probes and reports: candidate, key.
 //   - Raft, shares, removals, approval of an admin key, backup tags, the list of holds, the controller's archived
-//     state, recording a mirror generation: key.
+//     state, recording a mirror generation, a verified mark: key.
 //   - User keys, leases, users, erasures, receipts, reading events: gateway.
 //   - Access keys, tokens, the authority, cluster administration: gateway.
 //   - Listing users, looking up their states, recording an event: gateway, key.
