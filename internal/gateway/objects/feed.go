@@ -103,6 +103,9 @@ func (f *feedReader) scanChanges(scan storageapi.ChangeScan) (page storageapi.Ch
 		return page.ConfigRevision, err
 	})
 	progress.Report(r.Context)
+	if err == nil && r.GetBucketFlags().HasFlag(userdata.FlagApplyingRules) {
+		_, err = r.LoadExpiryRules() // That resumes an abandoned change, without which no record would expire.
+	}
 	if err == nil && page.IsExpired {
 		err = model.ErrCursorExpired
 	}
@@ -189,6 +192,11 @@ func (s *Service) AwaitChange(ctx context.Context, bucket, cursorText string) er
 		defer cancel()
 		if err := r.KeyHandle.SetInterrupter(waitInterrupter(cancel)); err != nil {
 			return err
+		}
+		if r.GetBucketFlags().HasFlag(userdata.FlagApplyingRules) {
+			var cancelTimeout context.CancelFunc
+			ctx, cancelTimeout = context.WithTimeout(ctx, userdata.RuleChangeTimeout/2) // The next scan may have to resume the change.
+			defer cancelTimeout()
 		}
 		return r.Storage.WatchUser(ctx, r.KeyHandle.StorageID(), cursor.since)
 	})

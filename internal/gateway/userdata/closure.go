@@ -129,5 +129,6 @@ func (r *Request) LoadOpenConfig() (*BucketConfig, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.resumeRuleChange(config.CachedFlags, config.RuleHistory)
 	return config, r.CheckExists(r.GetBucketFlags().ConfigRevision)
 }

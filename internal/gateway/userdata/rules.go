@@ -94,7 +94,7 @@ func (r *Request) loadBucketRules(bucketFlags CachedBucketFlags) (*bucketRules, 
 			slot.Store(own)
 		}
 	}
-	r.resumeRuleChange(own)
+	r.resumeRuleChange(own.bucketFlags, own.history.Generations)
 	return own, nil
 }
 
@@ -114,9 +114,9 @@ const RuleChangeTimeout = 30 * time.Second
 
 // resumeRuleChange reports the bucket on Store.GetUnfinishedBuckets if its change of rules is older than
 // RuleChangeTimeout. It does not block: if the channel is full, a later request reports the bucket again.
-func (r *Request) resumeRuleChange(own *bucketRules) {
-	changedAt := time.UnixMilli(own.history.Generations.GetGeneration())
-	if own.bucketFlags.HasFlag(FlagApplyingRules) && r.EstimateClusterTime().Sub(changedAt).Abs() > RuleChangeTimeout {
+func (r *Request) resumeRuleChange(bucketFlags CachedBucketFlags, generations storageapi.RuleHistory) {
+	changedAt := time.UnixMilli(generations.GetGeneration())
+	if bucketFlags.HasFlag(FlagApplyingRules) && r.EstimateClusterTime().Sub(changedAt).Abs() > RuleChangeTimeout {
 		select {
 		case r.unfinishedBuckets <- r.Bucket:
 		default:

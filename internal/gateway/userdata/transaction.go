@@ -101,19 +101,7 @@ func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 	t := &r.Transaction
 	for hasExpired := false; ; {
 		if !r.commit.IsStarted() {
-			bucketFlags, err := r.getFlagsForWrite()
-			if err != nil {
-				return err
-			}
-			t.Begin(r.KeyHandle.StorageID(), bucketFlags)
-			if err := plan(t); err != nil || len(t.Commit.Mutations) == 0 {
-				// No commit will reveal a migration that only the plan's reads have seen, and even a refused write ends it.
-				if !bucketFlags.HasFlag(flagMigrating) && r.GetBucketFlags().HasFlag(flagMigrating) && !r.step.IsInterrupted() {
-					continue
-				}
-				return err
-			}
-			if err := r.addQuota(); err != nil {
+			if err := r.planTransaction(plan); err != nil || len(t.Commit.Mutations) == 0 {
 				return err
 			}
 		}
@@ -133,6 +121,24 @@ func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 			}
 		}
 		if err := r.prepareNextAttempt(err); err != nil {
+			return err
+		}
+	}
+}
+
+// planTransaction fills the request's transaction under the cached flags.
+func (r *Request) planTransaction(plan func(*Transaction) error) error {
+	for t := &r.Transaction; ; {
+		bucketFlags, err := r.getFlagsForWrite()
+		if err != nil {
+			return err
+		}
+		t.Begin(r.KeyHandle.StorageID(), bucketFlags)
+		if err = plan(t); err == nil && len(t.Commit.Mutations) > 0 {
+			return r.addQuota()
+		}
+		// No commit will reveal a migration that only the plan's reads have seen, and even a refused write ends it.
+		if isRevealed := !bucketFlags.HasFlag(flagMigrating) && r.GetBucketFlags().HasFlag(flagMigrating); !isRevealed || r.step.IsInterrupted() {
 			return err
 		}
 	}
