@@ -9,4 +9,5 @@
   - An oversized reply is `ErrUnavailable`, any error after a change is a 503, and `RecordEvent` cuts long details.
 - **Test:** `TestSchedulesBeyondTheSizeOfAReplyAreComplete`, `TestLargeEventsAreRecordedAndListed`, `TestOversizedReplyFailsOnlyItsCall`.
 - **Cost:** partial replies need cluster version 6; until then such a request gets 503. The lists that the gateway reads afterwards may be newer than the state beside them.
+- **Failed attempt:** replacing every 503 after a change as well. A revocation waits for a cut-off gateway with `SlowDown`, which the Go client retries beyond its timeout.
 - **Rejected:** splitting a change's users over several commands, because a release or an outdated position must refuse all or none. Compression, because distinct references would still exceed the limit.

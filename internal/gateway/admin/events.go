@@ -82,7 +82,7 @@ func (h *handlers) addEventRecording(handle adminHandler, recorded recordedRoute
 			err = h.KeyService.RecordEvent(ctx, event)
 		}
 		if err != nil {
-			return 0, nil, convertErrorAfterChange(fmt.Errorf("log the event of the completed request: %w", err))
+			return 0, nil, convertErrorAfterChange(exposeReason(fmt.Errorf("log the event of the completed request: %w", err)))
 		}
 		if recorded.revokesAccessKey && h.GetClusterVersion() >= wire.ClusterVersion5 {
 			err = convertErrorAfterChange(h.KeyService.ConfirmAccessKeys(ctx))

@@ -87,7 +87,7 @@ func (h *handlers) storeOutcomes(handle adminHandler) adminHandler {
 // convertErrorAfterChange makes any error a 503, because a refusal tells the client that nothing changed.
 func convertErrorAfterChange(err error) error {
 	if err == nil || model.ClassifyError(err).Status >= http.StatusInternalServerError {
-		return exposeReason(err)
+		return err
 	}
 	return fmt.Errorf("the change is in force, but its confirmation is %w: %s", wire.ErrUnavailable, err.Error())
 }
