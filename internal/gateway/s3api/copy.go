@@ -109,7 +109,7 @@ func (x *exchange) copyObject() error {
 	} else if source.ref == (model.ObjectRef{Bucket: x.Bucket, Key: x.Key, VersionID: model.NullVersionID}) {
 		input.NullSource = &source.info
 	}
-	return x.runLongWrite(source.info.Size > largeCopyBytes, func() error { return x.writeCopy(&source, input, algorithm) })
+	return x.runLongWrite(source.info.Size > largeCopyBytes, source.ref.Bucket, func() error { return x.writeCopy(&source, input, algorithm) })
 }
 
 func (x *exchange) writeCopy(source *copySource, input model.PutInput, algorithm *checksum.Algorithm) error {
@@ -171,7 +171,7 @@ func (x *exchange) copyPart() error {
 		}
 		selected, _ = specifier.resolve(source.info.Size)
 	}
-	return x.runLongWrite(selected.length > largeCopyBytes, func() error { return x.writePartCopy(source.content, selected, partNumber, scheme) })
+	return x.runLongWrite(selected.length > largeCopyBytes, source.ref.Bucket, func() error { return x.writePartCopy(source.content, selected, partNumber, scheme) })
 }
 
 func (x *exchange) writePartCopy(content model.Content, selected byteRange, partNumber int, scheme checksumScheme) error {

@@ -20,10 +20,17 @@ const (
 )
 
 // runLongWrite calls write under the supervision of a Supervisor. The request's body must have been read.
-func (x *exchange) runLongWrite(isLarge bool, write func() error) error {
+// sourceBucket is that of the data. If it is another user's, that user's erasure or suspension prevents the commit.
+func (x *exchange) runLongWrite(isLarge bool, sourceBucket string, write func() error) error {
+	checkAccess := func() error {
+		if err := x.RecheckAccessKey(); err != nil || sourceBucket == x.Bucket {
+			return err
+		}
+		return x.backend.HeadBucket(x.Context, sourceBucket)
+	}
 	headers := append(slices.Clone(x.response.Headers),
 		model.Field{Name: model.EncryptionHeader, Value: model.EncryptionAlgorithm}, model.Field{Name: "Content-Type", Value: "application/xml"})
-	supervised := longwrite.NewSupervisor(x.HTTP, headers, isLarge, x.RecheckAccessKey)
+	supervised := longwrite.NewSupervisor(x.HTTP, headers, isLarge, checkAccess)
 	limits := x.handler.config.Limits
 	delay := limits.KeepAliveDelay
 	if !isLarge {

@@ -61,7 +61,7 @@ func (x *exchange) completeUpload() (err error) {
 		return nil
 	}
 	var result model.WriteResult
-	err = x.runLongWrite(len(request.Parts) > largePartCount, func() (err error) {
+	err = x.runLongWrite(len(request.Parts) > largePartCount, x.Bucket, func() (err error) {
 		result, err = x.backend.CompleteUpload(x.Context, input)
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/s3api"
+	"github.com/harbornote/shredstore/internal/gateway/s3api/longwrite"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/s3apitest"
 )
@@ -82,4 +83,27 @@ func TestRevocationEndsARunningCopyAndDeletions(t *testing.T) {
 	}
 	backend.remainingCount.Store(1)
 	server.sendCall(t, call{method: "PUT", target: "/halina/copy", headers: headers{"x-amz-copy-source": "halina/photo"}}).expectStatus(t, 403, "InvalidAccessKeyId")
+}
+
+// erasedSourceBackend still has the objects of halina, as if a copy had read them just before her erasure.
+type erasedSourceBackend struct{ model.Backend }
+
+func (erasedSourceBackend) HeadBucket(_ context.Context, bucket string) error {
+	if bucket == "halina" {
+		return wire.ErrErased
+	}
+	return nil
+}
+
+func (b erasedSourceBackend) PutObject(ctx context.Context, input model.PutInput) (model.WriteResult, error) {
+	if supervisor := longwrite.FromContext(ctx); supervisor != nil {
+		return model.WriteResult{}, supervisor.Confirm("")
+	}
+	return b.Backend.PutObject(ctx, input)
+}
+
+func TestCopyIsNotCommittedAfterTheErasureOfItsSource(t *testing.T) {
+	server := startServer(t, func(config *s3api.Config) { config.Backend = erasedSourceBackend{config.Backend} })
+	server.putObject(t, "/halina/photo", "photo", nil)
+	server.sendCall(t, call{method: "PUT", target: "/marek/copy", headers: headers{"x-amz-copy-source": "halina/photo"}}).expectStatus(t, 410, "")
 }

@@ -28,7 +28,7 @@ var (
 type Supervisor struct {
 	request *httpserver.Request
 	isLarge bool
-	// checkAccess fails once the request's access key has been revoked.
+	// checkAccess fails once the request's access key has been revoked, or the source of a copy is no longer served.
 	checkAccess func() error
 	// headers is the head of the early response, without the version ID.
 	headers []model.Field
