@@ -13,7 +13,7 @@
 - An election that a rollback may have escaped skips terms. After one, the answer also has all confirmed holds and releases, and the leader reads the list of erased users in the background.
 - A new leader refuses gateways for up to 3 s meanwhile. Without an answer since its start, or for 5 hours, it refuses them until it has one. A receipt passes over a fence only after 12 hours, so no partition serves that user afterwards.
 
-A node used to learn the cluster version by polling its map every 100 ms, so a starting replica could skip every check that depends on it, also the query of the gateways. It now learns the version with the map.
+A node used to learn the cluster version by polling its map every 100 ms, so a starting replica could skip every check that depends on it, also the query of the gateways. It now learns the version with the map. The first form of that change started every node at the newest version, which the rolling upgrade tests showed (`TestWatcherStartsAtTheInitialVersion`).
 
 | Option | Outcome |
 |---|---|

@@ -65,7 +65,7 @@ func NewWatcher(config WatcherConfig) *Watcher {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	watcher := NewStaticWatcher(config.PartitionCount)
 	watcher.config, watcher.client = config, NewClient(config.Endpoint)
-	watcher.raiseClusterVersion(max(config.InitialVersion, wire.ClusterVersion1))
+	watcher.setClusterVersion(max(config.InitialVersion, wire.ClusterVersion1))
 	watcher.processID = rand.Uint64() | 1
 	watcher.needsJoin = config.Self.Role == wire.RoleKey
 	return watcher
@@ -102,10 +102,10 @@ func (w *Watcher) GetClusterVersion() wire.ClusterVersion {
 	return wire.ClusterVersion(w.clusterVersion.Load())
 }
 
-func (w *Watcher) raiseClusterVersion(version wire.ClusterVersion) {
-	w.clusterVersion.Store(uint32(max(w.GetClusterVersion(), version)))
+func (w *Watcher) setClusterVersion(version wire.ClusterVersion) {
+	w.clusterVersion.Store(uint32(version))
 	if observe := w.config.ObserveClusterVersion; observe != nil {
-		observe(w.GetClusterVersion())
+		observe(version)
 	}
 }
 
@@ -156,7 +156,7 @@ func (w *Watcher) fetchUpdate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.raiseClusterVersion(update.ClusterVersion)
+	w.setClusterVersion(max(w.GetClusterVersion(), update.ClusterVersion))
 	w.clusterClock.SetInterval(clustertime.ChooseReading(update.ClusterInterval, update.ClusterTime), requestedAt)
 	w.clockOutlier.recordUpdate(update.IsClockOutlier, requestedAt)
 	if update.BucketDefaults != nil {
