@@ -92,3 +92,29 @@ func TestHAProxyBoundsItsUnfinishedHandshakes(t *testing.T) {
 		return err
 	})
 }
+
+func TestHAProxyRefusesWaitingFeedsBeforeItsConnectionsRunOut(t *testing.T) {
+	t.Parallel()
+	const waitLimit = 10
+	b := startBalancer(startRoutedCluster(t, 1), "fe_conn gt 6000", fmt.Sprint("fe_conn gt ", waitLimit))
+	requireStatus := func(target string, expected int) {
+		t.Helper()
+		connection := b.dialTLS(t)
+		_, err := fmt.Fprintf(connection, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", target, b.address)
+		harness.RequireNoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		harness.RequireNoError(t, err)
+		harness.RequireNoError(t, response.Body.Close())
+		if response.StatusCode != expected || response.Close != (expected == http.StatusServiceUnavailable) {
+			t.Errorf("GET %s: status = %d and Connection: close = %t, expected %d", target, response.StatusCode, response.Close, expected)
+		}
+	}
+	// A gateway answers these unsigned requests with 403.
+	requireStatus("/halina?changes=&wait=30s", http.StatusForbidden)
+	for range waitLimit {
+		b.dialTLS(t)
+	}
+	requireStatus("/halina?changes=&wait=30s", http.StatusServiceUnavailable)
+	requireStatus("/halina?changes=", http.StatusForbidden)
+	requireStatus("/_shredstore/v1/erasures/halina?wait=30s", http.StatusForbidden)
+}
