@@ -96,6 +96,8 @@ func (m *Merge) findOrders() (orders []rangeOrder) {
 type logPrefix struct {
 	storageapi.LegacyPrefix
 	isContinued bool
+	// spans are the addresses that the log has written.
+	spans storageapi.SpanSet
 }
 
 func listPrefixes(coverage storageapi.Coverage) (prefixes []logPrefix) {
@@ -104,17 +106,18 @@ func listPrefixes(coverage storageapi.Coverage) (prefixes []logPrefix) {
 			isContinued := slices.ContainsFunc(part.Vector, func(stamp storageapi.Stamp) bool {
 				return stamp.Incarnation == prefix.Last.Incarnation && stamp.Term != 0
 			})
-			prefixes = append(prefixes, logPrefix{prefix, isContinued})
+			prefixes = append(prefixes, logPrefix{prefix, isContinued, part.Spans})
 		}
 	}
 	return prefixes
 }
 
-// compareCoverages returns the weakest order of any two prefixes of one incarnation.
+// compareCoverages returns the weakest order of any two prefixes of one incarnation and of common addresses. Other prefixes
+// may be those of unrelated logs, whose ranges a later incarnation has joined.
 func (m *Merge) compareCoverages(stored, returned storageapi.Coverage) (weakest order) {
 	for _, storedPrefix := range listPrefixes(stored) {
 		for _, returnedPrefix := range listPrefixes(returned) {
-			if storedPrefix.Last.Incarnation == returnedPrefix.Last.Incarnation {
+			if storedPrefix.Last.Incarnation == returnedPrefix.Last.Incarnation && slices.ContainsFunc(storedPrefix.spans, returnedPrefix.spans.Overlaps) {
 				weakest = max(weakest, m.comparePrefixes(storedPrefix, returnedPrefix))
 			}
 		}

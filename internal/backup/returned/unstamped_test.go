@@ -47,6 +47,19 @@ func TestStampsWithoutATermOrderOnlyLogsWithACommonPrefix(t *testing.T) {
 	}
 }
 
+// A restore may join the ranges of partitions that had split, whose logs say nothing about each other.
+func TestPrefixesOfDisjointRangesAreNotCompared(t *testing.T) {
+	var joined storageapi.Coverage
+	for index, last := range []storageapi.Stamp{storageapi.NewEntryStamp(0, 3, 50), storageapi.NewEntryStamp(0, 4, 70)} {
+		part := storageapi.NewLegacyCoverage(wire.GetInitialRange(wire.PartitionID(index), 2), last, true, 0)
+		part[0].Vector = append(part[0].Vector, storageapi.NewEntryStamp(0, last.Term, 100))
+		joined = append(joined, part...)
+	}
+	if actual := new(Merge).compareCoverages(joined, joined); actual != orderByStamps {
+		t.Errorf("order = %d, expected %d", actual, orderByStamps)
+	}
+}
+
 func TestWeakerOrderAddsAtMostAnAbsentObject(t *testing.T) {
 	newRecords := func(index uint64, isDeleted bool) []storageapi.Record {
 		record := storageapi.Record{Key: make([]byte, storageapi.ObjectIDBytes), Deleted: isDeleted, Meta: []byte{0x80, byte(index)}}
