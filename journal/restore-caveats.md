@@ -17,4 +17,4 @@
 **The guard refused too much at first.** It also refused the procedure of the manual of 0.5.0 when a backup had every write since the restore, as in the script of RESTORE-16. Now the last complete backup passes
 if the controller's leader is older than it, no restore has followed it, and no heartbeat interval that began after it had a write (`TestDisksThatReturnTogetherAfterABackup`). Accepting any backup of the
 displaced incarnation would have dropped up to a day of writes. A backup's pins no longer count as writes: they failed 2 of 3 runs of the script. A write in the heartbeat interval of the backup's start, or in the last one before the nodes stop, escapes the guard. It stays on the displaced
-directories, which count as missing replicas, and `returned recover` brings it back.
+directories, which count as missing replicas, and `returned recover` brings it back. [That exception has since been deleted](RESTORE-83-second-restore-drops-last-write.md).

@@ -1,12 +1,14 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
@@ -62,6 +64,9 @@ func (l *leader) replaceLostPartitions(ctx context.Context, request adminapi.Bac
 	l.config.Logger.Warn("re-creating lost partitions for a restore", "partition_count", len(ids))
 	creation := &topology.Creation{Incarnation: l.allocateIncarnation(), Partitions: moves, OriginIndex: placement.NewOriginIndex(l.clock.Now())}
 	creation.RecordsReplacedOrder = l.getClusterVersion() >= wire.ClusterVersion5
+	if l.getClusterVersion() >= wire.ClusterVersion6 {
+		creation.GraceEnd = cmp.Or(l.getClusterTime(), l.clock.Now()).Add(export.RestoreGracePeriod).Unix()
+	}
 	return ids, l.changeTopology(ctx, topology.Command{Create: creation})
 }
 
@@ -95,23 +100,6 @@ func (l *leader) getMinReplicaCount() int {
 	return min(topology.ReplicaCount, l.config.Settings.InitialStorageNodes)
 }
 
-// isUnchangedSinceBackup reports whether backupID is the last complete backup, and this leader has
-// seen no write since it began. Heartbeats report a write up to one interval late.
-func (l *leader) isUnchangedSinceBackup(backupID string) bool {
-	var startedAt time.Time
-	l.machine.read(func() {
-		if jobs := &l.machine.jobs; jobs.LastBackupID == backupID && !jobs.HasRestoredSince(backupID) {
-			startedAt = jobs.GetLastBackupTime()
-		}
-	})
-	clusterTime := l.getClusterTime()
-	if startedAt.IsZero() || clusterTime.IsZero() {
-		return false
-	}
-	localStart := time.Now().Add(startedAt.Sub(clusterTime))
-	return l.heartbeats.createdAt.Before(localStart) && !l.usage.hasWritesSince(localStart)
-}
-
 // checkRecreation refuses to replace a partition of which any replica may hold data,
 // unless request says to delete such replicas.
 func (l *leader) checkRecreation(ctx context.Context, records *topology.Records, damage topology.Damage, request adminapi.BackupRequest) error {
@@ -122,7 +110,7 @@ func (l *leader) checkRecreation(ctx context.Context, records *topology.Records,
 	if request.DiscardMinority {
 		return nil
 	}
-	if names := records.ListDisplacingNodes(damage.Lost); len(names) > 0 && !l.isUnchangedSinceBackup(request.BackupID) {
+	if names := records.ListDisplacingNodes(damage.Lost); len(names) > 0 {
 		return fmt.Errorf("nodes %q run on data directories from before the last restore or recovery, and only the directories that they used since have the later writes; "+
 			"start them on those again, and return the old ones one node at a time; --discard-minority restores without the later writes: %w", names, wire.ErrConflict)
 	}

@@ -45,15 +45,6 @@ func getSizeBytes(usage placement.PartitionUsage) float64 {
 type usageTable struct {
 	mutex     sync.Mutex
 	histories map[wire.PartitionID]usageHistory
-	// lastWriteIntervalStart is the latest start of a reported interval in which any partition got a write.
-	lastWriteIntervalStart time.Time
-}
-
-// hasWritesSince reports whether a partition got a write in a reported interval that began after since.
-func (t *usageTable) hasWritesSince(since time.Time) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.lastWriteIntervalStart.After(since)
 }
 
 func (t *usageTable) recordUsage(usages []placement.PartitionUsage, now time.Time) {
@@ -63,9 +54,6 @@ func (t *usageTable) recordUsage(usages []placement.PartitionUsage, now time.Tim
 		t.histories = map[wire.PartitionID]usageHistory{}
 	}
 	for _, usage := range usages {
-		if start := now.Add(-usage.Duration); usage.WriteCount > 0 && start.After(t.lastWriteIntervalStart) {
-			t.lastWriteIntervalStart = start
-		}
 		history := t.histories[usage.Partition]
 		if usage.Duration <= 0 || usage.Generation < history.latest.Generation {
 			continue

@@ -44,6 +44,7 @@ func TestDisksThatReturnTogetherCostNoWriteSinceTheRestore(t *testing.T) {
 	d.recoverAndDiscardReturned()
 }
 
+// No heartbeat reports the last write before the nodes stop, so not even a new backup proves that the displaced directories have no other.
 func TestDisksThatReturnTogetherAfterABackup(t *testing.T) {
 	t.Parallel()
 	for name, hasLaterWrites := range map[string]bool{"no later write": false, "later writes": true} {
@@ -55,25 +56,20 @@ func TestDisksThatReturnTogetherAfterABackup(t *testing.T) {
 			d.unmountDataDirectories(nodes...)
 			d.restoreLostPartitions(first)
 			d.putObject(userID, "after-the-restore", noteBytes)
-			// The command waits for a heartbeat of each node, so no report of that write follows the backup.
-			waitForHeartbeats := func() { d.TryCLI("node", "safe-to-stop", "--check-only", nodes[0].Name) }
-			waitForHeartbeats()
+			d.TryCLI("node", "safe-to-stop", "--check-only", nodes[0].Name) // It waits for a heartbeat of each node.
 			last := d.createBackup()
 			if hasLaterWrites {
-				waitForHeartbeats()
 				d.putObject(userID, "after-the-backup", noteBytes)
-				waitForHeartbeats()
 			}
 			harness.KillNodes(nodes)
 			swapDataDirectories(t, nodes...)
 			d.StartNodes(nodes...)
 			d.waitForReturnedNodes(len(nodes))
-			if hasLaterWrites {
-				d.expectFailure("have the later writes", "restore", last.ID, "--all", "--lost-only", "--yes")
-				return
+			d.expectFailure("have the later writes", "restore", last.ID, "--all", "--lost-only", "--yes")
+			if !hasLaterWrites {
+				d.restoreOverDisplacedStores(last)
+				d.recoverAndDiscardReturned()
 			}
-			d.restoreLostPartitions(last)
-			d.recoverAndDiscardReturned()
 		})
 	}
 }

@@ -42,6 +42,9 @@ type Assignment struct {
 	// OriginIndex, unless zero, is the log index at which InitialVoters re-create the group. After a
 	// recovery it is a lower bound of the group's indexes. It needs wire.ClusterVersion4.
 	OriginIndex uint64 `json:"origin_index,omitempty"`
+	// GraceEnd, unless zero, is the Unix time before which no default lifecycle rule expires a version. The restore that
+	// re-created the group may have lost a bucket's own rules. It needs wire.ClusterVersion6.
+	GraceEnd int64 `json:"grace_end,omitempty"`
 	// Version grows with each change of Target. A replica's generation is the
 	// version that introduced it.
 	Version uint32 `json:"version"`

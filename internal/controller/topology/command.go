@@ -73,6 +73,8 @@ type Creation struct {
 	// OriginIndex is the least placement.Assignment.OriginIndex of the groups. It needs wire.ClusterVersion4.
 	OriginIndex uint64 `json:"origin_index,omitempty"`
 	Partitions  []Move `json:"partitions"`
+	// GraceEnd is as in placement.Assignment. It needs wire.ClusterVersion6.
+	GraceEnd int64 `json:"grace_end,omitempty"`
 	// RecordsReplacedOrder sets Partition.ReplacedOrder. It needs wire.ClusterVersion5.
 	RecordsReplacedOrder bool `json:"records_replaced_order,omitempty"`
 }

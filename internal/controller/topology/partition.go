@@ -74,7 +74,7 @@ func (p *Partition) getMinOriginIndex() uint64 {
 }
 
 func (p *Partition) create(move Move, creation *Creation, logIndex uint64) {
-	assignment := placement.Assignment{Partition: p.Partition, Descriptor: p.getNextDescriptor(), Version: 1, PreferredLeader: move.Leader}
+	assignment := placement.Assignment{Partition: p.Partition, Descriptor: p.getNextDescriptor(), Version: 1, PreferredLeader: move.Leader, GraceEnd: creation.GraceEnd}
 	if creation.OriginIndex != 0 {
 		assignment.OriginIndex = max(creation.OriginIndex, p.getMinOriginIndex())
 	}

@@ -50,8 +50,8 @@ func (s *State) recoverPartitions(recovery *Recovery) error {
 			replacedOrder := p.getNextReplacedOrder(recovery.RecordsReplacedOrder)
 			*p = Partition{Voters: voters, CreatedIndex: s.logIndex, ReplacedOrder: replacedOrder, Assignment: placement.Assignment{
 				Partition: p.Partition, Descriptor: p.getNextDescriptor(), Incarnation: recovery.Incarnation, Version: version,
-				OriginIndex: p.getMinOriginIndex(),
-				Target:      voters, Outgoing: others, PreferredLeader: survivor.Node, IsChanging: true, IsRestoring: true, RecoveredReplica: voters[0],
+				OriginIndex: p.getMinOriginIndex(), GraceEnd: p.GraceEnd,
+				Target: voters, Outgoing: others, PreferredLeader: survivor.Node, IsChanging: true, IsRestoring: true, RecoveredReplica: voters[0],
 				IsFilling: p.IsFilling, HasReturnedReplicas: p.HasReturnedReplicas, IsRecovering: hasGroupState, HasMissingReplicas: hasGroupState,
 			}}
 		})

@@ -77,6 +77,11 @@ func (r *Request) LoadExpiryRules() (ExpiryRules, error) {
 		rules.Lifecycle, rules.Source, rules.DefaultsGeneration = defaults.Lifecycle, storageapi.SourceDefaultRules, defaults.GetGeneration()
 		rules.AreApplied = rules.AreApplied && defaults.AreApplied()
 	}
+	if len(own.lifecycle) == 0 && len(defaults.Lifecycle) > 0 {
+		if partition := r.Placement.GetMap().FindPartition(r.KeyHandle.StorageID()); partition != nil {
+			rules.NotBefore = max(rules.NotBefore, partition.GraceEnd)
+		}
+	}
 	return rules, nil
 }
 
