@@ -85,6 +85,11 @@ func (r *jobRun) recoverReturned(ctx context.Context) error {
 	return getRecoveryError(&r.state.Result, r.job.Request.DryRun)
 }
 
+// HasLostChanges reports whether comparison, the result of a dry run, has found changes that a discard would lose.
+func HasLostChanges(comparison *adminapi.BackupResult) bool {
+	return comparison.HasComparedAll && comparison.RestoredObjects+comparison.UnorderedObjects+comparison.DamagedObjects > 0
+}
+
 // getRecoveryError returns nil unless result has DamagedObjects or UnorderedObjects. The message omits zero counts.
 func getRecoveryError(result *adminapi.BackupResult, isDryRun bool) error {
 	if result.DamagedObjects+result.UnorderedObjects == 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/backup"
 )
 
 func newPartitionReturnedCommand() *cobra.Command {
@@ -134,8 +135,9 @@ func compareReturnedReplicas(command *cobra.Command, cluster *client.Client, isF
 }
 
 // recordLostChanges tells the partitions which changes a discard of the replicas with ids loses, if comparison has found any.
+// The controller would do so too, unless it is of release 0.6.0, but could show no progress.
 func recordLostChanges(command *cobra.Command, cluster *client.Client, comparison *client.BackupResult, ids []string) error {
-	if !comparison.HasComparedAll || comparison.RestoredObjects+comparison.UnorderedObjects+comparison.DamagedObjects == 0 {
+	if !backup.HasLostChanges(comparison) {
 		return nil
 	}
 	job, err := runBackupJob(command, cluster, client.BackupRequest{Operation: client.BackupRestore, FromReturned: true, DryRun: true, DiscardedIDs: ids})

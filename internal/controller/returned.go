@@ -141,8 +141,14 @@ func (l *leader) discardReturned(ctx context.Context, request adminapi.DiscardRe
 	isRequested := func(replica backup.ReturnedReplica) bool {
 		return slices.Contains(request.IDs, replica.FormatID())
 	}
-	if !request.Force && slices.ContainsFunc(l.ListReturned(), isRequested) {
-		if err := l.checkComparison(request.ComparisonJobID); err != nil {
+	if slices.ContainsFunc(l.ListReturned(), isRequested) {
+		var err error
+		if request.Force {
+			err = l.recordLostChanges(ctx, request)
+		} else {
+			err = l.checkComparison(request.ComparisonJobID)
+		}
+		if err != nil {
 			return adminapi.ReturnedReplicasResponse{}, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -57,6 +58,24 @@ func TestLateReturnedReplicaUndoesNoDeletionOfADiscardedOne(t *testing.T) {
 
 func TestLateReturnedReplicaUndoesNoDeletionOfOneThatWasDiscardedByForce(t *testing.T) {
 	t.Parallel()
+	checkLateReplicaAfterDiscard(t, func(d *dataset) { d.RunCLI("partition", "returned", "discard", "--force", "--yes") })
+}
+
+func TestLateReturnedReplicaUndoesNoDeletionOfOneThatTheAPIHasDiscarded(t *testing.T) {
+	t.Parallel()
+	checkLateReplicaAfterDiscard(t, func(d *dataset) {
+		listed, err := d.Client.ListReturnedReplicas(t.Context())
+		harness.RequireNoError(t, err)
+		request := client.DiscardReturnedRequest{Force: true}
+		for _, replica := range listed.Replicas {
+			request.IDs = append(request.IDs, replica.ID)
+		}
+		_, err = d.Client.DiscardReturnedReplicas(t.Context(), request)
+		harness.RequireNoError(t, err)
+	})
+}
+
+func checkLateReplicaAfterDiscard(t *testing.T, discard func(*dataset)) {
 	d := startReturningDataset(t, 2)
 	userID, versionedID, nodes := d.userIDs[0], d.userIDs[1], d.ListNodes(wire.RoleStorage)
 	d.enableVersioning(versionedID)
@@ -75,7 +94,7 @@ func TestLateReturnedReplicaUndoesNoDeletionOfOneThatWasDiscardedByForce(t *test
 	d.restoreLostPartitions(backup)
 
 	d.remountInTurn(remount, nodes[0])
-	d.RunCLI("partition", "returned", "discard", "--force", "--yes")
+	discard(d)
 	d.waitForReturnedNodes(0)
 	d.remountInTurn(remount, nodes[2])
 	const expected = "shredstore: did not recover 1 object that may have been changed or deleted later"
