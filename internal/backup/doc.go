@@ -154,7 +154,7 @@
 //
 // If only records were lost, the restore adopts the chunks in the volumes instead of copying them. It then reads only
 // the records from the repository, and needs no free blob space. Each replica reads its own chunks once to verify
-// them. A blob is copied if no majority of its volume has it, or answers within 15 s, and so is a held copy that
+// them. A blob is copied if no majority of its volume has it, or answers within 15 s, and sometimes a held copy that
 // shares its chunks with another version.
 //
 // Backups of release 0.3.0 do not say where their chunks were, so a restore of lost partitions first searches the

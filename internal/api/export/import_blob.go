@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
@@ -33,7 +34,13 @@ func (im *importer) importBlobs(ctx context.Context, object *importedObject, blo
 			blob = im.options.LocateBlobs().CompleteReference(commit.User, blob)
 			blobs[index] = blob
 		}
-		adopted, err := im.client.AdoptBlob(ctx, commit.User, blob)
+		if commitRefersTo(commit, blob) { // An object that was renamed and renamed back has two versions with one upload.
+			skippedCount += uint64(blob.ChunkCount)
+			continue
+		}
+		// The commit of the current object would not end during the wait for it.
+		mayShare := im.options.FillRevision != 0 && (object == im.object || !commitRefersTo(&im.object.commit, blob))
+		adopted, err := im.client.AdoptBlob(ctx, commit.User, blob, mayShare)
 		if adopted != nil {
 			// What a failed adoption has found is deleted only by the commit that stores its copy.
 			commit.Uploads = append(commit.Uploads, adopted)
@@ -56,6 +63,13 @@ func (im *importer) importBlobs(ctx context.Context, object *importedObject, blo
 		}
 	}
 	return nil
+}
+
+// commitRefersTo reports whether commit has adopted the chunks of blob for another record.
+func commitRefersTo(commit *storageapi.Commit, blob storageapi.BlobRef) bool {
+	isAdopted := slices.ContainsFunc(commit.Uploads, func(upload storageapi.Upload) bool { return upload.Describe().ID == blob.Upload })
+	return isAdopted && len(blob.Extents) > 0 &&
+		slices.ContainsFunc(commit.Mutations, func(put storageapi.Mutation) bool { return slices.ContainsFunc(put.Blobs, blob.Equal) })
 }
 
 // keepDamagedBlob lets commit refer to the original chunks of a blob that could not be copied, and otherwise

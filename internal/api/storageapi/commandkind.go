@@ -46,6 +46,9 @@ const (
 	// CommandAdoptUpload is CommandOpenUpload for an upload whose chunks are already in
 	// volumes. It needs wire.ClusterVersion3.
 	CommandAdoptUpload
+	// CommandAdoptSharedUpload is CommandAdoptUpload, but also opens an adopted upload again while its owner refers
+	// to it, so that a second record can. It needs wire.ClusterVersion6.
+	CommandAdoptSharedUpload
 )
 
 // getPermittedRoles returns who may send a command of the kind.
@@ -58,7 +61,7 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 		return 0 // The leader proposes these itself.
 	case CommandFence, CommandSetHold, CommandReleaseHold, CommandReportOrphan:
 		return wire.RoleKey
-	case CommandAdoptUpload, CommandForgetUpload, CommandPinBlobs, CommandRenewPin, CommandUnpinBlobs, CommandCloseChunkFiles, CommandFinishMigration:
+	case CommandAdoptUpload, CommandAdoptSharedUpload, CommandForgetUpload, CommandPinBlobs, CommandRenewPin, CommandUnpinBlobs, CommandCloseChunkFiles, CommandFinishMigration:
 		return wire.RoleStorage
 	default:
 		return wire.AllRoles
@@ -79,9 +82,14 @@ func (c *Command) GetPermittedRoles() wire.Role {
 // IsPin reports whether the command concerns a pin. Its User only selects the partition.
 func (k CommandKind) IsPin() bool { return k >= CommandPinBlobs && k <= CommandUnpinBlobs }
 
+// IsAdoption reports whether the command opens an upload whose chunks are already in volumes.
+func (k CommandKind) IsAdoption() bool {
+	return k == CommandAdoptUpload || k == CommandAdoptSharedUpload
+}
+
 // hasUpload and hasArgument say which fields of a Command are encoded.
 func (k CommandKind) hasUpload() bool {
-	return (k >= CommandOpenUpload && k <= CommandForgetUpload) || k == CommandAdoptUpload
+	return (k >= CommandOpenUpload && k <= CommandForgetUpload) || k.IsAdoption()
 }
 
 func (k CommandKind) hasArgument() bool {

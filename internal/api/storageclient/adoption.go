@@ -18,6 +18,8 @@ const (
 	adoptionRetryDelay    = 200 * time.Millisecond
 	// An outage has ended after outageResetDelay without a failure.
 	outageResetDelay = time.Minute
+	// sharedAdoptionTimeout bounds the wait for another commit with the same upload, which may in turn wait for this one.
+	sharedAdoptionTimeout = 15 * time.Second
 )
 
 // ErrNotAdopted means that a blob must be copied instead.
@@ -28,6 +30,8 @@ type adoption struct {
 	client      *Client
 	user        wire.StorageID
 	description storageapi.UploadDescription
+	// ended is closed once the adoption is committed or aborted.
+	ended chan struct{}
 }
 
 // AdoptBlob makes the surviving chunks of blob an open upload of user, so that a commit which
@@ -36,9 +40,10 @@ type adoption struct {
 // It fails with ErrNotAdopted if the partition is in its first incarnation, already owns the
 // upload or has declared it dead, or if no majority verifies some chunk. In the last case it
 // may return an upload too, whose chunks a commit that lists it deletes.
+// With mayShare, from wire.ClusterVersion6, another restored record may own the upload. No client must write for user then.
 // The caller must commit or abort the upload, and needs the storage role.
-func (c *Client) AdoptBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef) (storageapi.Upload, error) {
-	upload, stamp, err := c.beginAdoption(ctx, user, blob, c.volumes.CheckAdoptable)
+func (c *Client) AdoptBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, mayShare bool) (storageapi.Upload, error) {
+	upload, stamp, err := c.beginAdoption(ctx, user, blob, mayShare, c.volumes.CheckAdoptable)
 	if err != nil {
 		return nil, err
 	}
@@ -56,9 +61,9 @@ func (c *Client) AdoptBlob(ctx context.Context, user wire.StorageID, blob storag
 	return upload, nil
 }
 
-// AdoptLostBlob is AdoptBlob without any request to the volumes, which need only be known.
+// AdoptLostBlob is AdoptBlob with mayShare, but without any request to the volumes, which need only be known.
 func (c *Client) AdoptLostBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef) (storageapi.Upload, error) {
-	upload, _, err := c.beginAdoption(ctx, user, blob, func(volume blobapi.VolumeID) error {
+	upload, _, err := c.beginAdoption(ctx, user, blob, true, func(volume blobapi.VolumeID) error {
 		if err := c.volumes.CheckAdoptable(volume); !errors.Is(err, wire.ErrNotFound) {
 			return err
 		}
@@ -71,17 +76,22 @@ func (c *Client) AdoptLostBlob(ctx context.Context, user wire.StorageID, blob st
 }
 
 // beginAdoption opens the upload of blob if checkVolume accepts each of its volumes.
-func (c *Client) beginAdoption(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, checkVolume func(blobapi.VolumeID) error) (*adoption, blobapi.Stamp, error) {
+func (c *Client) beginAdoption(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, mayShare bool,
+	checkVolume func(blobapi.VolumeID) error,
+) (*adoption, blobapi.Stamp, error) {
 	incarnation := c.getIncarnationOrder(user)
 	if incarnation == 0 || len(blob.Extents) == 0 {
 		return nil, blobapi.Stamp{}, ErrNotAdopted
 	}
-	upload := &adoption{client: c, user: user, description: storageapi.UploadDescription{ID: blob.Upload}}
-	// A retained record can share an upload with another record, and only one commit can take it.
-	if _, isTaken := c.adoptions.LoadOrStore(blob.Upload, upload); isTaken {
-		return nil, blobapi.Stamp{}, ErrNotAdopted
+	upload := &adoption{client: c, user: user, description: storageapi.UploadDescription{ID: blob.Upload}, ended: make(chan struct{})}
+	kind, timeout := storageapi.CommandAdoptUpload, time.Duration(0)
+	if mayShare && c.placement.GetClusterVersion() >= wire.ClusterVersion6 {
+		kind, timeout = storageapi.CommandAdoptSharedUpload, sharedAdoptionTimeout
 	}
-	stamp, err := upload.openUpload(ctx, blob.Extents, incarnation, checkVolume)
+	if err := upload.acquireUpload(ctx, timeout); err != nil {
+		return nil, blobapi.Stamp{}, err
+	}
+	stamp, err := upload.openUpload(ctx, kind, blob.Extents, incarnation, checkVolume)
 	if err != nil {
 		upload.Abort()
 		return nil, blobapi.Stamp{}, err
@@ -89,8 +99,28 @@ func (c *Client) beginAdoption(ctx context.Context, user wire.StorageID, blob st
 	return upload, stamp, nil
 }
 
+// acquireUpload waits for up to timeout until no other adoption has the upload. A renamed version or a retained record
+// shares its upload with another record, and each commit closes it.
+func (a *adoption) acquireUpload(ctx context.Context, timeout time.Duration) error {
+	for expired := time.After(timeout); ; {
+		other, isTaken := a.client.adoptions.LoadOrStore(a.description.ID, a)
+		if !isTaken {
+			return nil
+		}
+		select {
+		case <-other.(*adoption).ended:
+		case <-expired:
+			return ErrNotAdopted
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 // openUpload commits the adoption in the partition, and returns its stamp.
-func (a *adoption) openUpload(ctx context.Context, extents []blobapi.Extent, incarnation uint64, checkVolume func(blobapi.VolumeID) error) (blobapi.Stamp, error) {
+func (a *adoption) openUpload(ctx context.Context, kind storageapi.CommandKind, extents []blobapi.Extent, incarnation uint64,
+	checkVolume func(blobapi.VolumeID) error,
+) (blobapi.Stamp, error) {
 	c := a.client
 	for _, extent := range extents {
 		if err := c.retryAdoption(ctx, func() error { return checkVolume(extent.Volume) }); err != nil {
@@ -98,7 +128,7 @@ func (a *adoption) openUpload(ctx context.Context, extents []blobapi.Extent, inc
 		}
 		a.description.Volumes = append(a.description.Volumes, extent.Volume)
 	}
-	revision, err := a.runCommand(ctx, storageapi.CommandAdoptUpload)
+	revision, err := a.runCommand(ctx, kind)
 	if errors.Is(err, storageapi.ErrBlobUnavailable) {
 		err = ErrNotAdopted
 	} else if err == nil && c.getIncarnationOrder(a.user) != incarnation {
@@ -143,4 +173,8 @@ func (a *adoption) Describe() storageapi.UploadDescription { return a.descriptio
 func (a *adoption) MarkCommitted()                         { a.Abort() }
 
 // Abort leaves the upload open until it expires, because another attempt may have adopted it too.
-func (a *adoption) Abort() { a.client.adoptions.CompareAndDelete(a.description.ID, a) }
+func (a *adoption) Abort() {
+	if a.client.adoptions.CompareAndDelete(a.description.ID, a) {
+		close(a.ended)
+	}
+}

@@ -33,7 +33,7 @@ func (m *Merge) adoptBlobs(ctx context.Context, commit *storageapi.Commit, reusa
 		}
 	}
 	for _, blob := range adopted {
-		upload, err := m.Storage.AdoptBlob(ctx, commit.User, *blob)
+		upload, err := m.Storage.AdoptBlob(ctx, commit.User, *blob, false)
 		if upload != nil {
 			commit.Uploads = append(commit.Uploads, upload)
 		}

@@ -151,7 +151,7 @@ func (a *Applier) applyCommand(command *storageapi.Command, revision uint64) (st
 	case storageapi.CommandSetHold, storageapi.CommandReleaseHold:
 		return a.applyHold(command, revision)
 	case storageapi.CommandOpenUpload, storageapi.CommandRenewUpload, storageapi.CommandAbortUpload,
-		storageapi.CommandReportOrphan, storageapi.CommandForgetUpload, storageapi.CommandAdoptUpload:
+		storageapi.CommandReportOrphan, storageapi.CommandForgetUpload, storageapi.CommandAdoptUpload, storageapi.CommandAdoptSharedUpload:
 		return a.applyUploadCommand(command, revision)
 	case storageapi.CommandPinBlobs, storageapi.CommandRenewPin, storageapi.CommandUnpinBlobs:
 		return a.applyPin(command, revision), nil

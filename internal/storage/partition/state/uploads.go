@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -17,6 +19,10 @@ func (a *Applier) applyUploadCommand(command *storageapi.Command, revision uint6
 		return storageapi.StatusConditionFailed, err
 	}
 	isFenced, isKnown := a.transaction.GetUser(command.User).IsFenced(), upload.Phase != engine.UploadUnknown
+	isShared, err := a.isSharedAdoption(command, &upload)
+	if err != nil {
+		return 0, err
+	}
 	upload.AddVolumes(command.Upload.Volumes...)
 	switch kind := command.Kind; {
 	case kind == storageapi.CommandForgetUpload:
@@ -26,7 +32,7 @@ func (a *Applier) applyUploadCommand(command *storageapi.Command, revision uint6
 		}
 	case kind == storageapi.CommandOpenUpload && !isKnown:
 		upload.Phase = engine.UploadOpen
-	case kind == storageapi.CommandAdoptUpload && (!isKnown || upload.Phase == engine.UploadOpen):
+	case kind.IsAdoption() && (!isKnown || upload.Phase == engine.UploadOpen || isShared):
 		upload.Phase, upload.IsAdopted = engine.UploadOpen, true
 	case kind == storageapi.CommandAbortUpload && upload.Phase == engine.UploadOpen && upload.IsAdopted && !isFenced:
 		// The next attempt at an interrupted restore needs the chunks. If there is none, a sweep finds them.
@@ -38,7 +44,7 @@ func (a *Applier) applyUploadCommand(command *storageapi.Command, revision uint6
 	}
 	a.transaction.PutUpload(command.User, command.Upload.ID, revision, &upload)
 	needsOpenUpload := command.Kind == storageapi.CommandOpenUpload || command.Kind == storageapi.CommandRenewUpload ||
-		command.Kind == storageapi.CommandAdoptUpload
+		command.Kind.IsAdoption()
 	switch {
 	case needsOpenUpload && isFenced:
 		return storageapi.StatusErased, nil
@@ -47,6 +53,15 @@ func (a *Applier) applyUploadCommand(command *storageapi.Command, revision uint6
 	default:
 		return storageapi.StatusOK, nil
 	}
+}
+
+// isSharedAdoption reports whether command may open upload again. No upload to which a record refers has been declared dead.
+func (a *Applier) isSharedAdoption(command *storageapi.Command, upload *engine.Upload) (bool, error) {
+	if command.Kind != storageapi.CommandAdoptSharedUpload || upload.Phase != engine.UploadOwned || !upload.IsAdopted {
+		return false, nil
+	}
+	owner, err := a.transaction.Get(command.User, upload.Owner)
+	return slices.ContainsFunc(owner.Blobs, func(blob storageapi.BlobRef) bool { return blob.Upload == command.Upload.ID }), err
 }
 
 // checkUploads requires that each upload is open, so none of its chunks has been deleted.
