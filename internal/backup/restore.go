@@ -232,6 +232,9 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		} else if request.Rollback {
 			return r.setRollbackFields(task)
 		}
+		if lineage, err := r.Cluster.GetLineage(task.Partition); err == nil && !task.IsLost {
+			task.Lineage, task.PreviousCreateID = lineage, r.job.PreviousCreateID
+		}
 		return nil
 	}})
 }

@@ -67,14 +67,7 @@ func (r *jobRun) setRollbackFields(task *Task) (err error) {
 
 // rollBackUsers runs a TaskRestore with IsRollback for the first users of entry. It restores before
 // it deletes, so that a renamed object is never absent under both names.
-func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task Task, entry layers.Entry) (layers.RestoreResult, error) {
-	if entry.IsUnavailable { // Its copies are older than the source, so writes from before that would be reverted.
-		return layers.RestoreResult{Range: entry.Range, IncompleteRanges: []wire.Range{entry.Range}}, nil
-	}
-	index, err := reader.ReadRestorableIndex(ctx, entry)
-	if err != nil {
-		return layers.RestoreResult{}, err
-	}
+func (w *Worker) rollBackUsers(ctx context.Context, reader *layers.Reader, task Task, entry layers.Entry, index layers.Index) (_ layers.RestoreResult, err error) {
 	comparison := layers.Comparison{Lineage: task.Lineage, LastCreateID: task.PreviousCreateID, StartIndex: task.StartIndex}
 	if comparison.DueObjects, err = w.listDueObjects(ctx, task.Partition); err != nil {
 		return layers.RestoreResult{}, err

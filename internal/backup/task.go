@@ -125,11 +125,12 @@ type Task struct {
 	// excludedNode, unless zero, must not run the task.
 	excludedNode wire.NodeID
 	// The worker sets these for its imports, as in export.ImportOptions.
-	fillRevision storageapi.Revision
-	includeUser  func(wire.StorageID) bool
-	startedAt    time.Time
-	locateBlobs  func() storageclient.BlobLocations
-	target       export.Target
+	fillRevision  storageapi.Revision
+	includeUser   func(wire.StorageID) bool
+	startedAt     time.Time
+	skipsRetained bool
+	locateBlobs   func() storageclient.BlobLocations
+	target        export.Target
 	// lostSpans are those of target when a restore of served users began.
 	lostSpans          storageapi.SpanSet
 	reportIncomplete   func(storageapi.ObjectAddress)
@@ -330,15 +331,25 @@ func (w *Worker) restoreUsers(ctx context.Context, files *taskRepository, task T
 	}
 	reader := w.newRestoreReader(files)
 	reader.OmitsDamagedSpans, reader.Users = task.Overwrite, task.RepairedUsers
-	var restored layers.RestoreResult
-	var err error
-	if task.IsRollback {
-		restored, err = w.rollBackUsers(ctx, reader, task, entries[0])
-	} else {
-		restored, err = reader.Restore(ctx, entries[0], task.TimeLimit, w.newImporter(task, entries[0].Range))
-	}
+	restored, err := w.restoreEntry(ctx, reader, task, entries[0])
 	restored.IncompleteRanges = wire.SubtractRanges(restored.IncompleteRanges, task.listUnselected())
 	return describeRestore(restored, reader), err
+}
+
+func (w *Worker) restoreEntry(ctx context.Context, reader *layers.Reader, task Task, entry layers.Entry) (layers.RestoreResult, error) {
+	if task.IsRollback && entry.IsUnavailable { // Its copies are older than the source, so writes from before that would be reverted.
+		return layers.RestoreResult{Range: entry.Range, IncompleteRanges: []wire.Range{entry.Range}}, nil
+	}
+	index, err := reader.ReadRestorableIndex(ctx, entry)
+	if err != nil {
+		return layers.RestoreResult{}, err
+	}
+	isWithinLog := task.DryRun || index.LogIndex <= task.StartIndex
+	task.skipsRetained = task.PreviousCreateID != "" && isWithinLog && index.IsOfHistory(task.Lineage, task.PreviousCreateID)
+	if task.IsRollback {
+		return w.rollBackUsers(ctx, reader, task, entry, index)
+	}
+	return reader.RestoreIndex(ctx, index, task.TimeLimit, w.newImporter(task, entry.Range))
 }
 
 // listUnselected returns the users whom RepairedUsers excludes.
@@ -387,7 +398,7 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 		Overwrite: task.Overwrite, RemovesObjects: task.IsRollback, DryRun: task.DryRun, BackupTime: task.BackupTime, HasUnsweptUsers: task.HasUnsweptUsers,
 		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
 		Target: task.target, StartIndex: task.StartIndex, LocateBlobs: task.locateBlobs, LostSpans: task.lostSpans, ReportIncomplete: task.reportIncomplete,
-		FindDeletion: task.findDeletion, ReportAddedVersion: task.reportAddedVersion,
+		SkipsRetained: task.skipsRetained, FindDeletion: task.findDeletion, ReportAddedVersion: task.reportAddedVersion,
 	})
 	// A leader accepts no commits from other storage nodes. That stops an import
 	// on a node that was paused while another node finished the task.

@@ -188,15 +188,15 @@ func (b *bucket) addVersion(v version, isHeld bool) {
 
 // expireVersions applies the rules of docs/guide/lifecycle.md. Every version of b still existed at previous.
 // The expired ones become heldVersions.
-func (b *bucket) expireVersions(r rule, previous, now time.Time) {
+func (b *bucket) expireVersions(r rule, graceEnd, previous, now time.Time) {
 	const isHeld = true
 	hasExpired := func(v version, isCurrent bool) bool {
 		expiry := r.getExpiry(v, isCurrent)
-		return !expiry.IsZero() && !expiry.After(now) && !b.graceEnd.After(now)
+		return !expiry.IsZero() && !expiry.After(now) && !graceEnd.After(now)
 	}
 	for _, key := range b.listKeys() {
 		if current := b.getCurrentVersion(key); current != nil && hasExpired(*current, true) {
-			expiredAt := getLaterTime(r.getExpiry(*current, true), getLaterTime(previous, b.graceEnd))
+			expiredAt := getLaterTime(r.getExpiry(*current, true), getLaterTime(previous, graceEnd))
 			b.addVersion(version{key: key, isExpiryMarker: true, writtenAt: expiredAt, writeNumber: -current.writeNumber}, isHeld)
 		}
 		if len(b.objects[key]) == 0 {

@@ -83,7 +83,13 @@ type backup struct {
 	id                string
 	isPartial         bool
 	incarnationNumber int
-	buckets           map[string]*bucket
+	// historyNumber is that of the model when the backup was made.
+	historyNumber int
+	// gaps says, by user ID, whether the backup lacks a record or a write. isAmbiguous means that it depends
+	// on unreclaimed versions whether it has the previous copy of some user.
+	gaps        map[string]outcome
+	isAmbiguous bool
+	buckets     map[string]*bucket
 	// blobs holds the write number of each version whose blob a restore can repair.
 	blobs map[int]bool
 	// unreclaimedBlobs holds those that it has only if storage had not freed them yet.
@@ -116,6 +122,10 @@ type model struct {
 	maxMovesPerNode            int
 
 	incarnation, unmountedIncarnation incarnation
+	// historyNumber grows with each recovery of the key service.
+	historyNumber int
+	// defaultRuleGraceEnd follows the last re-creation of the partitions by restoreGracePeriod.
+	defaultRuleGraceEnd time.Time
 	// areRecordsLost holds from the loss of every partition until a restore has finished.
 	areRecordsLost bool
 	// interruptedBackupIDs holds the backup of each restore that was interrupted meanwhile.
@@ -157,7 +167,11 @@ func (m *model) advanceTime(now time.Time) {
 			}
 		}
 		unexpired := u.clone()
-		u.expireVersions(m.getEffectiveSettings(u.bucket).rule, previous, now)
+		graceEnd := u.graceEnd
+		if u.rule == (rule{}) {
+			graceEnd = getLaterTime(graceEnd, m.defaultRuleGraceEnd)
+		}
+		u.expireVersions(m.getEffectiveSettings(u.bucket).rule, graceEnd, previous, now)
 		for key := range unexpired.objects {
 			if !u.hasSameObject(unexpired, key) {
 				u.rewrittenKeys[key] = true
@@ -210,6 +224,16 @@ func (m *model) changeBlobStates(from, to blobState) {
 	}
 }
 
+// beginHistory follows a recovery of the key service. Only the stored times keep the grace period of the default rule.
+func (m *model) beginHistory() {
+	for _, u := range m.listUsers(func(u *user) bool { return u.rule == rule{} && m.defaults.rule != rule{} }) {
+		for _, v := range u.listVersions() {
+			v.earliestExpiry = getLaterTime(v.earliestExpiry, m.defaultRuleGraceEnd)
+		}
+	}
+	m.historyNumber, m.defaultRuleGraceEnd = m.historyNumber+1, time.Time{}
+}
+
 func (m *model) rebuildController() {
 	m.unlocatedBlobs = map[int]bool{}
 	for _, v := range m.listAllBlobs() {
@@ -250,16 +274,28 @@ func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expecte
 		previous = m.backups[len(m.backups)-1]
 	}
 	created := backup{incarnationNumber: m.incarnation.number, buckets: map[string]*bucket{}, blobs: map[int]bool{}, omissions: map[string]outcome{}}
+	created.historyNumber, created.gaps = m.historyNumber, map[string]outcome{}
 	isOmitted := func(v version) bool {
 		return (isUnreadable(v) || isUnavailable(v)) && !previous.blobs[v.getBlobNumber()]
 	}
 	isDeferred := func(v version) bool { return isOmitted(v) && isUnavailable(v) }
 	for _, u := range m.listUsers((*user).isLive) {
+		deferral, previousGaps := u.getOmissionOutcome(isDeferred), previous.gaps[u.id]
+		if previous.id == "" {
+			previousGaps = mustFail
+		}
+		expected, created.gaps[u.id] = max(expected, deferral), u.getOmissionOutcome(isOmitted)
+		if deferral == mustFail && previousGaps == mustSucceed {
+			created.buckets[u.id] = previous.getBucket(u).clone()
+			for _, v := range created.buckets[u.id].listBlobs() {
+				created.blobs[v.getBlobNumber()] = true
+			}
+			continue
+		}
+		created.isAmbiguous = created.isAmbiguous || deferral != mustSucceed && previousGaps != mustFail
 		saved := u.clone()
 		for key, versions := range u.objects {
-			if slices.ContainsFunc(versions, isDeferred) {
-				saved.objects[key] = slices.Clone(previous.getBucket(u).objects[key])
-			} else if isOmitted(versions[len(versions)-1]) {
+			if isOmitted(versions[len(versions)-1]) {
 				saved.objects[key] = nil
 			}
 			saved.removeVersions(key, false, isOmitted)
@@ -274,13 +310,7 @@ func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expecte
 		for _, v := range u.unreclaimed {
 			created.unreclaimedBlobs = append(created.unreclaimedBlobs, v.getBlobNumber())
 		}
-		created.buckets[u.id] = saved
-		// A restore only warns of the objects that were unavailable.
-		created.omissions[u.id] = u.getOmissionOutcome(func(v version) bool { return isOmitted(v) && !isUnavailable(v) })
-		deferral := u.getOmissionOutcome(isDeferred)
-		// The previous copy of such an object may be the record of its loss.
-		created.omissions[u.id] = max(created.omissions[u.id], min(deferral, previous.omissions[u.id], mayFail))
-		expected = max(expected, deferral)
+		created.buckets[u.id], created.omissions[u.id] = saved, created.gaps[u.id]
 	}
 	return created, expected
 }
@@ -338,7 +368,7 @@ func (m *model) restoreBucket(u *user, source backup, options restoreOptions) {
 	}
 	if options.prefix != "" {
 		u.unreclaimed = append(u.unreclaimed, restored.heldVersions...)
-	} else if !options.isLostOnly {
+	} else if !options.isLostOnly && (source.incarnationNumber != m.incarnation.number || source.historyNumber != m.historyNumber) {
 		b.heldVersions = append(b.heldVersions, restored.heldVersions...)
 	}
 	for _, v := range b.listUnreadableBlobs() {

@@ -122,6 +122,7 @@ func (r *run) recoverKeyService() {
 }
 
 func (r *run) recoverKeyNode(node *harness.Node, command string) {
+	r.beginHistory()
 	r.removeDirectories(node.DataDirectory)
 	r.requireExitCode(command, r.tryCLI(command+" --data-dir "+node.DataDirectory, listSealArguments(node)...), 0)
 }

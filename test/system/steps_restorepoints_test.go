@@ -20,7 +20,7 @@ var restorePointSteps = []step{
 			u, options := r.chooseUser((*user).isServed), restoreOptions{overwrites: r.random.IntN(2) == 0}
 			r.putObject(u)
 			r.deleteObject(u)
-			r.restoreUsers(backup{id: "--at latest", buckets: point.buckets}, []*user{u}, options, "--user", u.id)
+			r.restoreUsers(backup{id: "--at latest", buckets: point.buckets, incarnationNumber: point.incarnationNumber, historyNumber: point.historyNumber}, []*user{u}, options, "--user", u.id)
 		}},
 	{name: "roll back to a restore point", weight: 3, commands: []string{"backup restore --rollback"}, conditions: canWriteRestorePoint,
 		execute: func(r *run) {

@@ -83,7 +83,11 @@ var restoreSteps = []step{
 func isFilling(r *run) bool { return len(r.interruptedBackupIDs) > 0 }
 
 func (r *run) chooseBackup() backup {
-	return chooseOne(r, r.backups[len(r.backups)-1], chooseOne(r, r.backups...))
+	chosen := chooseOne(r, r.backups[len(r.backups)-1], chooseOne(r, r.backups...))
+	if index := slices.IndexFunc(r.backups, func(b backup) bool { return !b.isAmbiguous }); chosen.isAmbiguous && index >= 0 {
+		return r.backups[index]
+	}
+	return chosen
 }
 
 func (o restoreOptions) formatCommand(b backup) string {
@@ -238,6 +242,9 @@ func (r *run) stallRepository(readCount int64) (stalled <-chan struct{}, resume 
 // job waits for the repository, unless the job ends first. It returns whether it ended the job.
 func (r *run) restoreRecords(interrupt func() bool) {
 	b, options := r.chooseBackup(), restoreOptions{isLostOnly: r.random.IntN(3) > 0}
+	if len(r.interruptedBackupIDs) == 0 {
+		r.defaultRuleGraceEnd = r.now.Add(restoreGracePeriod)
+	}
 	var stalled <-chan struct{}
 	resume := func() {}
 	if interrupt != nil {

@@ -37,6 +37,9 @@ type ImportOptions struct {
 	Overwrite bool
 	// RemovesObjects, with Overwrite, deletes an object of which the source has only a deletion, or only expired versions.
 	RemovesObjects bool
+	// SkipsRetained means that the source is an earlier state of the partition's own log. A retained record that the
+	// partition lacks was then deleted after the release of its hold, and must not return under a later one.
+	SkipsRetained bool
 	// BackupTime is when the source was copied, or earlier. What had expired by then stays expired.
 	BackupTime time.Time
 	// StartTime is when the restore began: the time of the call by default.
@@ -136,6 +139,9 @@ func (im *importer) addSummary(counted ImportSummary) {
 }
 
 func (im *importer) importItem(ctx context.Context, item *Item) error {
+	if im.options.SkipsRetained && item.Kind == KindRecord && storageapi.IsRetainedKey(item.Record.Key) {
+		return ctx.Err()
+	}
 	if item.Record.Deleted && im.options.RemovesObjects {
 		_, err := im.selectObject(ctx, item)
 		return err

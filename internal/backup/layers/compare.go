@@ -71,10 +71,15 @@ func digestVersion(record *storageapi.Record) Digest {
 	return sha256.Sum256(append(wire.AppendBytes(nil, record.Meta), record.Value...))
 }
 
+// IsOfHistory reports whether x was copied from the log of a partition with lineage, whose cluster last began the backup lastCreateID.
+func (x *Index) IsOfHistory(lineage Lineage, lastCreateID string) bool {
+	return x.Lineage == lineage && x.JobID <= lastCreateID
+}
+
 // CompareWithView compares the first users of index with view.
 // If the two have one history, it reads only the records of view that have changed since index.
 func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.View, comparison Comparison) (Difference, error) {
-	hasOnlyChanges := index.Lineage == comparison.Lineage && index.JobID <= comparison.LastCreateID && view.KnowsChangesSince(index.LogIndex)
+	hasOnlyChanges := index.IsOfHistory(comparison.Lineage, comparison.LastCreateID) && view.KnowsChangesSince(index.LogIndex)
 	if hasOnlyChanges {
 		view = view.SelectChanges(index.LogIndex)
 	}

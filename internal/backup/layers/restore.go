@@ -62,7 +62,12 @@ func (r *Reader) Restore(ctx context.Context, entry Entry, timeLimit time.Durati
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	return r.restoreElements(ctx, r.mergeStampedRecords(ctx, index, entry.Range, false), entry.Range, index.LostSpans, timeLimit, importItems)
+	return r.RestoreIndex(ctx, index, timeLimit, importItems)
+}
+
+// RestoreIndex is Restore for a result of ReadRestorableIndex.
+func (r *Reader) RestoreIndex(ctx context.Context, index Index, timeLimit time.Duration, importItems ImportFunc) (RestoreResult, error) {
+	return r.restoreElements(ctx, r.mergeStampedRecords(ctx, index, index.Range, false), index.Range, index.LostSpans, timeLimit, importItems)
 }
 
 func (r *Reader) restoreElements(ctx context.Context, elements iter.Seq2[element, error], users wire.Range, lostSpans storageapi.SpanSet,

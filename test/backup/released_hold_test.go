@@ -1,0 +1,33 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+func TestRestoreUnderANewHoldBringsBackNoVersionOfAReleasedOne(t *testing.T) {
+	t.Parallel()
+	d := startDataset(t, "", 1)
+	userID := d.userIDs[0]
+	d.RunCLI("hold", "set", userID)
+	d.putObject(userID, "note-0", noteBytes)
+	d.requireHeldKeys(userID, "note-0")
+	backup := d.createBackup()
+	d.RunCLI("hold", "release", userID, "--yes")
+	// Storage frees the released version at a time of its own, and a new hold would keep it.
+	harness.WaitUntil(t, "the released version is freed", func() error {
+		d.RunCLI("hold", "set", userID)
+		for version, err := range d.Client.ListHeldVersions(t.Context(), userID) {
+			d.RunCLI("hold", "release", userID, "--yes")
+			time.Sleep(time.Second)
+			return cmp.Or(err, fmt.Errorf("version %q is still kept", version.Key))
+		}
+		return nil
+	})
+	d.runJob("restore", backup.ID, "--user", userID, "--yes")
+	d.requireHeldKeys(userID)
+}
