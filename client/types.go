@@ -104,7 +104,7 @@ type DrainRequest = adminapi.DrainRequest
 // RemoveRequest is the body of POST nodes/remove.
 type RemoveRequest = adminapi.RemoveRequest
 
-// CriticalDomain is a zone or host without which the key service or a partition has no majority.
+// CriticalDomain is a zone or host without which the key service, a partition or a volume has no majority.
 type CriticalDomain = adminapi.CriticalDomain
 
 // SafeToStopRequest is the body of POST nodes/safe-to-stop.

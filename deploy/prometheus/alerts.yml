@@ -272,6 +272,14 @@ groups:
           summary: "{{ $value }} partitions have a majority of their replicas in one {{ $labels.domain }}."
           runbook: "shredstore status names it. Add or restart storage nodes so that three zones and hosts have space; the replicas then move by themselves."
 
+      - alert: ShredstoreVolumeMajorityInOneDomain
+        expr: shredstore_volumes_with_majority_in_one_domain > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} volumes have a majority of their replicas in one {{ $labels.domain }}, whose loss can lose large objects."
+          runbook: "shredstore status names it. Give three zones and hosts blob disks with space; the replicas then move by themselves."
+
       - alert: ShredstoreNodeDown
         expr: shredstore_cluster_node_up == 0 unless on (node) shredstore_cluster_node_in_maintenance == 1
         for: 10m

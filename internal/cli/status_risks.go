@@ -42,6 +42,10 @@ func printCriticalDomains(output io.Writer, domains []client.CriticalDomain) {
 			fmt.Fprintf(output, "Replica majority:\t%d partitions depend on %s %s; its loss would make them unavailable, and can lose their latest writes\n",
 				domain.PartitionCount, domain.Kind, domain.Name)
 		}
+		if domain.VolumeCount > 0 {
+			fmt.Fprintf(output, "Replica majority:\t%d volumes depend on %s %s; its loss would make them unavailable, and can lose their latest chunks\n",
+				domain.VolumeCount, domain.Kind, domain.Name)
+		}
 	}
 	if len(domains) > maxLineCount {
 		fmt.Fprintf(output, "Other critical domains:\t%d; --json lists all\n", len(domains)-maxLineCount)

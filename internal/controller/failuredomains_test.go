@@ -38,7 +38,7 @@ func TestDomainIsCriticalIfTheRestIsNoMajority(t *testing.T) {
 		partition := new(topology.Partition)
 		partition.Voters = addNodes(test.replicaZones, "123")
 		records.Partitions = append(records.Partitions, partition)
-		if actual := listCriticalDomains(records, addNodes(test.keyZones, test.keyHosts)); !slices.Equal(actual, test.expected) {
+		if actual := listCriticalDomains(records, addNodes(test.keyZones, test.keyHosts), nil); !slices.Equal(actual, test.expected) {
 			t.Errorf("%+v: critical domains = %+v", test, actual)
 		}
 	}

@@ -41,7 +41,7 @@ func (c metricsCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		leaderGauge, partitionsGauge, underReplicatedGauge, unavailableGauge, movingGauge, missingReplicasGauge, returnedGauge,
 		nodeUpGauge, maintenanceGauge, nodeSlowGauge, diskGauge, diskFreeGauge, backupAgeGauge, recoveryPointGauge,
-		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge, backupUnprunedGauge, keyMajorityGauge, partitionMajorityGauge,
+		backupFailedGauge, backupDamagedGauge, backupIncompleteGauge, backupUnprunedGauge, keyMajorityGauge, partitionMajorityGauge, volumeMajorityGauge,
 	} {
 		descriptions <- description
 	}

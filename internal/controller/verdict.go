@@ -60,6 +60,8 @@ func (p *problemList) addDataProblems(status *adminapi.ClusterStatus) {
 	p.addIf(status.Volumes.Open == 0, adminapi.VerdictCritical, "no volume is open for large objects")
 	p.addCount(status.Partitions.UnderReplicated, adminapi.VerdictDegraded, "under-replicated partitions")
 	p.addCount(status.Volumes.UnderReplicated, adminapi.VerdictDegraded, "under-replicated volumes")
+	p.addCount(countEndangeredVolumes(status, adminapi.DomainZone), adminapi.VerdictDegraded, "volumes with a majority in one zone")
+	p.addCount(countEndangeredVolumes(status, adminapi.DomainHost), adminapi.VerdictDegraded, "volumes with a majority on one host")
 	p.addCount(int(status.Volumes.DamagedChunks), adminapi.VerdictDegraded, "damaged copies of chunks")
 	p.addCount(status.ReturnedReplicas, adminapi.VerdictDegraded, "returned replicas that await a decision")
 	p.addCount(status.PartitionsWithMissingReplicas, adminapi.VerdictDegraded, "partitions that wait for lost replicas")

@@ -140,7 +140,7 @@ const (
 	DomainHost = "host"
 )
 
-// CriticalDomain is a zone or host without which the key service or a partition has no majority.
+// CriticalDomain is a zone or host without which the key service, a partition or a volume has no majority.
 type CriticalDomain struct {
 	// Kind is DomainZone or DomainHost.
 	Kind string `json:"kind"`
@@ -149,6 +149,8 @@ type CriticalDomain struct {
 	KeyNodeCount int `json:"key_node_count,omitempty"`
 	// PartitionCount counts the partitions whose other replicas are no majority.
 	PartitionCount int `json:"partition_count,omitempty"`
+	// VolumeCount counts the volumes whose other replicas are no majority.
+	VolumeCount int `json:"volume_count,omitempty"`
 }
 
 // DrainRequest is the body of POST nodes/drain.

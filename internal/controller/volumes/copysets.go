@@ -20,8 +20,9 @@ const (
 
 // copyset is a set of nodes that holds all replicas of at least one volume.
 type copyset struct {
-	nodes       copysetKey
-	volumeCount int
+	nodes copysetKey
+	// volumeCount includes idleCount.
+	volumeCount, idleCount int
 }
 
 // copysetKey is sorted, and holds zero for a vacant slot.
@@ -33,15 +34,19 @@ type copysetIndex struct {
 	byNode map[wire.NodeID][]*copyset
 }
 
-// setMembers enters the volume in the copyset of members, or in none if all are nil.
-func (x *copysetIndex) setMembers(track *volumeTrack, members [blobapi.ReplicaCount]*diskModel) {
-	var key copysetKey
+func buildCopysetKey(members [blobapi.ReplicaCount]*diskModel) (key copysetKey) {
 	for slot, member := range members {
 		if member != nil {
 			key[slot] = member.Node
 		}
 	}
 	slices.Sort(key[:])
+	return key
+}
+
+// setMembers enters the volume in the copyset of members, or in none if all are nil.
+func (x *copysetIndex) setMembers(track *volumeTrack, members [blobapi.ReplicaCount]*diskModel) {
+	key := buildCopysetKey(members)
 	if track.copyset != nil && track.copyset.nodes == key {
 		return
 	}

@@ -48,6 +48,8 @@
 //     the node needs no restart. Otherwise restore or delete the objects that "damage list" names. The count ends
 //     once no object refers to the volume.
 //   - Volume zones: volumes have several replicas in one zone. Bring the other zones back, or add space to them.
+//   - Replica majority: volumes have a majority in one zone or on one host, which can alone acknowledge a chunk. This
+//     counts even if no other zone has blob disks. Give three zones and hosts blob disks with space.
 //   - Deferred repair: volumes wait for the end of a large outage. Bring the nodes back, or remove them.
 //   - Blocked repair: no other node has space beyond the reserve for uploads. Add disks or nodes.
 //   - Delayed repair: a disk is missing. The copy starts after the repair delay, if any replica works. Bring the disk

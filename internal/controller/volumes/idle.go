@@ -68,6 +68,9 @@ func (t *Tracker) activateVolume(track *volumeTrack) {
 // accountIdleVolume adds track to the sums if sign is 1, and removes it if sign is -1.
 func (t *Tracker) accountIdleVolume(track *volumeTrack, sign int) {
 	t.idle.add(sign, track.bytes)
+	if track.copyset != nil {
+		track.copyset.idleCount += sign
+	}
 	for _, member := range track.record.Members {
 		if member != 0 {
 			t.disks[member].idle.add(sign, track.bytes)

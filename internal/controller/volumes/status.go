@@ -17,6 +17,9 @@ type Assessment struct {
 	Disks map[wire.NodeID][]adminapi.DiskStatus
 	// ReplicaCounts holds the replicas that must move or be handed off before a node is drained.
 	ReplicaCounts map[wire.NodeID]int
+	// VolumeCountsByNodes counts the volumes that are not lost by the nodes of their members, with zero for a vacant
+	// slot. A move counts only once it has finished.
+	VolumeCountsByNodes map[[blobapi.ReplicaCount]wire.NodeID]int
 	// Lost holds the volumes that Counts.Lost counts.
 	Lost []*Record
 	// EmptyIncomplete holds the volumes that Counts.Incomplete counts, and whose members have no chunk.
@@ -34,8 +37,13 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 	m := t.buildModel(cluster, since, now)
 	a := &Assessment{
 		Disks: map[wire.NodeID][]adminapi.DiskStatus{}, ReplicaCounts: map[wire.NodeID]int{},
-		model: m, unmerged: map[wire.NodeID][]blobapi.VolumeID{},
+		model: m, unmerged: map[wire.NodeID][]blobapi.VolumeID{}, VolumeCountsByNodes: map[[blobapi.ReplicaCount]wire.NodeID]int{},
 		Counts: adminapi.VolumeCounts{Total: m.total.count, StoredBytes: uint64(t.idle.bytes)},
+	}
+	for key, set := range t.copysets.byKey {
+		if set.idleCount > 0 {
+			a.VolumeCountsByNodes[key] = set.idleCount
+		}
 	}
 	for _, v := range m.volumes {
 		a.countVolume(m, v)
@@ -93,6 +101,7 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 		return
 	}
 	a.Counts.StoredBytes += uint64(v.bytes)
+	a.VolumeCountsByNodes[buildCopysetKey(v.members)]++
 	count(&a.Counts.Open, v.State == blobapi.VolumeOpen)
 	withoutFiles := v.getSlotsWithoutFiles()
 	isUnderReplicated := (v.current&^v.getDamagedSlots()&^withoutFiles).Count() < m.replicaCount || v.hasSharedNode()
