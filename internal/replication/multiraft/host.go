@@ -47,6 +47,8 @@ type Host struct {
 	appendedEntryCount, syncedBytes atomic.Uint64
 	retentionRequests               chan struct{}
 	snapshotSlots                   chan struct{}
+	// lastSuspectSegment is the segment that was active when damage was last found, or zero.
+	lastSuspectSegment atomic.Uint32
 
 	// failure is cancelled with the cause that Err returns.
 	failure context.Context
@@ -127,6 +129,7 @@ func (h *Host) run(ctx context.Context) {
 	defer close(h.stopped)
 	var retention sync.WaitGroup
 	retention.Go(func() { h.runRetention(ctx) })
+	retention.Go(func() { h.runLogVerification(ctx) })
 	h.clock.run(ctx, h.tick)
 	if err := h.Err(); err != nil {
 		h.config.Logger.Error("raft host failed", "error", err)
@@ -152,6 +155,7 @@ func (h *Host) run(ctx context.Context) {
 // it returns.
 func (h *Host) Close() (err error) {
 	h.closeOnce.Do(func() {
+		h.waitForSuspectSegments()
 		h.cancel()
 		<-h.stopped
 		if h.config.Metrics != nil {

@@ -22,8 +22,9 @@ const (
 // is due to be retired.
 func (h *Host) getRetentionLimits() (limits core.RetentionLimits, active wal.SegmentID, isExceeded bool) {
 	first, active := h.log.GetReplayRange()
+	suspect := wal.SegmentID(h.lastSuspectSegment.Load())
 	getLimit := func(retainedBytes int64) wal.SegmentID {
-		return wal.SegmentID(max(int64(active)+1-max(retainedBytes/h.config.SegmentBytes, 1), 0))
+		return max(wal.SegmentID(max(int64(active)+1-max(retainedBytes/h.config.SegmentBytes, 1), 0)), min(suspect+1, active))
 	}
 	limits = core.RetentionLimits{
 		Soft: getLimit(h.config.MaxRetainedBytes / softRetentionDivisor),
@@ -32,7 +33,7 @@ func (h *Host) getRetentionLimits() (limits core.RetentionLimits, active wal.Seg
 	if !h.config.StoresValues {
 		limits.SnapshotBytesPerSegment = h.config.SegmentBytes
 	}
-	return limits, active, first < limits.Soft
+	return limits, active, first < limits.Soft || first <= suspect
 }
 
 func (h *Host) requestRetention() {
@@ -65,6 +66,7 @@ func (h *Host) runRetention(ctx context.Context) {
 // retireSegments retires what no group needs, and asks the groups that still
 // need old segments to release them.
 func (h *Host) retireSegments() error {
+	h.log.EndSegment(wal.SegmentID(h.lastSuspectSegment.Load()))
 	// A group that is created after this point writes to active or later.
 	limits, oldestNeeded, _ := h.getRetentionLimits()
 	h.mutex.Lock()

@@ -148,6 +148,8 @@ type batchQueue struct {
 	sequence uint64
 	// endOffset follows the newest batch that accepts no more records.
 	endOffset int
+	// isSegmentEnded makes the next batch start a segment.
+	isSegmentEnded bool
 }
 
 // reserve returns a batch that has room for a record of recordBytes.
@@ -156,15 +158,15 @@ func (q *batchQueue) reserve(recordBytes int) *batch {
 	if len(q.batches) > 0 {
 		last := q.batches[len(q.batches)-1]
 		length := len(last.buffer) + required
-		if length <= maxBatchBytes && int64(q.endOffset+length) <= q.segmentBytes {
+		if !q.isSegmentEnded && length <= maxBatchBytes && int64(q.endOffset+length) <= q.segmentBytes {
 			return last
 		}
 		last.isFull = true
 		q.endOffset += last.getPaddedBytes()
 	}
-	if q.endOffset > 0 && int64(q.endOffset+batchHeaderBytes+required) > q.segmentBytes {
+	if q.isSegmentEnded || (q.endOffset > 0 && int64(q.endOffset+batchHeaderBytes+required) > q.segmentBytes) {
 		q.segment++
-		q.endOffset = 0
+		q.endOffset, q.isSegmentEnded = 0, false
 	}
 	q.sequence++
 	created := q.allocateBatch()

@@ -39,6 +39,9 @@
 // segment or manifest. An unreadable last batch is skipped, and restricts the node's votes. When a write fails, as on
 // a full disk, the log zeroes that batch's header so that it restricts nothing.
 //
+// Damage that is found while the log is open does not fail the next Open, provided that its segment is retired first.
+// EndSegment allows that for the active one.
+//
 // After 200 ms without writes, and on a clean stop, the log writes an empty batch, so that damage to the last records
 // also leaves a gap. The loss of whole batches at the end of the log looks like a rollback and is handled as one.
 package wal

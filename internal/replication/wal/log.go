@@ -200,6 +200,17 @@ func (l *Log) GetReplayRange() (first, active SegmentID) {
 	return first, l.queue.segment
 }
 
+// EndSegment starts the next segment if id is the active one, so that id can be retired.
+func (l *Log) EndSegment(id SegmentID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.err == nil && l.queue.segment == id {
+		l.queue.isSegmentEnded = true
+		l.queue.reserve(0)
+		l.signalWriter()
+	}
+}
+
 // RetireBefore syncs the log and then durably excludes the segments before id
 // from replay. id must not exceed the active segment.
 func (l *Log) RetireBefore(id SegmentID) error {

@@ -132,10 +132,14 @@ func (s *segmentSet) setFirstSequence(id SegmentID, sequence uint64) {
 	s.files[id].firstSequence = sequence
 }
 
+// getFirstSequence returns zero unless the segment exists, and has been replayed or started.
 func (s *segmentSet) getFirstSequence(id SegmentID) uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.files[id].firstSequence
+	if file := s.files[id]; file != nil {
+		return file.firstSequence
+	}
+	return 0
 }
 
 // create durably adds a segment and opens it for writing. isPreloaded applies to a file that is not recycled.

@@ -192,7 +192,8 @@
 // A node responds to faults as follows:
 //
 //   - A value fails its checksum, or its file is missing. The read is answered from a peer, the local copy is
-//     replaced, and a scrub starts.
+//     replaced, and a scrub starts. If a restart would replay the damaged part of the log, the node flushes and retires
+//     that part, and a clean stop waits for this. A scrub also verifies the rest of the replayed log.
 //   - No replica has an intact copy of a value. The read fails and a scrub starts. The verdict is then critical until
 //     a scrub finds no such value.
 //   - Damage that nobody reads. A scrub verifies every value about once a day, and the leader looks up every chunk in

@@ -134,7 +134,7 @@ func (s *Server) CountDamagedRecords() int { return s.scrubber.GetDamagedCount()
 func (s *Server) newScrubber() *maintenance.Scrubber {
 	return maintenance.NewScrubber(maintenance.ScrubConfig{
 		Engine: s.engine, FS: s.config.FS, Directory: s.config.Directory, Logger: s.config.Logger,
-		Interval: s.config.ScrubInterval, MinDelay: s.config.ReclaimInterval, VerifyPage: s.verifyPage,
+		Interval: s.config.ScrubInterval, MinDelay: s.config.ReclaimInterval, VerifyPage: s.verifyPage, VerifyLog: func() { s.host.VerifyLog() },
 		DamagedRecords: s.metrics.damagedRecords, FinishedScrubs: s.metrics.scrubs,
 	})
 }

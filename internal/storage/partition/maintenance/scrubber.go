@@ -67,7 +67,9 @@ type ScrubConfig struct {
 	// MinDelay precedes the first scrub, and the first retry of an unfinished range.
 	MinDelay time.Duration
 	// VerifyPage checks and repairs records of one partition. hasSuspicion is ScrubProgress.HasSuspicion.
-	VerifyPage     func(partition wire.PartitionID, page []engine.Item, hasSuspicion bool) PageResult
+	VerifyPage func(partition wire.PartitionID, page []engine.Item, hasSuspicion bool) PageResult
+	// VerifyLog checks the part of the log that a restart replays, which also holds dead values and Raft's records.
+	VerifyLog      func()
 	DamagedRecords prometheus.Gauge
 	FinishedScrubs prometheus.Counter
 }
@@ -187,6 +189,7 @@ func (s *Scrubber) ScrubRecords(ctx context.Context, progress *ScrubProgress, sa
 	isFromStart := progress.Cursor == wire.StorageID{}
 	if isFromStart {
 		progress.Unfinished = nil
+		s.config.VerifyLog()
 	}
 	s.config.Engine.DropCachedValues()
 	for savedAt := time.Now(); ; {
