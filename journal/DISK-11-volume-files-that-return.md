@@ -12,7 +12,7 @@ A deletions file is compared by its size. A handoff first reads the damaged chun
 
 **A missed trigger.** Files that were missing at a start were unknown to the node, so the volume took uploads until the controller had sealed it. `TestOpenVolumeWithoutFilesTakesNoChunks` failed in 3 of 4 runs
 once it no longer waited for that seal. The volume map now says which open volumes have held chunks, and a member without a file refuses uploads to them. The controller learns of a volume's first
-chunk from the next heartbeats; files that vanish from most members during a restart within that time are not recognized. A first version exempted every member with a deletions file, which an independent tester
+chunk from the next heartbeats; files that vanish from most members during a restart within that time were not recognized until [DISK-42](DISK-42-files-missing-before-the-first-report.md). A first version exempted every member with a deletions file, which an independent tester
 used to lose photos; the exemption now needs a synchronization.
 
 **Test.** `TestFilesThatVanishFromRunningNodesTakeNoChunksAndReturn`, `TestVanishedChunksFileIsNotCreatedAgain`, `TestIndexOfAnotherChunksFileFreesNothing`, `TestReturnedDeletionsFileIsNotOverwritten`.

@@ -12,4 +12,6 @@
 
 **Cost.** One more field in the record of a disk, from cluster version 4 on.
 
-**Limit.** A blob directory inside the data directory of a node with partitions registers no mount point, because it may move with that directory.
+**A missed trigger.** A blob directory inside the data directory of a node with partitions registered no mount point, because it may move with that directory. A copy of the tester's script, with disks
+mounted at `blobs` in the data directories, lost an acknowledged photo on release 0.6.0. Such a disk now registers its mount point relative to the data directory, with `.` for the mount that holds the data
+directory. The controller's comparison is unchanged. `TestMountPointInsideTheDataDirectoryIsReportedRelativeToIt` and `TestEmptyMountPointInTheDataDirectoryDoesNotReplaceItsDisk` cover it.

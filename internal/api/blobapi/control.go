@@ -53,6 +53,7 @@ type DiskRegistration struct {
 	// IsOnRootFilesystem tells an empty mount point from an empty disk, even if the node has lost its data directory.
 	IsOnRootFilesystem bool `json:"root,omitempty"`
 	// MountPoint does the same below any other filesystem. The controller records it from wire.ClusterVersion4 on.
+	// It is relative to the data directory if Directory is.
 	MountPoint string `json:"mount_point,omitempty"`
 	// PreviousNode, unless zero, is the removed node whose disk the caller takes over. It needs wire.ClusterVersion3.
 	PreviousNode wire.NodeID `json:"previous_node,omitempty"`
@@ -88,6 +89,8 @@ type ReplicaReport struct {
 	HasUnmergedEntries bool
 	// HasChunkFile means that the replica has stored a chunk, which may have been deleted since.
 	HasChunkFile bool
+	// HasLostChunkFile means that the disk has recorded a synced chunk in a file that is now missing.
+	HasLostChunkFile bool
 	// Digest is equal on replicas with the same intact chunks and deletions.
 	Digest                                uint64
 	ChunkCount, DamagedCount, StoredBytes uint64
@@ -170,8 +173,11 @@ func (l *VolumeList) UnmarshalJSON(encoded []byte) (err error) {
 	return err
 }
 
-// chunkFileFlag encodes HasChunkFile in a bit of SyncedMembers that names no slot, and that release 0.3.0 ignores.
-const chunkFileFlag MemberSet = 1 << 7
+// HasChunkFile and HasLostChunkFile are encoded in bits of SyncedMembers that name no slot, which earlier releases ignore.
+const (
+	chunkFileFlag     MemberSet = 1 << 7
+	lostChunkFileFlag MemberSet = 1 << 6
+)
 
 // ReplicaReportList is encoded by MarshalList.
 type ReplicaReportList []ReplicaReport
@@ -187,6 +193,9 @@ func (l ReplicaReportList) MarshalJSON() ([]byte, error) {
 		if r.HasChunkFile {
 			r.SyncedMembers |= chunkFileFlag
 		}
+		if r.HasLostChunkFile {
+			r.SyncedMembers |= lostChunkFileFlag
+		}
 		return append(buffer, byte(r.SyncedMembers))
 	})
 }
@@ -201,7 +210,8 @@ func (l *ReplicaReportList) UnmarshalJSON(encoded []byte) (err error) {
 			SyncCount: d.Uvarint(), SyncedGeneration: d.Uvarint(), SyncedMembers: MemberSet(d.Byte()),
 		}
 		report.HasChunkFile = report.SyncedMembers&chunkFileFlag != 0
-		report.SyncedMembers &^= chunkFileFlag
+		report.HasLostChunkFile = report.SyncedMembers&lostChunkFileFlag != 0
+		report.SyncedMembers &^= chunkFileFlag | lostChunkFileFlag
 		return report
 	})
 	return err

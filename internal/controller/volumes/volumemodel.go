@@ -167,12 +167,18 @@ func (v *volumeModel) getDamagedSlots() blobapi.MemberSet {
 
 // getSlotsWithoutFiles returns the live members that show no trace of the chunks that the volume has held.
 func (v *volumeModel) getSlotsWithoutFiles() blobapi.MemberSet {
-	if !v.HasHeldChunks {
-		return 0
-	}
-	return v.live & v.selectSlots(func(_ *diskModel, replica *reportedReplica) bool {
+	withoutFiles := v.live & v.selectSlots(func(_ *diskModel, replica *reportedReplica) bool {
 		return !replica.HasChunkFile && !replica.hasChunks()
 	})
+	// Files can vanish before a heartbeat has reported their first chunk, so the disks record them too.
+	reported := withoutFiles & v.selectSlots(func(_ *diskModel, replica *reportedReplica) bool { return replica.HasLostChunkFile })
+	switch {
+	case v.HasHeldChunks || reported.Count() >= v.GetMajority():
+		return withoutFiles
+	case v.IsWritable():
+		return reported // These members refuse uploads.
+	}
+	return 0
 }
 
 // isLost reports whether every member is gone or has lost its files, and no working disk has any of the chunks.

@@ -39,7 +39,10 @@ type disk struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	identity atomic.Pointer[identity]
+	// identityMutex orders the writes of the identity file, which holds identity and storedRanges.
+	identityMutex sync.Mutex
+	identity      atomic.Pointer[identity]
+	storedRanges  atomic.Pointer[[]syncedRange]
 	// nextID is the ID that is being written to the identity file.
 	nextID       atomic.Uint64
 	registration atomic.Pointer[registration]
@@ -94,7 +97,7 @@ func (d *disk) loadDirectory() (err error) {
 	}
 	d.scheduler = iosched.FindScheduler(d.store.config.Filesystem, d.directory)
 	found, err := d.readIdentity()
-	if err != nil {
+	if err = errors.Join(err, d.loadSyncedRanges()); err != nil {
 		return err
 	}
 	cluster, node := d.store.config.Cluster, d.store.config.Endpoint.ID()
@@ -119,7 +122,7 @@ func (d *disk) loadDirectory() (err error) {
 	names, err := d.filesystem.List(d.directory)
 	for _, name := range names {
 		if volume := parseFileName(name); volume != 0 && d.replicas[volume] == nil {
-			d.replicas[volume] = d.newReplica(volume)
+			d.replicas[volume], d.sortedReplicas = d.newReplica(volume), nil
 		}
 	}
 	return errors.Join(err, durable.SyncDirectory(d.filesystem, d.directory), d.measureSpace())

@@ -19,8 +19,10 @@
 // disk, or if the default directory is newer than its copy.
 //
 // Each disk overwrites its identity file, syncs it and reads it back every second while it is in use, and otherwise
-// every 4 s. The file holds a sequence that grows after each change and that the controller records. status names each
-// disk that has a problem or is full.
+// every 4 s. The file holds a sequence that grows after each change and that the controller records. It also lists the
+// synced part of each chunks file that no index covers, and names a new file before its first chunk is acknowledged. A
+// start thus tells a missing file from an unused volume, and damage from a torn write. status names each disk that has
+// a problem or is full.
 //
 // The node treats a disk as follows:
 //

@@ -64,25 +64,33 @@ func decodeIdentity(encoded []byte) (i identity) {
 
 func (d *disk) getIdentityPath() string { return d.filesystem.PathJoin(d.directory, identityFileName) }
 
-// readIdentity returns the latest valid slot, or the zero identity if there is none.
-func (d *disk) readIdentity() (latest identity, err error) {
+// visitIdentitySlots passes visit up to sizeBytes of each slot, unless the file is missing.
+func (d *disk) visitIdentitySlots(sizeBytes int, visit func(slot []byte)) error {
 	file, err := d.filesystem.Open(d.getIdentityPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return latest, nil
+		return nil
 	} else if err != nil {
-		return latest, err
+		return err
 	}
 	defer file.Close()
 	for slot := range int64(identitySlotCount) {
-		encoded, err := readAvailable(file, make([]byte, identityBytes), slot*identitySlotBytes)
+		encoded, err := readAvailable(file, make([]byte, sizeBytes), slot*identitySlotBytes)
 		if err != nil {
-			return latest, err
+			return err
 		}
-		if candidate := decodeIdentity(encoded); candidate.revision > latest.revision {
+		visit(encoded)
+	}
+	return nil
+}
+
+// readIdentity returns the latest valid slot, or the zero identity if there is none.
+func (d *disk) readIdentity() (latest identity, err error) {
+	err = d.visitIdentitySlots(identityBytes, func(slot []byte) {
+		if candidate := decodeIdentity(slot); candidate.revision > latest.revision {
 			latest = candidate
 		}
-	}
-	return latest, nil
+	})
+	return latest, err
 }
 
 // checkIdentity returns nil if the directory still holds this disk. It usually reads only the page cache.
@@ -105,8 +113,14 @@ func (d *disk) createIdentity(next identity) error {
 	return durable.ReplaceFile(d.filesystem, d.getIdentityPath(), slices.Repeat(slot, identitySlotCount))
 }
 
-// storeIdentity writes next, syncs it and reads it back from the device.
+// storeIdentity writes next and the synced ranges, syncs them and reads the identity back from the device.
 func (d *disk) storeIdentity(next identity) error {
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	return d.storeIdentityLocked(next)
+}
+
+func (d *disk) storeIdentityLocked(next identity) error {
 	if err := d.checkIdentity(); err != nil {
 		return err
 	}
@@ -115,10 +129,11 @@ func (d *disk) storeIdentity(next identity) error {
 		return err
 	}
 	defer file.Close()
-	next.revision++
+	next.revision = d.identity.Load().revision + 1
 	d.nextID.Store(uint64(next.id))
 	offset := int64(next.revision%identitySlotCount) * identitySlotBytes
-	if err := writeAndSync(file, next.encode(), offset); err != nil {
+	ranges := d.listSyncedRanges()
+	if err := writeAndSync(file, append(next.encode(), encodeSyncedRanges(next.revision, ranges)...), offset); err != nil {
 		return err
 	}
 	evictFromCache(file, protocol.Range{End: identitySlotCount * identitySlotBytes})
@@ -128,6 +143,7 @@ func (d *disk) storeIdentity(next identity) error {
 	}
 	if err == nil {
 		d.identity.Store(&next)
+		d.storedRanges.Store(&ranges)
 	}
 	return err
 }

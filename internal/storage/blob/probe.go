@@ -194,10 +194,7 @@ func (d *disk) requestRegistration(stored identity, session uint64) (placement.V
 	request := blobapi.DiskRegistration{
 		ID: stored.id, Session: session, Sequence: stored.sequence, Directory: config.getReportedName(d.directory), IsOnRootFilesystem: d.containsPath("/"),
 	}
-	// A directory in the data directory may move with that.
-	if request.Directory == d.directory {
-		request.MountPoint = d.mountPoint
-	}
+	request.MountPoint = config.getReportedMountPoint(d.directory, d.mountPoint)
 	if stored.node != config.Endpoint.ID() {
 		request.PreviousNode = stored.node
 	}

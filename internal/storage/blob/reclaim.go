@@ -139,7 +139,7 @@ func (r *replica) discardUploads(uploads []blobapi.UploadID) error {
 
 func (r *replica) isSnapshotDue() bool {
 	endOffset, changeCount := r.state.GetProgress()
-	unindexedBytes, changeCount := endOffset-r.snapshotOffset, changeCount-r.snapshotChangeCount
+	unindexedBytes, changeCount := endOffset-r.files.indexedOffset.Load(), changeCount-r.snapshotChangeCount
 	// A start scans only the part of the file that the stored index does not cover. An index that covered an
 	// unreadable sector would hide the records in it permanently.
 	if (unindexedBytes == 0 && changeCount == 0) || r.checkIndexComplete() != nil {
@@ -167,7 +167,8 @@ func (r *replica) storeIndex() error {
 		return durable.ReplaceFile(r.disk.filesystem, r.getPath(indexSuffix), encoded)
 	})
 	if err == nil {
-		r.snapshotOffset, r.snapshotChangeCount = snapshot.EndOffset, changeCount
+		r.files.indexedOffset.Store(snapshot.EndOffset)
+		r.snapshotChangeCount = changeCount
 	}
 	return errors.Join(err, file.Close())
 }

@@ -44,8 +44,8 @@ type replica struct {
 	// filesMutex orders reclamation, index snapshots and the removal of the files.
 	filesMutex sync.Mutex
 	isRemoved  atomic.Bool
-	// snapshotOffset and snapshotChangeCount are the progress that the stored index covers.
-	snapshotOffset, snapshotChangeCount int64
+	// snapshotChangeCount and files.indexedOffset are the progress that the stored index covers.
+	snapshotChangeCount int64
 	// isVerificationDue is set once damage was found, which is rarely confined to one chunk.
 	isVerificationDue  atomic.Bool
 	task               task
@@ -134,13 +134,14 @@ func (r *replica) load() error {
 	if slices.ContainsFunc(snapshot.Entries, func(entry protocol.Entry) bool { return entry.State == blobapi.ChunkDamaged }) {
 		r.readErrors.recordFailure() // The index does not say whether a read error was the cause.
 	}
-	r.snapshotOffset = snapshot.EndOffset
+	r.files.indexedOffset.Store(snapshot.EndOffset)
 	r.state.Restore(snapshot)
 	r.markTruncated(sizeBytes, snapshot.EndOffset)
 	r.state.SkipTo(sizeBytes)
 	for _, entry := range tail {
 		// The last batch may be torn. It was then not acknowledged, and no peer need have its chunks.
-		if entry.State == blobapi.ChunkDamaged && entry.Offset+maxBatchBytes >= sizeBytes && !overlapsAny(entry.GetRange(), unreadable) {
+		if entry.State == blobapi.ChunkDamaged && r.mayBeTorn(entry.GetRange(), sizeBytes) && !overlapsAny(entry.GetRange(), unreadable) {
+			r.files.tornEndOffset = entry.GetRange().End
 			r.state.SkipTo(entry.GetRange().End)
 			r.state.AddGarbage(entry.GetRange())
 		} else {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/blobapi"
+	"github.com/harbornote/shredstore/internal/storage/blob/protocol"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -27,6 +28,12 @@ type loadedFiles struct {
 	chunksID atomic.Uint64
 	// The sizes cover what was loaded and every write that has begun.
 	maxChunksBytes, maxDeletionsBytes atomic.Int64
+	// synced is nil unless the replica is known to have synced a chunk. See syncedRange.
+	synced atomic.Pointer[protocol.Range]
+	// indexedOffset is the end of the records that the stored index covers.
+	indexedOffset atomic.Int64
+	// tornEndOffset is the end of the last torn record that the load found.
+	tornEndOffset int64
 	// verifiedModTime belongs to watchForChangedFiles.
 	verifiedModTime time.Time
 }
@@ -139,6 +146,9 @@ func (r *replica) compareDeletionsFile() error {
 func (r *replica) hasLostChunksFile() bool {
 	if r.files.chunksID.Load() != 0 {
 		return false
+	}
+	if r.isSyncedFileMissing() {
+		return true
 	}
 	if _, hasChanged := r.disk.store.changedVolumes.Load(r.volume); hasChanged || !r.disk.store.config.Volumes.GetMap().HasHeldChunks(r.volume) {
 		return hasChanged

@@ -110,7 +110,10 @@ func writeChunk(ctx context.Context, r *replica, target blobapi.Target, body *wi
 	if r.hasLostChunksFile() {
 		return nil, fmt.Errorf("the chunks file of volume %s is missing: %w", r.volume, wire.ErrUnavailable)
 	}
-	return nil, r.state.Write(target, header.ChunkID, func() error { return r.storeChunk(header, data, iosched.Foreground) })
+	if err := r.state.Write(target, header.ChunkID, func() error { return r.storeChunk(header, data, iosched.Foreground) }); err != nil {
+		return nil, err
+	}
+	return nil, r.persistChunksFile(header.ChunkID)
 }
 
 func findChunks(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) (states []byte, err error) {

@@ -242,6 +242,7 @@ func (r *replica) appendChunks(requests []*appendRequest) error {
 	if err := r.disk.scheduler.Run(r.disk.ctx, class, len(batch), func() error { return r.disk.writeBatch(file, batch, entries) }); err != nil {
 		return err
 	}
+	r.extendSyncedRange(protocol.Range{Start: start, End: start + int64(len(batch))})
 	for _, entry := range entries {
 		r.state.AddChunk(entry)
 	}
