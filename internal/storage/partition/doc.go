@@ -195,7 +195,7 @@
 //     replaced, and a scrub starts. If a restart would replay the damaged part of the log, the node flushes and retires
 //     that part, and a clean stop waits for this. A scrub also verifies the rest of the replayed log.
 //   - No replica has an intact copy of a value. The read fails and a scrub starts. The verdict is then critical until
-//     a scrub finds no such value.
+//     no such value is left. The node checks those records again every 15 s, or less often if they are many.
 //   - Damage that nobody reads. A scrub verifies every value about once a day, and the leader looks up every chunk in
 //     its volume. It resumes after a restart, and repeats what it could not repair until the peers answer. A damaged
 //     pack is kept until then.

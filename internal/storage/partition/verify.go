@@ -110,6 +110,9 @@ func (r *replica) serveFindDamaged(request *wire.Decoder, reply []byte) ([]byte,
 	if err != nil {
 		return nil, err
 	}
+	if len(damaged) > 0 {
+		r.server.RequestScrub() // Its count reaches the verdict.
+	}
 	var report storageapi.DamageReport
 	if page.More {
 		report.After = page.Items[len(page.Items)-1].Key

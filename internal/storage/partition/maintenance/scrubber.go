@@ -4,6 +4,7 @@
 package maintenance
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,6 +27,9 @@ const (
 	scrubFileName      = "scrub.json"
 	scrubSaveInterval  = 10 * time.Second
 	maxScrubRetryDelay = 10 * time.Minute
+	// Recounts of damaged records pause for recountPauseFactor times their duration, and at least minRecountDelay.
+	recountPauseFactor = 20
+	minRecountDelay    = 15 * time.Second
 )
 
 // ScrubProgress describes the current or the next scrub.
@@ -39,6 +43,9 @@ type ScrubProgress struct {
 	// those of the previous scrub.
 	DamagedCount     int `json:"damaged_count,omitempty"`
 	LastDamagedCount int `json:"last_damaged_count,omitempty"`
+	// Damaged and LastDamaged hold the users of the records in those two counts.
+	Damaged     []wire.Range `json:"damaged,omitempty"`
+	LastDamaged []wire.Range `json:"last_damaged,omitempty"`
 	// Unfinished holds the users whose records could not be checked or repaired. They are tried again before DueAt.
 	Unfinished []wire.Range `json:"unfinished,omitempty"`
 	// hasLocalDamage means that some value was unreadable on this node.
@@ -106,30 +113,41 @@ func (s *Scrubber) RequestScrub() {
 }
 
 // Run scrubs when that is due or requested, until ctx ends. A scrub that a restart interrupts stays
-// due, and one that left ranges unfinished repeats those with a growing delay.
+// due, and one that left ranges unfinished repeats those with a growing delay. Until the next scrub, it
+// recounts the damaged records, which a restore or a deletion may have replaced.
 func (s *Scrubber) Run(ctx context.Context) {
 	progress := s.LoadProgress()
 	s.setDamagedCount(progress.LastDamagedCount)
 	backoff := wait.Backoff{MinDelay: s.config.MinDelay, MaxDelay: max(maxScrubRetryDelay, s.config.MinDelay)}
+	recountDelay := minRecountDelay
 	// The first delay also lets the replicas start.
 	for retryDelay := s.config.MinDelay; ; s.SaveProgress(&progress) {
 		delay := min(max(time.Until(progress.DueAt), retryDelay), 2*s.config.Interval)
 		if len(progress.Unfinished) > 0 {
 			delay = retryDelay
 		}
+		isRecountDue := progress.LastDamagedCount > 0 && len(progress.Unfinished) == 0 && time.Until(progress.DueAt) > recountDelay && delay > recountDelay
+		if isRecountDue {
+			delay = recountDelay
+		}
 		select {
 		case <-time.After(delay):
 		case <-s.requests:
 			progress = ScrubProgress{DueAt: time.Now(), HasSuspicion: true, LastDamagedCount: progress.LastDamagedCount}
+			isRecountDue = false
 			s.SaveProgress(&progress)
 		case <-ctx.Done():
 			return
 		}
-		if len(progress.Unfinished) > 0 && time.Now().Before(progress.DueAt) {
+		if isRecountDue {
+			startedAt := time.Now()
+			s.recountDamagedRecords(ctx, &progress)
+			recountDelay = max(recountPauseFactor*time.Since(startedAt), minRecountDelay)
+		} else if len(progress.Unfinished) > 0 && time.Now().Before(progress.DueAt) {
 			s.retryUnfinishedRanges(ctx, &progress)
 			retryDelay = backoff.GetNextDelay(retryDelay)
 		} else if s.ScrubRecords(ctx, &progress, s.SaveProgress) {
-			progress = ScrubProgress{DueAt: s.drawScrubTime(), LastDamagedCount: progress.DamagedCount, Unfinished: progress.Unfinished}
+			progress = ScrubProgress{DueAt: s.drawScrubTime(), LastDamagedCount: progress.DamagedCount, LastDamaged: progress.Damaged, Unfinished: progress.Unfinished}
 			retryDelay = s.config.MinDelay
 		}
 	}
@@ -138,19 +156,38 @@ func (s *Scrubber) Run(ctx context.Context) {
 // retryUnfinishedRanges requests another scrub once no range is left, because only that counts each damaged record once.
 func (s *Scrubber) retryUnfinishedRanges(ctx context.Context, progress *ScrubProgress) {
 	var retry ScrubProgress
-	for _, users := range progress.Unfinished {
-		for retry.Cursor = users.Start; ; {
-			if s.takeScrubStep(ctx, &retry) != nil {
-				return
-			}
-			if retry.Cursor == (wire.StorageID{}) || !users.Contains(retry.Cursor) {
-				break
-			}
-		}
+	if s.scrubRanges(ctx, progress.Unfinished, &retry) != nil {
+		return
 	}
 	if progress.Unfinished = retry.Unfinished; len(progress.Unfinished) == 0 {
 		s.RequestScrub()
 	}
+}
+
+// recountDamagedRecords keeps the count unless it could check every record. The file of an earlier release lacks the ranges.
+func (s *Scrubber) recountDamagedRecords(ctx context.Context, progress *ScrubProgress) {
+	recount := ScrubProgress{HasSuspicion: true}
+	if len(progress.LastDamaged) == 0 {
+		s.RequestScrub()
+	} else if s.config.Engine.Flush() == nil && s.scrubRanges(ctx, progress.LastDamaged, &recount) == nil && len(recount.Unfinished) == 0 {
+		progress.LastDamagedCount, progress.LastDamaged = recount.DamagedCount, recount.Damaged
+		s.setDamagedCount(recount.DamagedCount)
+	}
+}
+
+// scrubRanges visits each user of the sorted ranges once. A step may continue past the end of its range.
+func (s *Scrubber) scrubRanges(ctx context.Context, ranges []wire.Range, progress *ScrubProgress) error {
+	for _, users := range ranges {
+		if bytes.Compare(progress.Cursor[:], users.Start[:]) < 0 {
+			progress.Cursor = users.Start
+		}
+		for users.Contains(progress.Cursor) {
+			if err := s.takeScrubStep(ctx, progress); err != nil || progress.Cursor == (wire.StorageID{}) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *Scrubber) drawScrubTime() time.Time { return time.Now().Add(rand.N(2 * s.config.Interval)) }
@@ -235,6 +272,9 @@ func (s *Scrubber) takeScrubStep(ctx context.Context, progress *ScrubProgress) e
 	}
 	if isUnfinished {
 		progress.Unfinished = wire.JoinRanges(append(progress.Unfinished, wire.Range{Start: progress.Cursor, End: next})...)
+	}
+	if damagedCount > 0 {
+		progress.Damaged = wire.JoinRanges(append(progress.Damaged, wire.Range{Start: progress.Cursor, End: next})...)
 	}
 	progress.Cursor, progress.DamagedCount = next, progress.DamagedCount+damagedCount
 	return nil
