@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -57,18 +56,11 @@ func checkDivergedReplica(t *testing.T, isDiskFull bool) {
 			testutil.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(temporaryPath), 0o700), os.Symlink("/dev/full", temporaryPath)))
 		}
 		c.startStorageNode(diverged)
-		if isDiskFull {
-			testutil.WaitUntil(t, testTimeout/2, "the export has failed", func() bool {
-				_, err := os.Lstat(temporaryPath)
-				return err != nil
-			})
-			time.Sleep(3 * time.Second)
-			if len(listReturned()) > 0 {
-				t.Fatal("the export was repeated before its retry delay, so the node has reopened its store")
-			}
-		}
 		testutil.WaitUntil(t, testTimeout/2, "the diverged replica of partition 0 is kept", func() bool { return len(listReturned()) > 0 })
 		c.waitForPartitions(0)
+		c.waitUntilLeaderSatisfies("the node has opened its store only at its two starts", func(l *leader) bool {
+			return l.heartbeats.getLastHeartbeat(wire.NewNodeID(diverged)).Position.BootCount == 2
+		})
 		stopNode(stale)
 		commitRecord()
 		c.checkRecords()

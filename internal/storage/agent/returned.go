@@ -35,13 +35,20 @@ type inactiveReplicaManager struct {
 	controller *placement.Client
 	logger     *slog.Logger
 
-	saveRetryDelay time.Duration
-	nextSaveTime   time.Time
+	// saveRetries is for each partition, so that a replica which does not fit delays no smaller one.
+	saveRetries map[wire.PartitionID]saveRetry
+	// nextSaveTime lets a heartbeat pass between two failed saves.
+	nextSaveTime time.Time
+}
+
+type saveRetry struct {
+	delay time.Duration
+	dueAt time.Time
 }
 
 func (a *agent) newInactiveReplicaManager(server *partition.Server) (*inactiveReplicaManager, error) {
 	store, err := returned.OpenStore(durable.GetPinnedPath(a.stores.root), a.Logger)
-	return &inactiveReplicaManager{server: server, returned: store, controller: a.controller, logger: a.Logger}, err
+	return &inactiveReplicaManager{server: server, returned: store, controller: a.controller, logger: a.Logger, saveRetries: map[wire.PartitionID]saveRetry{}}, err
 }
 
 // releaseReplicas stops the replicas of ids, and returns those that may be deleted: they are
@@ -79,21 +86,22 @@ func (m *inactiveReplicaManager) releaseReplicas(ctx context.Context, ids []wire
 	return released, saveErr
 }
 
-// saveReplica returns errSavePostponed after ENOSPC, and then without an attempt until nextSaveTime.
+// saveReplica returns errSavePostponed after ENOSPC, and then without an attempt until the retry is due.
 func (m *inactiveReplicaManager) saveReplica(replica placement.ReturnedReplica) error {
-	if time.Now().Before(m.nextSaveTime) {
+	retry := m.saveRetries[replica.Partition]
+	if now := time.Now(); now.Before(m.nextSaveTime) || now.Before(retry.dueAt) {
 		return errSavePostponed
 	}
 	m.logger.Warn("a replica has returned after its partition was lost or replaced; see `shredstore partition returned list`", "partition", replica.Partition)
 	err := m.returned.SaveReplica(replica, m.server.ExportReturnedReplica)
 	if !errors.Is(err, syscall.ENOSPC) {
-		m.saveRetryDelay = 0
+		delete(m.saveRetries, replica.Partition)
 		return err
 	}
-	m.saveRetryDelay = saveBackoff.GetNextDelay(m.saveRetryDelay)
-	m.nextSaveTime = time.Now().Add(m.saveRetryDelay)
+	delay := saveBackoff.GetNextDelay(retry.delay)
+	m.saveRetries[replica.Partition], m.nextSaveTime = saveRetry{delay: delay, dueAt: time.Now().Add(delay)}, time.Now().Add(maxHeartbeatInterval)
 	m.logger.Error("postponing the export of a returned replica; free space on the node's disk",
-		"partition", replica.Partition, "retry_delay", m.saveRetryDelay, "error", err)
+		"partition", replica.Partition, "retry_delay", delay, "error", err)
 	return errSavePostponed
 }
 
