@@ -8,6 +8,6 @@
 
 **Fix.** Before it opens its view, a rollback lists the objects with a version that is due. It restores those like changed ones, with the grace period of 7 days.
 
-**Test.** `TestComparisonIncludesUnchangedObjectsThatAreDue`.
+**Test.** `TestRollbackRestoresAnObjectThatHasJustBecomeDue`, `TestComparisonIncludesUnchangedObjectsThatAreDue`.
 
 **Cost.** Each task of a rollback scans the index of its partition once, without values.

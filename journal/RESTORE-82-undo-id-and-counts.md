@@ -6,8 +6,8 @@
 
 **Cause.** Only the outcome of the job had the ID. A task's counts are lost with its leader, and the next attempt no longer saw the reverted objects as different.
 
-**Fix.** A running job reports the ID from its replicated state, which is committed before the first change. The command prints it at its next poll, and `status` and `backup cancel` print it too. The comparison counts the objects that equal the source and were written after the start, and those that were deleted since and that the undo point has.
+**Fix.** A running job reports the ID from its replicated state, which is committed before the first change. A poll returns as soon as it exists, the command prints it then, and `status` and `backup cancel` print it too. The comparison counts the objects that equal the source and were written after the start, and those that were deleted since and that the undo point has.
 
 **Test.** `TestRunningRollbackReportsItsUndoPoint`, `TestComparisonCountsWhatAnEarlierAttemptHasChanged`.
 
-**Cost.** The command polls once a second, so the job may begin before the ID is printed. A command that is interrupted earlier says where to find it. If a client deletes an object that the rollback was about to delete, it counts as deleted by the rollback.
+**Cost.** The job does not wait until the command has printed the ID. A command that is interrupted earlier says where to find it. If a client deletes an object that the rollback was about to delete, it counts as deleted by the rollback.

@@ -6,10 +6,8 @@
 
 **Cause.** A rollback compares only the records that have changed, and its repair phase looked only at chunks.
 
-**Fix.** The repair phase of every restore now also reads the records, and replaces a damaged one with the backup's copy of the same write. That came with the repair of records that had lost their blobs, and needed no further change.
+**Fix.** The repair phase of every restore now also reads the records, and replaces a damaged one with the backup's copy of the same write. That came with the repair of records that had lost their blobs, and needed no further change. An S3 request that meets a damaged record now gets 503 instead of 500, as for a damaged chunk.
 
-**Test.** The tester's script reports one repaired version.
+**Test.** `TestRollbackReplacesAnUnchangedRecordThatIsDamaged`.
 
 **Cost.** None.
-
-**Still open.** A read of such a record gets 500, where a damaged chunk gets 503.

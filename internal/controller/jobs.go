@@ -74,17 +74,19 @@ func (l *leader) listDamagedRanges() []wire.Range {
 	return ranges
 }
 
-// waitForJob describes a job once it has finished, or after jobWaitTimeout.
+// waitForJob describes a job once it has finished or has got its undo point, or after jobWaitTimeout.
 func (l *leader) waitForJob(ctx context.Context, id string) (adminapi.BackupJob, error) {
-	for deadline := time.Now().Add(jobWaitTimeout); ; {
+	for deadline, lackedUndoID := time.Now().Add(jobWaitTimeout), false; ; {
 		var job *backup.Job
 		l.machine.read(func() { job = l.machine.jobs.FindJob(id) })
 		if job == nil {
 			return adminapi.BackupJob{}, fmt.Errorf("backup job %.64q: %w", id, wire.ErrNotFound)
 		}
-		if job.IsFinished || time.Now().After(deadline) || wait.Sleep(ctx, jobPollInterval) != nil {
-			return l.describeJob(*job), nil
+		described := l.describeJob(*job)
+		if job.IsFinished || lackedUndoID && described.Result.UndoID != "" || time.Now().After(deadline) || wait.Sleep(ctx, jobPollInterval) != nil {
+			return described, nil
 		}
+		lackedUndoID = described.Result.UndoID == ""
 	}
 }
 

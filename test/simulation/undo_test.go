@@ -58,3 +58,19 @@ func TestRestoredVersionIsModifiedSinceTheDateOfTheOneThatItReplaces(t *testing.
 		u.contents = u.readObjects()
 	})
 }
+
+// The rollback begins before the leader has committed the expiry.
+func TestRollbackRestoresAnObjectThatHasJustBecomeDue(t *testing.T) {
+	const userID, name = "halina", "thesis"
+	simulate(t, laggingLayout, func(c *cluster) {
+		ctx, s3Client := c.t.Context(), c.newS3Client(0)
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		c.setExpirationDate(userID, firstMidnight)
+		testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, []byte("text")))
+		backupID := c.createQuietBackup()
+		time.Sleep(time.Until(firstMidnight))
+		c.runJob(client.BackupRequest{Operation: client.BackupRestore, BackupID: backupID, User: userID, Rollback: true})
+		time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.
+		testutil.RequireValue(s3Client.Get(ctx, userID, name))
+	})
+}

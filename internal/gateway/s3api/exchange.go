@@ -282,6 +282,9 @@ func (x *exchange) writeError(err error) {
 		}
 		x.writeAdminError(failure)
 	default:
+		if failure == model.ErrInternal && errors.Is(err, wire.ErrCorrupt) {
+			failure = model.ErrDamaged
+		}
 		x.addRefusalCORSHeaders(failure)
 		writeErrorXML(x.response, failure, x.requestID)
 	}

@@ -137,6 +137,7 @@ func TestBackendErrorsMapToStatuses(t *testing.T) {
 		{wire.ErrOverloaded, 503, "SlowDown"},
 		{wire.ErrUnavailable, 503, "ServiceUnavailable"},
 		{&wire.NotLeaderError{}, 503, "ServiceUnavailable"},
+		{wire.ErrCorrupt, 503, "ServiceUnavailable"},
 		{wire.ErrQuota, 429, "QuotaExceeded"},
 		{model.ErrNoSuchBucket, 404, "NoSuchBucket"},
 		{errors.New("unclassified failure"), 500, "InternalError"},

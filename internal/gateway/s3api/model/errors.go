@@ -98,6 +98,9 @@ var (
 // ErrTooManyRuleChanges is a 503, because another copy of the request may still succeed later.
 var ErrTooManyRuleChanges = ErrSlowDown.WithMessage("Too many changes of the lifecycle rules are still being applied. Retry later, or remove all lifecycle rules.")
 
+// ErrDamaged answers an S3 request that needs a record of which no replica has an intact copy.
+var ErrDamaged = ErrUnavailable.WithMessage("This data is damaged. An operator must restore or delete it.")
+
 // errorMappings gives the response for each error class, in order of priority.
 var errorMappings = []struct {
 	class    error
