@@ -88,12 +88,7 @@ func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.V
 	if err != nil {
 		return difference, err
 	}
-	isDue := map[ObjectAddress]bool{}
-	for _, address := range comparison.DueObjects {
-		if isDue[address] = difference.Range.Contains(address.User) && r.isSelected(address.User); isDue[address] && current[address] == nil {
-			current[address] = versionDigests{}
-		}
-	}
+	isDue := r.addDueObjects(current, comparison.DueObjects, difference.Range)
 	if hasOnlyChanges && len(current) == 0 {
 		return difference, nil
 	}
@@ -148,6 +143,17 @@ func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.V
 	}
 	difference.IncompleteRanges = wire.JoinRanges(incomplete...)
 	return difference, nil
+}
+
+// addDueObjects adds those of due to current that belong to the selected users, and returns them.
+func (r *Reader) addDueObjects(current map[ObjectAddress]versionDigests, due []ObjectAddress, users wire.Range) map[ObjectAddress]bool {
+	isDue := map[ObjectAddress]bool{}
+	for _, address := range due {
+		if isDue[address] = users.Contains(address.User) && r.isSelected(address.User); isDue[address] && current[address] == nil {
+			current[address] = versionDigests{}
+		}
+	}
+	return isDue
 }
 
 // readVersionDigests reduces users to those that it has read. It also returns the objects that have changed after startIndex, unless that is zero.
