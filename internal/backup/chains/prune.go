@@ -49,7 +49,7 @@ func (p Pruning) Prune(ctx context.Context, files repository.Repository) (delete
 			continue
 		}
 		if !p.IsDryRun {
-			if err := files.Delete(ctx, file.Name); err != nil {
+			if err := repository.DeleteAllVersions(ctx, files, file.Name); err != nil {
 				return deletedBytes, err
 			}
 		}

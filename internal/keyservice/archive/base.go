@@ -103,21 +103,9 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 		w.deleteEarlierIncarnations(ctx, found.files, view)
 	}
 	if w.IsOriginal() {
-		w.deleteFiles(ctx, listReplaced(found.files, manifest, view.Archive))
+		w.deleteFiles(ctx, listReplaced(slices.Concat(found.files, w.listHiddenFiles(ctx)), manifest, view.Archive))
 	}
 	return nil
-}
-
-// deleteFiles stops at the first failure. The remaining files only take space, and the next base tries again.
-func (w *Writer) deleteFiles(ctx context.Context, files []file) {
-	for index, replaced := range files {
-		if err := w.archive.Repository.Delete(ctx, replaced.getName(w.archive.Cluster)); err != nil {
-			if w.source.ReportUndeleted != nil {
-				w.source.ReportUndeleted(len(files)-index, err)
-			}
-			return
-		}
-	}
 }
 
 // writeParts returns once no part is being written. Their order does not matter, because

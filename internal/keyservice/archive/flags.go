@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
 // A flag is a file whose existence says something about the archive. In a repository that refuses
@@ -28,7 +29,7 @@ func (a Archive) readFlagContent(ctx context.Context, name string) (_ string, is
 }
 
 func (a Archive) clearFlag(ctx context.Context, name string) error {
-	if a.Repository.Delete(ctx, name) == nil {
+	if repository.DeleteAllVersions(ctx, a.Repository, name) == nil {
 		return nil
 	}
 	return a.Repository.Put(ctx, name, []byte(clearedFlagContent))

@@ -104,6 +104,6 @@ func (a Archive) Probe(ctx context.Context, source Source, node wire.NodeID) err
 	if err := a.Repository.Put(ctx, name, []byte("A key node tests whether it can write.\n")); err != nil {
 		return err
 	}
-	_ = a.Repository.Delete(ctx, name) // A leader needs no deletions, and the next probe reuses the name.
+	_ = repository.DeleteAllVersions(ctx, a.Repository, name) // A leader needs no deletions, and the next probe reuses the name.
 	return nil
 }
