@@ -200,6 +200,10 @@ func (o *observation) describeNodes() []adminapi.NodeStatus {
 	for _, id := range o.listUnnamedNodes() {
 		nodes = append(nodes, o.describeRecord(id, topology.Node{Node: placement.Node{Name: "unknown-" + id.String(), Role: wire.RoleStorage}}))
 	}
+	return sortNodes(nodes)
+}
+
+func sortNodes(nodes []adminapi.NodeStatus) []adminapi.NodeStatus {
 	// Comparing lengths puts storage-9 before storage-10.
 	slices.SortFunc(nodes, func(a, b adminapi.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
@@ -242,6 +246,7 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterSta
 		status.Verdict, status.Problems = assessCluster(&status, nil)
 		return status, nil
 	}
+	status.Nodes = o.followKeyMembers(status.Nodes, &keyStatus)
 	status.Verdict, status.Problems = assessCluster(&status, &keyStatus)
 	status.KeyService, err = json.Marshal(keyStatus)
 	return status, err

@@ -42,6 +42,7 @@ func (n *instance) admitNode(ctx context.Context, node placement.Node) error {
 
 // retryUntilAdmitted repeats attempt until it succeeds or is refused.
 func (n *instance) retryUntilAdmitted(ctx context.Context, attempt func(context.Context) error) error {
+	defer n.readiness.admissionError.Store(nil)
 	for {
 		trust := n.credentials.GetTrust()
 		err := n.attemptUnderTrust(ctx, trust, attempt)
@@ -53,6 +54,7 @@ func (n *instance) retryUntilAdmitted(ctx context.Context, attempt func(context.
 		case !wire.IsTransient(err) && !errors.Is(err, wire.ErrStale):
 			return fmt.Errorf("join the cluster as %s node %s: %w", n.self.Role, n.self.Name, err)
 		case trust == n.credentials.GetTrust():
+			n.readiness.admissionError.Store(&err)
 			n.Logger.Warn("waiting for a majority of key nodes to admit this node", "error", err)
 			if !errors.Is(err, wire.ErrUnavailable) {
 				_ = wait.Sleep(ctx, seedRetryDelay)

@@ -33,6 +33,8 @@ const (
 type readiness struct {
 	atomic.Bool
 	isStopping atomic.Bool
+	// admissionError is set while the node waits for the key nodes to admit it.
+	admissionError atomic.Pointer[error]
 	// watcher is set on a gateway, which is unready while its clock is an outlier.
 	watcher atomic.Pointer[placement.Watcher]
 	// monitor is set on a gateway, which is unready while it is impaired.
@@ -49,7 +51,11 @@ func (r *readiness) isReady() bool {
 
 func (r *readiness) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 	if !r.isReady() {
-		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		reason := "not ready"
+		if err := r.admissionError.Load(); err != nil {
+			reason += ": " + (*err).Error()
+		}
+		http.Error(writer, reason, http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(writer, "ready")

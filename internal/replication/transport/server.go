@@ -148,6 +148,8 @@ type serverConnection struct {
 	queue        *sendQueue
 	frameCount   int
 	handlerCount atomic.Int32
+	// refusal answers every request of a removed peer.
+	refusal error
 	// offerSlot is nil unless the peer accepts messages on this connection.
 	offerSlot *atomic.Pointer[serverConnection]
 }
@@ -196,7 +198,12 @@ func (e *Endpoint) admitConnection(s *serverConnection) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.denied[s.peer.ID] {
-		return fmt.Errorf("node %s was removed: %w", s.peer.ID, wire.ErrDenied)
+		s.refusal = fmt.Errorf("node %s was removed from the cluster; join under another name: %w", s.peer.ID, wire.ErrDenied)
+		// A storage node serves without the key nodes, so it would take their silence for an outage and stay ready.
+		if s.peer.Role != wire.RoleStorage || e.config.Credentials.GetCertificateStatus().Role != wire.RoleKey {
+			return s.refusal
+		}
+		s.peer.Role = wire.RoleUnenrolled
 	}
 	e.serverConnections[s] = struct{}{}
 	return nil
@@ -229,6 +236,10 @@ func (s *serverConnection) handleFrame(header frameHeader, payload []byte) error
 	case framePing:
 		return s.queue.push(nil, frameHeader{kind: framePong}, nil, maxReplyQueueBytes)
 	case frameRequest, frameMessage:
+		if s.refusal != nil {
+			Request{inbound: s, header: header}.Reply(nil, s.refusal)
+			return nil
+		}
 		s.acceptOffer(header)
 		s.endpoint.dispatchRequest(Request{Peer: s.peer, Payload: payload, inbound: s, header: header})
 		return nil
