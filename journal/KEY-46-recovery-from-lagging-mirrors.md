@@ -13,3 +13,9 @@
 **Cost.** One commit and one write of each seal store when the mirrors begin to lag; the change gets 503 if a majority cannot be written. To spare TPMs, a second lag within an hour keeps the permission for an hour, unless the leader sees the repository fail. A recovery from the mirrors alone then needs `--storage-lost`, although they may be current.
 
 **Failed attempt.** A flag in place of the generation made each later generation, such as that of a mirror's new address, write the seal stores again: 8 writes in the test, instead of 2.
+
+A tester of the fix found three more cases, all also in release 0.6.0:
+
+- **A sign-up that waited through a short fault of the repository skipped the mark.** Both paths of `waitUntilStored` now end in it. Test: `TestCreationThatAReturningRepositoryStoresMarksTheLag`.
+- **Two replaced mirrors passed for the current ones.** Dropping a mirror now starts such a generation too. Test: `TestRecoveryFromReplacedMirrorsIsRefused`. `TestOutdatedCopyIsFoundInMirrorsThatItDoesNotName` now runs at cluster version 5, since `recover` refuses its copy at version 6.
+- **Mirrors that the state records as lagging verified a rolled-back state.** They no longer do. Test: `TestLaggingMirrorsVerifyNoHistory`. So if all key nodes restart during that lag and the repository fails too, sign-ups and new erasures wait for the repository. Known users are still served, with credentials that may then be outdated; refusing them would turn an overload of the mirrors into a full outage.

@@ -36,6 +36,8 @@ type archiver struct {
 	// writer is nil from a failure until the archive is open again.
 	writer    atomic.Pointer[archive.Writer]
 	creations pendingCreations
+	// archivedLogSize is a state.Control.CosignedLogSize whose receipts have passed waitForWorkingCopies.
+	archivedLogSize atomicMaximum
 	// inheritedUsers are those that earlier terms created. It is nil once the archive has them.
 	inheritedUsers atomic.Pointer[archive.UnarchivedUsers]
 	// findRecentUsers narrows inheritedUsers, which after a restart of this node are all users.
@@ -222,15 +224,7 @@ func (a *archiver) waitForSequence(ctx context.Context, sequence uint64, timeout
 // only if the repository has failed or is maxCreationLag behind. Without mirrors it then returns nil, so
 // that an outage of the repository does not stop the caller.
 func (a *archiver) waitUntilStored(ctx context.Context, sequence uint64) error {
-	a.demand.requestAtOnce(sequence)
-	a.mutex.Lock()
-	timeout := maxCreationLag - time.Since(a.currentAt)
-	a.mutex.Unlock()
-	a.advanced.waitUntil(ctx, max(timeout, 0), func() bool {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		return a.lastError != nil || a.term.logic.GetArchivedSequence() >= sequence
-	})
+	a.waitForRepository(ctx, sequence)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -242,6 +236,26 @@ func (a *archiver) waitUntilStored(ctx context.Context, sequence uint64) error {
 		a.inheritedUsers.Store(nil)
 	}
 	return nil
+}
+
+// waitForRepository returns once the repository has the command at sequence, has failed, or is maxCreationLag behind.
+func (a *archiver) waitForRepository(ctx context.Context, sequence uint64) {
+	a.demand.requestAtOnce(sequence)
+	a.mutex.Lock()
+	timeout := maxCreationLag - time.Since(a.currentAt)
+	a.mutex.Unlock()
+	a.advanced.waitUntil(ctx, max(timeout, 0), func() bool {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return a.lastError != nil || a.term.archive == nil || a.term.logic.GetArchivedSequence() >= sequence
+	})
+}
+
+// waitForWorkingCopies lets a reply that needs no copy of the archive survive a recovery, unless the copies fail.
+func (a *archiver) waitForWorkingCopies(ctx context.Context, sequence uint64) {
+	if a.waitForRepository(ctx, sequence); a.term.mirrors.isEnabled() {
+		a.term.mirrors.waitForCopyUnlessPaused(ctx, sequence)
+	}
 }
 
 // retainCreations keeps userIDs pending until a recovery would find the command at sequence.

@@ -243,7 +243,9 @@ func (c *mirrorComparison) verifyWithCopies(ctx context.Context, checks mirrorCh
 	view, repository := c.term.state.View(), c.getRepositoryAgreement()
 	record, hasMirrors := &view.Archive.Mirrors, hasIndependentMirrors(view)
 	agreeingCount := checks.countPassed(record.Nodes, mirrorCheck.hasAgreed)
-	isVerified := repository == repositoryAgrees || (hasMirrors && agreeingCount >= record.Majority()) || c.isCompleteRecovery(view)
+	// Lagging mirrors also agree with a state that lacks what only the repository has.
+	hasMajority := agreeingCount >= record.Majority() && !record.MayLag()
+	isVerified := repository == repositoryAgrees || (hasMirrors && hasMajority) || c.isCompleteRecovery(view)
 	// After a confirmation, gateways wait until the archiver has skipped the discarded positions.
 	hasAgreeingCopy := isVerified || !hasMirrors || (agreeingCount > 0 && marked <= record.Generation)
 	if err := c.checkMarkedMirrors(ctx, checks, marked); err != nil {
@@ -261,6 +263,9 @@ func (c *mirrorComparison) verifyWithCopies(ctx context.Context, checks mirrorCh
 	}
 	if c.hasAgreeingCopy.Store(hasAgreeingCopy); isAccepted {
 		return nil
+	}
+	if record.MayLag() {
+		return fmt.Errorf("the key archive's mirrors were lagging, so only the repository can verify the state: %w", c.term.logic.CheckHistory())
 	}
 	return fmt.Errorf("%d of the key archive's %d mirrors agree with the state: %w", agreeingCount, len(record.Nodes), c.term.logic.CheckHistory())
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -118,5 +119,54 @@ func TestKeyNodeIsReplacedWithoutTheRepository(t *testing.T) {
 		c.startNodes(c.nodes...)
 		c.requireLive("halina", storageID)
 		c.eraseUser("halina")
+	})
+}
+
+func (c *mirroredCluster) requireRefusedRecovery(mirrorPaths []string) {
+	c.t.Helper()
+	c.loseKeyDirectories()
+	stopMirrors(c.mirrors...)
+	c.deleteArchive()
+	_, err := c.recoverAll(RecoveryConfig{Mirrors: mirrorPaths})
+	requireErrorClass(c.t, err, ErrMirrorsMissing)
+}
+
+func TestCreationThatAReturningRepositoryStoresMarksTheLag(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		stopMirrors(c.mirrors[:2]...)
+		time.AfterFunc(mirrorWaitTimeout/2, c.unmountRepository())
+		testutil.RequireValue(c.client.CreateUsers(c.ctx, []string{"halina"}))
+		c.requireRefusedRecovery(c.listMirrorPaths()[:2])
+	})
+}
+
+func TestRecoveryFromReplacedMirrorsIsRefused(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 5)
+		stopMirrors(c.mirrors[:2]...)
+		time.Sleep(mirrorFailureTimeout + maxTailCheckAge)
+		c.waitForMirrors()
+		c.createUser("halina")
+		c.stopNodes(c.nodes...)
+		testutil.RequireValue(c.recoverAll(RecoveryConfig{IsDrill: true}))
+		c.requireRefusedRecovery(c.listMirrorPaths()[:2])
+	})
+}
+
+func TestLaggingMirrorsVerifyNoHistory(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		stopMirrors(c.mirrors...)
+		c.createUser("marek")
+		rollBack := c.saveKeyDirectories()
+		c.createUser("halina")
+		rollBack()
+		c.unmountRepository()
+		c.startMirrors(c.mirrors...)
+		c.startNodes(c.nodes...)
+		time.Sleep(comparisonTimeout)
+		_, err := c.lookupStorageID("halina")
+		requireErrorClass(t, err, wire.ErrUnavailable)
 	})
 }

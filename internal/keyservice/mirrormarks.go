@@ -56,7 +56,7 @@ func (s *mirrorSet) selectMark(view *state.View) uint64 {
 	switch {
 	case record.IsRequired && s.getMirroredSequence(view) >= record.Sequence:
 		return record.Generation
-	case record.MayLag() && archivedSequence >= record.Sequence:
+	case record.MayLag() && (archivedSequence >= record.Sequence || (s.term.archiver.isFailing() && s.getMirroredSequence(view) >= record.Sequence)):
 		return record.LagGeneration
 	case record.IsRequired && s.awaitedSequence.Load() > s.securedSequence.Load():
 		s.awaitedSequence.raise(record.Sequence)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/mirrorapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
@@ -82,14 +83,19 @@ func (c *mirrorComparison) registerStorageNodes(view *state.View) error {
 	for _, mirror := range slices.Concat(view.Archive.Mirrors.Nodes, view.Archive.DivergedMirrors) {
 		c.term.mirrors.registerPeer(mirror)
 	}
-	saved, err := c.term.state.GetControllerState()
-	if err != nil || c.term.ListStorageNodes == nil {
-		return err
-	}
-	for _, node := range c.term.ListStorageNodes(saved.Document) {
+	nodes, err := c.term.listArchivedStorageNodes()
+	for _, node := range nodes {
 		c.term.mirrors.registerPeer(state.Mirror{Node: node.ID(), Address: node.Address})
 	}
-	return nil
+	return err
+}
+
+func (t *term) listArchivedStorageNodes() ([]placement.Node, error) {
+	saved, err := t.state.GetControllerState()
+	if err != nil || t.ListStorageNodes == nil {
+		return nil, err
+	}
+	return t.ListStorageNodes(saved.Document), nil
 }
 
 func (s *mirrorSet) checkOrigins(ctx context.Context, view *state.View, isSelected func(wire.NodeID) bool) mirrorChecks {

@@ -82,7 +82,11 @@ func TestRecoveryFromAnOutdatedCopyWaitsForTheMirrors(t *testing.T) {
 
 func TestOutdatedCopyIsFoundInMirrorsThatItDoesNotName(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		c := startMirroredCluster(t, 6)
+		// From wire.ClusterVersion6 on, the seal stores record the replacement, and the recovery itself refuses the copy.
+		c := startMirroredCluster(t, 6, func(started *testCluster) {
+			started.settings.InitialVersion = wire.ClusterVersion5
+			started.instrumentNode = func(n *node) { n.GetClusterVersion = func() wire.ClusterVersion { return wire.ClusterVersion5 } }
+		})
 		c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
 			stopMirrors(c.mirrors[:3]...)
 			time.Sleep(2 * mirrorFailureTimeout)

@@ -14,6 +14,7 @@ import (
 
 const (
 	mirrorChoiceInterval = time.Second
+	mirrorSpreadInterval = 10 * time.Second
 	// mirrorFailureTimeout lets a storage node restart. While creations are refused, getUrgentFailureTimeout replaces it.
 	mirrorFailureTimeout = time.Minute
 	baseBytesPerUser     = 100
@@ -29,7 +30,7 @@ const (
 // mirrorPlanner keeps state.MirrorRecord current.
 type mirrorPlanner struct {
 	*mirrorSet
-	chosenAt, requiredAt, cleanedAt time.Time
+	chosenAt, spreadAt, requiredAt, cleanedAt time.Time
 	// lagStartedAt is when LagGeneration was last set, and lagEndsAt the earliest time to clear it.
 	lagStartedAt, lagEndsAt time.Time
 	failedAt                map[wire.NodeID]time.Time
@@ -56,7 +57,9 @@ func (p *mirrorPlanner) run() {
 			// After an accepted rollback, the seal stores may have recorded generations that this history lacks.
 			generation = max(generation, p.term.getMarkedGeneration()+1)
 		}
-		if p.mayMirrorsLag(view) {
+		// A former mirror lags for good, and names only the mirrors of its time.
+		dropsMirror := len(selectFormerNodes(listMirrorNodes(record.MirrorPlan), listMirrorNodes(plan))) > 0
+		if p.mayMirrorsLag(view) || (dropsMirror && view.Version >= wire.ClusterVersion6) {
 			if plan.LagGeneration = record.LagGeneration; plan.LagGeneration < view.GetFirstMirrorGeneration() {
 				plan.LagGeneration = generation
 			}
@@ -99,7 +102,8 @@ func (p *mirrorPlanner) mayMirrorsLag(view *state.View) bool {
 	record, mirroredSequence := &view.Archive.Mirrors, p.getMirroredSequence(view)
 	isLagging := max(mirroredSequence, p.copiedSequence.Load()) < p.laggingSequence.Load()
 	if record.MayLag() && record.LagGeneration >= view.GetFirstMirrorGeneration() {
-		return isLagging || mirroredSequence < record.Sequence || (time.Now().Before(p.lagEndsAt) && !p.term.archiver.isFailing())
+		isMarked := p.markedGeneration.Load() >= record.LagGeneration
+		return isLagging || !isMarked || mirroredSequence < record.Sequence || (time.Now().Before(p.lagEndsAt) && !p.term.archiver.isFailing())
 	}
 	if !isLagging {
 		return false
@@ -146,7 +150,11 @@ func (p *mirrorPlanner) chooseNodes(plan *state.MirrorPlan) {
 	}
 	hasFailed := func(node wire.NodeID) bool { return time.Since(p.failedAt[node]) < mirrorRetryTimeout }
 	var chosen []state.Mirror
-	for _, node := range mirrors.ChooseNodes(current, p.term.Storage.ListPartitions(), hasFailed) {
+	nodes := mirrors.ChooseNodes(current, p.term.Storage.ListPartitions(), hasFailed)
+	if view := p.term.state.View(); slices.Equal(nodes, current) && time.Since(p.spreadAt) >= mirrorSpreadInterval && p.hasAllCopies(view) {
+		nodes, p.spreadAt = mirrors.SpreadNodes(current, p.term.Storage.ListPartitions(), hasFailed, p.listZones()), time.Now()
+	}
+	for _, node := range nodes {
 		if peer, isKnown := p.term.Endpoint.GetPeer(node); isKnown {
 			chosen = append(chosen, state.Mirror{Node: node, Address: peer.Address})
 		} else if index := slices.Index(current, node); index >= 0 {
@@ -157,6 +165,23 @@ func (p *mirrorPlanner) chooseNodes(plan *state.MirrorPlan) {
 	}
 	plan.Nodes = chosen
 	plan.FormerNodes = selectFormerNodes(slices.Concat(plan.FormerNodes, current), listMirrorNodes(*plan))
+}
+
+// hasAllCopies reports whether the repository and the mirrors are both current, so that nothing depends on one mirror.
+func (p *mirrorPlanner) hasAllCopies(view *state.View) bool {
+	record := &view.Archive.Mirrors
+	return !record.IsRequired && p.isRepositoryCurrent(view) && p.getMirroredSequence(view) >= record.Sequence
+}
+
+// listZones returns the zone of each storage node that the controller has archived.
+func (p *mirrorPlanner) listZones() map[wire.NodeID]string {
+	nodes, err := p.term.listArchivedStorageNodes()
+	p.term.reportProblem(p.term.ctx, "read the storage nodes' zones", err)
+	zones := map[wire.NodeID]string{}
+	for _, node := range nodes {
+		zones[node.ID()] = node.Zone
+	}
+	return zones
 }
 
 // selectFormerNodes returns the last of nodes that are not among excluded, or nil.
@@ -180,7 +205,7 @@ func (p *mirrorPlanner) cleanFormerNodes(view *state.View) []wire.NodeID {
 	default:
 	}
 	isDue := len(record.FormerNodes) > 0 && !p.isCleaning && time.Since(p.cleanedAt) >= formerMirrorInterval
-	if isDue && !record.IsRequired && p.isRepositoryCurrent(view) && p.getMirroredSequence(view) >= record.Sequence {
+	if isDue && p.hasAllCopies(view) {
 		p.isCleaning = true
 		p.term.logic.Go(func() { p.cleanups <- p.emptyMirrors(record.FormerNodes) })
 	}

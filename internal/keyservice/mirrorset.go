@@ -192,6 +192,15 @@ func (s *mirrorSet) waitForCopy(ctx context.Context, sequence uint64, timeout ti
 	})
 }
 
+// waitForCopyUnlessPaused is waitForCopy with creationCopyTimeout and creationCopyPause.
+func (s *mirrorSet) waitForCopyUnlessPaused(ctx context.Context, sequence uint64) {
+	timedOutAt := s.copyTimedOutAt.Load()
+	isPaused := timedOutAt != nil && time.Since(*timedOutAt) < creationCopyPause
+	if !isPaused && !s.waitForCopy(ctx, sequence, creationCopyTimeout) && ctx.Err() == nil {
+		s.copyTimedOutAt.Store(new(time.Now()))
+	}
+}
+
 // waitForCopyOrMark follows waitForCopy. It returns true once a recovery from the mirrors alone finds the command at sequence, or is refused.
 func (s *mirrorSet) waitForCopyOrMark(ctx context.Context, sequence uint64, timeout time.Duration) bool {
 	return s.changed.waitUntil(ctx, timeout, func() bool {
@@ -208,17 +217,20 @@ func (s *mirrorSet) waitForCopyOrMark(ctx context.Context, sequence uint64, time
 	})
 }
 
-// waitUntilStored returns nil once isStored holds for sequence, and working mirrors have it or are slow.
+// waitUntilStored returns nil once isStored holds for sequence, and the mirrors have it or the seal stores have recorded their lag.
 func (s *mirrorSet) waitUntilStored(ctx context.Context, sequence uint64) error {
+	if err := s.waitForAnyCopy(ctx, sequence); err != nil {
+		return err
+	}
+	if s.waitForCopyUnlessPaused(ctx, sequence); !s.waitForCopyOrMark(ctx, sequence, mirrorWaitTimeout) {
+		return errUnmarkedLag
+	}
+	return nil
+}
+
+// waitForAnyCopy returns nil once isStored holds for sequence.
+func (s *mirrorSet) waitForAnyCopy(ctx context.Context, sequence uint64) error {
 	if s.isStored(sequence) {
-		timedOutAt := s.copyTimedOutAt.Load()
-		isPaused := timedOutAt != nil && time.Since(*timedOutAt) < creationCopyPause
-		if !isPaused && !s.waitForCopy(ctx, sequence, creationCopyTimeout) && ctx.Err() == nil {
-			s.copyTimedOutAt.Store(new(time.Now()))
-		}
-		if !s.waitForCopyOrMark(ctx, sequence, mirrorWaitTimeout) {
-			return errUnmarkedLag
-		}
 		return nil
 	}
 	s.demand.requestAtOnce(sequence)

@@ -37,12 +37,12 @@ type mirroredCluster struct {
 }
 
 // startMirroredCluster starts three key nodes, and storage nodes with a partition on each three consecutive ones.
-func startMirroredCluster(t *testing.T, storageNodeCount int) *mirroredCluster {
+func startMirroredCluster(t *testing.T, storageNodeCount int, options ...func(*testCluster)) *mirroredCluster {
 	c := &mirroredCluster{}
-	startCluster(t, 3, func(started *testCluster) {
+	startCluster(t, 3, append(options, func(started *testCluster) {
 		c.testCluster = started
 		c.addMirrors(storageNodeCount)
-	})
+	})...)
 	c.waitForPins(c.nodes...)
 	c.waitForMirrors()
 	// The mirrors can be current before the repository has the command that names them.

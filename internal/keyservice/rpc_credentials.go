@@ -145,6 +145,9 @@ func (c leaderCall) createToken(record pki.TokenRecord) (token pki.Token, err er
 		}
 	}
 	_, err = c.propose(c.ctx, &state.CreateToken{Token: record, Time: c.scheduler.GetWallTime().UTC()})
+	if err == nil {
+		c.archiver.waitForWorkingCopies(c.ctx, c.state.View().Mark.Sequence)
+	}
 	return token, err
 }
 

@@ -54,7 +54,11 @@ func (t *term) changeAccessKeys(ctx context.Context, command state.Command) erro
 }
 
 func (c leaderCall) createAccessKey(key wire.AccessKey) (struct{}, error) {
-	return struct{}{}, c.storeAccessKey(c.ctx, key)
+	err := c.storeAccessKey(c.ctx, key)
+	if err == nil {
+		c.archiver.waitForWorkingCopies(c.ctx, c.state.View().Mark.Sequence)
+	}
+	return struct{}{}, err
 }
 
 func (c leaderCall) revokeAccessKey(accessKeyID string) (struct{}, error) {

@@ -2,6 +2,7 @@ package keyservice
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,14 @@ func (c leaderCall) getCompressedErasures(payload []byte) ([]byte, error) {
 	erasures, err := c.waitForErasures(payload)
 	if err != nil {
 		return nil, err
+	}
+	// A recovery that lacks the end of the round would issue its receipts again, with other cosignatures.
+	hasReceipt := slices.ContainsFunc(erasures, func(erasure observedErasure) bool { return erasure.State == keyapi.ErasureComplete })
+	if view := c.state.View(); hasReceipt && view.CosignedLogSize > c.archiver.archivedLogSize.Load() {
+		if c.archiver.waitForWorkingCopies(c.ctx, view.Mark.Sequence); c.ctx.Err() != nil {
+			return nil, driver.NewCanceledError(c.ctx)
+		}
+		c.archiver.archivedLogSize.raise(view.CosignedLogSize)
 	}
 	select {
 	case c.receiptSlots <- struct{}{}:

@@ -59,9 +59,10 @@
 //     in later ones.
 //   - An erasure request whose fence committed: The key service finds the fence and requests the erasure again, with a
 //     new request time.
-//   - A new access key or token: It is lost.
+//   - A new access key or token: It is lost, and was acknowledged only if the copies that were read were failing.
 //   - Any other erasure request; a schedule, cancellation or hold; a revocation or removal; a change of the policy or
 //     the bucket defaults: It was never acknowledged, and is lost.
-//   - A receipt: The erasure stays complete and the issued receipt stays valid. The cluster issues it again, possibly
+//   - A receipt: It was served only in the same case. The erasure stays complete and the receipt stays valid.
+//     The cluster issues it again, possibly
 //     with other cosignatures.
 package archive

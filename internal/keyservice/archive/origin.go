@@ -85,7 +85,7 @@ func matchAllCommands(body []byte, firstIndex uint64, isMatch func(state.Command
 	})
 }
 
-// mayLoseCommand is true for the commands whose acknowledgement never waits for the archive. If the repository
+// mayLoseCommand is true for the commands whose acknowledgement does not need the archive. If the repository
 // was outdated, a RecordArchive beyond the origin of view follows them within seconds.
 func mayLoseCommand(command state.Command, view *state.View) bool {
 	switch command := command.(type) {

@@ -39,3 +39,31 @@ func ChooseNodes(current []wire.NodeID, partitions []*placement.Partition, hasFa
 	}
 	return chosen
 }
+
+// SpreadNodes returns the working voters of a partition that spans more zones than current, or else current. After the outage
+// of a zone the controller spreads the partitions again, and the mirrors follow with as few new bases as possible.
+func SpreadNodes(current []wire.NodeID, partitions []*placement.Partition, hasFailed func(wire.NodeID) bool, zones map[wire.NodeID]string) []wire.NodeID {
+	countZones := func(nodes []wire.NodeID) int {
+		distinct := map[string]bool{}
+		for _, node := range nodes {
+			distinct[zones[node]] = true
+		}
+		return len(distinct)
+	}
+	chosen, chosenZoneCount, chosenOverlap := current, countZones(current), len(current)
+	for _, partition := range partitions {
+		var nodes []wire.NodeID
+		overlap := 0
+		for _, replica := range partition.Target {
+			if nodes = append(nodes, replica.Node()); slices.Contains(current, replica.Node()) {
+				overlap++
+			}
+		}
+		zoneCount := countZones(nodes)
+		isBetter := zoneCount > chosenZoneCount || (zoneCount == chosenZoneCount && overlap > chosenOverlap)
+		if isBetter && len(nodes) >= len(current) && !slices.ContainsFunc(nodes, hasFailed) {
+			chosen, chosenZoneCount, chosenOverlap = slices.Sorted(slices.Values(nodes)), zoneCount, overlap
+		}
+	}
+	return chosen
+}

@@ -3,7 +3,8 @@
 // The leader writes the archive to `key-archive-mirror/` in the data directories of three storage nodes. They are the
 // nodes of one partition, so they are spread over zones like its replicas. Each needs room for four times the key
 // database, and a mirror leaves the last 1 GiB (or tenth) of its disk free. A mirror that is drained or has failed for
-// a minute is replaced, and emptied when it returns. `status` shows their addresses and problems.
+// a minute is replaced, and emptied when it returns. They move again if a partition spans more zones.
+// `status` shows their addresses and problems.
 //
 // While the repository works, a sign-up and a seal round wait for it, and for two mirrors if they work. While it fails
 // or is over 5 s behind, a sign-up needs two mirrors, and a seal round waits for the repository until an erasure is 12
@@ -14,7 +15,8 @@
 // While both work, the repository and the mirrors are written concurrently, and holds, schedules, cancellations and
 // all else that waits for the archive also wait for two mirrors, for up to 2.5 s. A sign-up waits for them for up to
 // 0.5 s; after that timeout, none does for 10 s. Before a change that they lack is acknowledged, a majority of the seal
-// stores records a new generation, so that `recover` refuses the mirrors alone until they have caught up. If they lag
+// stores records a new generation, so that `recover` refuses the mirrors alone until they have caught up. The same
+// follows the replacement of a mirror. If they lag
 // twice within 10 s (with TPMs, an hour), it refuses them for that long, unless the leader sees the repository fail.
 //
 // Before the first sign-up of an outage is acknowledged, a majority of the seal stores records the mirrors' current
@@ -33,6 +35,7 @@
 // node for a mirror, for up to 4 s:
 //
 //   - The repository, or two mirrors, verify the state. After sign-ups during a repository outage, only two mirrors do.
+//     Mirrors that `recover` would refuse for their lag do not.
 //   - With one mirror, the leader serves only the users that it knows, and starts no erasure. With no copy, it serves no gateway.
 //   - A mirror with a command that the state lacks stops the key service, and is never deleted. The log names it. Recover
 //     or, to give up its changes, delete its directory. `confirm-archive` is refused meanwhile.
