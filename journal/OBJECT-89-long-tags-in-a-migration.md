@@ -6,7 +6,7 @@
 
 **Cause.** All tags went percent-encoded into one header.
 
-**Fix.** Tags above 4 KiB are written by PutObjectTagging after the content. An interruption between the two leaves a difference, which the next run reports and `--sync` repairs.
+**Fix.** Tags above 4 KiB are written by PutObjectTagging after the content. The first version left a difference after one 503 between the two, as an independent tester of the fix found. A comparison that finds only those tags missing now adds them, except with `--check`.
 
 **Test.** `TestTagsThatExceedAHeaderAreCopied`.
 

@@ -76,6 +76,10 @@ func (l location) finishCopy(ctx context.Context, original description, writeErr
 	if writeErr != nil || !original.hasLongTags() {
 		return cmp.Or(writeErr, original.checkComplete())
 	}
+	return l.writeTags(ctx, original)
+}
+
+func (l location) writeTags(ctx context.Context, original description) error {
 	body, err := xml.Marshal(original.tags)
 	if err == nil {
 		_, err = l.call(ctx, request{method: http.MethodPut, query: url.Values{"tagging": {""}}, body: bytes.NewReader(body), bodyBytes: int64(len(body))}, nil)
@@ -181,11 +185,16 @@ func haveSameText(left, right []string) bool {
 }
 
 // compareObjects returns errDiffers unless metadata, tags and content are equal. It reads the
-// content only if the ETags differ, as they do for a source that is encrypted with KMS.
-func compareObjects(ctx context.Context, source, target location) error {
+// content only if the ETags differ, as they do for a source that is encrypted with KMS. With addsTags it completes
+// a copy that was interrupted before finishCopy.
+func compareObjects(ctx context.Context, source, target location, addsTags bool) error {
 	original, sourceErr := source.describeObject(ctx)
 	copied, targetErr := target.describeObject(ctx)
 	hasOtherSize := original.sizeBytes >= 0 && original.sizeBytes != copied.sizeBytes
+	lacksLongTags := original.hasLongTags() && len(copied.tags.Tags) == 0
+	if lacksLongTags {
+		original.header = original.buildWriteHeader()
+	}
 	if original.isIncomplete {
 		// What the source withholds now is no reason to replace a copy that has it.
 		maps.DeleteFunc(copied.header, func(name string, _ []string) bool { return original.header[name] == nil })
@@ -199,6 +208,11 @@ func compareObjects(ctx context.Context, source, target location) error {
 		if err := cmp.Or(sourceErr, targetErr); err != nil || !bytes.Equal(sourceHash, targetHash) {
 			return cmp.Or(err, errDiffers)
 		}
+	}
+	if lacksLongTags && addsTags {
+		return target.writeTags(ctx, original)
+	} else if lacksLongTags {
+		return errDiffers
 	}
 	return original.checkComplete()
 }

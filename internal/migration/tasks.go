@@ -19,7 +19,9 @@ func (m *migration) migrateObject(ctx context.Context, source, target location, 
 		return errors.New("the object has content, and its name would be empty")
 	}
 	compare := func() error {
-		return retryAttempts(ctx, 2*original.Size, func(ctx context.Context) error { return compareObjects(ctx, source, target) })
+		return retryAttempts(ctx, 2*original.Size, func(ctx context.Context) error {
+			return compareObjects(ctx, source, target, m.config.Mode != ModeCheck)
+		})
 	}
 	difference := errMissing
 	if copied.Key != "" {

@@ -54,12 +54,31 @@ func TestTagsThatExceedAHeaderAreCopied(t *testing.T) {
 	for index := range 10 {
 		fmt.Fprintf(&tags, "<Tag><Key>%d</Key><Value>%s</Value></Tag>", index, strings.Repeat("写", 200))
 	}
-	f.alterResponse.Store(new(func(response *http.Response) {
+	replaceTags := func(response *http.Response, tagSet string) {
+		response.Header.Del("Content-Length")
+		response.Body, response.ContentLength = io.NopCloser(strings.NewReader("<Tagging><TagSet>"+tagSet+"</TagSet></Tagging>")), -1
+	}
+	addLongTags := func(response *http.Response) {
 		if response.Request.URL.Query().Has("tagging") {
-			response.Header.Del("Content-Length")
-			response.Body, response.ContentLength = io.NopCloser(strings.NewReader("<Tagging><TagSet>"+tags.String()+"</TagSet></Tagging>")), -1
+			replaceTags(response, tags.String())
 		}
-	}))
+	}
+	f.alterResponse.Store(&addLongTags)
 	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 2})
 	f.expectMigration(migration.Result{Users: 1, UnchangedObjects: 2}, "--check")
+
+	// A copy without tags is what an interruption after the content leaves.
+	harness.RequireNoError(t, f.putSource("halina/photo", []byte("text")))
+	f.alterResponse.Store(new(func(response *http.Response) {
+		if target := response.Request.URL; target.Query().Has("tagging") && strings.HasSuffix(target.Path, "photo") {
+			replaceTags(response, "")
+		} else {
+			addLongTags(response)
+		}
+	}))
+	f.expectMigration(migration.Result{Users: 1, UnchangedObjects: 2, CopiedObjects: 1})
+	f.alterResponse.Store(&addLongTags)
+	f.expectMigration(migration.Result{Users: 1, UnchangedObjects: 2, Problems: 1}, "--check")
+	f.expectMigration(migration.Result{Users: 1, UnchangedObjects: 3})
+	f.expectMigration(migration.Result{Users: 1, UnchangedObjects: 3}, "--check")
 }
