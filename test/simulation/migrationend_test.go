@@ -25,6 +25,9 @@ func TestRefusedWriteEndsAMigrationAtEveryGateway(t *testing.T) {
 			return err
 		}
 		testutil.RequireNoError(c.t, migrateNote())
+		// A read ends no migration, although its token is stored.
+		testutil.RequireValue(api.RunBatch(ctx, userID, client.BatchRequest{IdempotencyToken: "read", Operations: []client.BatchOperation{{Type: client.BatchGet, Key: "note"}}}))
+		testutil.RequireNoError(c.t, migrateNote())
 		_, appErr := c.newS3Client(1).PutObject(ctx, &s3.PutObjectInput{Bucket: &userID, Key: new("note"), IfNoneMatch: new("*")})
 		if err := migrateNote(); harness.GetErrorCode(appErr) != "PreconditionFailed" || harness.GetErrorCode(err) != adminapi.CodeMigrationRefused {
 			c.t.Errorf("the app's write = %v and the next of the migration = %v, expected a refusal of both", appErr, err)

@@ -41,8 +41,18 @@ func TestBatchThatOnlyReadsHonorsItsTokenWithinTheQuota(t *testing.T) {
 		c.expectPut(userID, "note", 10_000, "")
 		testutil.RequireNoError(c.t, c.admin.SetQuota(ctx, userID, client.Quota{Bytes: new(int64(10_000))}))
 		testutil.RequireValue(readNote("first", 1))
-		if _, err := readNote("large", 40); !errors.Is(err, client.ErrQuota) {
-			c.t.Errorf("a token for a response of 400 KB = %v, expected ErrQuota", err)
+		testutil.RequireValue(readNote("large", 40))
+		testutil.RequireValue(readNote("large", 41)) // The quota has no room for the first one's token.
+		largeGets := slices.Repeat([]client.BatchOperation{{Type: client.BatchGet, Key: "note"}}, 40)
+		deletion := client.BatchRequest{IdempotencyToken: "deletion", Operations: append(largeGets, client.BatchOperation{Type: client.BatchDelete, Key: "other"})}
+		for _, expectedBytes := range []int{10_000, 0} {
+			if results, err := c.admin.RunBatch(ctx, userID, deletion); err != nil || len(results[0].Body) != expectedBytes {
+				c.t.Fatalf("a deletion beside large gets fails with %v, or its first body has not %d bytes", err, expectedBytes)
+			}
+		}
+		write := client.BatchRequest{Operations: append(largeGets, client.BatchOperation{Type: client.BatchPut, Key: "other"})}
+		if _, err := c.admin.RunBatch(ctx, userID, write); !errors.Is(err, client.ErrQuota) {
+			c.t.Errorf("a write with a token for a response of 400 KB = %v, expected ErrQuota", err)
 		}
 		c.expectPut(userID, "note", 1, "")
 		if results, err := readNote("first", 1); err != nil || len(results[0].Body) != 10_000 {
@@ -72,5 +82,17 @@ func TestCompletionCanBeRepeatedAfterItsVersionIsGone(t *testing.T) {
 			c.t.Errorf("the repetition = %+v, %v, expected %+v", repeated, err, first)
 		}
 		c.expectUsage("the repetition", client.Usage{User: userID})
+	})
+}
+
+// A batch's response lacks most stored headers, so they must not count toward the size of its token.
+func TestTokenOfGetsWithLongHeadersIsNotDamaged(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		ctx, userID := c.t.Context(), "halina"
+		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
+		testutil.RequireValue(c.newS3Client(0).PutObject(ctx, &s3.PutObjectInput{Bucket: &userID, Key: new("note"), CacheControl: new(strings.Repeat("a", 2000))}))
+		gets := slices.Repeat([]client.BatchOperation{{Type: client.BatchGet, Key: "note"}}, 99)
+		testutil.RequireValue(c.admin.RunBatch(ctx, userID, client.BatchRequest{IdempotencyToken: "token", Operations: gets}))
+		c.expectUsage("the batch", client.Usage{User: userID, Objects: 1})
 	})
 }

@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 
@@ -32,8 +33,8 @@ type batch struct {
 	// tokenKey is valid if input.Token is not empty.
 	tokenKey envelope.RecordKey
 	records  recordSet
-	// readBytes is the size of the bodies and headers that the gets of the last plan have returned.
-	readBytes int64
+	// omitsStoredBodies means that the quota has no room for the bodies of the gets in the token's record.
+	omitsStoredBodies bool
 }
 
 // RunBatch implements model.BatchBackend.
@@ -49,13 +50,30 @@ func (s *Service) RunBatch(ctx context.Context, input model.BatchInput) error {
 		}
 		// The request returns to a pool, which must not keep a buffer of several MiB.
 		defer func() { r.Transaction = userdata.Transaction{} }()
-		if writeIndex < 0 && input.Token != "" && input.MayStoreReads {
-			return r.Transact(b.tokenKey.Object, b.planReads)
-		} else if writeIndex < 0 {
-			return b.planReads(nil)
+		if writeIndex < 0 {
+			return b.runReads()
 		}
-		return r.Transact(b.keys[writeIndex].Object, b.planCommit)
+		err := r.Transact(b.keys[writeIndex].Object, b.planCommit)
+		if errors.Is(err, userdata.ErrQuotaExceeded) && !b.hasOperation(model.BatchPut, model.BatchRename) {
+			b.omitsStoredBodies = true // No quota refuses a deletion.
+			err = r.Transact(b.keys[writeIndex].Object, b.planCommit)
+		}
+		return err
 	})
+}
+
+// runReads stores no token if the quota has no room for it, so a repetition then reads again.
+func (b *batch) runReads() error {
+	if b.input.Token != "" && b.input.MayStoreReads {
+		if err := b.request.TransactToken(b.tokenKey, b.planReads); !errors.Is(err, userdata.ErrQuotaExceeded) {
+			return err
+		}
+	}
+	return b.planReads(nil)
+}
+
+func (b *batch) hasOperation(types ...model.BatchOperationType) bool {
+	return slices.ContainsFunc(b.input.Operations, func(operation model.BatchOperation) bool { return slices.Contains(types, operation.Type) })
 }
 
 func (b *batch) deriveKeys() (err error) {
@@ -97,12 +115,10 @@ func (b *batch) planReads(t *userdata.Transaction) (err error) {
 	} else if earlier := b.findTokenRecord(); earlier != nil {
 		return b.repeatResponse(earlier)
 	}
-	response, err := b.planOperations()
-	if err != nil || t == nil {
-		return err
+	if t != nil {
+		t.RequireRevision(b.tokenKey, 0)
 	}
-	t.RequireRevision(b.tokenKey, 0)
-	return b.putTokenRecord(response)
+	return b.planOperations(t != nil)
 }
 
 func (b *batch) repeatResponse(earlier *userdata.Record) error {
@@ -113,8 +129,33 @@ func (b *batch) repeatResponse(earlier *userdata.Record) error {
 	return nil
 }
 
-func (b *batch) putTokenRecord(response []byte) error {
-	return b.request.PutTokenRecord(b.tokenKey, b.input.Fingerprint, response, max(b.readBytes-maxUnchargedReadBytes, 0))
+// putTokenRecord encodes the response, and adds it to the request's transaction.
+func (b *batch) putTokenRecord(results []model.BatchResult) error {
+	response, err := b.input.EncodeResponse(results)
+	if err != nil {
+		return err
+	}
+	readBytes := 0
+	for _, result := range results {
+		readBytes += len(result.Body)
+		for _, header := range result.Headers {
+			readBytes += len(header.Name) + len(header.Value)
+		}
+	}
+	// The response lacks most headers, and a record whose size exceeds its value counts as damaged.
+	chargedBytes := max(min(readBytes, len(response))-maxUnchargedReadBytes, 0)
+	return b.request.PutTokenRecord(b.tokenKey, b.input.Fingerprint, response, int64(chargedBytes))
+}
+
+// omitBodies returns a copy of results in which each successful get has failed for the quota.
+func (b *batch) omitBodies(results []model.BatchResult) []model.BatchResult {
+	results = slices.Clone(results)
+	for index, result := range results {
+		if b.input.Operations[index].Type == model.BatchGet && result.Failure == nil {
+			results[index] = model.BatchResult{ETag: result.ETag, VersionID: result.VersionID, Failure: userdata.ErrQuotaExceeded}
+		}
+	}
+	return results
 }
 
 // planCommit fills t, unless an earlier attempt with the batch's token has committed.
@@ -135,14 +176,8 @@ func (b *batch) planCommit(t *userdata.Transaction) (err error) {
 	for _, key := range keys {
 		t.RequireRevision(key, b.records[key].Revision)
 	}
-	t.Commit.IsDeletion = !slices.ContainsFunc(b.input.Operations, func(operation model.BatchOperation) bool {
-		return operation.Type != model.BatchDelete && operation.Type != model.BatchCheck
-	})
-	response, err := b.planOperations()
-	if err == nil && b.input.Token != "" {
-		err = b.putTokenRecord(response)
-	}
-	if err != nil {
+	t.Commit.IsDeletion = !b.hasOperation(model.BatchPut, model.BatchRename, model.BatchGet)
+	if err := b.planOperations(b.input.Token != ""); err != nil {
 		return err
 	}
 	if _, err := t.Commit.Validate(); err != nil {
@@ -183,23 +218,27 @@ func (b *batch) checkConditions() error {
 	return nil
 }
 
-// planOperations checks the conditions, adds the writes to the request's transaction, and returns the encoded response.
-func (b *batch) planOperations() (response []byte, err error) {
+// planOperations checks the conditions, adds the writes to the request's transaction, and encodes the response.
+func (b *batch) planOperations(storesToken bool) (err error) {
 	if err := b.checkConditions(); err != nil {
-		return nil, err
+		return err
 	}
 	results := make([]model.BatchResult, len(b.input.Operations))
-	b.readBytes = 0
 	for index := range results {
 		if results[index], err = b.planOperation(index); err != nil {
-			return nil, err
-		}
-		b.readBytes += int64(len(results[index].Body))
-		for _, header := range results[index].Headers {
-			b.readBytes += int64(len(header.Name) + len(header.Value))
+			return err
 		}
 	}
-	return b.input.EncodeResponse(results)
+	if storesToken && !b.omitsStoredBodies {
+		return b.putTokenRecord(results)
+	}
+	if storesToken {
+		err = b.putTokenRecord(b.omitBodies(results))
+	}
+	if err == nil {
+		_, err = b.input.EncodeResponse(results)
+	}
+	return err
 }
 
 func (b *batch) planOperation(index int) (model.BatchResult, error) {

@@ -103,5 +103,8 @@ func (r *Request) getFlagsForWrite() (CachedBucketFlags, error) {
 		return CachedBucketFlags{}, err
 	}
 	bucketFlags := r.GetBucketFlags()
+	if r.storesOnlyToken {
+		return bucketFlags, nil
+	}
 	return bucketFlags, r.guardMigration(bucketFlags)
 }

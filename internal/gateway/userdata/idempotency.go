@@ -29,3 +29,10 @@ func (r *Request) PutTokenRecord(key envelope.RecordKey, fingerprint string, res
 	record.ETag, record.Inline, record.ModifiedMillis, record.Size = fingerprint, response, now.UnixMilli(), chargedBytes
 	return r.PutRecord(&record)
 }
+
+// TransactToken is Transact for a plan that stores only the token at key. That is no write of the client, so it ends no migration.
+func (r *Request) TransactToken(key envelope.RecordKey, plan func(*Transaction) error) error {
+	r.storesOnlyToken = true
+	defer func() { r.storesOnlyToken = false }()
+	return r.Transact(key.Object, plan)
+}

@@ -51,16 +51,17 @@ func (r *Request) addQuota() (err error) {
 	return err
 }
 
-var errQuotaExceeded = model.NewError(http.StatusForbidden, "QuotaExceeded", "")
+// ErrQuotaExceeded matches each refusal by a quota.
+var ErrQuotaExceeded = model.NewError(http.StatusForbidden, "QuotaExceeded", "The user's quota has no room for this.")
 
 func newQuotaError(quota storageapi.Quota) error {
 	switch {
 	case quota.ObjectCount == 0:
-		return errQuotaExceeded.WithMessage("The write exceeds the user's quota of %d bytes.", quota.Bytes)
+		return ErrQuotaExceeded.WithMessage("The write exceeds the user's quota of %d bytes.", quota.Bytes)
 	case quota.Bytes == 0:
-		return errQuotaExceeded.WithMessage("The write exceeds the user's quota of %d objects.", quota.ObjectCount)
+		return ErrQuotaExceeded.WithMessage("The write exceeds the user's quota of %d objects.", quota.ObjectCount)
 	}
-	return errQuotaExceeded.WithMessage("The write exceeds the user's quota of %d bytes or %d objects.", quota.Bytes, quota.ObjectCount)
+	return ErrQuotaExceeded.WithMessage("The write exceeds the user's quota of %d bytes or %d objects.", quota.Bytes, quota.ObjectCount)
 }
 
 // CheckQuotaBeforeUpload refuses a body of sizeBytes for the record at key, before its chunks are stored, if its commit

@@ -35,6 +35,8 @@ type Request struct {
 	// unless the records must outlive the operation.
 	Plaintext    *wipe.Arena
 	ownPlaintext wipe.Arena
+	// storesOnlyToken is set during TransactToken.
+	storesOnlyToken bool
 	stepState
 }
 
