@@ -4,8 +4,6 @@ import (
 	"errors"
 	"math"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -46,13 +44,7 @@ Seal stores are kept outside DIR, so that a copy of DIR cannot undo an erasure.`
 			options.AllowsUnwipedKeys = !keymem.IsWipingActive()
 			options.GetAddresses = devcluster.AssignConsecutivePorts(basePort)
 			options.ExtraArguments = map[wire.Role][]string{wire.RoleGateway: gatewayArguments}
-			ctx := command.Context()
-			if !signal.Ignored(syscall.SIGHUP) { // a closed terminal stops the cluster, except under nohup
-				var stop func()
-				ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-				defer stop()
-			}
-			return classifyInvalidAsUsage(devcluster.Run(ctx, options, command.ErrOrStderr()))
+			return classifyInvalidAsUsage(devcluster.Run(command.Context(), options, command.ErrOrStderr()))
 		},
 	}
 	flags := command.Flags()

@@ -80,7 +80,7 @@ func (o *observation) markStale(replicas []placement.PartitionReplica) {
 // itself unresponsive. Their silence until then says nothing about them.
 func (l *leader) observeRecent(ctx context.Context) (*observation, error) {
 	deadline := l.heartbeats.getListeningSince(time.Now()).Add(downTimeout)
-	for time.Now().Before(deadline) && !l.areAllNodesUp() {
+	for time.Now().Before(deadline) && !l.haveAllNodesReported() {
 		if err := wait.Sleep(ctx, tickInterval); err != nil {
 			return nil, err
 		}
@@ -88,7 +88,8 @@ func (l *leader) observeRecent(ctx context.Context) (*observation, error) {
 	return l.observe(time.Now().Add(-downTimeout)), nil
 }
 
-func (l *leader) areAllNodesUp() bool {
+// haveAllNodesReported includes the reports of blob disks, which are a separate stream.
+func (l *leader) haveAllNodesReported() bool {
 	var nodes []wire.NodeID
 	l.machine.read(func() {
 		for id, node := range l.machine.topology.Nodes {
@@ -97,7 +98,7 @@ func (l *leader) areAllNodesUp() bool {
 			}
 		}
 	})
-	return !slices.ContainsFunc(nodes, func(node wire.NodeID) bool { return !l.heartbeats.isUp(node) })
+	return !slices.ContainsFunc(nodes, func(node wire.NodeID) bool { return !l.heartbeats.isUp(node) }) && !l.volumes.AwaitsReport(nodes)
 }
 
 // observeFresh counts only the nodes that make contact and write to their disk

@@ -55,16 +55,20 @@ func NewCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 // timeout(1) signals both the process and its group, and a wrapper may forward a signal that the group has received.
 const duplicateSignalWindow = time.Second
 
-// Main runs the process's command line and returns its exit status. The first SIGINT or SIGTERM
+// Main runs the process's command line and returns its exit status. The first SIGINT, SIGTERM or SIGHUP
 // cancels the command's context; another, at least duplicateSignalWindow later, ends the process.
 func Main(root *cobra.Command) int {
 	return Run(newSignalContext(duplicateSignalWindow), root, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
-// newSignalContext returns a context that the first SIGINT or SIGTERM cancels. Both signals
+// newSignalContext returns a context that the first SIGINT, SIGTERM or SIGHUP cancels. The signals
 // regain their default action duplicateWindow after that.
 func newSignalContext(duplicateWindow time.Duration) context.Context {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // Under nohup, a closed terminal stops nothing.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	context.AfterFunc(ctx, func() { time.AfterFunc(duplicateWindow, stop) })
 	return ctx
 }

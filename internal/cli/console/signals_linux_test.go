@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
@@ -49,5 +50,16 @@ func TestSignalAfterTheDuplicateWindowEndsTheProcess(t *testing.T) {
 	status, output := runSignaledCommand(t, time.Millisecond, syscall.SIGTERM, 6000)
 	if status.Signal() != syscall.SIGTERM {
 		t.Errorf("wait status = %#x, output = %q; expected termination by SIGTERM", status, output)
+	}
+}
+
+func TestHangupStopsTheCommandGracefully(t *testing.T) {
+	if signal.Ignored(syscall.SIGHUP) {
+		// A child inherits an ignored signal, but not a handler.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
+	status, output := runSignaledCommand(t, time.Hour, syscall.SIGHUP, 0)
+	if status.ExitStatus() != ExitFailure || !strings.Contains(output, "the outcome is unknown") {
+		t.Errorf("wait status = %#x, output = %q; expected exit status %d and the command's error", status, output, ExitFailure)
 	}
 }

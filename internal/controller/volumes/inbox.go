@@ -73,6 +73,13 @@ func (i *inbox) GetWatermark(disk blobapi.DiskID) Watermark {
 	return Watermark{Disk: disk, Sequence: i.sequences[disk]}
 }
 
+// hasReported is false until the first heartbeat of node's current stream, which lists all of its replicas.
+func (i *inbox) hasReported(node wire.NodeID) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.streams[node] != nil && i.streams[node].sequence > 0
+}
+
 func (i *inbox) takeHeartbeats() []queuedHeartbeat {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

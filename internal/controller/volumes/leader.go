@@ -95,6 +95,21 @@ func (l *Leader) ReceiveHeartbeat(node wire.NodeID, heartbeat *blobapi.Heartbeat
 	return reply, nil
 }
 
+// AwaitsReport reports whether one of nodes has a registered disk, and has not yet described it to this leader.
+func (l *Leader) AwaitsReport(nodes []wire.NodeID) bool {
+	unreported := map[wire.NodeID]bool{}
+	for _, node := range nodes {
+		unreported[node] = !l.tracker.hasReported(node)
+	}
+	state, _ := l.host.GetVolumeState()
+	for _, disk := range state.Disks {
+		if unreported[disk.Node] && !disk.IsReplaced {
+			return true
+		}
+	}
+	return false
+}
+
 // RunPlanner plans once, commits the result and pauses.
 func (l *Leader) RunPlanner(ctx context.Context) error {
 	l.mutex.Lock()
