@@ -12,6 +12,7 @@
 - **Cost:** one RPC, sent only about suspected nodes; nothing replicated. Checks are 10 s apart, and each new controller leader needs two, so it uses the node until then. Nodes of 0.4.0 dial for nobody.
 - **No fault:** the drain of a node that reaches no other storage node does not end, because it deletes no chunk until the members have listed it. In two runs with four nodes, every partition and volume
   had three replicas elsewhere after 50 s, and `safe-to-stop` agreed. In one the drain ended 3.4 s after the links returned. In the other the node was stopped, and `node remove` succeeded without `--force`.
-- **Limits:** a node that holds only blobs, and that the controller can dial, is never suspected; its moves end as stalled.
+- **A missed trigger:** a node that holds only blobs reports no stale replicas, so it was never suspected while the controller could dial it. The probers now dial such a node in every check, which costs three
+  TLS handshakes for each every 10 s. Waiting for a stalled move would have cost that move 30 s first. `TestBlobOnlyNodeThatOnlyTheControllerReachesIsFoundUnreachable` shows it.
 - **Wrong guess:** the first fix waited for the matching digest. A member that is isolated in both directions never becomes complete, so its volumes were not repaired.
 - **Rejected:** planning on the controller's dials alone. A fault of its own links would have stopped every repair and paused every volume.

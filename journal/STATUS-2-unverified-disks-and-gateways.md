@@ -8,4 +8,6 @@
   For `status`, the controller dials each such node every 10 s, and leaves out its disks after two failures. The repair planner sees none of this, so no repair starts sooner.
 - **Tests:** `TestNodeIsNotSafeToStopJustAfterAnotherBlobDiskHangs`, `TestStoppingGatewayIsNotReliedOn`, `TestStatusNamesUnreachableBlobNode`.
 - **Cost:** one RPC, one request field, and one TLS handshake for each blob node every 10 s; nothing replicated. The command waits up to 5 s for a node that sends heartbeats but does not answer. A 0.4.0 node counts on its heartbeats as before.
-- **Not fixed:** The caller is the controller, so a fault between the gateways and a blob node alone goes unnoticed.
+- **A missed trigger:** only the controller called, so a fault between a gateway and a blob node went unnoticed. `safe-to-stop` now asks each ready gateway that stays up to call every blob node on the lane
+  of chunks, and counts no disk of a node that one of them fails to reach within 2 s. That costs one new RPC, which older gateways refuse and the controller then ignores.
+  `TestNodeIsNotSafeToStopIfAGatewayCannotReachAnotherBlobNode` shows it. The links of gateways to nodes without blob disks are still not checked.

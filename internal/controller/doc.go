@@ -24,11 +24,11 @@
 // after the partition's leader has confirmed the new membership with a majority. For a move that takes longer than 10
 // s, `shredstore status` says what it waits for (`slow_moves` with `--json`).
 //
-// If the controller cannot dial a node that sends heartbeats, or the node reports stale replicas, up to three other
-// storage nodes dial it. Once two of them fail twice, 10 s apart, the node is unreachable: it keeps its replicas but
-// gets no new one, and the moves to it are cancelled or go elsewhere. A drain also cancels the moves to its node. A
-// node that reaches no other storage node stays `draining` after its replicas have moved, because it cannot compare
-// its chunks with theirs. Repair its links, or stop it once `safe-to-stop` agrees and remove it.
+// If the controller cannot dial a node that sends heartbeats, or the node reports stale replicas or holds only blobs,
+// up to three other storage nodes dial it. Once two of them fail twice, 10 s apart, the node is unreachable: it keeps
+// its replicas but gets no new one, and the moves to it are cancelled or go elsewhere. A drain also cancels the moves
+// to its node. A node that reaches no other storage node stays `draining` after its replicas have moved, because it
+// cannot compare its chunks with theirs. Repair its links, or stop it once `safe-to-stop` agrees and remove it.
 //
 // # Stopping and removing nodes
 //
@@ -43,7 +43,8 @@
 // replicas, the key service keeps a majority of voters and of root shares, the controller a majority of caught-up
 // voters, and one gateway that passes `/readyz` stays up. The controller calls each storage node, which calls its
 // peers and writes to each blob disk. A majority counts only if one of its nodes reaches the others in both
-// directions, and a blob disk only if that write completes. A replica that does not run, knows no leader, or is
+// directions, and a blob disk only if that write completes and every ready gateway reaches its node. A replica that
+// does not run, knows no leader, or is
 // unreachable or behind for its leader for 1.5 s counts neither here nor in `status`. `status` also names the blob
 // disks of a node that sends heartbeats, but fails two successive dials from the controller, 10 s apart. A key node
 // does not count while it trails the leader or loads its keys after a restart; `status` lists it as catching up, and

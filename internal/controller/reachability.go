@@ -69,7 +69,7 @@ func (l *leader) checkReachability(ctx context.Context) error {
 }
 
 // measureReachability returns the next entry of nodes[index]. It calls probers only if the controller's dial
-// fails, the node reports stale replicas, or the probers failed in the previous check.
+// fails, the node reports stale replicas or runs no store that could, or the probers failed in the previous check.
 func (l *leader) measureReachability(ctx context.Context, nodes []placement.Node, index int) (next reachability) {
 	node := nodes[index]
 	previous, latest := l.reachability.getEntry(node.ID()), l.heartbeats.getLastHeartbeat(node.ID())
@@ -79,7 +79,7 @@ func (l *leader) measureReachability(ctx context.Context, nodes []placement.Node
 	if !placement.DialStorageNode(ctx, l.config.Endpoint, node) {
 		next.controllerFailureCount = previous.controllerFailureCount + 1
 	}
-	isSuspected := next.controllerFailureCount > 0 || len(latest.StaleReplicas) > 0 || previous.proberFailureCount > 0
+	isSuspected := next.controllerFailureCount > 0 || len(latest.StaleReplicas) > 0 || latest.Session == 0 || previous.proberFailureCount > 0
 	if isSuspected {
 		probers := chooseProbers(slices.DeleteFunc(slices.Concat(nodes[index+1:], nodes[:index]), l.isIneligibleProber))
 		if l.countFailedProbers(ctx, probers, node) >= minFailedProberCount {

@@ -44,7 +44,14 @@ func (l *leader) checkSafeToStop(ctx context.Context, request adminapi.SafeToSto
 			response.DownNodes = append(response.DownNodes, names[index])
 		}
 	}
+	var failedLink string
+	if roles&wire.RoleStorage != 0 {
+		failedLink = l.omitDisksUnreachableFromGateways(ctx, o, stopping)
+	}
 	response.Reasons = l.listStopObstacles(ctx, o, stopping, roles)
+	if len(response.Reasons) > 0 && failedLink != "" {
+		response.Reasons = append(response.Reasons, failedLink)
+	}
 	if len(response.Reasons) == 0 && !request.IsCheckOnly && l.getClusterVersion() >= wire.ClusterVersion5 {
 		response.Reasons, err = l.leaseStopApproval(ctx, o, earlierContacts, names)
 	}

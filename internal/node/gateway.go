@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/harbornote/shredstore/internal/api/blobapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway"
+	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
 // GatewayOptions configure the gateway role.
@@ -48,6 +50,7 @@ func (n *instance) runGateway(ctx context.Context) error {
 	config := n.Gateway.Config
 	config.Endpoint, config.Placement, config.Settings = n.endpoint, n.watcher, n.Token.Settings
 	config.Volumes = n.blobs
+	transport.HandleJSON(n.endpoint, blobapi.MethodListUnreachableNodes, wire.RoleKey, n.blobs.ListUnreachableNodes)
 	config.PeerAddress, config.Listener = n.boundAddress, listener
 	config.Logger, config.Metrics, config.SetReady = n.Logger, n.metrics, n.readiness.Store
 	n.readiness.watcher.Store(n.watcher)

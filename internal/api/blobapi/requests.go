@@ -28,6 +28,9 @@ const (
 	// MethodListExtents takes a wire.Range of users. It returns false if it must be repeated, and otherwise true and then,
 	// for each of their uploads, the first ChunkHeader and the number of consecutive chunks. It needs wire.ClusterVersion4.
 	MethodListExtents
+	// MethodListUnreachableNodes is served by gateways. It takes NodeIDs in JSON, and returns those to which the gateway
+	// cannot send chunks. The controller ignores a gateway that does not answer, such as one of release 0.6.0.
+	MethodListUnreachableNodes
 )
 
 // MaxListLength bounds the list of MethodFindChunks and MethodDeleteUploads.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/diskprobe"
 	"github.com/harbornote/shredstore/internal/sys/durable"
 )
@@ -207,7 +208,8 @@ func (s *storeSet) computeFingerprints() (fingerprints []uint64) {
 	return fingerprints
 }
 
-// watchSegments returns a function that reports whether another file has taken the name of a log segment of retired.
+// watchSegments returns a function that reports whether another file has taken the name of a log segment of retired,
+// or a log that lacked a segment or a batch has become complete.
 func (s *storeSet) watchSegments(retired *store) (hasReplacedSegment func() bool) {
 	files := os.DirFS(s.getPinnedPath(retired))
 	paths, _ := fs.Glob(files, "log/*.wal") // The pattern is well-formed.
@@ -215,8 +217,10 @@ func (s *storeSet) watchSegments(retired *store) (hasReplacedSegment func() bool
 	for _, path := range paths {
 		segments[path], _ = fs.Stat(files, path) // It is nil after an error.
 	}
+	isLogIntact := func() bool { return wal.VerifyDirectory(filepath.Join(s.getPinnedPath(retired), "log")) == nil }
+	wasLogIntact := isLogIntact()
 	return func() bool {
-		return slices.ContainsFunc(paths, func(path string) bool {
+		return (!wasLogIntact && isLogIntact()) || slices.ContainsFunc(paths, func(path string) bool {
 			current, err := fs.Stat(files, path)
 			return err == nil && !os.SameFile(segments[path], current)
 		})
