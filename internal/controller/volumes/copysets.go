@@ -79,6 +79,17 @@ func (x *copysetIndex) removeVolume(track *volumeTrack) {
 	}
 }
 
+// countIdleVolumes returns a new map with the number of idle volumes of each copyset that has any.
+func (x *copysetIndex) countIdleVolumes() map[[blobapi.ReplicaCount]wire.NodeID]int {
+	counts := map[[blobapi.ReplicaCount]wire.NodeID]int{}
+	for key, set := range x.byKey {
+		if set.idleCount > 0 {
+			counts[key] = set.idleCount
+		}
+	}
+	return counts
+}
+
 // listCopysetDisks returns the writable disks that form, with the two of staying, a copyset of at least minVolumeCount volumes.
 func (p *planner) listCopysetDisks(staying []*diskModel, minVolumeCount int) (disks []*diskModel) {
 	if len(staying) != blobapi.ReplicaCount-1 {

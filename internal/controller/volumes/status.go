@@ -37,13 +37,8 @@ func (t *Tracker) Assess(cluster *Cluster, since, now time.Time) *Assessment {
 	m := t.buildModel(cluster, since, now)
 	a := &Assessment{
 		Disks: map[wire.NodeID][]adminapi.DiskStatus{}, ReplicaCounts: map[wire.NodeID]int{},
-		model: m, unmerged: map[wire.NodeID][]blobapi.VolumeID{}, VolumeCountsByNodes: map[[blobapi.ReplicaCount]wire.NodeID]int{},
+		model: m, unmerged: map[wire.NodeID][]blobapi.VolumeID{}, VolumeCountsByNodes: t.copysets.countIdleVolumes(),
 		Counts: adminapi.VolumeCounts{Total: m.total.count, StoredBytes: uint64(t.idle.bytes)},
-	}
-	for key, set := range t.copysets.byKey {
-		if set.idleCount > 0 {
-			a.VolumeCountsByNodes[key] = set.idleCount
-		}
 	}
 	for _, v := range m.volumes {
 		a.countVolume(m, v)

@@ -139,14 +139,15 @@ func (s *Scrubber) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if isRecountDue {
+		switch {
+		case isRecountDue:
 			startedAt := time.Now()
 			s.recountDamagedRecords(ctx, &progress)
 			recountDelay = max(recountPauseFactor*time.Since(startedAt), minRecountDelay)
-		} else if len(progress.Unfinished) > 0 && time.Now().Before(progress.DueAt) {
+		case len(progress.Unfinished) > 0 && time.Now().Before(progress.DueAt):
 			s.retryUnfinishedRanges(ctx, &progress)
 			retryDelay = backoff.GetNextDelay(retryDelay)
-		} else if s.ScrubRecords(ctx, &progress, s.SaveProgress) {
+		case s.ScrubRecords(ctx, &progress, s.SaveProgress):
 			progress = ScrubProgress{DueAt: s.drawScrubTime(), LastDamagedCount: progress.DamagedCount, LastDamaged: progress.Damaged, Unfinished: progress.Unfinished}
 			retryDelay = s.config.MinDelay
 		}
