@@ -13,3 +13,5 @@
 **Cost.** During a blob outage a rollback waits two minutes. A user with a lost span or object may need `damage delete` or a plain restore first.
 
 **Not taken.** The tester suggested restoring the records that a source has within a lost span. That would replace an object whose older versions the source lacks, and the undo still could not remove what the rollback had added there.
+
+The script for lost spans showed the fault in 2 of 4 runs at first, and in none of 3 on the machine of this fix. The rollback now leaves that user in 3 of 3.

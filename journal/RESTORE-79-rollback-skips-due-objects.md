@@ -11,3 +11,5 @@
 **Test.** `TestRollbackRestoresAnObjectThatHasJustBecomeDue`, `TestComparisonIncludesUnchangedObjectsThatAreDue`.
 
 **Cost.** Each task of a rollback scans the index of its partition once, without values.
+
+**The script** is a race. It showed the fault in 4 of 7 runs at first, and in none of 3 on the machine of this fix, so the simulation is the evidence.
