@@ -30,4 +30,6 @@ The tester's script for the reused positions expects `confirm-archive` to succee
 
 **Failed attempt.** At first `confirm-archive` gave up diverged mirrors that did not answer. A test showed that a confirmation from before the conflict then ended it at the next restart.
 
+**A regression,** found by a tester of the fix: after sign-ups in an outage, the loss of the mirrors' disks and of the repository locked out intact key nodes. The comparison waited for storage nodes that could not enroll, and that only a gateway could remove. A confirmation now lets gateways be served, and an empty disk at a mirror's address answers the comparison, as after a recovery. Test: `TestConfirmationServesGatewaysAlthoughRequiredMirrorsAreLost`.
+
 **What remains.** If the repository was rolled back too, or an empty one is confirmed, while every newer mirror is stopped, the old state is served until one returns. The kept checksums miss a mirror only if it has replaced its segments with a base more than 65,536 commands after the fork, and the old state has passed that too. Skipped positions do not cover a rollback to before a recovery.

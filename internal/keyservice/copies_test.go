@@ -312,3 +312,21 @@ func TestMirrorThatARolledBackHistoryHasOvertakenIsStillAConflict(t *testing.T) 
 		c.waitForMirrorConflict()
 	})
 }
+
+// The operator needs a gateway to remove the lost storage nodes.
+func TestConfirmationServesGatewaysAlthoughRequiredMirrorsAreLost(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startMirroredCluster(t, 3)
+		mount := c.unmountRepository()
+		storageID := c.createUser("halina")
+		time.Sleep(maxTailCheckAge)
+		c.stopNodes(c.nodes...)
+		stopMirrors(c.mirrors...)
+		mount()
+		c.deleteArchive()
+		c.startNodes(c.nodes...)
+		testutil.RequireNoError(t, testutil.RequireValue(openArchive(c.settings)).Confirm(c.ctx))
+		time.Sleep(comparisonTimeout)
+		c.requireLive("halina", storageID)
+	})
+}

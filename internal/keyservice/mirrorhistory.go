@@ -56,7 +56,7 @@ type mirrorComparison struct {
 	// hasAgreeingCopy is also set if the cluster has no mirrors that could agree.
 	hasAgreeingCopy   atomic.Bool
 	isRepeatRequested atomic.Bool
-	// unenrolled are the storage nodes that wait for compareOrigin.
+	// unenrolled are the storage nodes that wait for checkCredentialsTrusted.
 	unenrolled unenrolledNodes
 
 	// Only the task of start uses diverged, which is state.ArchiveRecord.DivergedMirrors at any cluster version.
@@ -229,7 +229,7 @@ func (c *mirrorComparison) checkAllMirrors(ctx context.Context) (mirrorChecks, e
 			(hasMajority && c.getRepositoryAgreement() == repositoryAgrees) || time.Now().After(c.pollingEnd) || !waitForEvent(ctx, mirrorPollInterval, nil)
 	}
 	// A deposed leader also finds generations and commands that it lacks.
-	return checks, c.term.confirmLeadership(ctx)
+	return c.unenrolled.completeChecks(checks), c.term.confirmLeadership(ctx)
 }
 
 // hasIndependentMirrors reports whether a verified history of this incarnation has chosen the mirrors of view.
@@ -249,7 +249,12 @@ func (c *mirrorComparison) verifyWithCopies(ctx context.Context, checks mirrorCh
 	// After a confirmation, gateways wait until the archiver has skipped the discarded positions.
 	hasAgreeingCopy := isVerified || !hasMirrors || (agreeingCount > 0 && marked <= record.Generation)
 	if err := c.checkMarkedMirrors(ctx, checks, marked); err != nil {
-		c.hasAgreeingCopy.Store(hasAgreeingCopy && !errors.Is(err, errMirrorConflict))
+		isConflict := errors.Is(err, errMirrorConflict)
+		if !hasAgreeingCopy && !isConflict && repository == repositoryConfirmed {
+			// The archiver waits for these mirrors, and only a gateway can remove them.
+			hasAgreeingCopy = c.hasAgreeingCopy.Load() || c.term.skipPositions(ctx) == nil
+		}
+		c.hasAgreeingCopy.Store(hasAgreeingCopy && !isConflict)
 		return err
 	}
 	isAccepted := isVerified || !hasMirrors || repository == repositoryConfirmed

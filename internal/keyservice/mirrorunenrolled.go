@@ -26,7 +26,7 @@ var errUnenrolledMirror = errors.New("it has a mirror, but the recovered state l
 	mirrorapi.DirectoryName + " directory")
 
 // unenrolledNodes are storage nodes that only a token would admit. The recovered state may lack the revocation of that token, so
-// they get no certificate before compareOrigin has succeeded, and their requests to enroll answer it instead. The zero value is ready to use.
+// they get no certificate before checkCredentialsTrusted passes, and their requests to enroll answer the comparison instead. The zero value is ready to use.
 type unenrolledNodes struct {
 	mutex   sync.Mutex
 	reports map[wire.NodeID]unenrolledReport
