@@ -15,13 +15,15 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
 func (b balancer) dialTLS(t *testing.T) *tls.Conn {
-	client, err := b.NewHTTPClient()
+	httpClient, err := b.NewHTTPClient()
 	harness.RequireNoError(t, err)
-	connection, err := tls.Dial("tcp", b.address, client.Transport.(*http.Transport).TLSClientConfig)
+	connection, err := tls.Dial("tcp", b.address, httpClient.Transport.(*http.Transport).TLSClientConfig)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return connection
@@ -47,13 +49,13 @@ func TestHAProxyServesAnObjectWithManyHeaders(t *testing.T) {
 	t.Parallel()
 	b := startBalancer(startRoutedCluster(t, 1))
 	b.CreateUsers("halina")
-	client, metadata := b.newClient(true), map[string]string{}
+	s3Client, metadata := b.newClient(true), map[string]string{}
 	for index := range 300 {
 		metadata[fmt.Sprint("k", index)] = "v"
 	}
-	_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("halina"), Key: new("note"), Metadata: metadata, Body: strings.NewReader("text")})
+	_, err := s3Client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("halina"), Key: new("note"), Metadata: metadata, Body: strings.NewReader("text")})
 	harness.RequireNoError(t, err)
-	head, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new("halina"), Key: new("note")})
+	head, err := s3Client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new("halina"), Key: new("note")})
 	harness.RequireNoError(t, err)
 	if len(head.Metadata) != len(metadata) {
 		t.Errorf("the object has %d metadata entries, expected %d", len(head.Metadata), len(metadata))
@@ -96,9 +98,9 @@ func TestHAProxyBoundsItsUnfinishedHandshakes(t *testing.T) {
 func TestHAProxyRefusesWaitingFeedsBeforeItsConnectionsRunOut(t *testing.T) {
 	t.Parallel()
 	const waitLimit = 10
-	b := startBalancer(startRoutedCluster(t, 1), "fe_conn gt 6000", fmt.Sprint("fe_conn gt ", waitLimit))
-	requireStatus := func(target string, expected int) {
-		t.Helper()
+	b := startBalancer(startRoutedCluster(t, 1), "conn_cur gt 6000", fmt.Sprint("conn_cur gt ", waitLimit))
+	// A gateway answers these unsigned requests with 403.
+	checkStatus := func(target string, expected int) error {
 		connection := b.dialTLS(t)
 		_, err := fmt.Fprintf(connection, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", target, b.address)
 		harness.RequireNoError(t, err)
@@ -106,15 +108,27 @@ func TestHAProxyRefusesWaitingFeedsBeforeItsConnectionsRunOut(t *testing.T) {
 		harness.RequireNoError(t, err)
 		harness.RequireNoError(t, response.Body.Close())
 		if response.StatusCode != expected || response.Close != (expected == http.StatusServiceUnavailable) {
-			t.Errorf("GET %s: status = %d and Connection: close = %t, expected %d", target, response.StatusCode, response.Close, expected)
+			return fmt.Errorf("GET %s: status = %d and Connection: close = %t, expected %d", target, response.StatusCode, response.Close, expected)
 		}
+		return nil
 	}
-	// A gateway answers these unsigned requests with 403.
-	requireStatus("/halina?changes=&wait=30s", http.StatusForbidden)
+	const waitTarget = "/halina?changes=&wait=30s"
+	// Idle connections and finished waits do not count.
+	for range 3 * waitLimit {
+		harness.RequireNoError(t, checkStatus(waitTarget, http.StatusForbidden))
+	}
+	b.CreateUsers("halina")
+	cursor := testutil.RequireValue(b.Client.ListChanges(t.Context(), "halina", client.ChangesRequest{})).Cursor
+	device := testutil.RequireValue(client.New(client.Config{
+		Endpoints: []string{"https://" + b.address}, AccessKeyID: b.AccessKey.ID, SecretAccessKey: b.AccessKey.Secret,
+		HTTPClient: testutil.RequireValue(b.NewHTTPClient()),
+	}))
 	for range waitLimit {
-		b.dialTLS(t)
+		go func() {
+			_, _ = device.ListChanges(t.Context(), "halina", client.ChangesRequest{Cursor: cursor, Wait: 5 * time.Minute})
+		}()
 	}
-	requireStatus("/halina?changes=&wait=30s", http.StatusServiceUnavailable)
-	requireStatus("/halina?changes=", http.StatusForbidden)
-	requireStatus("/_shredstore/v1/erasures/halina?wait=30s", http.StatusForbidden)
+	harness.WaitUntil(t, "a further wait is refused", func() error { return checkStatus(waitTarget, http.StatusServiceUnavailable) })
+	harness.RequireNoError(t, checkStatus("/halina?changes=", http.StatusForbidden))
+	harness.RequireNoError(t, checkStatus("/_shredstore/v1/erasures/halina?wait=30s", http.StatusForbidden))
 }
