@@ -6,3 +6,4 @@
 - **Rejected:** `ChecksDefaults` on the first commit helps only the uploads that begin after the change. Applying shorter periods too would abort uploads that 0.6.0 promises to keep.
 - **Test:** `TestChangedRulePostponesTheUploadsThatHaveBegun` in test/gateway, `TestRemovedDefaultRuleExpiresNoUpload` in internal/expiry, and the tester's script.
 - **Cost:** a change of the rules reads the upload of each open part. Removing a default abort rule now waits for every partition, like removing an expiration. Uploads that began before the upgrade keep their fixed times.
+- **A fault of the first fix,** found by an independent tester of it: a restore cleared the hint, so an upload under a rule of 30 days ended after the grace period of 7. A restore now keeps its time (`TestRestoredUploadKeepsItsAbortDate`).

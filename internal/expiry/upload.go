@@ -32,7 +32,7 @@ func (r *Rules) IsUploadHintVoid(stored *storageapi.Expiry) bool {
 func (r *Rules) evaluateUpload(record *envelope.Record, kind envelope.Kind, stored *storageapi.Expiry) Schedule {
 	hint := r.newUploadHint(stored.At)
 	switch {
-	case !stored.IsHint || stored.At == 0: // A restore clears the time of a hint.
+	case !stored.IsHint || stored.At == 0:
 		hint = storageapi.Expiry{At: cmp.Or(stored.At, stored.NotBefore), Source: storageapi.SourceFixed}
 	case r.IsNamedBy(stored):
 	case kind == envelope.KindUpload:

@@ -116,6 +116,8 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 	case storageapi.HasPassed(expiry.At, supersededAt) && !expiry.IsMarker:
 		return true, nil
 	case expiry.Source == storageapi.SourceFixed:
+	case expiry.IsHint && storageapi.IsUploadKey(record.Key):
+		expiry.At = max(expiry.At, im.getGraceEnd(now)) // The current rules can only postpone an upload.
 	default:
 		if expiry.IsMarker {
 			expiry.At, expiry.IsMarker = 0, false // It depends on the older versions, so a gateway decides.
