@@ -4,6 +4,6 @@
 
 **K20.** A recovered key service that waits for its mirrors said why only in logs. `recover` already names that wait. Now the `/readyz` of each node that waits for admission has the key leader's reason too. **Test:** `TestReadinessNamesWhyANodeIsNotAdmitted`. The wait itself is needed.
 
-**K21** feared that a lagging controller group promotes a successor before it removes a dead voter. The order of KEY-15 covers that: each group plans with its own voters, and an unreachable voter counts as lagging. Nothing was changed. `TestUnreachableReplacedVoterLeavesBeforeItsSuccessorVotes` now pins the order; it passes on release 0.6.0 too.
+**K21** feared that a lagging controller group promotes a successor before it removes a dead voter. The order of KEY-15 covers that: each group plans with its own voters, and an unreachable voter counts as lagging. Nothing was changed. `TestUnreachableReplacedVoterLeavesBeforeItsSuccessorVotes` now pins the order. The case was not reproduced.
 
 **K11** is narrower, but not fixed. A third mirror has acknowledged changes that two others lack only if those lagged. Since [KEY-46](KEY-46-recovery-from-lagging-mirrors.md), `recover` refuses a copy of the repository from before that lag. A copy that was made during it is still accepted. Holding back seal rounds until every mirror has answered was not tried: one lost storage node would then delay every receipt after a recovery.
