@@ -10,6 +10,8 @@
 
 **Tests.** `TestKeyNodeTellsARemovedStorageNodeWhyItIsRefused` and `TestStatusListsEveryKeyMemberAndNoReplacedNode`.
 
+`TestEveryCertificateAgainstEveryMethod` now accepts that answer for a removed storage node, if a method without a handler gets it too.
+
 **Cost.** None.
 
 **What remains of K47.** A running gateway is missing from `status` until it has reached the rebuilt controller. The key service knows only its ID. `safe-to-stop` errs on the side of refusing meanwhile.

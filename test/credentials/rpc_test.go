@@ -42,6 +42,11 @@ func callMethod(t *testing.T, endpoint *transport.Endpoint, server wire.NodeID, 
 		return outcomeRefused, err
 	case strings.Contains(message, "is not serving method"):
 		return outcomeNotServed, err
+	case errors.Is(err, wire.ErrDenied) && strings.Contains(message, "was removed") && endpoint.GetCredentials().GetCertificateStatus().Role == wire.RoleStorage:
+		// A key node tells a removed storage node why. The same answer for method 0, which has no handler, shows that none ran.
+		if _, probeErr := endpoint.Call(t.Context(), server, transport.LaneControl, 0, nil); fmt.Sprint(probeErr) == message {
+			return outcomeDisconnected, err
+		}
 	case errors.Is(err, wire.ErrUnavailable) && ctx.Err() == nil:
 		// A handler can return this class too, but then the node also answers method 0.
 		if _, err := endpoint.Call(t.Context(), server, transport.LaneControl, 0, nil); !strings.Contains(fmt.Sprint(err), "is not serving method") {

@@ -19,7 +19,8 @@
 //   - A revoked, expired or used-up token; a certificate made with the key.token from init (for 0.2.0, after "token
 //     retire-legacy"): none.
 //   - The certificate of a replaced key node: candidate, without a token.
-//   - The certificate of a removed node: key and storage nodes close the connection.
+//   - The certificate of a removed node: key and storage nodes close the connection. To a storage node, key nodes
+//     instead answer every call with the reason.
 //
 // Key nodes serve these RPCs, to the roles named after each:
 //
