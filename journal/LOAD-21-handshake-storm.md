@@ -13,6 +13,7 @@
 | **Count each thread's unfinished handshakes** | Chosen. All reads succeeded again within 10 s of the pause's end. |
 
 **Fix.** Two stick tables count a thread's accepted and established connections. While they differ by over 64, it resets new connections beyond 20 a second. That minimum keeps idle handshakes from locking everybody out.
+An independent tester of the fix found that 70 silent connections kept a thread at that minimum until their timeout. Now the last 10 s must show the same excess, and TCP keepalive ends the connections of vanished clients.
 
 **Test.** `TestHAProxyBoundsItsUnfinishedHandshakes`, and the tester's script.
 

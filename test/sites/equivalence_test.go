@@ -93,6 +93,10 @@ func TestHAProxyBoundsItsUnfinishedHandshakes(t *testing.T) {
 		_, err := b.newClient(true).ListBuckets(t.Context(), &s3.ListBucketsInput{})
 		return err
 	})
+	time.Sleep(21 * time.Second) // After two periods of the counter, the silent connections limit nobody.
+	for range batchSize {
+		b.dialTLS(t)
+	}
 }
 
 func TestHAProxyRefusesWaitingFeedsBeforeItsConnectionsRunOut(t *testing.T) {
