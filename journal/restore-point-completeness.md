@@ -21,6 +21,13 @@
 
 **Tests.** Each simulation scenario that leaves the continuous backup on, including the five with random faults, ends with `restoreRecoveryPoint`: once `status` claims every write, all storage disks are replaced, `latest` is restored, and the history is read back and checked again. The six scenarios of test/simulation/recoverypoint_test.go failed on the earlier code. `TestRestorePointHasEveryWriteThatItsCompletenessClaims` mixes outages, lost chunks, partial backups, purges, new lineages, splits and rollups.
 
+**Measured.** `BenchmarkRecoveryPointWithADistantRepository` has a mock bucket at 200 ms, 420 backups, the names of 72 hours of restore points, 28 partitions on each of three nodes, and 200 s of one-second rounds. Each row is one run on an overloaded machine.
+
+| Greatest age of the recovery point | Steady | Failover | Restart of all key and storage nodes | `restore latest` of all partitions took |
+|---|---|---|---|---|
+| A late delta waits for the next period | 20 s | 28 s | 61 s | 46 s |
+| A round follows a late delta at once | 20 s | 28 s | 47 s | 48 s |
+
 **Cost.** Rebases need cluster version 6. A rebase after a purge or a restore writes all records of its partition, and its users have no restore point meanwhile. A round reads one byte of its first file and each new bundle's description again.
 
-**Left.** A node that cannot write the repository keeps its leaderships, so its partitions lag until an operator moves them. The recovery point was not measured with 28 partitions on a node and full chains.
+**Left.** A node that cannot write the repository keeps its leaderships, so its partitions lag until an operator moves them.

@@ -63,6 +63,8 @@ type ArchiveStatus struct {
 	Completeness layers.Completeness
 	// Err is why the round has not advanced RecoveryPoint.
 	Err error
+	// HasLateResult means that a task has ended after its round, and since the start of the last one.
+	HasLateResult bool
 	// NeedsBackup means that some range needs a later backup than that of the job LastCreateID.
 	NeedsBackup  bool
 	LastCreateID string
@@ -197,6 +199,7 @@ func (a *Archiver) beginRound(ctx context.Context, coordinator *Coordinator, pol
 	r.id = generatePointID(r.startedAt, max(r.state.lastRoundID, r.queue.LastPointID, r.base.ID))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.status.HasLateResult = false
 	if r.state.lastRoundID = r.id; len(r.state.entries) == 0 {
 		r.state.entries = slices.Clone(r.base.Entries)
 	}

@@ -162,6 +162,7 @@ func (r *round) runTask(node wire.NodeID, deltas []PartitionDelta, attemptIndex 
 		StorageClass: r.run.policy.BackupStorageClass, RoundID: r.id, TimeLimit: r.getInterval(), Deltas: deltas,
 	}
 	result, taskErr := r.pollTask(node, task)
+	defer r.reportLateResult()
 	var retried []wire.Range
 	var delay time.Duration
 	for index, delta := range deltas {
@@ -203,6 +204,12 @@ func (o *DeltaOutcome) getRetryDelay(attemptIndex int) time.Duration {
 		return deltaRetryDelay / 4
 	}
 	return deltaRetryDelay
+}
+
+func (r *round) reportLateResult() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.status.HasLateResult = r.status.HasLateResult || r.hasEnded
 }
 
 func (r *round) isOver() bool {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// firstRoundInterval replaces a longer period until there is a restore point.
-	firstRoundInterval = time.Second
+	// shortRoundInterval replaces a longer period until there is a restore point, and once the deltas that the last one lacks have arrived.
+	shortRoundInterval = time.Second
 	// maxRecoveryPointDelay is how much older than the period the recovery point of a healthy cluster may be.
 	maxRecoveryPointDelay = 45 * time.Second
 )
@@ -41,8 +41,8 @@ func (l *leader) writeRestorePoints(ctx context.Context) error {
 	} else {
 		l.rounds.enabledAt.CompareAndSwap(nil, new(time.Now()))
 	}
-	if l.archiver.GetStatus().PointID == "" {
-		interval = min(interval, firstRoundInterval)
+	if status := l.archiver.GetStatus(); status.PointID == "" || status.HasLateResult && status.Err != nil {
+		interval = min(interval, shortRoundInterval)
 	}
 	isDue := time.Since(l.rounds.startedAt) >= interval || lastBackupID != l.rounds.lastBackupID || location != l.rounds.location
 	if interval == 0 || !isDue || location == "" || l.getClusterVersion() < wire.ClusterVersion5 || time.Since(l.heartbeats.createdAt) < contactWindow {

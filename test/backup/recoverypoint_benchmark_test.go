@@ -47,6 +47,7 @@ func BenchmarkRecoveryPointWithADistantRepository(b *testing.B) {
 				recoveryPoint = status.Backup.Continuous.RecoveryPoint
 			}
 		}
+		b.Logf("%s: %s", unit, maxAge)
 		b.ReportMetric(maxAge.Seconds(), unit)
 	}
 	measureAge("steady-s", func() {})
@@ -61,9 +62,11 @@ func BenchmarkRecoveryPointWithADistantRepository(b *testing.B) {
 		d.StartNodes(nodes...)
 	})
 	stopWrites()
+	d.wipeStorageNodes(3)
 	startedAt := time.Now()
-	d.RunCLI("backup", "restore", "latest", "--user", d.userIDs[0])
+	d.RunCLI("backup", "restore", "latest", "--all", "--lost-only", "--yes")
 	b.ReportMetric(time.Since(startedAt).Seconds(), "restore-s")
+	d.checkObjects()
 }
 
 // startWrites gives each user a note about every second, and now and then a small photo.
