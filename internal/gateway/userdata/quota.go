@@ -122,7 +122,7 @@ func (r *Request) MayHaveDueRecords() (bool, error) {
 // expireForQuota reports whether it may have freed a part of the quota. A partition counts a record until its expiry is committed.
 func (r *Request) expireForQuota() bool {
 	mayHaveDue, _ := r.MayHaveDueRecords() // After an error the refusal stands.
-	return mayHaveDue && r.ExpireDueEntries(r) == nil
+	return mayHaveDue && r.expiryPacer.runPass(r.Context, r.KeyHandle.StorageID(), func() error { return r.ExpireDueEntries(r) })
 }
 
 // LoadUsage returns the user's usage at one instant. It counts the versions that are due and not yet deleted.

@@ -31,6 +31,7 @@ type Store struct {
 
 	objectLocks       objectLocks
 	rules             ruleCache
+	expiryPacer       expiryPacer
 	lastClockStep     atomic.Pointer[clockStep]
 	unfinishedBuckets chan string
 }
