@@ -30,6 +30,9 @@ func testMinIO(t *testing.T, f *fixture) {
 	harness.RequireNoError(t, client.MakeBucket(ctx, *f.bucket, minio.MakeBucketOptions{}))
 	expectEqual(t, "BucketExists", checkCall(client.BucketExists(ctx, "never-created")).requireSuccess(t), false)
 
+	_, lifecycleErr := client.GetBucketLifecycle(ctx, *f.bucket)
+	expectEqual(t, "GetBucketLifecycle", minio.ToErrorResponse(lifecycleErr).Code, "NoSuchLifecycleConfiguration")
+
 	var body []byte
 	for _, writer := range []*minio.Client{client, f.newMinIOClient(t, true)} {
 		for _, size := range []int{0, noteBytes, photoBytes, multipartBytes} {

@@ -85,6 +85,14 @@ func (h *handlers) newScheduleLister(listsHolds bool) scheduleHandler {
 	}
 }
 
+// validateNewReference refuses U+FFFD. Earlier Go clients send it for each byte that is not UTF-8, so two cases could share one hold or request.
+func validateNewReference(reference string) error {
+	if strings.ContainsRune(reference, utf8.RuneError) {
+		return fmt.Errorf("reference has the replacement character U+FFFD; convert the text to UTF-8: %w", wire.ErrInvalid)
+	}
+	return nil
+}
+
 func (h *handlers) newHoldChanger(isHeld bool) scheduleHandler {
 	return func(ctx context.Context, request *model.AdminRequest) (page keyapi.SchedulePage, _ []string, err error) {
 		var body adminapi.HoldsRequest
@@ -94,9 +102,8 @@ func (h *handlers) newHoldChanger(isHeld bool) scheduleHandler {
 		if err == nil && isHeld && body.All {
 			err = fmt.Errorf("all applies only to a release: %w", wire.ErrInvalid)
 		}
-		// Earlier Go clients send U+FFFD for each byte that is not UTF-8, so two cases could share one hold.
-		if err == nil && isHeld && strings.ContainsRune(body.Reference, utf8.RuneError) {
-			err = fmt.Errorf("reference has the replacement character U+FFFD; convert the text to UTF-8: %w", wire.ErrInvalid)
+		if err == nil && isHeld {
+			err = validateNewReference(body.Reference)
 		}
 		if err == nil {
 			change := keyapi.UsersChange{Actor: getActor(request), Users: body.Users, Reference: body.Reference}

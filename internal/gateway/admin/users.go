@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -75,7 +76,7 @@ func (h *handlers) handleRequestErasures(ctx context.Context, request *model.Adm
 	if err := request.DecodeJSON(&body); err != nil {
 		return 0, nil, err
 	}
-	if err := validateUserIDs(body.Users, adminapi.MaxBatchUsers); err != nil {
+	if err := cmp.Or(validateUserIDs(body.Users, adminapi.MaxBatchUsers), validateNewReference(body.Reference)); err != nil {
 		return 0, nil, err
 	}
 	if request.ErasureDelay != "" {

@@ -65,7 +65,8 @@ var (
 		{"ListChanges", http.MethodGet, "changes", (*exchange).readChanges, canRead, temporary.ListBucket, 0, []string{"cursor", "prefix", "max-keys", "wait"}},
 		{"GetBucketLocation", http.MethodGet, "location", (*exchange).getBucketLocation, wire.AllPermissions, temporary.LocateBucket, 0, nil},
 		{"GetBucketVersioning", http.MethodGet, "versioning", (*exchange).getBucketVersioning, canRead, 0, 0, nil},
-		{"GetBucketLifecycleConfiguration", http.MethodGet, "lifecycle", (*exchange).getBucketLifecycle, canRead, 0, 0, nil},
+		// minio-go always asks for an optional header with withUpdatedAt.
+		{"GetBucketLifecycleConfiguration", http.MethodGet, "lifecycle", (*exchange).getBucketLifecycle, canRead, 0, 0, []string{"withUpdatedAt"}},
 		{"GetBucketCors", http.MethodGet, "cors", (*exchange).getBucketCORS, canRead, 0, 0, nil},
 		{"GetBucketTagging", http.MethodGet, "tagging", (*exchange).getBucketTags, canRead, 0, 0, nil},
 		{"GetBucketEncryption", http.MethodGet, "encryption", (*exchange).getBucketEncryption, canRead, 0, 0, nil},
