@@ -68,6 +68,9 @@ func (a *Archiver) refreshState(ctx context.Context, store *Store, queue *Queue)
 	}
 	if isNew && state.point != nil {
 		a.status.setPoint(state, state.point)
+		if confirmed := queue.Confirmation; confirmed.PointID == state.point.ID && !state.isCopy && confirmed.RecoveryPoint.After(a.status.RecoveryPoint) {
+			a.status.RecoveryPoint = confirmed.RecoveryPoint
+		}
 	}
 	a.state, state.base, state.lastCreateID = state, base, lastCreateID
 	return state, nil

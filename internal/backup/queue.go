@@ -77,6 +77,8 @@ type Queue struct {
 	LastBackupAt time.Time `json:"last_backup_at,omitzero"`
 	// LastPointID is the ID of the newest restore point, which may not have been written. It needs wire.ClusterVersion5.
 	LastPointID string `json:"last_point_id,omitempty"`
+	// Confirmation is that of the last round that found no change. It needs wire.ClusterVersion6.
+	Confirmation PointConfirmation `json:"confirmation,omitzero"`
 	// NeedsFullBackup is set from when a verify or restore finds damage at cluster
 	// version 1 until a full backup completes.
 	NeedsFullBackup bool `json:"needs_full_backup,omitempty"`
@@ -85,6 +87,13 @@ type Queue struct {
 	// VerifyCursor is the first four digits of the storage ID at which the next rolling
 	// verification starts.
 	VerifyCursor int `json:"verify_cursor,omitempty"`
+}
+
+// PointConfirmation records that restore point PointID has every write that was acknowledged before RecoveryPoint.
+// A round without changes writes nothing to the repository, so the next leader would otherwise not know that.
+type PointConfirmation struct {
+	PointID       string    `json:"point_id"`
+	RecoveryPoint time.Time `json:"recovery_point"`
 }
 
 // Submit appends a job, or returns the recorded one with the same request ID.

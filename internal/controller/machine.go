@@ -44,6 +44,8 @@ type command struct {
 	// RestorePointID raises backup.Queue.LastPointID. ContinuousBackupSeconds may accompany Initialize. Both need wire.ClusterVersion5.
 	RestorePointID          string `json:"restore_point_id,omitempty"`
 	ContinuousBackupSeconds int64  `json:"continuous_backup_seconds,omitempty"`
+	// ConfirmPoint needs wire.ClusterVersion6.
+	ConfirmPoint *backup.PointConfirmation `json:"confirm_point,omitempty"`
 	// SetStorageClass needs wire.ClusterVersion5.
 	SetStorageClass *string `json:"set_storage_class,omitempty"`
 	// FormerRepository may accompany SetRepository. It needs wire.ClusterVersion5.
@@ -172,6 +174,9 @@ func (m *machine) applyChange(logIndex uint64, c *command) any {
 		return nil
 	case c.RestorePointID != "":
 		m.jobs.LastPointID = max(m.jobs.LastPointID, c.RestorePointID)
+		return nil
+	case c.ConfirmPoint != nil:
+		m.jobs.Confirmation = *c.ConfirmPoint
 		return nil
 	case c.SaveJobState != nil:
 		m.jobs.SaveState(*c.SaveJobState)

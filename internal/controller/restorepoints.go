@@ -15,6 +15,8 @@ import (
 const (
 	// shortRoundInterval replaces a longer period until there is a restore point, and once the deltas that the last one lacks have arrived.
 	shortRoundInterval = time.Second
+	// minConfirmationInterval bounds the log entries of an idle cluster.
+	minConfirmationInterval = 10 * time.Second
 	// maxRecoveryPointDelay is how much older than the period the recovery point of a healthy cluster may be.
 	maxRecoveryPointDelay = 45 * time.Second
 )
@@ -53,13 +55,25 @@ func (l *leader) writeRestorePoints(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	earlier := l.archiver.GetStatus()
 	_, err = l.archiver.RunRound(ctx, l.newCoordinator(store), policy)
 	hasFailed := err != nil && ctx.Err() == nil && !errors.Is(err, backup.ErrNoBackup)
 	if hasFailed && !l.rounds.hasFailed {
 		l.config.Logger.Warn("the continuous backup has fallen behind", "error", err)
 	}
 	l.rounds.hasFailed = hasFailed
-	return nil
+	return l.confirmRestorePoint(ctx, earlier)
+}
+
+// confirmRestorePoint commits the recovery point if the last round, which followed earlier, has advanced it without a new restore point.
+func (l *leader) confirmRestorePoint(ctx context.Context, earlier backup.ArchiveStatus) error {
+	status := l.archiver.GetStatus()
+	isDue := status.PointID == earlier.PointID && status.RecoveryPoint.Sub(l.GetQueue().Confirmation.RecoveryPoint) >= minConfirmationInterval
+	if !isDue || l.getClusterVersion() < wire.ClusterVersion6 {
+		return nil
+	}
+	_, err := l.propose(ctx, command{ConfirmPoint: &backup.PointConfirmation{PointID: status.PointID, RecoveryPoint: status.RecoveryPoint}})
+	return err
 }
 
 func (l *leader) newCoordinator(store *backup.Store) *backup.Coordinator {

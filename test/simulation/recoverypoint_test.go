@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -196,5 +197,20 @@ func TestBackupReusesTheBlobsOfRestorePointsAfterAFailover(t *testing.T) {
 		if written := u.runJob(client.BackupRequest{Operation: client.BackupCreate}).Result.WrittenBytes; written >= photoBytes {
 			u.t.Errorf("the backup has written %d bytes, expected it to copy no photo again", written)
 		}
+	})
+}
+
+func TestRollbackToAnIdlePeriodIsAcceptedAfterAFailover(t *testing.T) {
+	simulateContinuousBackup(t, func(u *archivedUsers, _ string) {
+		time.Sleep(3 * time.Minute)
+		u.waitForRestorePoint()
+		idleTime, expected := time.Now().Format(time.RFC3339Nano), maps.Clone(u.contents)
+		u.writePhotos("0")
+		_, leader := u.findLeaders()
+		leader.kill()
+		u.waitForRepair()
+		u.waitForRestorePoint()
+		u.rollBack(idleTime, false)
+		u.requireContents("after the rollback", expected)
 	})
 }

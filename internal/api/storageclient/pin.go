@@ -14,7 +14,7 @@ import (
 
 // Pin postpones the deletion of the blobs that were live in a partition when it was
 // taken. It is replicated, so it outlives a change of leader, and both halves of a
-// split inherit it. It expires if its holder stops for the nodes' upload timeout.
+// split inherit it. It expires if its holder stops for the nodes' pin timeout.
 type Pin struct {
 	client       *Client
 	users        wire.Range

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -254,4 +255,24 @@ func TestTrimDeletesOnlyTheBlobsOfReplacedRecords(t *testing.T) {
 	m.checkBackup(point)
 	m.setItem(first.Kind, photo, first.Record) // A restore brings a deleted blob back under its ID.
 	m.requireCompletePoint()
+}
+
+func TestBackupTakesADamagedRecordFromAnotherLineageOrARestorePoint(t *testing.T) {
+	for _, isInBackup := range []bool{true, false} {
+		m := newPointModel(t, 1, 1)
+		note := recordName{m.users[0], formatKey(1, 0)}
+		m.createBase()
+		record := storageapi.Record{Value: []byte("note")}
+		record.Attributes.Stamps.Write = storageapi.Stamp{Term: 1, Revision: storageapi.NewRevision(m.logIndex+1, 0)}
+		if m.setItem(export.KindRecord, note, record); isInBackup {
+			m.createBase()
+		} else {
+			m.addPoint()
+		}
+		m.damagedRecords[note] = true
+		m.lineage.HistoryID++
+		if lostCount := m.createBase().result.LostRecordCount; lostCount != 0 {
+			t.Errorf("with the copy in a backup = %t, the next backup lacks %d records, expected none", isInBackup, lostCount)
+		}
+	}
 }

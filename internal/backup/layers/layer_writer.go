@@ -148,18 +148,40 @@ func (w *layerWriter) queueItem(ctx context.Context, source *export.Item, isDama
 	}
 }
 
-// recoverRecord takes the payload of a record that is damaged on every replica from
-// the parents, if they hold its revision. Otherwise it marks the record as lost.
+// recoverRecord takes the payload of a record that is damaged on every replica from the parents
+// or the restore point, if they hold the same write. Otherwise it marks the record as lost.
 func (w *layerWriter) recoverRecord(ctx context.Context, damaged *item) error {
 	damaged.isLost = true
-	if !containsUser(w.plan.extensible, damaged.User) {
+	if err := w.reader.copyPayload(ctx, w.plan.base, containsUser(w.plan.extensible, damaged.User), damaged); err != nil || !damaged.isLost {
+		return err
+	}
+	for _, entry := range ClipEntries(w.request.RestorePoint, GetUserRange(damaged.User, damaged.User)) {
+		reader := NewReader(w.reader.files) // The backup does not depend on these files, so their damage is not its own.
+		index, err := reader.ReadIndex(ctx, entry)
+		if err == nil {
+			err = reader.copyPayload(ctx, index, false, damaged)
+		}
+		if !IsDamage(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyPayload repairs damaged if index has its revision. Unless revisions compare, as they do
+// within one lineage, the stamps must also show that this is the same write.
+func (r *Reader) copyPayload(ctx context.Context, index Index, hasComparableRevisions bool, damaged *item) error {
+	stamps := damaged.Record.Attributes.Stamps
+	if !hasComparableRevisions && stamps.Write.Term == 0 {
 		return nil
 	}
-	for next, err := range w.reader.mergeRecords(ctx, w.plan.base, GetUserRange(damaged.User, damaged.User)) {
+	for next, err := range r.mergeRecords(ctx, index, GetUserRange(damaged.User, damaged.User)) {
 		if err != nil {
 			return err
 		}
-		if stored := next.item; stored != nil && bytes.Equal(stored.Record.Key, damaged.Record.Key) && stored.Record.Revision == damaged.Record.Revision {
+		stored := next.item
+		if stored != nil && bytes.Equal(stored.Record.Key, damaged.Record.Key) && stored.Record.Revision == damaged.Record.Revision &&
+			(hasComparableRevisions || stored.Record.Attributes.Stamps == stamps && stored.Record.Attributes.ModifiedMillis == damaged.Record.Attributes.ModifiedMillis) {
 			damaged.Record.Meta, damaged.Record.Value, damaged.isLost = stored.Record.Meta, stored.Record.Value, stored.isLost
 		}
 	}

@@ -85,7 +85,7 @@ func (r *replica) openPinnedView(ctx context.Context, flushDelay time.Duration) 
 	v := &pinnedView{}
 	if config := &r.server.config; config.usesVolumes() || r.partition.GetChunkFilePhase() != engine.ChunkFilesOpen {
 		descriptor, _ := r.partition.GetDescriptor()
-		if v.pin, err = config.Client.PinBlobs(ctx, descriptor.Range, config.UploadTimeout/pinRenewalsPerTimeout); err != nil {
+		if v.pin, err = config.Client.PinBlobs(ctx, descriptor.Range, config.getPinTimeout()/pinRenewalsPerTimeout); err != nil {
 			return nil, err
 		}
 		_, err = r.group.ReadIndexAndWait(ctx)
@@ -105,8 +105,14 @@ func (r *replica) openPinnedView(ctx context.Context, flushDelay time.Duration) 
 	return v, nil
 }
 
-// pinRenewalsPerTimeout lets a pin outlive several failed renewals.
-const pinRenewalsPerTimeout = 10
+const (
+	// maxPinTimeout is short, because a leader that fails during a round of the continuous backup leaves a pin, which postpones deletions.
+	maxPinTimeout = 30 * time.Second
+	// pinRenewalsPerTimeout lets a pin outlive several failed renewals.
+	pinRenewalsPerTimeout = 10
+)
+
+func (c *Config) getPinTimeout() time.Duration { return min(c.UploadTimeout, maxPinTimeout) }
 
 func (v *pinnedView) Close() {
 	if v.pin != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
@@ -15,9 +16,9 @@ func (r *replica) newPartitionCommand(kind storageapi.CommandKind, argument uint
 	return &storageapi.Command{Kind: kind, Commit: storageapi.Commit{User: descriptor.Range.Start}, Argument: argument}
 }
 
-// expireIdleState aborts the uploads and removes the pins that have not been renewed for UploadTimeout.
+// expireIdleState aborts the uploads that have been idle for UploadTimeout, and removes the pins that have not been renewed in time.
 func (r *replica) expireIdleState(now time.Time) {
-	aborts := map[uint64]*storageapi.Command{}
+	aborts, removals := map[uint64]*storageapi.Command{}, map[uint64]*storageapi.Command{}
 	if r.isLeader.Load() {
 		for handle, user := range r.partition.ListUploads() {
 			aborts[handle] = &storageapi.Command{
@@ -25,12 +26,17 @@ func (r *replica) expireIdleState(now time.Time) {
 			}
 		}
 		for id, pin := range r.partition.ListPins() {
-			aborts[pin.RenewalRevision] = r.newPartitionCommand(storageapi.CommandUnpinBlobs, id)
+			removals[pin.RenewalRevision] = r.newPartitionCommand(storageapi.CommandUnpinBlobs, id)
 		}
 	} else {
 		r.idle.SetOpenUploads(nil)
 	}
-	r.proposeCommands(r.idle.SelectDue(aborts, now, r.server.config.UploadTimeout))
+	config := &r.server.config
+	pinTimeout := config.getPinTimeout()
+	if config.Endpoint.GetClusterVersion() < wire.ClusterVersion6 {
+		pinTimeout = config.UploadTimeout // Earlier releases renew a pin less often.
+	}
+	r.proposeCommands(append(r.idle.SelectDue(aborts, now, config.UploadTimeout), r.idlePins.SelectDue(removals, now, pinTimeout)...))
 }
 
 // startLeaderWork finds the leader's open and dead uploads, and deletes expired records.

@@ -47,15 +47,15 @@ type replica struct {
 
 	applier state.Applier
 	// voters is the voter set of the last applied entry.
-	voters     []wire.ReplicaID
-	fetcher    chunkFetcher
-	idle       maintenance.IdleTracker
-	deletions  maintenance.DeletionQueue
-	usage      usageMeter
-	repairs    repairQueue
-	observer   observerState
-	watches    watchTable
-	userStates userStateGate
+	voters         []wire.ReplicaID
+	fetcher        chunkFetcher
+	idle, idlePins maintenance.IdleTracker
+	deletions      maintenance.DeletionQueue
+	usage          usageMeter
+	repairs        repairQueue
+	observer       observerState
+	watches        watchTable
+	userStates     userStateGate
 }
 
 func newReplica(server *Server, config ReplicaConfig) *replica {

@@ -60,7 +60,7 @@ type Config struct {
 	// ReservedDiskBytes is the free space below which new data is refused, so that
 	// deletions, fences and reclamation still have room: 256 MiB by default.
 	ReservedDiskBytes int64
-	// UploadTimeout ends an upload or a pin without activity: 15 minutes by default.
+	// UploadTimeout ends an upload without activity: 15 minutes by default.
 	UploadTimeout time.Duration
 	// DownloadLease defaults to storageapi.DownloadLease, which clients assume.
 	DownloadLease time.Duration
