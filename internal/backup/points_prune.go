@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func (r *jobRun) selectPoints(ctx context.Context, expired, kept []storedBackup)
 	}
 	if len(ids) == 0 {
 		return selection, nil
-	} else if r.mayTrimPoints(expired) && r.isRepositoryFull(roundErr) {
+	} else if r.mayTrimPoints(expired) && r.isRepositoryFull(ctx, fmt.Sprint(roundErr), r.Archiver.log.GetQueue().LastError) {
 		trimmed, err := r.trimPoints(ctx, ids)
 		if selection.release = trimmed.release; err != nil || trimmed.oldest != nil {
 			return trimmed, err

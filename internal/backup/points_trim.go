@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
@@ -14,10 +13,14 @@ import (
 // A chain keeps the blobs of replaced records until a rollup or a backup, and both need space. So in a full repository a prune
 // with KeepLast trims the restore points: it keeps only the newest, closes its chains, and deletes the blobs that it does not need.
 
-// isRepositoryFull reports whether roundErr or the last backup shows that. Both errors may have passed through a storage node.
-func (r *jobRun) isRepositoryFull(roundErr error) bool {
-	messages := errors.Join(roundErr, errors.New(r.Archiver.log.GetQueue().LastError)).Error()
-	return strings.Contains(messages, repository.ErrFull.Error())
+// spaceProbeBytes exceeds the size of a bundle, the largest file that a round or a backup writes.
+const spaceProbeBytes = 24 << 20
+
+// isRepositoryFull reports whether one of failures, the messages of the last round and backup, says so, and a write
+// still confirms it. The repository may have been grown since.
+func (s *Store) isRepositoryFull(ctx context.Context, failures ...string) bool {
+	hasFailed := slices.ContainsFunc(failures, func(message string) bool { return strings.Contains(message, repository.ErrFull.Error()) })
+	return hasFailed && repository.IsFull(repository.CheckSpace(ctx, s.Files, spaceProbeBytes))
 }
 
 // trimPoints returns the selection of a trim, which has no oldest restore point if there is none.

@@ -50,7 +50,8 @@ func confirmPrune(command *cobra.Command, cluster *client.Client, keptCount int)
 	if err != nil {
 		return err
 	}
-	return confirmAction(command, fmt.Sprintf("Keep only the newest %d backups, regardless of the retention? That deletes %s.",
+	return confirmAction(command, fmt.Sprintf("Keep only the newest %d backups, regardless of the retention? That deletes %s.\n"+
+		"It also deletes the restore points before those backups, or in a full repository all but the newest.",
 		keptCount, describeDeletedBackups(backups, max(0, len(backups)-keptCount))))
 }
 

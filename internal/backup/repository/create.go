@@ -64,7 +64,7 @@ func CheckStorageClass(ctx context.Context, files Repository, storageClass strin
 	case !isBucket:
 		return fmt.Errorf("a storage class needs an S3 repository: %w", wire.ErrInvalid)
 	}
-	name := "storage-class-probe-" + rand.Text()
+	name := generateProbeName()
 	err := b.writeFile(ctx, name, []byte(storageClass), WriteOptions{StorageClass: storageClass})
 	if err == nil {
 		_, err = b.Get(ctx, name)
@@ -75,3 +75,6 @@ func CheckStorageClass(ctx context.Context, files Repository, storageClass strin
 	}
 	return nil
 }
+
+// generateProbeName returns the name of a file that a check writes and deletes. The policies in deploy/s3 may name its prefix.
+func generateProbeName() string { return "storage-class-probe-" + rand.Text() }

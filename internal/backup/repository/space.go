@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,6 +55,17 @@ func (d *directory) checkReserve(addedBytes int) error {
 		return fmt.Errorf("%s has %d inodes free, and %d are reserved for the key archive: %w", d.root, usage.Ffree, reserveCount, ErrFull)
 	}
 	return nil
+}
+
+// CheckSpace writes and deletes a file of sizeBytes, as PutOutsideReserve does.
+func CheckSpace(ctx context.Context, files Repository, sizeBytes int) error {
+	name, content := generateProbeName(), make([]byte, sizeBytes)
+	_, _ = rand.Read(content) // The repository may compress files.
+	err := PutOutsideReserve(ctx, files, name, content, WriteOptions{})
+	if err == nil {
+		_ = DeleteAllVersions(ctx, files, name) // A probe that remains is ignored.
+	}
+	return err
 }
 
 // IsFull reports whether err means that the repository is out of space or quota.
