@@ -17,7 +17,7 @@
 A tester of the fix found three more cases, all also in release 0.6.0:
 
 - **A sign-up that waited through a short fault of the repository skipped the mark.** Both paths of `waitUntilStored` now end in it. Test: `TestCreationThatAReturningRepositoryStoresMarksTheLag`.
-- **Two replaced mirrors passed for the current ones.** Dropping a mirror now starts such a generation too. Test: `TestRecoveryFromReplacedMirrorsIsRefused`. `TestOutdatedCopyIsFoundInMirrorsThatItDoesNotName` now runs at cluster version 5, since `recover` refuses its copy at version 6.
-- **Mirrors that the state records as lagging verified a rolled-back state.** They no longer do. Test: `TestLaggingMirrorsVerifyNoHistory`. So if all key nodes restart during that lag and the repository fails too, sign-ups and new erasures wait for the repository. Known users are still served, with credentials that may then be outdated; refusing them would turn an overload of the mirrors into a full outage.
+- **Two replaced mirrors passed for the current ones.** Dropping a mirror now starts such a generation too. Test: `TestRecoveryFromReplacedMirrorsIsRefused`. `TestOutdatedCopyIsFoundInMirrorsThatItDoesNotName` runs unchanged at cluster version 5. At version 6 it copies the repository during a lag, since `recover` refuses an earlier copy.
+- **Mirrors that the state records as lagging verified a rolled-back state.** They no longer do. Test: `TestLaggingMirrorsVerifyNoHistory`. Until a verification, known users are still served, with credentials that may then be outdated; refusing them would turn an overload of the mirrors into a full outage.
 
-The same tester showed the price of the last fix: a power cut that stops two mirrors one sign-up before the key nodes, followed by a start without the repository, refuses sign-ups until the repository is mounted or confirmed. Release 0.6.0 does too. Agreement of all three mirrors is no proof, since all may have lagged. A second mark, for changes that no mirror has, would make it one; that was not tried.
+The same tester showed the price of the last fix: a power cut that stopped two mirrors one sign-up before the key nodes, followed by a start without the repository, refused sign-ups although the third mirror was current. Agreement of all three was no proof, since all might have lagged. Now a change that two mirrors lack waits up to 0.5 s for the third, and one that no mirror has needs a second mark (`MayAllLag`). Without that mark, all three mirrors verify the state. Test: `TestAllMirrorsVerifyAHistoryWhileOneOfThemHasEachChange`. If all three were down for an acknowledged change, only the repository can verify the state, or an operator confirm it.

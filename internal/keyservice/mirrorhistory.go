@@ -244,8 +244,8 @@ func (c *mirrorComparison) verifyWithCopies(ctx context.Context, checks mirrorCh
 	record, hasMirrors := &view.Archive.Mirrors, hasIndependentMirrors(view)
 	agreeingCount := checks.countPassed(record.Nodes, mirrorCheck.hasAgreed)
 	// Lagging mirrors also agree with a state that lacks what only the repository has.
-	hasMajority := agreeingCount >= record.Majority() && !record.MayLag()
-	isVerified := repository == repositoryAgrees || (hasMirrors && hasMajority) || c.isCompleteRecovery(view)
+	doMirrorsSuffice := agreeingCount >= record.Majority() && (!record.MayLag() || (agreeingCount == len(record.Nodes) && !record.MayAllLag))
+	isVerified := repository == repositoryAgrees || (hasMirrors && doMirrorsSuffice) || c.isCompleteRecovery(view)
 	// After a confirmation, gateways wait until the archiver has skipped the discarded positions.
 	hasAgreeingCopy := isVerified || !hasMirrors || (agreeingCount > 0 && marked <= record.Generation)
 	if err := c.checkMarkedMirrors(ctx, checks, marked); err != nil {
@@ -269,10 +269,11 @@ func (c *mirrorComparison) verifyWithCopies(ctx context.Context, checks mirrorCh
 	if c.hasAgreeingCopy.Store(hasAgreeingCopy); isAccepted {
 		return nil
 	}
-	if record.MayLag() {
-		return fmt.Errorf("the key archive's mirrors were lagging, so only the repository can verify the state: %w", c.term.logic.CheckHistory())
+	if record.MayAllLag {
+		return fmt.Errorf("the key archive's mirrors were all lagging, so only the repository can verify the state: %w", c.term.logic.CheckHistory())
 	}
-	return fmt.Errorf("%d of the key archive's %d mirrors agree with the state: %w", agreeingCount, len(record.Nodes), c.term.logic.CheckHistory())
+	return fmt.Errorf("%d of the key archive's %d mirrors agree with the state, and all must if some were lagging: %w",
+		agreeingCount, len(record.Nodes), c.term.logic.CheckHistory())
 }
 
 // isCompleteRecovery reports whether view follows a recovery that found no sign of a loss, and has chosen no mirrors since.

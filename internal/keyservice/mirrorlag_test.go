@@ -170,3 +170,34 @@ func TestLaggingMirrorsVerifyNoHistory(t *testing.T) {
 		requireErrorClass(t, err, wire.ErrUnavailable)
 	})
 }
+
+func TestAllMirrorsVerifyAHistoryWhileOneOfThemHasEachChange(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRolledBack=", isRolledBack), func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
+				c := startMirroredCluster(t, 3)
+				stopMirrors(c.mirrors[:2]...)
+				c.createUser("marek")
+				rollBack := c.saveKeyDirectories()
+				stopMirrors(c.mirrors[2])
+				if isRolledBack {
+					c.createUser("halina") // No mirror has her, so the seal stores record another generation.
+				}
+				rollBack()
+				c.unmountRepository()
+				c.startMirrors(c.mirrors[:2]...)
+				c.startNodes(c.nodes...)
+				time.Sleep(comparisonTimeout)
+				_, err := c.lookupStorageID("halina")
+				requireErrorClass(t, err, wire.ErrUnavailable)
+
+				c.startMirrors(c.mirrors[2])
+				if isRolledBack {
+					c.waitForMirrorConflict()
+				} else {
+					c.createUser("halina")
+				}
+			})
+		})
+	}
+}

@@ -2,6 +2,7 @@ package keyservice
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -81,25 +82,33 @@ func TestRecoveryFromAnOutdatedCopyWaitsForTheMirrors(t *testing.T) {
 }
 
 func TestOutdatedCopyIsFoundInMirrorsThatItDoesNotName(t *testing.T) {
-	virtualtime.Run(t, func(t *testing.T) {
-		// From wire.ClusterVersion6 on, the seal stores record the replacement, and the recovery itself refuses the copy.
-		c := startMirroredCluster(t, 6, func(started *testCluster) {
-			started.settings.InitialVersion = wire.ClusterVersion5
-			started.instrumentNode = func(n *node) { n.GetClusterVersion = func() wire.ClusterVersion { return wire.ClusterVersion5 } }
+	for _, version := range []wire.ClusterVersion{wire.ClusterVersion5, wire.MaxClusterVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
+				c := startMirroredCluster(t, 6, func(started *testCluster) {
+					started.settings.InitialVersion = version
+					started.instrumentNode = func(n *node) { n.GetClusterVersion = func() wire.ClusterVersion { return version } }
+				})
+				if version >= wire.ClusterVersion6 {
+					// The recovery itself would refuse a copy from before the lag that the seal stores record.
+					stopMirrors(c.mirrors[:3]...)
+					c.createUser("marek")
+				}
+				c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
+					stopMirrors(c.mirrors[:3]...)
+					time.Sleep(2 * mirrorFailureTimeout)
+					c.startMirrors(c.mirrors[:3]...)
+					time.Sleep(4 * formerMirrorInterval)
+					c.ctx = newTestContext(t)
+					c.createUser("halina")
+				})
+				c.startMirrors(c.mirrors[:3]...)
+				time.Sleep(2 * comparisonTimeout)
+				c.startMirrors(c.mirrors[3:]...)
+				c.waitForOutdatedRecovery()
+			})
 		})
-		c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
-			stopMirrors(c.mirrors[:3]...)
-			time.Sleep(2 * mirrorFailureTimeout)
-			c.startMirrors(c.mirrors[:3]...)
-			time.Sleep(4 * formerMirrorInterval)
-			c.ctx = newTestContext(t)
-			c.createUser("halina")
-		})
-		c.startMirrors(c.mirrors[:3]...)
-		time.Sleep(2 * comparisonTimeout)
-		c.startMirrors(c.mirrors[3:]...)
-		c.waitForOutdatedRecovery()
-	})
+	}
 }
 
 func TestDeletionOfTheMirrorsAcceptsAnOutdatedRecovery(t *testing.T) {

@@ -57,13 +57,7 @@ func (p *mirrorPlanner) run() {
 			// After an accepted rollback, the seal stores may have recorded generations that this history lacks.
 			generation = max(generation, p.term.getMarkedGeneration()+1)
 		}
-		// A former mirror lags for good, and names only the mirrors of its time.
-		dropsMirror := len(selectFormerNodes(listMirrorNodes(record.MirrorPlan), listMirrorNodes(plan))) > 0
-		if p.mayMirrorsLag(view) || (dropsMirror && view.Version >= wire.ClusterVersion6) {
-			if plan.LagGeneration = record.LagGeneration; plan.LagGeneration < view.GetFirstMirrorGeneration() {
-				plan.LagGeneration = generation
-			}
-		}
+		p.planLag(&plan, view, generation)
 		isCurrent := record.Generation >= view.GetFirstMirrorGeneration() && record.SignersHash == view.Archive.SignersHash
 		if len(plan.Nodes) == 0 || (isCurrent && reflect.DeepEqual(plan, record.MirrorPlan)) {
 			return
@@ -94,6 +88,22 @@ func getMarkInterval(view *state.View) time.Duration {
 		interval = max(interval, seal.RoundInterval(member.Signer.SealStore))
 	}
 	return interval
+}
+
+// planLag sets the permissions to lag in plan, which would start generation.
+func (p *mirrorPlanner) planLag(plan *state.MirrorPlan, view *state.View, generation uint64) {
+	record := &view.Archive.Mirrors
+	// A former mirror lags for good, and names only the mirrors of its time.
+	dropsMirror := len(selectFormerNodes(listMirrorNodes(record.MirrorPlan), listMirrorNodes(*plan))) > 0
+	if !p.mayMirrorsLag(view) && (!dropsMirror || view.Version < wire.ClusterVersion6) {
+		return
+	}
+	isContinued := record.LagGeneration >= view.GetFirstMirrorGeneration()
+	isUncopied := max(p.getFurthestSequence(view), p.copiedSequence.Load()) < p.uncopiedSequence.Load()
+	plan.MayAllLag = isUncopied || (isContinued && (record.MayAllLag || dropsMirror))
+	if plan.LagGeneration = generation; isContinued && plan.MayAllLag == record.MayAllLag {
+		plan.LagGeneration = record.LagGeneration
+	}
 }
 
 // mayMirrorsLag is false again once the mirrors have caught up. If they lag twice within

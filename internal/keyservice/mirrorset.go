@@ -46,6 +46,8 @@ type mirrorSet struct {
 	// laggingSequence is the largest sequence that a caller would acknowledge without the
 	// mirrors, and copiedSequence the largest that a majority of them has had.
 	laggingSequence, copiedSequence atomicMaximum
+	// uncopiedSequence is the largest that a caller would acknowledge without any mirror.
+	uncopiedSequence atomicMaximum
 	// markedGeneration has passed step 3, and securedSequence step 4.
 	markedGeneration atomicMaximum
 	securedSequence  atomicMaximum
@@ -171,15 +173,19 @@ func (s *mirrorSet) checkAvailability() error {
 	return nil
 }
 
-// hasWorkingMajority reports whether a majority of the mirrors of view is complete and answers, or is being opened by a new leader.
-func (s *mirrorSet) hasWorkingMajority(view *state.View) bool {
-	record, workingCount := &view.Archive.Mirrors, 0
-	for _, mirror := range record.Nodes {
+// countWorkingMirrors counts the mirrors of view that are complete and answer, or are being opened by a new leader.
+func (s *mirrorSet) countWorkingMirrors(view *state.View) (workingCount int) {
+	for _, mirror := range view.Archive.Mirrors.Nodes {
 		if writer := s.findWriter(mirror.Node); writer == nil || writer.isWorking() {
 			workingCount++
 		}
 	}
-	return workingCount >= record.Majority() && record.SignersHash == view.Archive.SignersHash
+	return workingCount
+}
+
+func (s *mirrorSet) hasWorkingMajority(view *state.View) bool {
+	record := &view.Archive.Mirrors
+	return s.countWorkingMirrors(view) >= record.Majority() && record.SignersHash == view.Archive.SignersHash
 }
 
 // waitForCopy lets the command at sequence, which the repository has, survive the loss of the repository.
@@ -203,18 +209,37 @@ func (s *mirrorSet) waitForCopyUnlessPaused(ctx context.Context, sequence uint64
 
 // waitForCopyOrMark follows waitForCopy. It returns true once a recovery from the mirrors alone finds the command at sequence, or is refused.
 func (s *mirrorSet) waitForCopyOrMark(ctx context.Context, sequence uint64, timeout time.Duration) bool {
+	isCopied := func(view *state.View) bool {
+		return !s.isEnabled() || view.Version < wire.ClusterVersion6 || len(view.Archive.Mirrors.Nodes) == 0 ||
+			max(s.getMirroredSequence(view), s.copiedSequence.Load()) >= sequence
+	}
+	// While one mirror has each change, all of them together can still verify the state.
+	s.changed.waitUntil(ctx, min(timeout/2, creationCopyTimeout), func() bool {
+		view := s.term.state.View()
+		return isCopied(view) || view.Archive.Mirrors.MayAllLag || s.getFurthestSequence(view) >= sequence || s.countWorkingMirrors(view) == 0
+	})
 	return s.changed.waitUntil(ctx, timeout, func() bool {
 		view := s.term.state.View()
-		record := &view.Archive.Mirrors
-		if !s.isEnabled() || view.Version < wire.ClusterVersion6 || len(record.Nodes) == 0 ||
-			max(s.getMirroredSequence(view), s.copiedSequence.Load()) >= sequence {
+		if isCopied(view) {
 			return true
 		}
-		if s.laggingSequence.raise(sequence) {
+		record, hasAnyCopy := &view.Archive.Mirrors, s.getFurthestSequence(view) >= sequence
+		isRaised := !hasAnyCopy && s.uncopiedSequence.raise(sequence)
+		if s.laggingSequence.raise(sequence) || isRaised {
 			s.changed.Broadcast()
 		}
-		return record.MayLag() && record.LagGeneration <= s.markedGeneration.Load()
+		return record.MayLag() && record.LagGeneration <= s.markedGeneration.Load() && (hasAnyCopy || record.MayAllLag)
 	})
+}
+
+// getFurthestSequence returns the largest sequence that any mirror of view has.
+func (s *mirrorSet) getFurthestSequence(view *state.View) (sequence uint64) {
+	for _, mirror := range view.Archive.Mirrors.Nodes {
+		if writer := s.findWriter(mirror.Node); writer != nil {
+			sequence = max(sequence, writer.getSequence())
+		}
+	}
+	return sequence
 }
 
 // waitUntilStored returns nil once isStored holds for sequence, and the mirrors have it or the seal stores have recorded their lag.

@@ -35,7 +35,7 @@
 // node for a mirror, for up to 4 s:
 //
 //   - The repository, or two mirrors, verify the state. After sign-ups during a repository outage, only two mirrors do.
-//     Mirrors that `recover` would refuse for their lag do not.
+//     If two mirrors were lagging, it takes all three. If all were, it takes the repository.
 //   - With one mirror, the leader serves only the users that it knows, and starts no erasure. With no copy, it serves no gateway.
 //   - A mirror with a command that the state lacks stops the key service, and is never deleted. The log names it. Recover
 //     or, to give up its changes, delete its directory. `confirm-archive` is refused meanwhile.

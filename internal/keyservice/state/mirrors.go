@@ -27,6 +27,8 @@ type MirrorPlan struct {
 	// LagGeneration, unless it is zero, permits acknowledging a change that the repository has and a majority of Nodes lacks,
 	// once a majority of the seal stores has recorded it. It is the first generation with that permission, and needs wire.ClusterVersion6.
 	LagGeneration uint64 `json:"lag_generation,omitempty"`
+	// MayAllLag extends that permission to a change that none of Nodes has. Setting it starts a new LagGeneration.
+	MayAllLag bool `json:"may_all_lag,omitempty"`
 	// IsUnverified means that an unverified history chose Nodes, so their agreement verifies nothing.
 	// Release 0.6.0 ignores it, and no command depends on it.
 	IsUnverified bool `json:"unverified,omitempty"`
