@@ -14,3 +14,5 @@
 - **Cost:** seven RPC methods. A gateway fetches the leader's ephemeral key once a minute, and after a change of leader. An erasure request with a reference allocates under a process-wide lock; that was not measured.
 - **Rejected:** clearing the buffer that `json.Encoder` passes to its writer, because it has by then outgrown smaller ones. Quoting no client text, because each new message would have to remember it.
 - **Not scanned:** the export of a returned replica and the names of damaged objects, which need a damaged cluster. Both go through the same wrapper.
+
+An independent tester of the fix measured 5 to 8 times the gateway CPU for large schedule responses, because each allocation under `keymem.Protect` is registered with the collector. The encoder now caches its types and allocates nothing for each element (`TestMarshalJSONAllocatesNothingForEachElement`). That left 2.3 s for a hold of 10,000 users, against 1.3 s in 0.6.0.

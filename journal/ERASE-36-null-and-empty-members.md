@@ -12,3 +12,5 @@
   `TestBatchRefusesNullAndRepeatedMembers`, `TestAssumeRoleRefusesAPolicyWithoutAValue` and `TestTextThatIsNotUTF8IsNotSent` cover the rest.
 - **Cost:** a client that encodes unset members as null must omit them. The lists that earlier Go clients send as null, and their null body for reading the policy, stay valid.
 - **Not changed:** `BatchOperation.IfMatch` of the Go client is a string, so an empty one cannot be told from none without breaking every caller.
+
+An independent tester of the fix found two more cases. Erasure requests of earlier clients could still share a reference that was not UTF-8, so that one cancellation ended both (`TestNewReferenceWithAReplacementCharacterIsRefused`). And an unset time with an offset, as .NET sends it, started an erasure at once. Both now get 400.

@@ -18,8 +18,8 @@ import (
 const (
 	// maxElementCount exceeds every valid list, and bounds the memory of decoding one.
 	maxElementCount = 1 << 17
-	// encodedZeroTime is what a Go program sends for a time that it has not set.
-	encodedZeroTime = `"0001-01-01T00:00:00Z"`
+	// zeroTimePrefix begins what a Go or .NET program sends for a time that it has not set, in any zone.
+	zeroTimePrefix = `"0001-01-01T00:00:00`
 )
 
 // admitRequest applies the rule to request in a cluster at version. It rewrites request.Body without a
@@ -90,7 +90,7 @@ func (r *routeRule) checkValue(value strictjson.Value) error {
 		return value.NewMissingError()
 	case value.Depth == 0 || mayBeEmpty || r.hasAWSDocument:
 		return nil
-	case value.IsEmpty() || string(value.Encoded) == encodedZeroTime:
+	case value.IsEmpty() || bytes.HasPrefix(value.Encoded, []byte(zeroTimePrefix)):
 		return value.NewMissingError()
 	}
 	return nil

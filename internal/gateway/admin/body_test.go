@@ -151,7 +151,8 @@ func TestNullEmptyRepeatedAndInvalidMembersAreRefused(t *testing.T) {
 			_, mayBeEmpty := reasonByEmptyMember[routeName+" "+name]
 			for value, isAllowed := range map[string]bool{
 				`null`: mayBeEmpty && memberType.Kind() == reflect.Slice && routeName != "POST bucket-defaults",
-				`""`:   mayBeEmpty, `[]`: mayBeEmpty, `{ }`: mayBeEmpty, encodedZeroTime: mayBeEmpty,
+				`""`:   mayBeEmpty, `[]`: mayBeEmpty, `{ }`: mayBeEmpty,
+				`"0001-01-01T00:00:00Z"`: mayBeEmpty, `"0001-01-01T00:00:00+00:00"`: mayBeEmpty,
 				`[null]`: false, "\"M\xfcller\"": false, `"\ud800"`: false,
 				fmt.Sprintf(`1, %q: 1`, name): false, fmt.Sprintf(`1, %q: null`, strings.ToUpper(name)): false,
 			} {

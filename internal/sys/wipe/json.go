@@ -1,17 +1,21 @@
 package wipe
 
 import (
+	"cmp"
 	"encoding"
 	"encoding/base64"
 	"encoding/json"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
+	"time"
 	"unicode/utf8"
 )
 
 // MarshalJSON is json.Marshal, but keeps strings and bytes out of that package's pooled buffers, which nobody zeroes. Under
-// keymem.Protect, the collector then zeroes every copy. Numbers and types with their own encoding still go through that package.
+// keymem.Protect, the collector then zeroes every copy. Floats and types with their own encoding still go through that package.
 // A string that is not UTF-8 is taken for Latin-1, as a header was sent.
 func MarshalJSON(value any) ([]byte, error) {
 	var encoder jsonEncoder
@@ -32,8 +36,16 @@ func (e *jsonEncoder) addValue(value reflect.Value) {
 		e.addSyntax("null")
 	case value.Type() == reflect.TypeFor[json.RawMessage]():
 		e.buffer = append(e.buffer, value.Bytes()...)
-	case hasOwnEncoding(value.Type()):
+	case value.Type() == reflect.TypeFor[time.Time]():
+		e.addTime(value)
+	case describeType(value.Type()).hasOwnEncoding:
 		e.addMarshaled(value)
+	case kind == reflect.Bool:
+		e.buffer = strconv.AppendBool(e.buffer, value.Bool())
+	case value.CanInt():
+		e.buffer = strconv.AppendInt(e.buffer, value.Int(), 10)
+	case value.CanUint():
+		e.buffer = strconv.AppendUint(e.buffer, value.Uint(), 10)
 	case kind == reflect.Pointer || kind == reflect.Interface:
 		e.addValue(value.Elem())
 	case kind == reflect.String:
@@ -43,9 +55,9 @@ func (e *jsonEncoder) addValue(value reflect.Value) {
 		e.buffer = append(base64.StdEncoding.AppendEncode(append(e.buffer, '"'), value.Bytes()), '"')
 	case kind == reflect.Slice || kind == reflect.Array:
 		e.addSyntax("[")
-		for _, element := range value.Seq2() {
+		for index := range value.Len() {
 			e.addSeparator()
-			e.addValue(element)
+			e.addValue(value.Index(index))
 		}
 		e.addSyntax("]")
 	case kind == reflect.Map && value.Type().Key().Kind() == reflect.String:
@@ -63,8 +75,46 @@ func (e *jsonEncoder) addValue(value reflect.Value) {
 	}
 }
 
-func hasOwnEncoding(valueType reflect.Type) bool {
-	return valueType.Implements(reflect.TypeFor[json.Marshaler]()) || valueType.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+// jsonType is what the encoder needs to know of a type. It is cached, because each allocation under keymem.Protect is expensive.
+type jsonType struct {
+	hasOwnEncoding bool
+	fields         []jsonField
+}
+
+type jsonField struct {
+	index         int
+	name, options string
+	isEmbedded    bool
+}
+
+// jsonTypes maps a reflect.Type to its *jsonType.
+var jsonTypes sync.Map
+
+func describeType(valueType reflect.Type) *jsonType {
+	if cached, exists := jsonTypes.Load(valueType); exists {
+		return cached.(*jsonType)
+	}
+	described := &jsonType{hasOwnEncoding: valueType.Implements(reflect.TypeFor[json.Marshaler]()) || valueType.Implements(reflect.TypeFor[encoding.TextMarshaler]())}
+	for index := 0; valueType.Kind() == reflect.Struct && index < valueType.NumField(); index++ {
+		field := valueType.Field(index)
+		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+		isEmbedded := field.Anonymous && name == "" && field.Type.Kind() == reflect.Struct
+		if isEmbedded || field.IsExported() && name != "-" {
+			described.fields = append(described.fields, jsonField{index, cmp.Or(name, field.Name), options, isEmbedded})
+		}
+	}
+	jsonTypes.Store(valueType, described)
+	return described
+}
+
+func (e *jsonEncoder) addTime(value reflect.Value) {
+	moment, _ := reflect.TypeAssert[time.Time](value)
+	encoded, err := moment.AppendText(append(e.buffer, '"'))
+	if err != nil {
+		e.err = err
+		return
+	}
+	e.buffer = append(encoded, '"')
 }
 
 func (e *jsonEncoder) addMarshaled(value reflect.Value) {
@@ -76,22 +126,20 @@ func (e *jsonEncoder) addMarshaled(value reflect.Value) {
 
 // addFields requires that no field hides one of an embedded struct.
 func (e *jsonEncoder) addFields(value reflect.Value) {
-	for field, fieldValue := range value.Fields() {
-		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
-		switch {
-		case field.Anonymous && name == "" && fieldValue.Kind() == reflect.Struct:
+	for _, field := range describeType(value.Type()).fields {
+		if fieldValue := value.Field(field.index); field.isEmbedded {
 			e.addFields(fieldValue)
-		case !field.IsExported() || name == "-" || isOmitted(fieldValue, options):
-		case name == "":
-			e.addMember(field.Name, fieldValue)
-		default:
-			e.addMember(name, fieldValue)
+		} else if !isOmitted(fieldValue, field.options) {
+			e.addMember(field.name, fieldValue)
 		}
 	}
 }
 
 func isOmitted(value reflect.Value, options string) bool {
 	switch kind := value.Kind(); {
+	case options == "omitzero" && value.Type() == reflect.TypeFor[time.Time]():
+		moment, _ := reflect.TypeAssert[time.Time](value)
+		return moment.IsZero()
 	case options == "omitzero":
 		if checked, hasMethod := value.Interface().(interface{ IsZero() bool }); hasMethod && !value.IsZero() {
 			return checked.IsZero()
