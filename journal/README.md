@@ -210,6 +210,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [DISK-35: a dead voter was not replaced while another voter was unreachable](DISK-35-repair-beside-unreachable-voter.md)
 - [DISK-36: a new disk with the old mount ID was not used](DISK-36-reused-mount-id.md)
 - [DISK-37: a log segment that returned during an inspection was not noticed](DISK-37-segment-returns-during-inspection.md)
+- [DISK-39: a restarted replica helped to commit before it had checked its log](DISK-39-unverified-replica.md)
+- [DISK-40: the loss of one zone lost photos although `status` was healthy](DISK-40-volume-majority-in-one-zone.md)
+- [DISK-41, K17 and ERASE-12: a partition served without a hold or a fence](DISK-41-lost-hold.md)
+- [DISK-42: a volume whose files were missing took chunks that their return destroyed](DISK-42-files-missing-before-the-first-report.md)
+- [DISK-43: deletions that store data filled the followers](DISK-43-deletions-fill-followers.md)
+- [DISK-44: a diverged replica that could not be exported closed the whole store](DISK-44-diverged-replica-on-full-disk.md)
+- [DISK-45: repaired damage in the log discarded the store at the next start](DISK-45-repaired-log-damage.md)
+- [DISK-46: a damaged last chunk counted as a torn write](DISK-46-damaged-last-chunk.md)
 - [ERASE-1: A paused gateway ran attempts that the client had abandoned](ERASE-1-late-copies.md)
 - [ERASE-2: The gateway's own retry applied one request twice](ERASE-2-repeated-rpc.md)
 - [ERASE-3: An abandoned `bucket-defaults set` brought back a removed rule](ERASE-3-late-bucket-defaults.md)
@@ -240,6 +248,18 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [ERASE-28: `erasure cancel --access-key` reported success for a wrong key](ERASE-28-cancel-with-wrong-key.md)
 - [ERASE-29: releasing one case's hold ended another](ERASE-29-holds-by-reference.md)
 - [ERASE-30 and ERASE-31: commands that did not say what was in force](ERASE-30-unknown-outcomes.md)
+- [ERASE-32: admin routes, temporary credentials and error messages left user text in memory](ERASE-32-admin-routes-leave-plaintext.md)
+- [ERASE-33: a large response was still sent after the receipt](ERASE-33-response-continues-after-receipt.md)
+- [ERASE-34, ERASE-38: during an upgrade, a request ran as a weaker one](ERASE-34-version-gates.md)
+- [ERASE-35, ERASE-36, OBJECT-69: a null, empty or invalid member widened a request](ERASE-36-null-and-empty-members.md)
+- [ERASE-37, OBJECT-66: a refused request was applied later](ERASE-37-refused-request-applies-later.md)
+- [ERASE-39: a large reply or event gave 400 after the change](ERASE-39-refusal-after-change.md)
+- [ERASE-40: a purge above a small daily quota never advanced](ERASE-40-purge-above-small-quota.md)
+- [ERASE-41: two admin routes hung without a key majority](ERASE-41-admin-routes-hang.md)
+- [ERASE-42: `--backup-storage-class ""` was refused, and `hold release --reference ""` was not](ERASE-42-empty-flags.md)
+- [ERASE-43: CreateBucket of a suspended user got 200 while the erasure started](ERASE-43-suspended-user-created.md)
+- [ERASE-44: an empty `Policy` granted every action of the role](ERASE-44-empty-policy.md)
+- [ERASE-45: `hold export` destroyed Latin-1 text in headers](ERASE-45-export-replaces-latin1.md)
 - [KEY-1: a receipt was issued while copies of moved seal stores opened the user](KEY-1-former-seal-medium.md)
 - [KEY-2: a leader that could not append led for good](KEY-2-leader-that-cannot-append.md)
 - [KEY-3: a leader that alone was cut off never handed over](KEY-3-isolated-leader.md)
@@ -281,6 +301,17 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-38: a wrong agreed time outlasts the correction of a clock](KEY-38-wrong-time-outlasts-correction.md)
 - [KEY-39: append-only credentials made the leader rewrite its archive](KEY-39-append-only-archive.md)
 - [KEY-40: A revoked storage token passes the comparison with the mirrors (partly fixed)](KEY-40-revoked-storage-token.md)
+- [KEY-41, KEY-42 and KEY-43: rolled-back key nodes erased a held user, deleted newer mirrors, and accepted a revoked key](KEY-41-copies-of-one-history.md)
+- [KEY-44: recovery commands failed at random on a TPM's character device](KEY-44-tpm-character-device.md)
+- [KEY-45: a copy on a new file system passed for the repository](KEY-45-copy-on-new-file-system.md)
+- [KEY-46 (K10): a recovery from lagging mirrors ran a cancelled erasure](KEY-46-recovery-from-lagging-mirrors.md)
+- [KEY-48: without the repository, a gateway could not restart and a key node could not be replaced](KEY-48-admission-without-repository.md)
+- [KEY-49: nodes did not start while the repository's file system failed](KEY-49-start-with-failing-repository.md)
+- [KEY-50: a returning repository stopped a key service that was recovered from the mirrors](KEY-50-repository-harmlessly-ahead.md)
+- [KEY-51: in a bucket with versioning, the key archive grew without bound](KEY-51-archive-keeps-replaced-versions.md)
+- [KEY-52: two mirrors stayed in one zone after an outage](KEY-52-mirrors-in-one-zone.md)
+- [KEY-53, KEY-47, K19 and K66: a restart during a repository outage stopped sign-ups and due erasures](KEY-53-restart-in-repository-outage.md)
+- [KEY-54: a mirror seemed to delete the changes that a recovery gave up](KEY-54-third-mirror-lacks-last-change.md)
 - [LOAD-1: requests with a wrong signature starved a gateway](LOAD-1-quadratic-authentication.md)
 - [LOAD-2: one user's idle connections made a gateway refuse other users](LOAD-2-stalled-empty-uploads.md)
 - [LOAD-3: temporary credentials drove a gateway past its memory limit](LOAD-3-unreserved-memory.md)
@@ -296,6 +327,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [LOAD-13: a busy gateway closed a slow request without its 400](LOAD-13-lost-timeout-response.md)
 - [LOAD-15: listings of a user who exceeds the listing cache](LOAD-15-listing-directory.md)
 - [LOAD-16: an overloaded gateway answered 400 RequestTimeout to a healthy client](LOAD-16-own-delay-blamed-on-client.md)
+- [LOAD-17: pages of the change feed collapsed the storage nodes](LOAD-17-feed-pages-collapse-storage.md)
+- [LOAD-18: one user's waiting feeds took every connection](LOAD-18-feed-waits-take-all-connections.md)
+- [LOAD-19: a batch with a repeated member took hundreds of MiB](LOAD-19-repeated-batch-member.md)
+- [LOAD-20: finished waits kept their watches for two minutes](LOAD-20-abandoned-watches.md)
+- [LOAD-21 (K58): after one pause, TLS handshakes kept HAProxy from serving anything](LOAD-21-handshake-storm.md)
 - [OBJECT-1: a gateway with outdated default rules destroyed data](OBJECT-1-outdated-defaults.md)
 - [OBJECT-2: an undeleted version lost its day](OBJECT-2-undeleted-version.md)
 - [OBJECT-3: one gateway's clock decided expiry](OBJECT-3-gateway-clock.md)
@@ -355,6 +391,33 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-57: behind HAProxy, `migrate` did not notice a paused gateway](OBJECT-57-migrate-behind-haproxy.md)
 - [OBJECT-58: a default rule that is corrected at once can delete an object that is tagged meanwhile](OBJECT-58-short-lived-default.md)
 - [OBJECT-59: A long copy sends nothing, and outlives its client (fixed)](OBJECT-59-long-copies.md)
+- [OBJECT-62: the change feed destroyed the version whose expiry it committed](OBJECT-62-feed-destroys-expired-version.md)
+- [OBJECT-63: `migrate` counted an object as copied after a failed completion](OBJECT-63-late-completion-error.md)
+- [OBJECT-64: HAProxy took a request for the body of a refused upload](OBJECT-64-request-after-refused-upload.md)
+- [OBJECT-65: a lifecycle filter without a value expired every object](OBJECT-65-empty-filter-expires-all-objects.md)
+- [OBJECT-67: a new cursor of changed users got 409, or skipped users](OBJECT-67-new-changed-users-cursor.md)
+- [OBJECT-68: DeleteBucket removed the tokens of batches](OBJECT-68-token-after-delete-bucket.md)
+- [OBJECT-70: a batch and a feed's wait outlasted their credentials](OBJECT-70-requests-outlast-credentials.md)
+- [OBJECT-71: a removed rule still aborted multipart uploads](OBJECT-71-upload-keeps-time-of-removed-rule.md)
+- [OBJECT-72: `migrate --sync` emptied a user whom the source lacks](OBJECT-72-sync-empties-user.md)
+- [OBJECT-73: the quota refused writes that fit](OBJECT-73-quota-refuses-writes-that-fit.md)
+- [OBJECT-74 and OBJECT-81: batch tokens stored data outside the quota, and a batch that only read ignored its token](OBJECT-74-tokens-outside-the-quota.md)
+- [OBJECT-75: `FollowChanges` hid the end of a pass](OBJECT-75-follow-changes-omits-end.md)
+- [OBJECT-76: an abandoned `SetQuota` undid a later one](OBJECT-76-abandoned-quota.md)
+- [OBJECT-77: the shipped HAProxy had tighter limits than a gateway](OBJECT-77-haproxy-limits.md)
+- [OBJECT-78: a repeated completion got 404 after an overwrite or a rename](OBJECT-78-repeated-completion.md)
+- [OBJECT-79: one deleted bucket stopped the example's worker for all users](OBJECT-79-worker-stops-at-deleted-bucket.md)
+- [OBJECT-80: a KMS ARN of another AWS partition got the answer for an erased user](OBJECT-80-kms-arn-partition.md)
+- [OBJECT-82: a refused write ended a migration only at some gateways](OBJECT-82-refused-write-and-migration.md)
+- [OBJECT-83: an extra CRLF turned idle time into a 400](OBJECT-83-extra-crlf.md)
+- [OBJECT-84: a revoked key went on copying and deleting](OBJECT-84-revoked-key-copies-and-deletes.md)
+- [OBJECT-85: lifecycle XML dropped nested, repeated and unknown elements](OBJECT-85-lifecycle-xml-drops-elements.md)
+- [OBJECT-86: a version marker revealed whether a key outside the scope exists](OBJECT-86-version-marker-outside-scope.md)
+- [OBJECT-87: `damage delete` of a current version hid the intact ones](OBJECT-87-damage-delete-hides-versions.md)
+- [OBJECT-88: a killed migration could not be repeated under a quota](OBJECT-88-upload-of-a-killed-migration.md)
+- [OBJECT-89: `migrate` could not copy an object with long tags](OBJECT-89-long-tags-in-a-migration.md)
+- [OBJECT-90: an interrupted change of the rules stopped expiry](OBJECT-90-interrupted-rule-change.md)
+- [OBJECT-91: minio-go could not read lifecycle rules](OBJECT-91-minio-lifecycle.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)
@@ -416,6 +479,34 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-59: a restore undid requests that followed its start by up to 30 s](RESTORE-59-start-precedes-the-job.md)
 - [RESTORE-65: a restore undoes writes that precede its late start](RESTORE-65-writes-before-a-late-start.md)
 - [RESTORE-66: a restore or a merge can split a batch](RESTORE-66-restore-splits-batch.md)
+- [RESTORE-67: restore points lacked photos after a move of the repository](RESTORE-67-moved-repository.md)
+- [RESTORE-68: restore points stopped for 10 minutes after bulk deletions or a failed backup](RESTORE-68-bulk-deletions.md)
+- [RESTORE-69: one hung disk or mount stopped the restore points of partitions that had failed over](RESTORE-69-hung-node.md)
+- [RESTORE-70: restore points omitted a photo long after its outage](RESTORE-70-omitted-photo.md)
+- [RESTORE-71: a rollback changed what its undo point could not bring back](RESTORE-71-irreversible-rollback.md)
+- [RESTORE-72: a copy of the repository that was mounted for a while left unrestorable restore points and backups](RESTORE-72-mounted-copy.md)
+- [RESTORE-73 and K33: a damaged delta stayed in use](RESTORE-73-damaged-delta.md)
+- [RESTORE-74: an unauthenticated restore point was restored](RESTORE-74-unauthenticated-restore-point.md)
+- [RESTORE-75: a partial backup split a batch](RESTORE-75-partial-backup-splits-batch.md)
+- [RESTORE-76: `latest` preferred a partial backup to a restore point with newer data](RESTORE-76-latest-prefers-partial-backup.md)
+- [RESTORE-77: a prune by age deleted the only copy of an object](RESTORE-77-prune-deletes-only-copy.md)
+- [RESTORE-78: the backup after a controller failover omitted a photo that restore points had](RESTORE-78-backup-after-failover.md)
+- [RESTORE-79: a rollback skipped objects that were due](RESTORE-79-rollback-skips-due-objects.md)
+- [RESTORE-80: `If-Modified-Since` got 304 after a rollback](RESTORE-80-stale-if-modified-since.md)
+- [RESTORE-81: a split froze the recovery point of its idle half](RESTORE-81-split-of-deferred-user.md)
+- [RESTORE-82: an interrupted rollback printed no undo ID, and a resumed one undercounted](RESTORE-82-undo-id-and-counts.md)
+- [RESTORE-83: a second restore dropped the last write](RESTORE-83-second-restore-drops-last-write.md)
+- [RESTORE-84: a forced discard through the API let `recover` undo a deletion](RESTORE-84-forced-discard-through-the-api.md)
+- [RESTORE-85: a restore under a new hold revived the versions of a released one](RESTORE-85-restore-revives-released-versions.md)
+- [RESTORE-86: tagging photos stopped the restore points](RESTORE-86-serial-catalog-reads.md)
+- [RESTORE-87: with many backups, restore points never resumed and `restore latest` timed out](RESTORE-87-many-backups.md)
+- [RESTORE-88: a repository that restore points had filled could not be pruned](RESTORE-88-full-repository.md)
+- [RESTORE-89: uploads to a slow repository were abandoned and repeated](RESTORE-89-slow-uploads.md)
+- [RESTORE-90: an upgraded cluster left the writes of returned replicas](RESTORE-90-unrelated-logs-compared.md)
+- [RESTORE-91: a restore copied each renamed photo although its chunks had survived](RESTORE-91-restore-copies-renamed-photos.md)
+- [RESTORE-92: a second `partition recover` stopped the restore points for 10 minutes](RESTORE-92-second-recovery.md)
+- [RESTORE-93: the backup after `partition recover` dropped the intact copy of a damaged record](RESTORE-93-damaged-record-in-new-lineage.md)
+- [RESTORE-94: a rollback left a damaged record unreadable](RESTORE-94-rollback-leaves-damaged-record.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)
@@ -430,3 +521,22 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [STATUS-12: a command said that a forgotten restore continued](STATUS-12-forgotten-job.md)
 - [STATUS-13: a gateway with a wrong clock stayed ready](STATUS-13-ready-with-wrong-clock.md)
 - [STATUS-15: a late schedule explained a missing account](STATUS-15-covered-time.md)
+- [STATUS-18: `status` said `critical` after a controller handover](STATUS-18-critical-after-handover.md)
+- [STATUS-19 and K47: a removed storage node stayed ready, and `status` listed the wrong key nodes](STATUS-19-removed-and-replaced-nodes.md)
+- [STATUS-20: a saved response with a receipt was called invalid](STATUS-20-saved-receipt-response.md)
+- [STATUS-21: `top` blamed the wrong user, and `trace --user` omitted API requests](STATUS-21-trace-names-wrong-user.md)
+- [STATUS-22: small mismatches between the manual, the messages and the product](STATUS-22-misleading-text.md)
+- [STATUS-23: runbooks 12 and 16 could not be followed as written](STATUS-23-runbooks-12-and-16.md)
+- [STATUS-24: the verdict stayed critical after a damaged record was restored](STATUS-24-critical-after-repair.md)
+- [K2: a diverged replica that stayed away for 16 terms was overwritten](K2-diverged-replica-after-many-terms.md)
+- [K18: a drill accepted a copy of the repository from before the first mirrors](K18-drill-before-first-mirrors.md)
+- [K20, K21 and K11: three recorded cases of recoveries and replacements](K20-K21-K11-review.md)
+- [K22: a recovery changed the last receipts, and lost the last access keys and tokens](K22-last-receipts-and-credentials.md)
+- [K34: the continuous backup was off by default in some clusters, and needed a first backup](K34-continuous-backup-by-default.md)
+- [K36: new writes expired by a default rule that a lost rule had replaced](K36-default-rule-after-a-restore.md)
+- [K44: overwritten chunks were not deleted for 15 minutes after a storage node had failed](K44-pin-of-stopped-leader.md)
+- [K45: a rollback to a time in an idle period was refused after a controller failover](K45-idle-period-after-failover.md)
+- [K67: an overload of equal users had a p99 of 200 to 305 ms in one run of twelve](K67-wait-in-an-overload.md)
+- [K68, K70: packet loss was detected late, and its verdict ended early](K68-handover-under-packet-loss.md)
+- [K69: requests paid a slow node's round trip after it had handed over](K69-request-at-a-former-leader.md)
+- [K72: a test process ran again after a crash of the race detector](K72-retry-after-detector-crash.md)
