@@ -8,6 +8,8 @@
 
 **Fix.** A backup replaces the newest restore point only if its [completeness](restore-point-completeness.md) is no older. That also holds for a selection by time. Prunes use the same definition for a complete backup.
 
-**Test.** `TestLatestPrefersTheSourceWithTheLaterRecoveryPoint`.
+An independent tester of this fix showed that, with the continuous backup off, an old restore point then beat a backup that lacked one photo, and all other users silently lost their later writes. A restore point now wins only while the continuous backup is on, and a round has confirmed it since a minute before the backup. Otherwise the partial backup is selected, with its warning.
+
+**Test.** `TestLatestPrefersTheSourceWithTheLaterRecoveryPoint` and `TestLatestPrefersAPartialBackupToAnOutdatedRestorePoint`.
 
 **Cost.** None.

@@ -59,7 +59,8 @@ type ArchiveStatus struct {
 	// PointID is the newest restore point. It has every write that was acknowledged before RecoveryPoint.
 	PointID       string
 	RecoveryPoint time.Time
-	// Completeness is that of PointID as of the last round.
+	// Completeness is that of PointID as of round RoundID, the last one that has ended with it.
+	RoundID      string
 	Completeness layers.Completeness
 	// Err is why the round has not advanced RecoveryPoint.
 	Err error
@@ -73,6 +74,7 @@ type ArchiveStatus struct {
 // setPoint describes point, the newest restore point of state.
 func (s *ArchiveStatus) setPoint(state *archiveState, point *Manifest) {
 	s.PointID, s.RecoveryPoint, s.Completeness = point.ID, point.getRecoveryPoint(), point.getCompleteness(wire.Range{})
+	s.RoundID = point.RoundID
 	// Only a new base shows that a copy has the files which its restore points name.
 	if state.isCopy && slices.ContainsFunc(state.entries, func(entry layers.Entry) bool { return entry.Chain.IsClosed }) {
 		s.RecoveryPoint = time.Time{}

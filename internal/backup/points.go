@@ -126,7 +126,7 @@ func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, 
 	for _, stored := range backups {
 		// A damaged manifest must not make the command select older data without a word.
 		hasEnded := isLatest || stored.err != nil && !stored.getTime().After(limit) || stored.err == nil && !stored.FinishedAt.IsZero() && !stored.FinishedAt.After(limit)
-		if hasEnded && (selected.id == "" || stored.isNewerThan(selected)) {
+		if hasEnded && (selected.id == "" || stored.isNewerThan(selected, status)) {
 			selected = stored
 		}
 	}
@@ -152,12 +152,14 @@ func (s *Store) SelectBackup(ctx context.Context, selector, lastPointID string, 
 	return described, err
 }
 
-// isNewerThan reports whether s, a backup, has newer data than other. A partial backup may have older copies than an earlier restore point.
-func (s storedBackup) isNewerThan(other storedBackup) bool {
+// isNewerThan reports whether s, a backup, should replace other. A partial backup may have older copies than an earlier restore point. That
+// is preferred only while rounds keep it current for the other users, since a restore warns of what a partial backup lacks, but not of an old restore point.
+func (s storedBackup) isNewerThan(other storedBackup, status ArchiveStatus) bool {
 	if s.err != nil || other.err != nil || !isPointID(other.id) {
 		return s.id > other.id
 	}
-	return s.id > other.RoundID && s.getCompleteness(wire.Range{}).CompleteBefore >= other.getCompleteness(wire.Range{}).CompleteBefore
+	isMaintained := status.PointID == other.id && parseID(s.id).Sub(parseID(status.RoundID)) <= maxSelectionGap
+	return s.id > other.RoundID && (!isMaintained || s.getCompleteness(wire.Range{}).CompleteBefore >= other.getCompleteness(wire.Range{}).CompleteBefore)
 }
 
 // findFirstPoint returns the first of the restore points with ids that exists, which may be damaged, or the zero value.

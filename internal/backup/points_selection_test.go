@@ -26,9 +26,11 @@ func TestLatestPrefersTheSourceWithTheLaterRecoveryPoint(t *testing.T) {
 	c := startTestCluster(t, wire.MinClusterVersion)
 	c.partitions = []Partition{{ID: 0, Range: wire.GetInitialRange(0, 2)}, {ID: 1, Range: wire.GetInitialRange(1, 2)}}
 	store := c.coordinator.Store
+	var pointID string
 	requireLatest := func(expectedID string) {
 		t.Helper()
-		if id := testutil.RequireValue(store.SelectBackup(t.Context(), adminapi.LatestBackupID, "", ArchiveStatus{}, time.Time{})).ID; id != expectedID {
+		status := ArchiveStatus{PointID: pointID, RoundID: formatPointID(c.now)} // The rounds continue, and find no change.
+		if id := testutil.RequireValue(store.SelectBackup(t.Context(), adminapi.LatestBackupID, "", status, time.Time{})).ID; id != expectedID {
 			t.Fatalf("latest = %s, expected %s", id, expectedID)
 		}
 	}
@@ -41,6 +43,7 @@ func TestLatestPrefersTheSourceWithTheLaterRecoveryPoint(t *testing.T) {
 	point.ID = formatPointID(c.now.Add(time.Minute))
 	point.RoundID, point.Entries[0].Chain.CopiedFrom, point.Entries[1].Chain.CopiedFrom = point.ID, point.ID, point.ID
 	testutil.RequireNoError(t, store.writeManifest(t.Context(), point))
+	pointID = point.ID
 	createPartial()
 	requireLatest(point.ID)
 	requireLatest(c.createBackups(1))

@@ -161,7 +161,11 @@ func (l *leader) selectBackup(ctx context.Context, selector string) (adminapi.Ba
 	if err != nil {
 		return adminapi.Backup{}, err
 	}
-	selected, err := store.SelectBackup(ctx, selector, l.GetQueue().LastPointID, l.archiver.GetStatus(), l.getClusterTime())
+	status := l.archiver.GetStatus()
+	if l.getPolicy().ContinuousBackupSeconds == 0 {
+		status.RoundID = "" // No round will add the writes since then.
+	}
+	selected, err := store.SelectBackup(ctx, selector, l.GetQueue().LastPointID, status, l.getClusterTime())
 	return selected, preventRetry(err)
 }
 
