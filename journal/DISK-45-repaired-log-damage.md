@@ -18,3 +18,5 @@ of each scrub, and on key and storage nodes after each hour in which no segment 
 Its time was not measured. No format changes.
 
 **Limit.** A crash between the discovery and the retirement, or damage that nothing has found, still costs that node its store. `safe-to-stop` does not read the log.
+
+**Expected failure.** `unread-log-damage-discards-stores` in test/knownissues shows what remains. One flipped bit on each of three stopped nodes, each in another value, makes all three discard their stores.

@@ -27,3 +27,5 @@
 **Cost.** One scan of the index for each of those searches. While any record of a voter's node is damaged, a returning disk yields returned replicas, which an operator discards.
 
 **Limit.** Only the node with the disk searches it. If the partition has moved off that node, the returned replica is kept but supplies no value, and a retired store is deleted.
+
+**Expected failure.** `TestKnownIssueReturningDiskSuppliesNoValueAfterItsPartitionHasMoved` in internal/controller shows what remains.

@@ -12,4 +12,6 @@ When a partition does not take a hold, the leader commits `RestrictUsers`. Gatew
 `TestGatewaysRestrictAUserWhoseHoldIsPending`. `TestHoldThatMissedItsPartitionKeepsTheFirstDeletion` runs the race on real processes, and can pass by chance without the fix.
 
 ## Cost
-A new command and user state in cluster version 4. Reads of the user get 503 too. While a hold is shown as pending, the partition's own expiry, and a deletion during the first attempt of 5 s, can still precede it.
+A new command and user state in cluster version 4. Reads of the user get 503 too. While a hold is shown as pending, a deletion during the first attempt of 5 s can still precede it. [The partition's own expiry](DISK-41-lost-hold.md) no longer can.
+
+**Expected failure.** `TestKnownIssueDeletionPrecedesAListedHold` in test/simulation shows what remains.

@@ -24,7 +24,6 @@ That fix compared only attempts of one request. A presigned DeleteBucket, and an
   that was presigned before a cancellation gets 503 for 3 hours or more.
 - **No fix is possible** for an attempt that is delayed before it reaches a gateway, and whose signature is no older than that of the later request (for a DeleteBucket, at
   most a second older). A new request could have the same bytes and arrive at the same time. Below cluster version 4, old key nodes cannot store the times.
-  The case in test/knownissues shows it with a proxy that delays the release of a hold.
 - **Rejected:** comparing a signature with the cluster time of the later request. A single curl user with a slow clock could then not release the hold just set.
 
 ## Three faults of that order
@@ -57,7 +56,7 @@ The records of the last change now hold its position too, and `Apply` refuses a 
 A position older than the retained records needs no refusal, because no signature is valid for that long. `hold release` gives up a confirmation after an hour for the same reason.
 A rebuilt controller has lost its records, and refuses every position from before the rebuild.
 
-**Remains:** requests without a position, and so all of S3. The proof above holds for them, so the manual states it as a limit and the case in test/knownissues is gone.
+**Remains:** requests without a position, and so all of S3. The proof above holds for them. `TestKnownIssueDelayedReleaseUndoesALaterHold` in test/simulation is expected to fail: it delays the release of a hold from a client whose clock is ahead.
 **Tests:** test/schedules/position_test.go.
 
 **Size of log positions:** 257 lines added and 35 deleted, without tests.

@@ -11,3 +11,5 @@
 - **Cost:** a quota or the start of a migration with an idempotency key takes a read and a commit of the key service. While the controller's leader runs an earlier release, a gateway's refusal of a job is a 503.
 - **Rejected:** storing every refusal in the key service. The controller would not see it, so an attempt that had passed the lookup could still apply, and an applied one could still be refused.
 - **Limit:** a partition's change and its stored outcome are two commits. Two attempts that run at once, while the cause of the refusal ends, can still differ, so the Go client does not trust those refusals.
+
+**Still open (OBJECT-66).** A refused batch or RenameObject stores nothing. Any client but the Go client of 0.7.0 can therefore get 412 for a retry, while its unanswered first attempt applies later. `TestKnownIssueBatchAppliesAfterItsRetryWasRefused` in test/simulation is expected to fail.

@@ -14,6 +14,6 @@
 
 ## Open: a term that a rollback of all disks reuses
 
-If all voters are rolled back, their reports are conclusive and no term is skipped. A later merge then takes the stamps of the lost history for known ones. This was not reproduced: it needs a rollback that the watermarks miss, a fourth copy from the lost history, and then the loss of the partition.
+If all voters are rolled back, their reports are conclusive and no term is skipped. A later merge then takes the stamps of the lost history for known ones. It needs a rollback that the watermarks miss, a fourth copy from the lost history, and then the loss of the partition. `TestKnownIssueMergeMissesAWriteOfAReusedTerm` in test/simulation is expected to fail: it rolls back every disk of the cluster, and the merge reports success without the write. That is a race, since the two histories can reach different terms. With four more restarts in the lost history, and so a later term, the merge restored it.
 
 Skipping terms at every restart of a whole group would close it without a new format. It was not built, because a skip makes each node read the list of all erased users (DISK-41), and that would then follow every restart of a cluster.

@@ -13,3 +13,5 @@
 **Cost.** Default rules expire nothing in those partitions for 7 days, also for new users.
 
 **Still open.** After the 7 days the backup's rules apply, unless someone sets the lost ones again. The cluster cannot know that a rule was changed in a lost partition. Ending the period only at `discard --missing` would not help: if the disks are gone for good, the operator runs that at once, and until then [a returning replica undoes the expiries](merged-expiry.md). With the continuous backup, only the rule changes of the last minute are at stake. A recovery of the key service forgets the time, so later writes then get no grace period.
+
+**Expected failure.** `TestKnownIssueReplacedRuleOfABackupExpiresANewObject` in test/simulation shows what remains.

@@ -19,3 +19,5 @@ While the repository and two mirrors were unwritable, only a leader's memory kne
 The leader now records every 2 s how many chunks of the user listing a recovery would find (`RecordStoredUsers`, cluster version 6). Its successor withholds only the users of later chunks. The listing has 6 bytes of each subject, so no further record for each user is needed.
 
 **Test.** `TestRestartedLeaderWithholdsOnlyUnstoredUsers`. **Cost.** One small command every 2 s while users are created. The users of the last 2 to 4 s before such an outage may be withheld although they are archived. It has not run at scale.
+
+**Expected failure.** `TestKnownIssueRestartWithLaggingMirrorsAndNoRepositoryStopsSignUps` in test/simulation shows what remains. After a change that [no mirror has](KEY-46-recovery-from-lagging-mirrors.md), only the repository or an operator can verify the state.

@@ -11,3 +11,5 @@
 - **Rejected:** releasing the ticket during every storage call. A gateway that is short of CPU has its requests waiting there too, and its queue would miss that overload.
 - **Remains:** large listings whose partition fails in mid-scan keep the four build slots for up to 10 s.
 - **Cost:** a timer for each storage call, and three uncontended locks for each request. Not measured.
+
+**Expected failure.** `TestKnownIssueStalledScansBlockTheListingsOfOtherUsers` in internal/gateway/listing shows what remains. Four scans that stall after their first page keep all of a gateway's build slots until they time out, and another user's listing took 8 s.

@@ -6,3 +6,5 @@
 - **Still open:** a bucket without any request keeps its due versions until its next request or the next sweep, as OBJECT-11 says. No client can see them, but they are not freed. Only a gateway has the key, and nothing lists such buckets. That needs a durable list in the partition or the controller, which was not attempted.
 - **Test:** `TestFeedResumesAnAbandonedChangeOfTheRules` in test/simulation, and the tester's script.
 - **Cost:** none while no change is unfinished.
+
+**Expected failure.** `TestKnownIssueIdleBucketKeepsTheObjectsOfAnAbandonedRuleChange` in test/simulation shows what remains.

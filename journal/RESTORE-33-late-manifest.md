@@ -5,3 +5,5 @@
 - **Fix:** the leader writes a checkpoint before the manifest, so both name the same files for every range that it has copied. Conditional writes were rejected, because not every S3 server has them.
 - **Test:** `TestLateManifestOfADeposedLeaderNamesTheSameFiles`.
 - **Cost:** one more write for each backup. A late partial manifest can still replace a complete one, and the backup is then listed as partial.
+
+**Expected failure.** `TestKnownIssueLatePartialManifestReplacesACompleteOne` in internal/backup shows what remains.

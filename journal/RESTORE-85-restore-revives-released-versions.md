@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Still open.** A source from before a loss or a recovery still brings its retained records back under a new hold. The start of the current holds does not prove that an earlier one had ended, since holds can overlap, and a wrong guess would withhold versions from a legal hold.
+
+**Expected failure.** `TestKnownIssueRestoreAfterALossRevivesAReleasedVersion` in test/simulation shows what remains.

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **What remains of K47.** A running gateway is missing from `status` until it has reached the rebuilt controller. The key service knows only its ID. `safe-to-stop` errs on the side of refusing meanwhile.
+
+**Expected failure.** `TestKnownIssueStatusOmitsAGatewayAfterARecovery` in test/simulation shows what remains.

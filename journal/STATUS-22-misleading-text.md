@@ -9,7 +9,7 @@
 
 **Open,** with no fix attempted yet:
 
-- `bucket-defaults set` refuses a `Date` without a time, which the AWS CLI accepts. This is the case in test/knownissues.
+- `bucket-defaults set` refuses a `Date` without a time, which the AWS CLI accepts. `TestKnownIssueDefaultRuleWithAPlainDateIsRefused` in test/simulation is expected to fail.
 - `status` names `receipt verify --require-tpm`, a flag of `receipt trust`. `Delayed repair` does not mention a maintenance window.
 - `node drain-disk` knows the default blob directory only as `blobs`. The manual does not say to stop a gateway before its removal.
 - A reused `ClientToken` gets `IdempotentParameterMismatch`, where the SDKs expect `IdempotencyParameterMismatch`. An encryption context with U+FFFD is refused.

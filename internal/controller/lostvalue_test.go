@@ -40,51 +40,73 @@ func TestReturningDiskSuppliesTheValueThatItsPartitionHasLost(t *testing.T) { ch
 
 func TestRetiredStoreSuppliesTheValueThatItsPartitionHasLost(t *testing.T) { checkLostValue(t, true) }
 
+// lostValue is a value whose only intact copy is on the unmounted disk of intactNode.
+type lostValue struct {
+	*testCluster
+	// volumes is needed because only the snapshot of a partition that uses volumes passes over a lost value.
+	volumes            *blobtest.Cluster
+	value              []byte
+	unmountedDirectory string
+}
+
+const intactNode = "storage-3"
+
+func (l *lostValue) startNodeWithVolumes(name string) {
+	l.startNode(name, wire.RoleStorage, func(ctx context.Context, endpoint *transport.Endpoint, watcher *placement.Watcher) error {
+		return agent.Run(ctx, agent.Config{
+			DataDirectory: filepath.Join(l.directory, name), Endpoint: endpoint, Placement: watcher, Settings: l.settings,
+			Metrics: prometheus.NewRegistry(), Volumes: l.volumes.NewClient(endpoint),
+		})
+	})
+}
+
+func createLostValue(t *testing.T) *lostValue {
+	c := startTestCluster(t)
+	l := &lostValue{c, blobtest.Start(t, c.network), bytes.Repeat([]byte("the only intact copy"), 10), filepath.Join(t.TempDir(), "disk")}
+	for _, name := range []string{"storage-1", "storage-2", intactNode} {
+		c.stoppers[name]()
+		l.startNodeWithVolumes(name)
+	}
+	time.Sleep(3 * time.Second)
+	user, key := getTestRecord(0)
+	testutil.RequireValue(c.storage.Commit(c.ctx, &storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Key: key, Value: l.value}}}))
+	c.waitForPartitions(0)
+	c.stoppers[intactNode]()
+	testutil.RequireNoError(t, os.Rename(filepath.Join(c.directory, intactNode), l.unmountedDirectory))
+	c.damageValue("storage-1", l.value)
+	c.damageValue("storage-2", l.value)
+	c.waitForPartitions(testPartitionCount)
+	l.startNodeWithVolumes(intactNode)
+	c.waitForPartitions(0)
+	testutil.RequireError(t, l.readValue(), wire.ErrCorrupt)
+	return l
+}
+
+func (l *lostValue) readValue() error {
+	user, key := getTestRecord(0)
+	result, err := l.storage.Get(l.ctx, user, key)
+	if err == nil && !bytes.Equal(result.Record.Value, l.value) {
+		l.t.Fatalf("value = %q, expected %q", result.Record.Value, l.value)
+	}
+	return err
+}
+
+func (l *lostValue) returnDisk(isRetired bool) {
+	directory := filepath.Join(l.directory, intactNode)
+	l.wipeNodes(intactNode)
+	testutil.RequireNoError(l.t, os.Rename(l.unmountedDirectory, directory))
+	if isRetired { // A store without its index does not open.
+		for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(directory, "store-*", "index", "*"))) {
+			testutil.RequireNoError(l.t, os.WriteFile(path, []byte("damaged"), 0o600))
+		}
+	}
+	l.startNodeWithVolumes(intactNode)
+}
+
 func checkLostValue(t *testing.T, isRetired bool) {
 	virtualtime.Run(t, func(t *testing.T) {
-		const intact = "storage-3"
-		c := startTestCluster(t)
-		// Only the snapshot of a partition that uses volumes passes over a lost value.
-		volumes := blobtest.Start(t, c.network)
-		startNode := func(name string) {
-			c.startNode(name, wire.RoleStorage, func(ctx context.Context, endpoint *transport.Endpoint, watcher *placement.Watcher) error {
-				return agent.Run(ctx, agent.Config{
-					DataDirectory: filepath.Join(c.directory, name), Endpoint: endpoint, Placement: watcher, Settings: c.settings,
-					Metrics: prometheus.NewRegistry(), Volumes: volumes.NewClient(endpoint),
-				})
-			})
-		}
-		for _, name := range []string{"storage-1", "storage-2", intact} {
-			c.stoppers[name]()
-			startNode(name)
-		}
-		time.Sleep(3 * time.Second)
-		user, key := getTestRecord(0)
-		value := bytes.Repeat([]byte("the only intact copy"), 10)
-		testutil.RequireValue(c.storage.Commit(c.ctx, &storageapi.Commit{User: user, Mutations: []storageapi.Mutation{{Key: key, Value: value}}}))
-		c.waitForPartitions(0)
-		directory, unmounted := filepath.Join(c.directory, intact), filepath.Join(t.TempDir(), "disk")
-		c.stoppers[intact]()
-		testutil.RequireNoError(t, os.Rename(directory, unmounted))
-		c.damageValue("storage-1", value)
-		c.damageValue("storage-2", value)
-		c.waitForPartitions(testPartitionCount)
-		startNode(intact)
-		c.waitForPartitions(0)
-		_, err := c.storage.Get(c.ctx, user, key)
-		testutil.RequireError(t, err, wire.ErrCorrupt)
-
-		c.wipeNodes(intact)
-		testutil.RequireNoError(t, os.Rename(unmounted, directory))
-		if isRetired { // A store without its index does not open.
-			for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(directory, "store-*", "index", "*"))) {
-				testutil.RequireNoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
-			}
-		}
-		startNode(intact)
-		testutil.WaitUntil(t, testTimeout/2, "the value is readable", func() bool {
-			result, err := c.storage.Get(c.ctx, user, key)
-			return err == nil && bytes.Equal(result.Record.Value, value)
-		})
+		l := createLostValue(t)
+		l.returnDisk(isRetired)
+		testutil.WaitUntil(t, testTimeout/2, "the value is readable", func() bool { return l.readValue() == nil })
 	})
 }

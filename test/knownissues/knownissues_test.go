@@ -1,10 +1,12 @@
-// Package knownissues runs one script for each case of docs/reference/known-issues.md, and expects it to fail.
+// Package knownissues runs the scripts of the open bugs in docs/reference/known-issues.md, and expects them to fail.
 // A script starts real processes, and ends with the line "FAULT:" and exit code 1 while its bug exists.
+// The other cases are Go tests beside their fixtures, which call testutil.ExpectKnownIssue.
 package knownissues
 
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,7 +28,8 @@ const (
 
 var (
 	verdictPattern = regexp.MustCompile(`(?m)^(OK|FAULT|SETUP ERROR):.*`)
-	issuePattern   = regexp.MustCompile(`(?m)^\| ([A-Z]+-[0-9]+) \|`)
+	issuePattern   = regexp.MustCompile(`(?m)^\| ([A-Z]+-?[0-9]+) \|`)
+	goCasePattern  = regexp.MustCompile(`ExpectKnown(?:Issue|Race)\([\w.]+, "([^"]+)"`)
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
@@ -48,8 +51,23 @@ func readCases() (cases []knownCase) {
 	return cases
 }
 
+func listGoCaseIDs(t *testing.T) (ids []string) {
+	for _, root := range []string{"../../internal", "../../test"} {
+		testutil.RequireNoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Name() == "knownissues_test.go" {
+				for _, match := range goCasePattern.FindAllSubmatch(testutil.RequireValue(os.ReadFile(path)), -1) {
+					ids = append(ids, string(match[1]))
+				}
+			}
+			return err
+		}))
+	}
+	return ids
+}
+
 func TestManualListsExactlyTheIssuesThatHaveACase(t *testing.T) {
-	var listedIDs, testedIDs []string
+	var listedIDs []string
+	testedIDs := listGoCaseIDs(t)
 	for _, match := range issuePattern.FindAllSubmatch(testutil.RequireValue(os.ReadFile("../../docs/reference/known-issues.md")), -1) {
 		listedIDs = append(listedIDs, string(match[1]))
 	}
@@ -59,7 +77,7 @@ func TestManualListsExactlyTheIssuesThatHaveACase(t *testing.T) {
 	slices.Sort(listedIDs)
 	slices.Sort(testedIDs)
 	if testedIDs = slices.Compact(testedIDs); !slices.Equal(listedIDs, testedIDs) {
-		t.Errorf("docs/reference/known-issues.md lists %v, but testdata/cases.txt has %v", listedIDs, testedIDs)
+		t.Errorf("docs/reference/known-issues.md lists %v, but testdata/cases.txt and the Go tests have %v", listedIDs, testedIDs)
 	}
 }
 

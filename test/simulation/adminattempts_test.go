@@ -26,7 +26,12 @@ func (c *cluster) signAdminRequest(method, path, body string) func() int {
 	request := testutil.RequireValue(http.NewRequest(method, c.target.Gateways[0].URL+client.PathPrefix+path, nil))
 	request.Header.Set(adminapi.IdempotencyKeyHeader, rand.Text())
 	request.Header.Set(adminapi.PositionHeader, "0")
-	sigv4.NewSigner(c.target.AccessKey.ID, c.target.AccessKey.Secret, client.DefaultRegion).SignHTTP(request, sigv4.UnsignedPayload, time.Now())
+	return c.signRequest(request, body, time.Now())
+}
+
+// signRequest is signAdminRequest for any request and signing time.
+func (c *cluster) signRequest(request *http.Request, body string, signedAt time.Time) func() int {
+	sigv4.NewSigner(c.target.AccessKey.ID, c.target.AccessKey.Secret, client.DefaultRegion).SignHTTP(request, sigv4.UnsignedPayload, signedAt)
 	return func() int {
 		ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 		defer cancel()
@@ -41,7 +46,7 @@ func (c *cluster) signAdminRequest(method, path, body string) func() int {
 			return 0
 		}
 		defer response.Body.Close()
-		c.logEvent("%s %s: %d %.200s", method, path, response.StatusCode, bytes.TrimSpace(testutil.RequireValue(io.ReadAll(response.Body))))
+		c.logEvent("%s %s: %d %.200s", request.Method, request.URL.Path, response.StatusCode, bytes.TrimSpace(testutil.RequireValue(io.ReadAll(response.Body))))
 		return response.StatusCode
 	}
 }

@@ -64,6 +64,11 @@ func (c *cluster) recoverFromMirrors() {
 		c.recoverKeyNode(m)
 	}
 	forEach(keyNodes, (*machine).start)
+	c.confirmArchive()
+}
+
+// confirmArchive accepts the repository as the original, and waits for the repair.
+func (c *cluster) confirmArchive() {
 	token := testutil.RequireValue(node.ReadTokenFile(node.GetTokenPath(c.directory, wire.RoleKey)))
 	ctx, cancel := context.WithTimeout(c.t.Context(), harness.Timeout)
 	defer cancel()

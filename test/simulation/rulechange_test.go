@@ -11,24 +11,30 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
+// abandonRuleChange kills the first gateway after it has stored a rule that expires every object, and before it has applied it.
+func (c *cluster) abandonRuleChange(userID string) {
+	ctx, gateway := c.t.Context(), c.findFirstGateway()
+	c.degradeLinks([]*machine{gateway}, c.listMachines(wire.RoleStorage), newDelayedLink(400*time.Millisecond))
+	go func() {
+		_, _ = c.newS3Client(0).PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+			Bucket: &userID, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
+				Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("")},
+				Expiration: &types.LifecycleExpiration{Date: new(time.Date(pastYear, 1, 1, 0, 0, 0, 0, time.UTC))},
+			}}},
+		}, func(options *s3.Options) { options.RetryMaxAttempts = 1 }) // Its gateway is killed.
+	}()
+	c.waitUntil("the rule is stored", func() error {
+		_, err := c.newS3Client(1).GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: &userID})
+		return err
+	})
+	gateway.kill()
+}
+
 func TestFeedResumesAnAbandonedChangeOfTheRules(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3, partitionCount: 1}, func(c *cluster) {
-		ctx, device, gateway := c.t.Context(), c.newDevice("halina", "a"), c.findFirstGateway()
+		device := c.newDevice("halina", "a")
 		c.load.StopLoad()
-		c.degradeLinks([]*machine{gateway}, c.listMachines(wire.RoleStorage), newDelayedLink(400*time.Millisecond))
-		go func() {
-			_, _ = c.newS3Client(0).PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
-				Bucket: &device.UserID, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
-					Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("")},
-					Expiration: &types.LifecycleExpiration{Date: new(time.Date(pastYear, 1, 1, 0, 0, 0, 0, time.UTC))},
-				}}},
-			}, func(options *s3.Options) { options.RetryMaxAttempts = 1 }) // Its gateway is killed.
-		}()
-		c.waitUntil("the rule is stored", func() error {
-			_, err := c.newS3Client(1).GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: &device.UserID})
-			return err
-		})
-		gateway.kill()
+		c.abandonRuleChange(device.UserID)
 		if result := <-c.startPoll(device, 90*time.Second); result.err != nil || len(result.page.Changes) != 1 || result.page.Changes[0].Type != client.ChangeDelete {
 			c.t.Errorf("the poll = %+v, expected the expiry", result)
 		}

@@ -8,10 +8,10 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
-// BenchmarkCreateUsageCounter times how long the first commit with a quota holds up the partition of a user with 100,000 records.
-func BenchmarkCreateUsageCounter(b *testing.B) {
+// prepareUsageCounter stores 100,000 records of one user, and returns the step of Apply that creates her counter.
+func prepareUsageCounter(t testing.TB) (createCounter func()) {
 	const recordCount, metaBytes = 100_000, 120
-	f := newFixture(b)
+	f := newFixture(t)
 	f.update(func(transaction Transaction, revision uint64) {
 		entry := Entry{Revision: revision, Meta: make([]byte, metaBytes), Pointer: values.Pointer{MetaLength: metaBytes}}
 		entry.Attributes = storageapi.WriteAttributes{ModifiedMillis: 1 << 40, ContentSize: storageapi.NewContentSize(1)}
@@ -19,13 +19,21 @@ func BenchmarkCreateUsageCounter(b *testing.B) {
 			transaction.Put(upperUser, newHashedKey(number), &entry)
 		}
 	})
-	testutil.RequireNoError(b, f.engine.Flush())
-	for b.Loop() {
+	testutil.RequireNoError(t, f.engine.Flush())
+	return func() {
 		f.update(func(transaction Transaction, revision uint64) {
 			delete(f.partition.users, upperUser)
 			if usage := testutil.RequireValue(transaction.OpenUsageCounter(upperUser, revision)); usage.ObjectBytes != recordCount {
-				b.Fatalf("usage = %+v, expected %d bytes", usage, recordCount)
+				t.Fatalf("usage = %+v, expected %d bytes", usage, recordCount)
 			}
 		})
+	}
+}
+
+// BenchmarkCreateUsageCounter times how long the first commit with a quota holds up the partition of a user with 100,000 records.
+func BenchmarkCreateUsageCounter(b *testing.B) {
+	createCounter := prepareUsageCounter(b)
+	for b.Loop() {
+		createCounter()
 	}
 }

@@ -1,0 +1,11 @@
+# K1: one rolled-back key node can stop the key service
+
+**Found by** the project's own records, which expected only the loss of a policy change. The outage showed in the simulation.
+
+**Symptom.** One of three key nodes is cut off while the others acknowledge a policy change. One of those stops, and the other restarts on a copy of its directory from before the change. After all three run again, the key service has no quorum until `key-service recover`.
+
+**Cause.** The key group has observers, so the rolled-back replica waits for the stopped voter. The controller's group has none, and elects a leader without the change. When the stopped node returns, its controller replica has a committed entry that the leader lacks. That fails the node's whole Raft host, and so the key replica that the others wait for. Its replacement needs a quorum.
+
+**Open.** No fix was attempted. The controller replica of a node could wait as long as its key replica does. [DISK-41](DISK-41-lost-hold.md) and [KEY-41](KEY-41-copies-of-one-history.md) fixed the other parts of K1.
+
+**Test.** `TestKnownIssueRolledBackControllerReplicaStopsTheKeyService` in test/simulation is expected to fail.

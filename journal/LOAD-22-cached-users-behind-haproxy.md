@@ -1,0 +1,11 @@
+# LOAD-22 (K55): without a key majority, cached users get 503 behind HAProxy
+
+**Found by** the fault measurements, and reproduced by an independent tester of capacity.
+
+**Symptom.** With two of three key nodes down, 1.8% and 6.9% of the cached users' reads got 503, once one uncached user sent 20 reads a second. Without `hash-balance-factor`, none of 29,998 did.
+
+**Cause.** Each request of an uncached user waits 0.9 s. HAProxy takes that gateway for busy, and sends its other users to gateways that lack their keys.
+
+**Open.** No fix was attempted. A lookup could fail at once while no majority is known.
+
+**Test.** `TestKnownIssueHAProxySendsCachedUsersToAGatewayWithoutTheirKeys` in test/sites is expected to fail. It is a race, so it also passes if the fault does not show.

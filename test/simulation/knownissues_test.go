@@ -1,0 +1,332 @@
+package simulation
+
+// These scenarios show the open bugs of docs/reference/known-issues.md. Each is expected to fail.
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/adminapi"
+	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/simnet"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/harness"
+)
+
+const affectedUserID = "halina"
+
+// simulateWithUser runs scenario without load, on one partition, after affectedUserID has written "note".
+func simulateWithUser(t *testing.T, scenario func(*cluster)) {
+	simulate(t, layout{keyNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		c.load.StopLoad()
+		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), affectedUserID))
+		c.putNotes(affectedUserID, "note")
+		scenario(c)
+	})
+}
+
+// signPost signs a request without a log position or an idempotency key, as curl does.
+func (c *cluster) signPost(gatewayIndex int, path, body string, signedAt time.Time) func() int {
+	return c.signRequest(testutil.RequireValue(http.NewRequest(http.MethodPost, c.target.Gateways[gatewayIndex].URL+path, nil)), body, signedAt)
+}
+
+func (c *cluster) isObjectMissing(name string) (isMissing bool) {
+	c.waitUntil(name+" is answered", func() error {
+		_, err := c.newS3Client(1).Get(c.t.Context(), affectedUserID, name)
+		if isMissing = harness.GetErrorCode(err) == "NoSuchKey"; isMissing {
+			return nil
+		}
+		return err
+	})
+	return isMissing
+}
+
+func (c *cluster) holdAffectedUser() {
+	testutil.RequireValue(c.admin.SetHolds(c.t.Context(), client.HoldsRequest{Users: []string{affectedUserID}}))
+}
+
+func (c *cluster) isAffectedUserHeld() bool {
+	return len(testutil.RequireValue(c.admin.GetSchedules(c.t.Context(), affectedUserID))[0].ListOpenHolds()) > 0
+}
+
+func (c *cluster) countHeldVersions() (count int) {
+	for _, err := range c.admin.ListHeldVersions(c.t.Context(), affectedUserID) {
+		testutil.RequireNoError(c.t, err)
+		count++
+	}
+	return count
+}
+
+func TestKnownIssueDelayedReleaseUndoesALaterHold(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		c.holdAffectedUser()
+		// The client's clock is ahead, and a proxy delivers its release late.
+		sendRelease := c.signPost(0, client.PathPrefix+"hold-releases", `{"users": ["halina"]}`, time.Now().Add(2*time.Minute))
+		time.Sleep(5 * time.Second)
+		c.holdAffectedUser()
+		status := sendRelease()
+		testutil.ExpectKnownIssue(c.t, "ERASE-25", !c.isAffectedUserHeld(), "the delayed release got %d", status)
+	})
+}
+
+func TestKnownIssueBatchAppliesAfterItsRetryWasRefused(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		const path, batch = "/halina?batch=", `{"idempotency_token": "1", "operations": [
+			{"type": "delete", "key": "note"}, {"type": "delete", "key": "index", "if_match": "*"}]}`
+		sendFirstAttempt := c.signPost(0, path, batch, time.Now()) // A proxy delivers it late.
+		time.Sleep(10 * time.Second)
+		if status := c.signPost(1, path, batch, time.Now())(); status != http.StatusPreconditionFailed {
+			c.t.Fatalf("the retry got %d, expected 412", status)
+		}
+		c.putNotes(affectedUserID, "index")
+		status := sendFirstAttempt()
+		testutil.ExpectKnownIssue(c.t, "OBJECT-66", c.isObjectMissing("note"), "the first attempt got %d after the retry's 412", status)
+	})
+}
+
+func TestKnownIssueDeletionPrecedesAListedHold(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		c.cutLinks(c.listMachines(wire.RoleKey), c.listMachines(wire.RoleStorage))
+		sendHold, status := c.signPost(0, client.PathPrefix+"holds", `{"users": ["halina"]}`, time.Now()), make(chan int)
+		go func() { status <- sendHold() }()
+		time.Sleep(time.Second)
+		wasListed := c.isAffectedUserHeld()
+		_, err := c.newS3Client(0).DeleteObject(c.t.Context(), &s3.DeleteObjectInput{Bucket: new(affectedUserID), Key: new("note")})
+		<-status
+		c.endFaults()
+		c.holdAffectedUser()
+		isLost := c.isObjectMissing("note") && c.countHeldVersions() == 0
+		testutil.ExpectKnownIssue(c.t, "ERASE-12", wasListed && isLost, "hold listed = %t, DeleteObject() = %v, note lost = %t", wasListed, err, isLost)
+	})
+}
+
+func TestKnownIssueReplacedRuleOfABackupExpiresANewObject(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		c.setExpirationYear(affectedUserID, pastYear)
+		backupID := c.createQuietBackup()
+		c.setExpirationYear(affectedUserID, futureYear)
+		c.loseAndRestorePartitions(backupID)
+		c.putNotes(affectedUserID, "thesis")
+		if c.isObjectMissing("thesis") {
+			c.t.Fatal("the object expired within the grace period")
+		}
+		c.passGracePeriod(affectedUserID)
+		testutil.ExpectKnownIssue(c.t, "K36", c.isObjectMissing("thesis"), "expected the object to outlast the rule that its user had replaced")
+	})
+}
+
+func TestKnownIssueRestoreAfterALossRevivesAReleasedVersion(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		c.holdAffectedUser()
+		c.deleteNote(affectedUserID, "note")
+		backupID := c.createQuietBackup()
+		testutil.RequireValue(c.admin.ReleaseHolds(c.t.Context(), client.HoldsRequest{Users: []string{affectedUserID}}))
+		c.loseAndRestorePartitions(backupID)
+		time.Sleep(time.Minute)
+		c.holdAffectedUser()
+		if count := c.countHeldVersions(); count != 0 {
+			c.t.Fatalf("the new hold keeps %d versions before the second restore, expected 0", count)
+		}
+		c.runJob(client.BackupRequest{Operation: client.BackupRestore, BackupID: backupID, Users: []string{affectedUserID}})
+		count := c.countHeldVersions()
+		testutil.ExpectKnownIssue(c.t, "RESTORE-85", count == 1, "the new hold keeps %d versions, expected 0", count)
+	})
+}
+
+func TestKnownIssueIdleBucketKeepsTheObjectsOfAnAbandonedRuleChange(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		const objectCount, objectBytes = 100, 60_000
+		for index := range objectCount {
+			testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), affectedUserID, fmt.Sprint(index), make([]byte, objectBytes)))
+		}
+		var initialBytes *int64
+		testutil.WaitUntil(c.t, 5*time.Minute, "the partition has reported the objects", func() bool {
+			initialBytes = c.listPartitions()[0].SizeBytes
+			return initialBytes != nil && *initialBytes >= objectCount*objectBytes
+		})
+		isFreed := func() bool {
+			sizeBytes := c.listPartitions()[0].SizeBytes
+			return sizeBytes != nil && *sizeBytes < *initialBytes-objectCount*objectBytes/2
+		}
+		c.abandonRuleChange(affectedUserID)
+		forEach(c.listMachines(wire.RoleGateway), (*machine).kill)
+		c.endFaults()
+		c.waitForRepair()
+		time.Sleep(3 * time.Minute)
+		testutil.ExpectKnownIssue(c.t, "OBJECT-90", !isFreed(), "expected the due objects to be freed within 3 minutes")
+		c.isObjectMissing("note")
+		testutil.WaitUntil(c.t, 5*time.Minute, "a request has freed the objects", isFreed)
+	})
+}
+
+func TestKnownIssueRolledBackControllerReplicaStopsTheKeyService(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		setRepairDelay := func(seconds int64) {
+			c.waitUntil("the policy is set", func() error {
+				_, err := c.admin.UpdatePolicy(c.t.Context(), map[string]int64{"repair_delay_seconds": seconds})
+				return err
+			})
+		}
+		_, holder := c.findLeaders()
+		others := c.listOthers(wire.RoleKey, holder)
+		rolledBack, lagging := others[0], others[1]
+		c.isolate(lagging)
+		time.Sleep(5 * time.Second)
+		setRepairDelay(1000)
+		snapshot := rolledBack.copyDataDirectory()
+		setRepairDelay(2000)
+		holder.kill()
+		rolledBack.wipeDataDirectory()
+		testutil.RequireNoError(c.t, os.Rename(snapshot, rolledBack.config.DataDirectory))
+		time.Sleep(10 * time.Second) // The connections to the lagging node fail.
+		c.endFaults()
+		rolledBack.start()
+		time.Sleep(15 * time.Second)
+		holder.start()
+		time.Sleep(time.Minute)
+		_, err := c.admin.CreateUsers(c.t.Context(), "later")
+		if err != nil {
+			c.recoverFromMirrors()
+		}
+		seconds := testutil.RequireValue(c.admin.UpdatePolicy(c.t.Context(), nil)).RepairDelaySeconds
+		testutil.ExpectKnownIssue(c.t, "K1", err != nil || seconds != 2000,
+			"with all nodes up, CreateUsers() = %v; the repair delay is %d s, expected 2000", err, seconds)
+	})
+}
+
+// This is a race, because the elections of the two histories can reach different terms.
+func TestKnownIssueMergeMissesAWriteOfAReusedTerm(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		directories := []string{filepath.Join(c.directory, machinesDirectory), filepath.Join(c.directory, repositoryDirectory)}
+		snapshotDirectory, returning := c.t.TempDir(), c.listMachines(wire.RoleStorage)[0]
+		forEach(c.machines, (*machine).stop)
+		for _, directory := range directories {
+			harness.CopyDirectory(c.t, directory, filepath.Join(snapshotDirectory, filepath.Base(directory)))
+		}
+		c.waitForRepair()
+		c.putNotes(affectedUserID, "lost")
+		c.waitForRepair()
+		forEach(c.machines, (*machine).stop)
+		lostHistory := filepath.Join(snapshotDirectory, "lost")
+		harness.CopyDirectory(c.t, returning.config.DataDirectory, lostHistory)
+		testutil.RequireNoError(c.t, os.RemoveAll(filepath.Join(lostHistory, "key-archive-mirror"))) // It would expose the rollback.
+		for _, directory := range directories {                                                      // Every disk is rolled back.
+			testutil.RequireNoError(c.t, errors.Join(os.RemoveAll(directory), os.Rename(filepath.Join(snapshotDirectory, filepath.Base(directory)), directory)))
+		}
+		forEach(c.machines, (*machine).start)
+		c.confirmArchive() // The repository is a copy.
+		for index := range 20 {
+			c.putNotes(affectedUserID, fmt.Sprint("later-", index))
+		}
+		c.loseAndRestorePartitions(c.createQuietBackup())
+		unmounted := returning.config.DataDirectory + ".unmounted"
+		testutil.RequireNoError(c.t, errors.Join(os.RemoveAll(unmounted), os.Rename(lostHistory, unmounted)))
+		c.remountDataDirectory(returning)
+		var job client.BackupJob
+		c.waitUntil("the merge has compared the replica", func() (err error) {
+			if job, err = c.admin.RunBackupJob(c.t.Context(), mergeRequest, nil); job.Result.UnorderedObjects > 0 {
+				return nil
+			}
+			return err
+		})
+		isMissed := job.Result.UnorderedObjects == 0 && c.isObjectMissing("lost")
+		testutil.ExpectKnownRace(c.t, "K2", isMissed, "the merge has neither restored nor reported the write")
+	})
+}
+
+func TestKnownIssueDefaultRuleWithAPlainDateIsRefused(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		const document = `{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "trash/"}, "Expiration": {"Date": "2030-01-01%s"}}]}`
+		testutil.RequireValue(c.admin.SetBucketDefaults(c.t.Context(), fmt.Appendf(nil, document, "T00:00:00Z")))
+		status := c.signAdminRequest(http.MethodPost, "bucket-defaults", fmt.Sprintf(document, ""))()
+		testutil.ExpectKnownIssue(c.t, "STATUS-22", status == http.StatusBadRequest, "a Date without a time got %d", status)
+	})
+}
+
+func TestKnownIssueStopApprovalEndsBeforeTheStop(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		nodes := c.listMachines(wire.RoleStorage)
+		c.waitUntilSafeToStop(nodes[:1])
+		if response := c.requestStop(nodes[0]); !response.IsSafe {
+			c.t.Fatalf("the first request is refused: %v", response.Reasons)
+		}
+		time.Sleep(70 * time.Second)
+		isApproved := c.requestStop(nodes[1]).IsSafe
+		forEach(nodes[:2], (*machine).stop)
+		err := c.newS3Client(0).Put(c.t.Context(), affectedUserID, "note", nil)
+		testutil.ExpectKnownIssue(c.t, "K51", isApproved && err != nil, "second stop approved = %t, PutObject() = %v", isApproved, err)
+	})
+}
+
+func TestKnownIssueKeyMajorityInOneZoneIsHealthy(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		nodes := c.listMachines(wire.RoleKey)
+		nodes[1].stop()
+		nodes[1].config.Zone = nodes[0].config.Zone
+		c.waitForRepair()
+		time.Sleep(time.Minute)
+		status := testutil.RequireValue(c.admin.GetStatus(c.t.Context()))
+		if len(status.CriticalDomains) != 1 {
+			c.t.Fatalf("critical domains = %+v, expected the zone of two key nodes", status.CriticalDomains)
+		}
+		testutil.ExpectKnownIssue(c.t, "K49", status.Verdict == adminapi.VerdictHealthy, "the verdict is %s with %+v", status.Verdict, status.CriticalDomains)
+	})
+}
+
+func TestKnownIssueLargeCopyFailsAtADistantGateway(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		input := c.prepareSlowCopy()
+		c.degradeLinks(c.listMachines(wire.RoleGateway)[:1], c.listMachines(wire.RoleStorage), simnet.Link{Delay: 700 * time.Millisecond})
+		time.Sleep(10 * time.Second)
+		_, err := c.newS3Client(0).CopyObject(c.t.Context(), input)
+		if err != nil && harness.GetErrorCode(err) != "ServiceUnavailable" {
+			c.t.Fatalf("CopyObject() = %v, expected success or ServiceUnavailable", err)
+		}
+		testutil.ExpectKnownIssue(c.t, "K8", err != nil, "without any other write, CopyObject() = %v", err)
+	})
+}
+
+func TestKnownIssueRestartWithLaggingMirrorsAndNoRepositoryStopsSignUps(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		time.Sleep(10 * time.Second)
+		forEach(c.listMachines(wire.RoleStorage), (*machine).kill)
+		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "marek"))
+		forEach(c.machines, (*machine).kill)
+		repository := filepath.Join(c.directory, repositoryDirectory)
+		testutil.RequireNoError(c.t, errors.Join(os.Rename(repository, repository+".unmounted"), os.Mkdir(repository, 0o700)))
+		forEach(c.machines, (*machine).start)
+		time.Sleep(30 * time.Second)
+		_, err := c.admin.CreateUsers(c.t.Context(), "olga")
+		testutil.ExpectKnownIssue(c.t, "KEY-53", err != nil, "with all nodes up, CreateUsers() = %v", err)
+		testutil.RequireNoError(c.t, errors.Join(os.RemoveAll(repository), os.Rename(repository+".unmounted", repository)))
+		c.waitForRepair()
+		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "olga"))
+	})
+}
+
+func TestKnownIssueStatusOmitsAGatewayAfterARecovery(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		keyNodes, gateway := c.listMachines(wire.RoleKey), c.listMachines(wire.RoleGateway)[1]
+		time.Sleep(10 * time.Second)
+		forEach(keyNodes, (*machine).wipeDataDirectory)
+		forEach(keyNodes, c.recoverKeyNode)
+		c.cutLinks([]*machine{gateway}, keyNodes)
+		forEach(keyNodes, (*machine).start)
+		var status client.ClusterStatus
+		c.waitUntil("the status is available", func() (err error) {
+			status, err = c.newAdminClient(c.target.Gateways[0].URL).GetStatus(c.t.Context())
+			return err
+		})
+		isListed := slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return node.Name == gateway.name })
+		testutil.ExpectKnownIssue(c.t, "K47", !isListed, "expected the running %s among the %d nodes of the status", gateway, len(status.Nodes))
+	})
+}
