@@ -8,6 +8,8 @@
 
 **Fix.** The undo point must have every write by [the definition of completeness](restore-point-completeness.md). If only single users still lag after two minutes, the rollback proceeds without them. `OmitIrreversible` skips each user for whom the undo would leave a replaced object: one with outdated copies, one within a lost span, one that an incomplete user lacks, and one with intact versions below a lost current one. The command then exits with 1.
 
+An independent tester of this fix found that a round without copyable changes returned the earlier restore point, whose manifest does not record the lag. A resumed rollback, or the undo, then deleted a photo. The overdue round now writes a new one (`TestUndoPointThatLagsIsStoredAsPartial`).
+
 **Test.** `TestRollbackOmitsExactlyTheUsersWhomItsUndoPointCannotBringBack`.
 
 **Cost.** During a blob outage a rollback waits two minutes. A user with a lost span or object may need `damage delete` or a plain restore first.

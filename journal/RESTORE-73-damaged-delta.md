@@ -8,6 +8,8 @@
 
 **Fix.** A new base drops all empty deltas. Each node reads the files of its chains in the background, and a job's findings reach it too. A damaged chain is closed, claims no recovery point, and gets a rebase (see [the new mechanism](restore-point-completeness.md)).
 
-**Test.** `TestUnchangedBackupReplacesEarlierDeltas` and `TestDamagedFilesOfRestorePointsAreReplacedWithinAMinute`.
+An independent tester of this fix found that the check skipped the blobs of a rebase, and ignored the damage of a renamed one. Both are now repaired.
+
+**Test.** `TestCheckRepairsTheBlobsThatARebaseOrARenameNames`, `TestUnchangedBackupReplacesEarlierDeltas` and `TestDamagedFilesOfRestorePointsAreReplacedWithinAMinute`.
 
 **Cost.** Up to four reads a second on each node. Small chains are checked every 30 s. By calculation, a node with 28 full chains takes about 90 minutes for all. Each check reads 32 random blob files, and only the size of those above 1 MiB.

@@ -6,7 +6,7 @@
 
 **Cause.** An import stored every retained record of its source, and storage kept it if the user was held.
 
-**Fix.** If the source is an earlier state of the partition's own log, the partition had each of those records, and deletes one only after a release. So the import skips them, and also the versions that were due.
+**Fix.** If the source is an earlier state of the partition's own log, the partition had each of those records, and deletes one only after a release. So the import skips them, and also the versions that were due. An independent tester found that the first version missed a restore point from before the first backup.
 
 **Test.** `TestRestoreUnderANewHoldBringsBackNoVersionOfAReleasedOne`. The model test has the rule.
 

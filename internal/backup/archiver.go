@@ -109,6 +109,12 @@ func (a *Archiver) listEntries(location string, users wire.Range) []layers.Entry
 // RunRound returns the newest restore point once that has every write which was acknowledged before the call, except in the
 // entries that are partial. The error then says why those are. It writes none if nothing has changed.
 func (a *Archiver) RunRound(ctx context.Context, coordinator *Coordinator, policy adminapi.Policy) (*Manifest, error) {
+	return a.runBoundedRound(ctx, coordinator, policy, false)
+}
+
+// runBoundedRound is RunRound. With storesLag it writes a restore point that lags even if nothing has
+// changed, because the stored one does not say that it lacks later writes.
+func (a *Archiver) runBoundedRound(ctx context.Context, coordinator *Coordinator, policy adminapi.Policy, storesLag bool) (*Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*(deltaTimeout+pointTimeout))
 	defer cancel()
 	var point *Manifest
@@ -118,7 +124,7 @@ func (a *Archiver) RunRound(ctx context.Context, coordinator *Coordinator, polic
 		go func() { // A call of a filesystem that hangs ignores ctx, and must not hold up the controller.
 			defer func() { <-a.roundSlot }()
 			var err error
-			point, err = a.runRound(ctx, coordinator, policy)
+			point, err = a.runRound(ctx, coordinator, policy, storesLag)
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
 			if a.status.Err = err; point != nil {
@@ -141,7 +147,7 @@ func (a *Archiver) RunRound(ctx context.Context, coordinator *Coordinator, polic
 }
 
 // runRound returns a restore point, why it lags, or both.
-func (a *Archiver) runRound(ctx context.Context, coordinator *Coordinator, policy adminapi.Policy) (*Manifest, error) {
+func (a *Archiver) runRound(ctx context.Context, coordinator *Coordinator, policy adminapi.Policy, storesLag bool) (*Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, deltaTimeout+pointTimeout)
 	defer cancel()
 	r, err := a.beginRound(ctx, coordinator, policy)
@@ -164,7 +170,7 @@ func (a *Archiver) runRound(ctx context.Context, coordinator *Coordinator, polic
 	switch {
 	case slices.ContainsFunc(point.Entries, func(entry layers.Entry) bool { return entry.Index == "" }):
 		return nil, failure
-	case state.point != nil && !point.isChangedFrom(state.point):
+	case state.point != nil && !point.isChangedFrom(state.point) && (!storesLag || failure == nil):
 		point.ID = state.point.ID
 		return point, failure
 	}

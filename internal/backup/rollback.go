@@ -22,8 +22,8 @@ func (r *jobRun) beginRollback(ctx context.Context, source *Manifest) error {
 		return fmt.Errorf("a rollback needs a backup of release 0.3.0 or later: %w", wire.ErrInvalid)
 	}
 	for deadline := time.Now().Add(stallTimeout); r.state.UndoID == "" && !r.job.Request.DryRun; {
-		point, err := r.Archiver.RunRound(ctx, r.Coordinator, r.policy)
 		isOverdue := time.Now().After(deadline)
+		point, err := r.Archiver.runBoundedRound(ctx, r.Coordinator, r.policy, isOverdue)
 		if point != nil && r.acceptsUndoPoint(point, isOverdue) {
 			r.updateState(func() { r.state.UndoID = point.ID })
 			r.undoEntries = point.Entries

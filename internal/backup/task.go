@@ -345,7 +345,7 @@ func (w *Worker) restoreEntry(ctx context.Context, reader *layers.Reader, task T
 		return layers.RestoreResult{}, err
 	}
 	isWithinLog := task.DryRun || index.LogIndex <= task.StartIndex
-	task.skipsRetained = task.PreviousCreateID != "" && isWithinLog && index.IsOfHistory(task.Lineage, task.PreviousCreateID)
+	task.skipsRetained = task.Lineage != Lineage{} && isWithinLog && index.IsOfHistory(task.Lineage, task.PreviousCreateID)
 	if task.IsRollback {
 		return w.rollBackUsers(ctx, reader, task, entry, index)
 	}

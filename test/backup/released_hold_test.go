@@ -11,12 +11,21 @@ import (
 
 func TestRestoreUnderANewHoldBringsBackNoVersionOfAReleasedOne(t *testing.T) {
 	t.Parallel()
+	checkRestoreUnderANewHold(t, func(d *dataset) string { return d.createBackup().ID })
+}
+
+func TestRestorePointBeforeTheFirstBackupBringsBackNoReleasedVersion(t *testing.T) {
+	t.Parallel()
+	checkRestoreUnderANewHold(t, (*dataset).WaitForRestorePoint)
+}
+
+func checkRestoreUnderANewHold(t *testing.T, createSource func(*dataset) (id string)) {
 	d := startDataset(t, "", 1)
 	userID := d.userIDs[0]
 	d.RunCLI("hold", "set", userID)
 	d.putObject(userID, "note-0", noteBytes)
 	d.requireHeldKeys(userID, "note-0")
-	backup := d.createBackup()
+	sourceID := createSource(d)
 	d.RunCLI("hold", "release", userID, "--yes")
 	// Storage frees the released version at a time of its own, and a new hold would keep it.
 	harness.WaitUntil(t, "the released version is freed", func() error {
@@ -28,6 +37,6 @@ func TestRestoreUnderANewHoldBringsBackNoVersionOfAReleasedOne(t *testing.T) {
 		}
 		return nil
 	})
-	d.runJob("restore", backup.ID, "--user", userID, "--yes")
+	d.runJob("restore", sourceID, "--user", userID, "--yes")
 	d.requireHeldKeys(userID)
 }

@@ -214,3 +214,17 @@ func TestRollbackToAnIdlePeriodIsAcceptedAfterAFailover(t *testing.T) {
 		u.requireContents("after the rollback", expected)
 	})
 }
+
+// The round finds no change that it can copy, so only a new restore point can say that it lacks the photo.
+func TestUndoPointThatLagsIsStoredAsPartial(t *testing.T) {
+	simulateContinuousBackup(t, func(u *archivedUsers, path string) {
+		ctx, sourceID, blobPath := u.t.Context(), u.waitForRestorePoint(), filepath.Join(path, "blobs")
+		testutil.RequireNoError(u.t, errors.Join(os.MkdirAll(blobPath, 0o700), os.Rename(blobPath, blobPath+".saved"), os.WriteFile(blobPath, nil, 0o600)))
+		testutil.RequireNoError(u.t, u.newS3Client(0).Put(ctx, u.userIDs[1], "0", make([]byte, photoBytes)))
+		job, _ := u.admin.RunBackupJob(ctx, client.BackupRequest{Operation: client.BackupRestore, BackupID: sourceID, All: true, Rollback: true}, nil)
+		if undoID := job.Result.UndoID; undoID != "" && testutil.RequireValue(u.admin.SelectBackup(ctx, undoID)).Partial == nil {
+			u.t.Errorf("undo point %s is stored as complete, although it lacks the photo", undoID)
+		}
+		testutil.RequireNoError(u.t, errors.Join(os.Remove(blobPath), os.Rename(blobPath+".saved", blobPath)))
+	})
+}

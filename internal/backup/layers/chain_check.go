@@ -2,7 +2,6 @@ package layers
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -56,36 +55,55 @@ func (w *DeltaWriter) CheckChain(ctx context.Context, files repository.Repositor
 	return err
 }
 
+type userPart struct {
+	Part
+	user wire.StorageID
+}
+
+// listParts returns the blob files that elements name.
+func listParts(elements []element) (parts []userPart) {
+	for _, next := range elements {
+		for index := 0; next.item != nil && index < len(next.item.blobs); index++ {
+			for partIndex := range next.item.blobs[index].parts {
+				parts = append(parts, userPart{next.item.blobs[index].describePart(next.item.User, partIndex), next.item.User})
+			}
+		}
+	}
+	return parts
+}
+
+// isDamaged reports whether c needs a file that a check or a job has found damaged. A rebase repairs any blob file that a check has found.
+func (w *DeltaWriter) isDamaged(c *chain, request *DeltaRequest) bool {
+	return c.hasDamagedFile(w.damage) || c.hasDamagedFile(request.Damage) ||
+		request.AllowsRebase && slices.ContainsFunc(w.damage, func(damage Damage) bool { return IsBlobFile(damage.File) })
+}
+
 func (r *Reader) checkRoundFiles(ctx context.Context, entry Entry) error {
 	loaded, err := r.readChain(ctx, entry)
 	if err != nil {
 		return err
 	}
-	parts := map[Part]wire.StorageID{}
+	var sample []userPart
+	partCount := 0
 	for _, segment := range loaded.listRoundSegments() {
 		elements, err := r.readSegment(ctx, segment)
 		if err != nil {
 			return err
 		}
-		for _, next := range elements {
-			if next.item == nil || !segment.isBundled() {
-				continue
-			}
-			for _, blob := range next.item.blobs {
-				for partIndex := range blob.parts {
-					parts[blob.describePart(next.item.User, partIndex)] = next.item.User
-				}
+		for _, part := range listParts(elements) {
+			if partCount++; len(sample) < maxCheckedBlobCount {
+				sample = append(sample, part)
+			} else if index := rand.IntN(partCount); index < len(sample) {
+				sample[index] = part
 			}
 		}
 	}
-	sample := slices.Collect(maps.Keys(parts))
-	rand.Shuffle(len(sample), func(a, b int) { sample[a], sample[b] = sample[b], sample[a] })
-	for _, part := range sample[:min(len(sample), maxCheckedBlobCount)] {
+	for _, part := range sample {
 		if err = part.checkSize(ctx, r.files); IsDamage(err) || err == nil && part.SizeBytes <= maxCheckedBlobBytes {
 			_, err = part.readContent(ctx, r.files) // It also finds a replacement of the file.
 		}
 		if IsDamage(err) {
-			r.recordDamage(Damage{File: part.Name, Range: GetUserRange(parts[part], parts[part])})
+			r.recordDamage(Damage{File: part.Name, Range: GetUserRange(part.user, part.user)})
 		} else if err != nil {
 			return err
 		}

@@ -276,3 +276,25 @@ func TestBackupTakesADamagedRecordFromAnotherLineageOrARestorePoint(t *testing.T
 		}
 	}
 }
+
+func TestCheckRepairsTheBlobsThatARebaseOrARenameNames(t *testing.T) {
+	for _, isRenamed := range []bool{false, true} {
+		m := newPointModel(t, 1, 1)
+		photo := recordName{m.users[0], formatKey(1, 0)}
+		m.createBase()
+		m.putRecord(photo, 10, maxUncheckedChunkCount+1)
+		if m.requireCompletePoint(); isRenamed {
+			m.createBase()
+			m.renameRecord(photo, formatKey(2, 0))
+		} else {
+			m.lineage.HistoryID++
+		}
+		m.requireCompletePoint()
+		delete(m.files.files, m.listFiles(blobDirectory)[0])
+		entry := m.points[len(m.points)-1].entries[0]
+		if err := m.getWriter(entry.Range).CheckChain(t.Context(), m.files, entry); !IsDamage(err) {
+			t.Fatalf("renamed = %t: error = %v, expected damage", isRenamed, err)
+		}
+		m.requireCompletePoint()
+	}
+}

@@ -261,7 +261,7 @@ func (w *DeltaWriter) loadChain(ctx context.Context, reader *Reader, view export
 	default:
 		loaded.chain, err = reader.readChain(ctx, entry)
 	}
-	if loaded.entry = entry; errors.Is(err, wire.ErrCorrupt) || err == nil && (loaded.hasDamagedFile(w.damage) || loaded.hasDamagedFile(request.Damage)) {
+	if loaded.entry = entry; errors.Is(err, wire.ErrCorrupt) || err == nil && w.isDamaged(&loaded.chain, request) {
 		return nil, ErrChainDamaged
 	} else if err != nil {
 		return nil, err

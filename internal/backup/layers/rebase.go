@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -87,6 +88,7 @@ func (w *DeltaWriter) WriteRebase(ctx context.Context, files repository.Reposito
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.damage = slices.DeleteFunc(slices.Clone(w.damage), func(found Damage) bool { return slices.Contains(damage, found) })
 	w.rebase, w.rebasedAt = &finishedRebase{source: request.Previous, entry: entry}, time.Now()
 	return nil
 }
