@@ -81,7 +81,8 @@ func Start(config Config) (*Controller, error) {
 		return nil, fmt.Errorf("open controller state in %s: %w", config.Directory, err)
 	}
 	c.group, err = config.Host.StartGroup(multiraft.GroupConfig{
-		ID: wire.ControllerGroup, Replica: config.Replica, InitialVoters: config.InitialVoters, StateMachine: c.machine,
+		ID: wire.ControllerGroup, Replica: config.Replica, InitialVoters: config.InitialVoters,
+		StateMachine: keyGatedMachine{machine: c.machine, keyGroup: config.Host.GetGroup(wire.KeyServiceGroup)},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start controller group: %w", err)

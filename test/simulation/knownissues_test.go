@@ -168,41 +168,6 @@ func TestKnownIssueIdleBucketKeepsTheObjectsOfAnAbandonedRuleChange(t *testing.T
 	})
 }
 
-func TestKnownIssueRolledBackControllerReplicaStopsTheKeyService(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		setRepairDelay := func(seconds int64) {
-			c.waitUntil("the policy is set", func() error {
-				_, err := c.admin.UpdatePolicy(c.t.Context(), map[string]int64{"repair_delay_seconds": seconds})
-				return err
-			})
-		}
-		_, holder := c.findLeaders()
-		others := c.listOthers(wire.RoleKey, holder)
-		rolledBack, lagging := others[0], others[1]
-		c.isolate(lagging)
-		time.Sleep(5 * time.Second)
-		setRepairDelay(1000)
-		snapshot := rolledBack.copyDataDirectory()
-		setRepairDelay(2000)
-		holder.kill()
-		rolledBack.wipeDataDirectory()
-		testutil.RequireNoError(c.t, os.Rename(snapshot, rolledBack.config.DataDirectory))
-		time.Sleep(10 * time.Second) // The connections to the lagging node fail.
-		c.endFaults()
-		rolledBack.start()
-		time.Sleep(15 * time.Second)
-		holder.start()
-		time.Sleep(time.Minute)
-		_, err := c.admin.CreateUsers(c.t.Context(), "later")
-		if err != nil {
-			c.recoverFromMirrors()
-		}
-		seconds := testutil.RequireValue(c.admin.UpdatePolicy(c.t.Context(), nil)).RepairDelaySeconds
-		testutil.ExpectKnownIssue(c.t, "K1", err != nil || seconds != 2000,
-			"with all nodes up, CreateUsers() = %v; the repair delay is %d s, expected 2000", err, seconds)
-	})
-}
-
 // This is a race, because the elections of the two histories can reach different terms.
 func TestKnownIssueMergeMissesAWriteOfAReusedTerm(t *testing.T) {
 	simulateWithUser(t, func(c *cluster) {
