@@ -1,8 +1,10 @@
 package storageclient
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -12,7 +14,9 @@ import (
 )
 
 const (
-	// observerTimeout bounds CollectObservedEntries.
+	// gatewayListTimeout bounds the wait for a newer list of the gateways.
+	gatewayListTimeout = 2 * time.Second
+	// observerTimeout bounds the wait for a gateway's answer.
 	observerTimeout = 30 * time.Second
 	// downObserverTimeout replaces it for a gateway that is down.
 	downObserverTimeout = time.Second
@@ -32,18 +36,18 @@ type ObserverQuery struct {
 	Controller GatewayLister
 	// silentSince maps the wire.NodeID of a gateway to the time.Time at which the wait for it timed out.
 	silentSince sync.Map
+	// gateways is nil until the controller has answered.
+	gateways atomic.Pointer[[]placement.Gateway]
 }
 
 // CollectObservedEntries returns, for each of partitions, the entry of each gateway that answers within 30 s, and of each
 // key node that answers within 1 s: a partition can fetch lost fences and holds again.
 // It does not wait for a node whose host refuses connections, since a process that has ended knows no entry.
+// Its first call waits for the controller's list of the gateways. The result is incomplete if ctx has ended.
 func (q *ObserverQuery) CollectObservedEntries(ctx context.Context, partitions []wire.PartitionID) map[wire.PartitionID][]storageapi.CommittedEntry {
+	gateways := q.listGateways(ctx)
 	ctx, cancel := context.WithTimeout(ctx, observerTimeout)
 	defer cancel()
-	gateways, err := q.Controller.ListGateways(ctx)
-	for attempt := 0; err != nil && retryBackoff.Sleep(ctx, attempt) == nil; attempt++ {
-		gateways, err = q.Controller.ListGateways(ctx)
-	}
 	var request []byte
 	for _, partition := range partitions {
 		request = storageapi.AppendPartition(request, partition)
@@ -73,6 +77,27 @@ func (q *ObserverQuery) CollectObservedEntries(ctx context.Context, partitions [
 		}
 	}
 	return entries
+}
+
+// listGateways falls back to the previous list after gatewayListTimeout. Without one, it retries until ctx ends.
+func (q *ObserverQuery) listGateways(ctx context.Context) []placement.Gateway {
+	previous := q.gateways.Load()
+	if previous != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, gatewayListTimeout)
+		defer cancel()
+	}
+	for attempt := 0; ; attempt++ {
+		callContext, cancel := context.WithTimeout(ctx, observerTimeout)
+		gateways, err := q.Controller.ListGateways(callContext)
+		if cancel(); err == nil {
+			q.gateways.Store(&gateways)
+			return gateways
+		}
+		if retryBackoff.Sleep(ctx, attempt) != nil {
+			return *cmp.Or(previous, new([]placement.Gateway))
+		}
+	}
 }
 
 // callObserver returns nil if the node does not answer.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,11 +23,53 @@ type observerState struct {
 	applied atomic.Pointer[storageapi.CommittedEntry]
 	// assignedIncarnation is ReplicaConfig.IncarnationOrder, which an empty replica has not stored.
 	assignedIncarnation uint64
-	// request starts one query. isQueried means that a query, which another replica may have started, covers the replica.
-	request   sync.Once
-	isQueried atomic.Bool
-	// observed is nil until that query has ended.
-	observed atomic.Pointer[storageapi.CommittedEntry]
+	// answer is nil until a query, which another replica may have started, has covered the replica.
+	answer atomic.Pointer[observerAnswer]
+	// expiredQuery is the number of the last query whose answer is too old.
+	expiredQuery atomic.Uint64
+	// isRequested means that the replica has requested a later one. Only the group's worker uses it.
+	isRequested bool
+}
+
+type observerAnswer struct {
+	// latest includes the answers to earlier queries.
+	latest      storageapi.CommittedEntry
+	queryNumber uint64
+}
+
+// getValidAnswer returns nil if the replica needs another query.
+func (o *observerState) getValidAnswer() *observerAnswer {
+	if answer := o.answer.Load(); answer != nil && answer.queryNumber > o.expiredQuery.Load() {
+		return answer
+	}
+	return nil
+}
+
+// observerQueue runs one query of a server at a time.
+type observerQueue struct {
+	startedCount atomic.Uint64
+
+	mutex      sync.Mutex
+	requesters []*replica
+	isRunning  bool
+}
+
+// addRequester reports whether the caller must start runObserverQueries.
+func (q *observerQueue) addRequester(r *replica) (wasIdle bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	wasIdle = !q.isRunning
+	q.requesters, q.isRunning = append(q.requesters, r), true
+	return wasIdle
+}
+
+// takeRequesters returns those without a valid answer. If there are none, the queue becomes idle.
+func (q *observerQueue) takeRequesters() []*replica {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	requesters := slices.DeleteFunc(q.requesters, func(r *replica) bool { return r.observer.getValidAnswer() != nil })
+	q.requesters, q.isRunning = nil, len(requesters) > 0
+	return requesters
 }
 
 // GetObservedEntry implements statemachine.ObservedMachine.
@@ -35,11 +78,20 @@ func (r *replica) GetObservedEntry() (term, index uint64, isKnown bool) {
 	if s.config.Observers == nil || s.config.Endpoint.GetClusterVersion() < wire.ClusterVersion5 {
 		return 0, 0, true
 	}
-	if observed := r.observer.observed.Load(); observed != nil {
-		return observed.Term, observed.Index, true
+	if answer := r.observer.getValidAnswer(); answer != nil {
+		return answer.latest.Term, answer.latest.Index, true
 	}
-	r.observer.request.Do(func() { go s.queryObservers(r) })
+	if !r.observer.isRequested && s.observerQueue.addRequester(r) {
+		go s.runObserverQueries()
+	}
+	r.observer.isRequested = true
 	return 0, 0, false
+}
+
+// ExpireObservedEntry implements statemachine.ObservationExpirer.
+func (r *replica) ExpireObservedEntry() {
+	r.observer.expiredQuery.Store(r.server.observerQueue.startedCount.Load())
+	r.observer.isRequested = false
 }
 
 // IsNodeRemoved implements statemachine.ObservedMachine.
@@ -47,31 +99,39 @@ func (r *replica) IsNodeRemoved(node wire.NodeID) bool {
 	return r.server.config.Endpoint.IsDenied(node)
 }
 
-// queryObservers asks the observers about requester and every other replica that no query covers yet, since
-// the replicas of a node usually restart together.
-func (s *Server) queryObservers(requester *replica) {
-	var replicas []*replica
+func (s *Server) runObserverQueries() {
+	for requesters := s.observerQueue.takeRequesters(); len(requesters) > 0; requesters = s.observerQueue.takeRequesters() {
+		s.queryObservers(requesters)
+	}
+}
+
+// queryObservers asks the observers about requesters and every other replica, since the replicas of a node usually
+// restart together.
+func (s *Server) queryObservers(requesters []*replica) {
+	queryNumber := s.observerQueue.startedCount.Add(1)
+	replicas := make(map[*replica]bool)
 	var partitions []wire.PartitionID
-	for _, r := range append(s.listRunningReplicas(), requester) {
-		if !r.observer.isQueried.Swap(true) {
-			replicas, partitions = append(replicas, r), append(partitions, r.partition.ID())
+	for _, r := range append(s.listRunningReplicas(), requesters...) {
+		if !replicas[r] {
+			replicas[r], partitions = true, append(partitions, r.partition.ID())
 		}
 	}
-	if len(replicas) == 0 {
-		return
-	}
 	entries := s.config.Observers.CollectObservedEntries(s.ctx, partitions)
-	for _, r := range replicas {
+	for r := range replicas {
 		if r.ctx.Err() != nil {
 			continue
 		}
+		observed := entries[r.partition.ID()]
+		if previous := r.observer.answer.Load(); previous != nil {
+			observed = append(slices.Clip(observed), previous.latest)
+		}
 		latest := storageapi.CommittedEntry{Incarnation: cmp.Or(r.partition.GetGroupState().IncarnationOrder, r.observer.assignedIncarnation)}
-		for _, entry := range entries[r.partition.ID()] {
+		for _, entry := range observed {
 			if entry.Incarnation == latest.Incarnation && latest.IsBefore(entry) {
 				latest = entry
 			}
 		}
-		r.observer.observed.Store(&latest)
+		r.observer.answer.Store(&observerAnswer{latest: latest, queryNumber: queryNumber})
 	}
 }
 

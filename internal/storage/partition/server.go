@@ -122,6 +122,7 @@ type Server struct {
 
 	splitEvents        chan struct{}
 	comparisonRequests chan struct{}
+	observerQueue      observerQueue
 	freeDiskBytes      atomic.Int64
 	diskState          atomic.Uint32 // a peerhealth.DiskState
 	diskStateChangedAt atomic.Pointer[time.Time]

@@ -57,7 +57,8 @@
 //     partition in memory.
 //  2. A recovering replica that lacks a voter's report, or knows of a longer log, asks every registered gateway, with
 //     one call for all replicas of its node. It waits up to 30 s for an answer, 1 s for a gateway that is down, and
-//     not at all for one whose host refuses connections.
+//     not at all for one whose host refuses connections. It asks again after its wait for a silent voter, which may have
+//     committed meanwhile, and then trusts an answer for 2 s or until that voter stops.
 //  3. It then votes for no log that ends before an observed entry, for as long as another voter may have that entry.
 //     Requests get 503 until that voter's node returns, or "node remove --force" gives it up. A majority with intact
 //     disks has every observed entry, and so resumes.
@@ -67,13 +68,16 @@
 //     the gateway logs an error, and answers 503 for that partition's users until it restarts or the partition is
 //     restored or recovered.
 //
+// A key node's replica asks the key archive instead, and its controller's replica waits until that one has caught up.
+//
 // A rollback escapes every check only if no node recorded the lost position, and every other copy and every observer
 // of the lost entries is unreachable or has restarted. An observer that has restarted answers too, so
 // the wait after an unreadable last batch applies even if all answer. After an escape, the group
 // continues without those entries, and a replica that had committed them is diverged. Each response to the leader
 // names the follower's last committed entry, so the leader counts such a replica toward no majority. A restarted
 // replica raises its term to the Unix time in milliseconds before it votes without conclusive reports, so a lost
-// vote cannot give a term two leaders. A storage node keeps a diverged replica as a returned replica and takes a snapshot; a key node
+// vote cannot give a term two leaders. It does the same before it votes for a shorter log than a voter has reported, so
+// only a term that follows such a skip can lack committed entries. A storage node keeps a diverged replica as a returned replica and takes a snapshot; a key node
 // rejoins.
 //
 // # Groups that start from existing data

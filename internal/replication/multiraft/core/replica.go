@@ -213,7 +213,7 @@ func (r *Replica) Receive(m *Message) {
 	default:
 		r.step(m.Message)
 		if r.raftStatus.RaftState == raft.StateCandidate {
-			r.skipUnknownTerms(r.raftStatus.Term)
+			r.skipUnknownTerms(r.raftStatus.Term, r.log.GetLastPosition())
 		}
 		if r.leading != nil && m.Term == r.raftStatus.Term {
 			r.receiveFromFollower(m)

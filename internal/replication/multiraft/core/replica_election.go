@@ -180,7 +180,7 @@ func (r *Replica) receiveVoteRequest(m *Message) {
 	if !r.canVoteFor(position) {
 		return
 	}
-	if m.Type == raftpb.MsgVote && !r.isLogVerified() && (r.skipUnknownTerms(m.Term) || m.Term <= r.getReportedTerm()) {
+	if m.Type == raftpb.MsgVote && (r.skipUnknownTerms(m.Term, position) || !r.isLogVerified() && m.Term <= r.getReportedTerm()) {
 		return // The replica may have voted in this term before its start.
 	}
 	if m.Type == raftpb.MsgPreVote && r.outranks(candidate, position) {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,12 +58,18 @@ type recoveryState struct {
 	catchUpIndex uint64
 	// elapsedTicks counts the ticks without a leader or without conclusive reports.
 	elapsedTicks int
+	// observationExpiryTick is zero until the observers have answered. isObservationStale requires another answer.
+	observationExpiryTick int
+	isObservationStale    bool
+	// hadSilentVoter is as of the last call of checkObservationAge.
+	hadSilentVoter bool
 	// startedAt is the environment's uptime at the replica's start.
 	startedAt time.Duration
 	// hasTailTimedOut means that damagedTailTimeout has passed.
 	hasTailTimedOut     bool
 	isFirstStart        bool
 	followsCrash        bool
+	hasSkippedTerms     bool
 	hasWarnedOfObserver bool
 }
 
@@ -129,20 +136,10 @@ func (r *Replica) canVoteFor(position raftlog.EntryID) bool {
 	if state == nil {
 		return true
 	}
-	if position.IsBehind(state.committed) || position.Index < state.catchUpIndex || r.mayHideCommittedEntries(position) {
+	if position.IsBehind(state.committed) || position.Index < state.catchUpIndex || r.mayHideCommittedEntries(position) || r.awaitsReports() {
 		return false
 	}
-	isConclusive := r.hasConclusiveReports()
-	needsAllReports := state.elapsedTicks < comparisonTimeoutTicks
-	if needsAllReports && state.isFirstStart {
-		needsAllReports = state.catchUpIndex == 0 && !r.membership.HasMajority(func(voter wire.ReplicaID) bool { return !r.lacksReport(voter) })
-	}
 	for _, voter := range r.listComparedVoters() {
-		// A leader has outlived this replica, so the stopped voter is not restarting with it. The observers still decide.
-		isExempt := IsPartition(r.log.Group) && state.heartbeatTerm != 0 && r.isKnownAbsent(voter)
-		if !isConclusive && !isExempt && r.lacksReport(voter) && (needsAllReports || r.awaitsSilentVoter(voter)) {
-			return false
-		}
 		report := state.reports[voter]
 		if position.IsBehind(report.last) && state.elapsedTicks < report.expiryTick && r.isReachable(voter) {
 			return false
@@ -151,24 +148,44 @@ func (r *Replica) canVoteFor(position raftlog.EntryID) bool {
 	return !r.mayLackObservedEntry(position)
 }
 
+// awaitsReports reports whether the replica withholds every vote until another voter reports. It requires r.recovery.
+func (r *Replica) awaitsReports() bool {
+	state := r.recovery
+	needsAllReports := state.elapsedTicks < comparisonTimeoutTicks
+	if needsAllReports && state.isFirstStart {
+		needsAllReports = state.catchUpIndex == 0 && !r.membership.HasMajority(func(voter wire.ReplicaID) bool { return !r.lacksReport(voter) })
+	}
+	return !r.hasConclusiveReports() && slices.ContainsFunc(r.listComparedVoters(), func(voter wire.ReplicaID) bool {
+		// A leader has outlived this replica, so the stopped voter is not restarting with it. The observers still decide.
+		isExempt := IsPartition(r.log.Group) && state.heartbeatTerm != 0 && r.isKnownAbsent(voter)
+		return !isExempt && r.lacksReport(voter) && (needsAllReports || r.awaitsSilentVoter(voter))
+	})
+}
+
 // canAcceptTransfer reports whether MsgTimeoutNow may start a campaign, in which the replica votes for itself. The
 // leader may have selected it for acknowledgments from before its restart, whose entries its disk has since lost.
 func (r *Replica) canAcceptTransfer() bool {
 	return r.recovery == nil || r.isLogVerified() && r.recovery.catchUpIndex > 0 && r.canVoteFor(r.log.GetLastPosition())
 }
 
-// skipUnknownTerms ends the first election in which a restarted replica would vote without conclusive
-// reports, and reports whether it did. The replica may have lost a vote in term, and the
-// entries of two leaders of one term could not be told apart.
-func (r *Replica) skipUnknownTerms(term uint64) bool {
+// skipUnknownTerms ends the first election in which a restarted replica would vote without conclusive reports, or
+// for a log that ends at position although a voter has reported a longer one, and reports whether it did. The replica
+// may have lost a vote in term, and the entries of two leaders of one term could not be told apart. The skip also
+// tells the group that it may have lost committed entries.
+func (r *Replica) skipUnknownTerms(term uint64, position raftlog.EntryID) bool {
 	state := r.recovery
-	if r.isLogVerified() || state.firstNewTerm != 0 || r.hasConclusiveReports() {
+	if state == nil || state.isFirstStart || state.hasSkippedTerms {
+		return false
+	}
+	mayHaveLostVote := !r.isLogVerified() && state.firstNewTerm == 0 && !r.hasConclusiveReports()
+	hasLongerLog := func(voter wire.ReplicaID) bool { return position.IsBehind(state.reports[voter].last) }
+	if !mayHaveLostVote && !slices.ContainsFunc(r.listComparedVoters(), hasLongerLog) {
 		return false
 	}
 	// A rollback can also undo an earlier skip. The wall clock survives a rollback, so the new term depends on it.
 	term = max(max(term, r.raftStatus.Term)+raftlog.SkippedTermCount, uint64(max(r.environment.GetWallTime().UnixMilli(), 0)))
 	r.raiseTerm(term)
-	state.firstNewTerm = term
+	state.firstNewTerm, state.hasSkippedTerms = cmp.Or(state.firstNewTerm, term), true
 	r.election.campaignDelayTicks = 0
 	return true
 }
@@ -228,6 +245,7 @@ func (r *Replica) tickRecovery() {
 		// This starts the query of the observers, so that its timeout overlaps the wait for silent voters.
 		r.mayLackObservedEntry(r.log.GetLastPosition())
 	}
+	r.checkObservationAge()
 	if !r.log.MayLackEntries {
 		return
 	}

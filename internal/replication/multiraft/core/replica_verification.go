@@ -130,11 +130,11 @@ func (r *Replica) tickVerification() {
 	}
 	r.tickRecovery()
 	mayStillReport := func(voter wire.ReplicaID) bool {
-		return state.elapsedTicks < unverifiedLeaderTicks && r.lacksReport(voter) && !r.isKnownAbsent(voter)
+		return state.elapsedTicks < unverifiedLeaderTicks && r.isSilent(voter)
 	}
 	if slices.Contains(r.listComparedVoters(), r.id) && r.hasLeaderCommit() && !slices.ContainsFunc(r.listComparedVoters(), mayStillReport) &&
 		r.canVoteFor(r.log.GetLastPosition()) {
-		r.skipUnknownTerms(r.raftStatus.Term)
+		r.skipUnknownTerms(r.raftStatus.Term, r.log.GetLastPosition())
 	}
 }
 

@@ -66,6 +66,8 @@ func (m *observedMachine) GetObservedEntry() (term, index uint64, isKnown bool) 
 	return m.observed.Term, m.observed.Index, m.simulation.now >= m.answerTime
 }
 
+func (m *observedMachine) ExpireObservedEntry() { m.answerTime = 0 }
+
 func (m *observedMachine) IsNodeRemoved(wire.NodeID) bool { return false }
 
 // isRecovered reports whether every member has caught up since its last start.

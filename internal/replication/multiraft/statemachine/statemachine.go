@@ -152,3 +152,10 @@ type ObservedMachine interface {
 	// IsNodeRemoved reports whether node has left the cluster for good.
 	IsNodeRemoved(node wire.NodeID) bool
 }
+
+// ObservationExpirer is an optional extension of an ObservedMachine that can repeat its query.
+type ObservationExpirer interface {
+	// ExpireObservedEntry makes GetObservedEntry wait for a query that starts after this call. Its result still
+	// includes the earlier answers, since a client may have restarted.
+	ExpireObservedEntry()
+}
