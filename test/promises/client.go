@@ -208,12 +208,18 @@ func (c *client) parseReply(e *exchange, header http.Header, reply []byte) error
 	return nil
 }
 
+// normalizeDashes gives the dash that begins a signature line the one JSON spelling that gateways use from 0.7.0 on.
+// Every other byte of a receipt must stay the same.
+func normalizeDashes(reply []byte) []byte {
+	return bytes.ReplaceAll(reply, []byte(`\n`+"\u2014"), []byte(`\n\u2014`))
+}
+
 func parseErasure(e *exchange, reply []byte) error {
 	var erasure struct {
 		Code, State string
 		Receipt     json.RawMessage
 	}
-	err := json.Unmarshal(reply, &erasure)
+	err := json.Unmarshal(normalizeDashes(reply), &erasure)
 	if e.Code, e.Receipt = erasure.Code, erasure.Receipt; (erasure.State == "complete") != (e.Receipt != nil) {
 		return fmt.Errorf("state %q has a receipt of %d bytes", erasure.State, len(e.Receipt))
 	}
