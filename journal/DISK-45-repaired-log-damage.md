@@ -20,3 +20,7 @@ Its time was not measured. No format changes.
 **Limit.** A crash between the discovery and the retirement, or damage that nothing has found, still costs that node its store. `safe-to-stop` does not read the log.
 
 **Expected failure.** `unread-log-damage-discards-stores` in test/knownissues shows what remains. One flipped bit on each of three stopped nodes, each in another value, makes all three discard their stores.
+
+**A missed reader.** An independent tester of the fix flipped one bit of one value on each replica. The peers found their damage while they served the leader's repair, reported nothing, and discarded their stores
+at a clean restart. Only the partition's own read reported a segment. The report is now in the value store, which verifies every payload that is read; the test has a case for it. A peer requests no scrub, because two
+damaged replicas would start each other's scrubs without end. A Raft entry that a leader cannot read for a follower still fails that node at once.

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/storage/engine/chunkfiles"
 	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
 	"github.com/harbornote/shredstore/internal/storage/engine/values"
@@ -64,6 +65,8 @@ type Config struct {
 	// OnFailure reports that the index is damaged (wire.ErrCorrupt) or cannot be
 	// written. It must not block.
 	OnFailure func(error)
+	// OnDamagedSegment is values.Config.OnDamage.
+	OnDamagedSegment func(wal.SegmentID)
 	// IndexCacheBytes bounds the cache of index blocks. The cache of index entries has
 	// half that size. Values are cached by the kernel.
 	IndexCacheBytes int64

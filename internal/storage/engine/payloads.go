@@ -105,6 +105,6 @@ func (e *Engine) ReleaseDamagedPacks() {
 func openValues(config Config, temporary *fileio.TemporaryFiles) (*values.Store, error) {
 	return values.Open(values.Config{
 		FS: config.FS, Directory: filepath.Join(config.Directory, packDirectory), Logger: config.Logger,
-		Log: config.Log, Scheduler: config.Scheduler, Temporary: temporary,
+		Log: config.Log, Scheduler: config.Scheduler, Temporary: temporary, OnDamage: config.OnDamagedSegment,
 	})
 }

@@ -37,6 +37,14 @@ func TestLogDamageThatAReadOrScrubFoundSurvivesARestart(t *testing.T) {
 			c.transferLeadership(node)
 			c.expectValue(lowerUser, newKey(1), liveValue)
 		},
+		"read for a peer": func(c *testCluster, node *testNode) {
+			reader := c.nodes[1]
+			c.damageLoggedValue(node, liveValue)
+			c.damageLoggedValue(reader, liveValue)
+			c.damageLoggedValue(c.nodes[2], liveValue)
+			reader.server.scrubOnce(false)
+			c.commit(newPut(lowerUser, newKey(1), liveValue))
+		},
 		"scrub of a dead value": func(c *testCluster, node *testNode) {
 			c.damageLoggedValue(node, deadValue)
 			node.server.scrubOnce(false)

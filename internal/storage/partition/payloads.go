@@ -21,7 +21,6 @@ func (r *replica) readRecord(item *engine.Item, includeValue bool, scratch *[]by
 	if !errors.Is(err, wire.ErrCorrupt) {
 		return record, err
 	}
-	r.server.host.ReportDamagedSegment(item.Pointer.Address.GetSegment())
 	record, fetchErr := r.fetchRecord(item)
 	if errors.Is(fetchErr, wire.ErrNotFound) {
 		return storageapi.Record{}, fmt.Errorf("%w; %s", err, fetchErr.Error())

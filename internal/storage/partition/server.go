@@ -167,6 +167,7 @@ func Open(config Config) (*Server, error) {
 		Clock:                 config.Endpoint.GetClock(),
 		InitialPartitionCount: config.InitialPartitionCount, IndexCacheBytes: config.IndexCacheBytes, MinReclaimBytes: 2 * config.SegmentBytes,
 		FlushInterval: cmp.Or(config.flushInterval, min(maxFlushInterval, config.ReclaimInterval)), Scheduler: s.scheduler,
+		OnDamagedSegment: s.host.ReportDamagedSegment,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.host.Close())

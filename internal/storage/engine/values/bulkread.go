@@ -120,7 +120,7 @@ func (s *Store) ReadPayloads(
 		if payload.Length != pointer.GetLength(true) {
 			continue
 		}
-		if len(data) == 0 || payload.source.readAt(payload.Offset, data) == nil && pointer.verifyPayload(data) == nil {
+		if len(data) == 0 || s.checkRead(pointer, data, payload.source.readAt(payload.Offset, data)) == nil {
 			visit(index, data)
 		}
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Log       Log
 	Scheduler *iosched.Scheduler
 	Temporary *fileio.TemporaryFiles
+	// OnDamage receives the segment of each payload whose read fails with wire.ErrCorrupt. It may be nil, and must not block.
+	OnDamage func(wal.SegmentID)
 }
 
 // Store finds each payload in the log or in the pack that replaced its
@@ -60,6 +62,7 @@ type Store struct {
 	temporary  *fileio.TemporaryFiles
 	directory  string
 	prefetched *prefetchedBlocks
+	onDamage   func(wal.SegmentID)
 
 	mutex          sync.RWMutex
 	packs          map[*pack]struct{}
@@ -73,7 +76,7 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	s := &Store{
 		fs: config.FS, log: config.Log, directory: config.Directory, logger: config.Logger, temporary: config.Temporary,
-		scheduler: config.Scheduler, prefetched: new(prefetchedBlocks),
+		scheduler: config.Scheduler, prefetched: new(prefetchedBlocks), onDamage: config.OnDamage,
 		packs: make(map[*pack]struct{}), packsBySegment: make(map[wal.SegmentID]*pack),
 	}
 	s.unreadable = make(unreadableSegments)
@@ -140,10 +143,18 @@ func (s *Store) ReadPayload(pointer Pointer, buffer []byte) error {
 	if len(buffer) == 0 {
 		return nil
 	}
-	if err := s.readAt(pointer.Address, buffer); err != nil {
-		return err
+	return s.checkRead(pointer, buffer, s.readAt(pointer.Address, buffer))
+}
+
+// checkRead verifies the payload that a read with the result err has put in buffer, and reports damage to Config.OnDamage.
+func (s *Store) checkRead(pointer Pointer, buffer []byte, err error) error {
+	if err == nil {
+		err = pointer.verifyPayload(buffer)
 	}
-	return pointer.verifyPayload(buffer)
+	if errors.Is(err, wire.ErrCorrupt) && s.onDamage != nil {
+		s.onDamage(pointer.Address.GetSegment())
+	}
+	return err
 }
 
 func (s *Store) readAt(address Address, buffer []byte) error {
