@@ -12,3 +12,7 @@ That covers every way in which a record is replaced or becomes readable. `damage
 **Test.** `TestDamagedCountFollowsTheReplacementOfRecords`.
 
 **Cost.** At most a twentieth of the time goes to recounts while damage exists, and each one logs the damage again. `scrub.json` has two more fields.
+
+**A regression.** An independent tester of the fix stopped one blob node for 25 s, and the verdict became healthy while a photo was still lost. The recount took a failed lookup of chunks for a page without damage.
+Such a page is now unfinished. An unfinished scrub never lowers the count either, and a node that has counted damage looks up chunks in its next scrub even as a follower. The count can therefore stay too high
+while a node that a scrub needs is down. `TestDamagedCountSurvivesAFailedChunkLookup` covers it.

@@ -22,7 +22,7 @@ type verifier struct {
 	looksUpChunks bool
 	buffer        []byte
 	// hasLocalDamage means that a value was unreadable on this node. hasPendingRepair means
-	// that a local copy is damaged, and that a peer which may have an intact one did not answer.
+	// that a copy is damaged or was not found, and that a node which may have an intact one did not answer.
 	hasLocalDamage, hasPendingRepair bool
 }
 
@@ -31,6 +31,7 @@ func (v *verifier) findDamaged(ctx context.Context, items []engine.Item) (damage
 	var isIncomplete map[blobapi.UploadID]bool
 	if v.looksUpChunks {
 		isIncomplete, firstErr = v.findIncompleteUploads(ctx, items)
+		v.hasPendingRepair = v.hasPendingRepair || firstErr != nil
 	}
 	records, err := v.replica.server.engine.ReadRecords(ctx, v.class, items)
 	if err != nil {

@@ -148,7 +148,10 @@ func (s *Scrubber) Run(ctx context.Context) {
 			s.retryUnfinishedRanges(ctx, &progress)
 			retryDelay = backoff.GetNextDelay(retryDelay)
 		case s.ScrubRecords(ctx, &progress, s.SaveProgress):
-			progress = ScrubProgress{DueAt: s.drawScrubTime(), LastDamagedCount: progress.DamagedCount, LastDamaged: progress.Damaged, Unfinished: progress.Unfinished}
+			damagedCount := s.GetDamagedCount()
+			progress = ScrubProgress{
+				DueAt: s.drawScrubTime(), HasSuspicion: damagedCount > 0, LastDamagedCount: damagedCount, LastDamaged: progress.Damaged, Unfinished: progress.Unfinished,
+			}
 			retryDelay = s.config.MinDelay
 		}
 	}
@@ -156,7 +159,7 @@ func (s *Scrubber) Run(ctx context.Context) {
 
 // retryUnfinishedRanges requests another scrub once no range is left, because only that counts each damaged record once.
 func (s *Scrubber) retryUnfinishedRanges(ctx context.Context, progress *ScrubProgress) {
-	var retry ScrubProgress
+	retry := ScrubProgress{HasSuspicion: true} // As in the requested scrub, which would otherwise be unfinished again.
 	if s.scrubRanges(ctx, progress.Unfinished, &retry) != nil {
 		return
 	}
@@ -245,11 +248,12 @@ func (s *Scrubber) ScrubRecords(ctx context.Context, progress *ScrubProgress, sa
 			savedAt = time.Now()
 		}
 	}
-	s.setDamagedCount(progress.DamagedCount)
 	if len(progress.Unfinished) > 0 {
+		s.setDamagedCount(max(progress.DamagedCount, progress.LastDamagedCount)) // The skipped records may still be damaged.
 		s.config.Logger.Warn("the scrub could not check or repair some records, and will try again", "range_count", len(progress.Unfinished))
 		return true
 	}
+	s.setDamagedCount(progress.DamagedCount)
 	if isFromStart && !progress.hasLocalDamage {
 		s.config.Engine.ReleaseDamagedPacks()
 	}
