@@ -9,13 +9,34 @@ import (
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // archiveBarrierTimeout ends one attempt of the client, so that the error that it
 // reports says why the archive is behind.
 const archiveBarrierTimeout = 5 * time.Second
 
-func (c leaderCall) getStatus(struct{}) (keyapi.Status, error) { return c.buildStatus(), nil }
+const (
+	// termStartupTimeout is below the controller's timeout for the status.
+	termStartupTimeout      = 2 * time.Second
+	termStartupPollInterval = 20 * time.Millisecond
+)
+
+// getStatus first gives a new term time to open the root, check the archive and hear from the
+// members. That it has not done so yet says nothing about them.
+func (c leaderCall) getStatus(struct{}) (keyapi.Status, error) {
+	for {
+		status := c.buildStatus()
+		isArchiveKnown := !status.Archive.Enabled || status.Archive.Recoverable || status.Archive.LastError != ""
+		if (status.RootOpen && isArchiveKnown) || time.Since(c.electedAt) >= termStartupTimeout {
+			return status, nil
+		}
+		if wait.Sleep(c.ctx, termStartupPollInterval) != nil {
+			return keyapi.Status{}, driver.ErrNotServing
+		}
+	}
+}
 
 func (c leaderCall) waitUntilArchived(struct{}) (keyapi.ArchivedUsers, error) {
 	view := c.state.View()

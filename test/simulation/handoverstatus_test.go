@@ -1,6 +1,9 @@
 package simulation
 
 import (
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,6 +31,30 @@ func TestNewControllerLeaderReportsNoUnavailableVolume(t *testing.T) {
 				}
 				time.Sleep(20 * time.Millisecond)
 			}
+		}
+	})
+}
+
+func TestNewKeyLeaderReportsAnOpenRootAndARecoverableArchive(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		c.load.StopLoad()
+		c.degradeLinks(c.listMachines(wire.RoleKey), c.listMachines(wire.RoleKey), newDelayedLink(20*time.Millisecond))
+		for range 5 {
+			c.waitForRepair()
+			time.Sleep(10 * time.Second)
+			leader := c.findKeyLeader()
+			var restart sync.WaitGroup
+			restart.Go(leader.stop)
+			for range 100 {
+				status, err := c.admin.GetStatus(c.t.Context())
+				if problems := fmt.Sprint(status.Problems); err == nil && (strings.Contains(problems, "holds the root") || strings.Contains(problems, "not recoverable")) {
+					c.t.Errorf("problems = %s after a clean stop of the key leader", problems)
+					break
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+			restart.Wait()
+			leader.start()
 		}
 	})
 }
