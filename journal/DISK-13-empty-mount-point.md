@@ -13,5 +13,9 @@
 **Cost.** One more field in the record of a disk, from cluster version 4 on.
 
 **A missed trigger.** A blob directory inside the data directory of a node with partitions registered no mount point, because it may move with that directory. A copy of the tester's script, with disks
-mounted at `blobs` in the data directories, lost an acknowledged photo on release 0.6.0. Such a disk now registers its mount point relative to the data directory, with `.` for the mount that holds the data
-directory. The controller's comparison is unchanged. `TestMountPointInsideTheDataDirectoryIsReportedRelativeToIt` and `TestEmptyMountPointInTheDataDirectoryDoesNotReplaceItsDisk` cover it.
+mounted at `blobs` in the data directories, lost an acknowledged photo on release 0.6.0. Every disk now registers its absolute mount point.
+`TestDiskInsideTheDataDirectoryRegistersItsMountPoint` and `TestEmptyMountPointInTheDataDirectoryDoesNotReplaceItsDisk` cover it.
+
+**A failed attempt.** The first fix registered the mount point relative to the data directory, with `.` for any mount that holds it. An independent tester of that fix made the data directory itself a mount below
+`/srv`. The disk and the empty mount point both registered `.`, and an acknowledged photo was lost. A data directory that moves with its blobs needs no relative name, because a known disk is never refused and updates
+its mount point. Absolute names miss one case that relative ones caught: the data directory moves to another filesystem, and a disk inside it is not mounted at the first start there.

@@ -193,8 +193,8 @@ func (d *disk) requestRegistration(stored identity, session uint64) (placement.V
 	config := &d.store.config
 	request := blobapi.DiskRegistration{
 		ID: stored.id, Session: session, Sequence: stored.sequence, Directory: config.getReportedName(d.directory), IsOnRootFilesystem: d.containsPath("/"),
+		MountPoint: d.mountPoint,
 	}
-	request.MountPoint = config.getReportedMountPoint(d.directory, d.mountPoint)
 	if stored.node != config.Endpoint.ID() {
 		request.PreviousNode = stored.node
 	}

@@ -56,21 +56,6 @@ func (c *Config) getReportedName(directory string) string {
 	return directory
 }
 
-// getReportedMountPoint names the mount point of a directory inside RecordsDirectory relative to that, which may move.
-// The mount of RecordsDirectory itself is ".", and every other starts with "./", so that it counts as lying below ".".
-func (c *Config) getReportedMountPoint(directory, mountPoint string) string {
-	if c.getReportedName(directory) == directory || mountPoint == "" {
-		return mountPoint
-	}
-	records, _ := filepath.Abs(c.RecordsDirectory) // getReportedName has succeeded with it.
-	records = resolveLinks(records)
-	relative, err := filepath.Rel(records, mountPoint)
-	if err != nil || isWithin(records, mountPoint) {
-		return "."
-	}
-	return "./" + relative
-}
-
 // Store is the blob disks of one node.
 type Store struct {
 	config            Config

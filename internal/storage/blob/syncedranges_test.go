@@ -90,18 +90,3 @@ func TestOnlyAnUnconfirmedLastRecordCountsAsTorn(t *testing.T) {
 		}
 	}
 }
-
-func TestMountPointInsideTheDataDirectoryIsReportedRelativeToIt(t *testing.T) {
-	config := Config{RecordsDirectory: "/srv/node"}
-	for _, test := range []struct{ directory, mountPoint, expected string }{
-		{"/srv/node/blobs", "/srv/node/blobs", "./blobs"},
-		{"/srv/node/blobs", "/srv/node", "."},
-		{"/srv/node/blobs", "/srv", "."},
-		{"/srv/node/link", "/mnt/disk", "./../../mnt/disk"},
-		{"/srv/disk/blobs", "/srv/disk", "/srv/disk"},
-	} {
-		if actual := config.getReportedMountPoint(test.directory, test.mountPoint); actual != test.expected {
-			t.Errorf("%+v: mount point = %q", test, actual)
-		}
-	}
-}
