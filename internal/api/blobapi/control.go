@@ -89,7 +89,7 @@ type ReplicaReport struct {
 	HasUnmergedEntries bool
 	// HasChunkFile means that the replica has stored a chunk, which may have been deleted since.
 	HasChunkFile bool
-	// HasLostChunkFile means that the disk has recorded a synced chunk in a file that is now missing.
+	// HasLostChunkFile means that the disk has recorded a synced chunk in a file that is now missing, or was found truncated.
 	HasLostChunkFile bool
 	// Digest is equal on replicas with the same intact chunks and deletions.
 	Digest                                uint64

@@ -32,9 +32,22 @@ func TestEmptyMountPointInTheDataDirectoryDoesNotReplaceItsDisk(t *testing.T) {
 		request := blobapi.DiskRegistration{ID: id, Session: 1, Directory: "blobs", MountPoint: mountPoint}
 		return c.apply(&Command{Register: &Registration{DiskRegistration: request, Node: c.nodes[0].id}})
 	}
-	testutil.RequireNoError(t, register(1, "."))
-	testutil.RequireNoError(t, register(2, "."))
-	testutil.RequireNoError(t, register(3, "./blobs"))
-	testutil.RequireError(t, register(4, "."), wire.ErrConflict)
-	testutil.RequireNoError(t, register(5, "./blobs"))
+	testutil.RequireNoError(t, register(1, "/srv"))
+	testutil.RequireNoError(t, register(2, "/srv"))
+	testutil.RequireNoError(t, register(3, "/srv/node/blobs"))
+	testutil.RequireError(t, register(4, "/srv"), wire.ErrConflict)
+	testutil.RequireError(t, register(4, "/srv/node"), wire.ErrConflict)
+	testutil.RequireNoError(t, register(5, "/srv/node/blobs"))
+}
+
+func TestVolumeWithATruncatedFileIsSealed(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	c.runUntilIdle()
+	record := c.State.ListRecords()[0]
+	for _, member := range record.Members {
+		c.disks[member].setReplica(blobapi.ReplicaReport{Volume: record.ID, HasChunkFile: true, HasLostChunkFile: true, ChunkCount: 1})
+	}
+	if c.runSteps(10); c.State.GetRecord(record.ID).IsWritable() {
+		t.Error("the volume still takes uploads")
+	}
 }

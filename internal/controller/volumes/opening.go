@@ -125,6 +125,12 @@ func (p *planner) isFinished(v *volumeModel) bool {
 	if v.bytes >= p.volumeBytes || v.chunkCount >= maxVolumeChunks || isLeaving || min(p.writableNodeCount, blobapi.ReplicaCount) > v.GetOccupiedSlots().Count() {
 		return true
 	}
+	isTruncated := func(_ *diskModel, replica *reportedReplica) bool {
+		return replica.HasLostChunkFile && replica.HasChunkFile
+	}
+	if v.selectSlots(isTruncated) != 0 {
+		return true // A member whose file is truncated refuses uploads.
+	}
 	// A member that missed every chunk before its deletion has nothing to copy, and never gets a chunks file.
 	if v.getSlotsWithoutFiles() != 0 && v.getSlotsWithChunks() == 0 && v.live == v.GetOccupiedSlots() {
 		return true
@@ -226,6 +232,9 @@ func (p *planner) findSparseVolume(proposed []*diskModel) (best *volumeTrack) {
 	search := newMemberSearch(proposed)
 	for _, track := range proposed[0].track.idleVolumes {
 		if track.bytes >= p.volumeBytes/sparseDivisor || track.chunkCount >= maxVolumeChunks/sparseDivisor {
+			continue
+		}
+		if slices.ContainsFunc(track.reportedReplicas, func(replica *reportedReplica) bool { return replica.HasLostChunkFile }) {
 			continue
 		}
 		members := make([]*diskModel, 0, blobapi.ReplicaCount)

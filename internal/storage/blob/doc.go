@@ -39,6 +39,7 @@
 //     controller.
 //   - The disk has a volume file that vanished, returned or was replaced. The node reopens the disk within 8 s, or
 //     before it would change that file. A replica whose file has vanished takes no uploads until it is repaired.
+//     Nor does one whose file is truncated, and its volume is sealed.
 //   - The disk belongs to another cluster, or to another node that was not removed. It stays out of service, and its
 //     volumes are not touched.
 //   - The disk is full. It refuses chunks, and still serves reads and deletions. Chunks leave 2% of a filesystem

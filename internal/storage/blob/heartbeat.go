@@ -132,7 +132,7 @@ func (r *replica) getReport(disk blobapi.DiskID) blobapi.ReplicaReport {
 		gapCount := len(r.readErrors.getGaps())
 		report = r.state.GetReport()
 		report.DamagedCount += uint64(gapCount)
-		report.HasLostChunkFile = r.isSyncedFileMissing()
+		report.HasLostChunkFile = r.isSyncedFileMissing() || r.files.isTruncated.Load()
 	}
 	report.Volume, report.Disk = r.volume, disk
 	return report

@@ -137,6 +137,9 @@ func (r *replica) load() error {
 	r.files.indexedOffset.Store(snapshot.EndOffset)
 	r.state.Restore(snapshot)
 	r.markTruncated(sizeBytes, snapshot.EndOffset)
+	if synced := r.files.synced.Load(); info != nil && synced != nil && sizeBytes < synced.End {
+		r.files.isTruncated.Store(true)
+	}
 	r.state.SkipTo(sizeBytes)
 	for _, entry := range tail {
 		// The last batch may be torn. It was then not acknowledged, and no peer need have its chunks.
@@ -259,6 +262,7 @@ func (r *replica) markTruncated(sizeBytes, endOffset int64) {
 	}
 	for _, entry := range r.state.ListChunksFrom(sizeBytes - maxRecordBytes) {
 		if end := entry.GetRange().End; end > sizeBytes && end <= endOffset {
+			r.files.isTruncated.Store(true)
 			r.markDamaged(entry, fmt.Errorf("the file ends at offset %d", sizeBytes))
 		}
 	}

@@ -30,6 +30,8 @@ type loadedFiles struct {
 	maxChunksBytes, maxDeletionsBytes atomic.Int64
 	// synced is nil unless the replica is known to have synced a chunk. See syncedRange.
 	synced atomic.Pointer[protocol.Range]
+	// isTruncated means that the chunks file was found to end before a synced record.
+	isTruncated atomic.Bool
 	// indexedOffset is the end of the records that the stored index covers.
 	indexedOffset atomic.Int64
 	// tornEndOffset is the end of the last torn record that the load found.
@@ -141,11 +143,11 @@ func (r *replica) compareDeletionsFile() error {
 	return err
 }
 
-// hasLostChunksFile reports whether the replica's chunks file may have vanished,
-// and repair has not replaced it. Its return would overwrite any upload in a new file.
+// hasLostChunksFile reports whether the replica's chunks file was truncated, or may have vanished
+// and repair has not replaced it. The return of the complete file would overwrite any later upload.
 func (r *replica) hasLostChunksFile() bool {
 	if r.files.chunksID.Load() != 0 {
-		return false
+		return r.files.isTruncated.Load()
 	}
 	if r.isSyncedFileMissing() {
 		return true

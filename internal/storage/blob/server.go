@@ -107,13 +107,23 @@ func writeChunk(ctx context.Context, r *replica, target blobapi.Target, body *wi
 		// The controller seals a volume whose files are missing, because their return would overwrite a new file.
 		_ = r.disk.store.config.Volumes.RefreshMap(ctx, firstChunkTimeout) // Writes continue without the controller.
 	}
-	if r.hasLostChunksFile() {
-		return nil, fmt.Errorf("the chunks file of volume %s is missing: %w", r.volume, wire.ErrUnavailable)
+	if err := r.checkAcceptsUploads(); err != nil {
+		return nil, err
 	}
 	if err := r.state.Write(target, header.ChunkID, func() error { return r.storeChunk(header, data, iosched.Foreground) }); err != nil {
 		return nil, err
 	}
+	if err := r.checkAcceptsUploads(); err != nil { // The write may have found a truncation.
+		return nil, err
+	}
 	return nil, r.persistChunksFile(header.ChunkID)
+}
+
+func (r *replica) checkAcceptsUploads() error {
+	if r.hasLostChunksFile() {
+		return fmt.Errorf("the chunks file of volume %s is missing or truncated: %w", r.volume, wire.ErrUnavailable)
+	}
+	return nil
 }
 
 func findChunks(_ context.Context, r *replica, target blobapi.Target, body *wire.Decoder) (states []byte, err error) {
