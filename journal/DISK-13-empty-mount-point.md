@@ -19,3 +19,6 @@ mounted at `blobs` in the data directories, lost an acknowledged photo on releas
 **A failed attempt.** The first fix registered the mount point relative to the data directory, with `.` for any mount that holds it. An independent tester of that fix made the data directory itself a mount below
 `/srv`. The disk and the empty mount point both registered `.`, and an acknowledged photo was lost. A data directory that moves with its blobs needs no relative name, because a known disk is never refused and updates
 its mount point. Absolute names miss one case that relative ones caught: the data directory moves to another filesystem, and a disk inside it is not mounted at the first start there.
+
+The absolute names at first failed `TestWrongMountsLoseNothingAndCauseNoFalseStatement`. After an old copy had been mounted over the data directory, the original continued under a new ID and was refused as an empty
+mount point. A disk whose sequence shows that it has been used therefore registers without its mount point first.

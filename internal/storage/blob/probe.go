@@ -198,7 +198,20 @@ func (d *disk) requestRegistration(stored identity, session uint64) (placement.V
 	if stored.node != config.Endpoint.ID() {
 		request.PreviousNode = stored.node
 	}
-	return transport.CallJSON[placement.Version](ctx, config.Controller, transport.LaneControl, blobapi.MethodRegisterDisk, request)
+	send := func(request blobapi.DiskRegistration) (placement.Version, error) {
+		return transport.CallJSON[placement.Version](ctx, config.Controller, transport.LaneControl, blobapi.MethodRegisterDisk, request)
+	}
+	version, err := send(request)
+	if !errors.Is(err, wire.ErrConflict) || stored.sequence == 0 {
+		return version, err
+	}
+	// A disk that has been used is no empty mount point, even under a new ID. The controller compares only the mount points of unknown disks.
+	withoutMountPoint := request
+	withoutMountPoint.MountPoint = ""
+	if _, err := send(withoutMountPoint); err != nil {
+		return version, err
+	}
+	return send(request)
 }
 
 // takeOver makes the disk of a removed node this node's. It changes nothing unless the controller agrees.
