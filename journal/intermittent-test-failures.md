@@ -103,3 +103,4 @@ None failed, so the test and the product are unchanged.
 The open failures above have their causes in [K67](K67-wait-in-an-overload.md), [K68](K68-handover-under-packet-loss.md) and [K69](K69-request-at-a-former-leader.md).
 
 - **`TestWriteDuringSyncIsKept` never saw MinIO create its bucket.** An earlier attempt had created it, and every later one got `BucketAlreadyOwnedByYou`. The harness now accepts that answer.
+- **`TestTraceTellsTheSlowDiskOfALeaderFromSlowLinks` saw retries,** in 12 of 150 runs. The product was at fault: a feed's wait that ended during a scan looked like a timeout of the leader, so the gateway sent its next requests to a follower. The end of a wait is now a cancellation. None of 200 runs failed.

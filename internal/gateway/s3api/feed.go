@@ -124,7 +124,11 @@ func (x *exchange) rereadChanges(ctx context.Context, query model.ChangeQuery) (
 	if err := x.enterQueue(x.handler.requests); err != nil {
 		return model.ChangePage{}, err
 	}
-	return x.backend.ReadChanges(ctx, query)
+	// The end of the wait must be a cancellation. After a timeout, the gateway would doubt the partition's leader.
+	readContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	return x.backend.ReadChanges(readContext, query)
 }
 
 // feedMonitor is the httpserver.Monitor of a waiting request. It keeps the request from being taken for a stalled one.
