@@ -36,7 +36,7 @@
 - `TestDeposedLeaderCommitsNothingInItsTermWithARolledBackVoter`, `TestAcknowledgmentOfAnEarlierStartCommitsNothing` and `TestRollbackAcrossAMembershipChangeLosesNoEntry`.
 
 The cluster simulation has `TestRollbackFaults` and `TestPairsOfFaults`. The tester's script for way 2 requires that the stale acknowledgment commits the write, and otherwise ends with a setup error. A copy that accepts 503 there passes.
-`TestSparseWriteCostsOneAppendPerFollower` did not count the heartbeats of a leader's quorum check, and failed 44 of 1,000 seeds before this change. It now counts them exactly.
+`TestSparseWriteCostsOneAppendPerFollower` did not count the heartbeats of a leader's quorum check, and failed 44 of 1,000 seeds before this change. It now counts them exactly, and allows at most two rounds.
 
 **Cost.** 16 bytes in each Raft message. Milliseconds from the kill of a storage node to the first write, in the cluster simulation's virtual time, with two seeds unless stated:
 
@@ -50,6 +50,6 @@ The cluster simulation has `TestRollbackFaults` and `TestPairsOfFaults`. The tes
 
 The third row pays for one election. A first version also waited 500 ms there for the stopped voter, which real processes showed.
 
-A replica that crashes while another voter is silent now waits for that voter (30 s, or 10 minutes after a torn write) even if its leader has not yet stepped down. Before, it waited only if the restart took longer than about a second.
+A follower that crashes while another voter is silent, and restarts before its leader steps down, now stops the partition for 2.3 s instead of 0.2 s (real processes, three runs), or for 10 minutes after a torn write. The first version of the fix waited 30 s there, which an independent tester found. A leader's heartbeat now ends that wait, and the observers show whether the leader was deposed (`TestFollowerThatCrashesBesideASilentVoterResumesWithItsLeader`, `TestRolledBackFollowerOfADeposedLeaderWaitsForTheSilentVoter`).
 
-**Limits.** Below cluster version 6, messages have no stamp. The controller's group has no observer, so a rollback beside a stopped voter can still lose its latest changes.
+**Limits.** Below cluster version 6, messages have no stamp. [K1](K1-rolled-back-controller-replica.md) describes what a rollback can still cost the controller's group.

@@ -41,9 +41,9 @@
 // Every replica starts in recovery and stays there until it has verified its log and caught up with a leader. Before
 // it votes, it waits for conclusive reports, or for 500 ms, so a bare majority resumes after
 // a full outage. After a crash, a partition's replica waits up to 30 s for a voter that is silent (paused, cut off or
-// booting), but not for one whose host refuses connections. It then votes only for a candidate that has every entry
-// that any peer reported as committed. For 5 s it also requires the longest log among the reachable peers. The same
-// rules apply to its vote for itself, also in a leadership transfer.
+// booting), unless that voter's host refuses connections or a leader has sent a heartbeat. It then votes only for a
+// candidate that has every entry that any peer reported as committed. For 5 s it also requires the longest log among
+// the reachable peers. The same rules apply to its vote for itself, also in a leadership transfer.
 //
 // An unreadable last batch may be a torn write, or damage to entries that were acknowledged. Until it has caught up,
 // each replica of that log votes only for the longest log among the voters, and only once the voters that it has not

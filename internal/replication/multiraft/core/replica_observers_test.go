@@ -96,3 +96,37 @@ func TestElectionThatPassesOverAReportedLogSkipsTerms(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowerThatCrashesBesideASilentVoterResumesWithItsLeader(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, seed uint64) {
+		s := newGroupSimulation(t, seed, wire.PartitionID(0).Group())
+		_, followers := s.findLeader()
+		s.isolateNode(followers[1])
+		s.runFor(5 * time.Second)
+		s.commitCommand(time.Second)
+		followers[0].crash()
+		s.runFor(time.Duration(seed%4) * 100 * time.Millisecond)
+		followers[0].boot()
+		s.commitCommand(3 * time.Second)
+	})
+}
+
+// Only the observers show that the leader has been deposed.
+func TestRolledBackFollowerOfADeposedLeaderWaitsForTheSilentVoter(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, seed uint64) {
+		s := newGroupSimulation(t, seed, wire.PartitionID(0).Group())
+		deposed, voters := s.findLeader()
+		disk := voters[0].copyDisk()
+		s.isolateNode(deposed)
+		deposed.pausedUntil = s.now + 3*time.Second
+		s.commitCommand(10 * time.Second)
+		clear(s.isCut)
+		s.isolateNode(voters[1])
+		voters[0].restartFromCopy(disk, false)
+		deposed.pausedUntil = 0
+		s.scheduleEvery(time.Second, func() { s.sendRequests(deposed) })
+		s.runFor(time.Minute)
+		s.endFaults()
+		s.commitCommand(10 * time.Second)
+	})
+}

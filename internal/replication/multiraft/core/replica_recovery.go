@@ -198,9 +198,11 @@ func (r *Replica) RecordCleanStop() {
 	}
 }
 
+// awaitsSilentVoter is false once a leader has outlived the replica. That leader has every committed entry unless it was
+// deposed, which the observers then show.
 func (r *Replica) awaitsSilentVoter(voter wire.ReplicaID) bool {
 	state := r.recovery
-	return IsPartition(r.log.Group) && state.followsCrash && state.elapsedTicks < silentVoterTimeoutTicks && !r.isKnownAbsent(voter)
+	return IsPartition(r.log.Group) && state.followsCrash && state.heartbeatTerm == 0 && state.elapsedTicks < silentVoterTimeoutTicks && !r.isKnownAbsent(voter)
 }
 
 func (r *Replica) isKnownAbsent(voter wire.ReplicaID) bool {

@@ -235,13 +235,17 @@ func TestSparseWriteCostsOneAppendPerFollower(t *testing.T) {
 			return
 		}
 		leader, _ := s.findLeader()
-		const writeCount, messagesPerWrite = 50, 4
+		const writeCount, messagesPerWrite, maxRoundCount = 50, 4, 2
 		// The quorum check of a leader that is not quiescent causes one round of heartbeats every 4 s.
 		countQuorumRounds := func() int { return leader.replica.leading.tickCount / (slowTickDivisor * quorumCheckTicks / 2) }
-		s.messageCount = messagesPerWrite * countQuorumRounds()
+		initialRoundCount := countQuorumRounds()
+		s.messageCount = messagesPerWrite * initialRoundCount
 		for range writeCount {
 			leader.deliver(func(r *Replica) { r.Propose([]Proposal{{Data: []byte("command")}}) })
 			s.runFor(20*time.Millisecond + s.drawDuration(100*time.Millisecond))
+		}
+		if roundCount := countQuorumRounds() - initialRoundCount; roundCount > maxRoundCount {
+			s.fail("%d rounds of heartbeats, expected at most %d", roundCount, maxRoundCount)
 		}
 		if expected := (writeCount + countQuorumRounds()) * messagesPerWrite; s.messageCount != expected {
 			s.fail("messageCount = %d, expected %d", s.messageCount, expected)
