@@ -83,6 +83,8 @@ type Coordinator struct {
 	Fencer   Fencer
 	// Archiver may be nil if no job is a rollback.
 	Archiver *Archiver
+	// IsJobInherited means that an earlier controller leader may have run a part of the job.
+	IsJobInherited bool
 }
 
 // jobRun is one attempt at a job.

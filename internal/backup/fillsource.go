@@ -48,7 +48,7 @@ func (r *jobRun) fetchFill(ctx context.Context, task *Task) (TaskResult, error) 
 
 // setFillEntries sets Task.FillEntries, unless backupID is pruned, unreadable or of format 1. It reads each manifest once.
 func (r *jobRun) setFillEntries(ctx context.Context, task *Task, backupID string) error {
-	read, _ := r.fillManifests.LoadOrStore(backupID, sync.OnceValues(func() (storedBackup, error) { return r.readBackup(ctx, backupID) }))
+	read, _ := r.fillManifests.LoadOrStore(backupID, sync.OnceValues(func() (storedBackup, error) { return retryBackupRead(ctx, backupID, r.readBackup) }))
 	stored, err := read.(func() (storedBackup, error))()
 	if err == nil && stored.err == nil {
 		task.FillEntries = layers.ClipEntries(stored.Entries, task.Range)

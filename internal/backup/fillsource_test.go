@@ -10,6 +10,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
 func TestTombstoneProvesADeletionOnlyBesideAnIdentifiedCurrentVersion(t *testing.T) {
@@ -44,6 +45,10 @@ type readErrorRepository struct {
 func (r readErrorRepository) Get(context.Context, string) ([]byte, error) { return nil, r.err }
 
 func TestOnlyTransientReadErrorsOfTheFillBackupFailATask(t *testing.T) {
+	virtualtime.Run(t, checkReadErrorsOfFillBackup)
+}
+
+func checkReadErrorsOfFillBackup(t *testing.T) {
 	var user wire.StorageID
 	entries := []layers.Entry{{Range: layers.GetUserRange(user, user), Index: "index.json"}}
 	for readErr, expected := range map[error]error{fs.ErrPermission: nil, wire.ErrNotFound: nil, wire.ErrUnavailable: wire.ErrUnavailable} {

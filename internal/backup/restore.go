@@ -22,14 +22,16 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 	if err := r.beginRestoreOfIntact(ctx); err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
-	stored, err := r.findBackup(ctx, request.BackupID)
+	stored, err := r.findRestoredBackup(ctx, request.BackupID)
 	if err == nil && request.DiscardMinority && request.All {
 		err = r.verifyReplacement(ctx, stored.Manifest)
 	}
 	if err == nil && request.Rollback {
 		err = r.beginRollback(ctx, stored.Manifest)
 	}
-	if err != nil {
+	if err != nil && r.IsJobInherited {
+		return fmt.Errorf("the restore could not resume after a change of the controller leader, and may be unfinished: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	var lost []wire.PartitionID
@@ -80,6 +82,24 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		return errors.Join(r.getIncompletenessError(), cmp.Or(r.getRepairError(), r.getDamageError()), r.getDivergenceError())
 	}
 	return errors.Join(r.getRepairError(), r.getDivergenceError(), r.getUnorderedError())
+}
+
+// findRestoredBackup is findBackup. For an inherited job it outlasts an outage, as the tasks of the previous leader would have.
+func (r *jobRun) findRestoredBackup(ctx context.Context, id string) (storedBackup, error) {
+	if !r.IsJobInherited {
+		return r.findBackup(ctx, id)
+	}
+	return retryBackupRead(ctx, id, r.findBackup)
+}
+
+// retryBackupRead repeats read for id while it fails with a transient error, for at most stallTimeout.
+func retryBackupRead(ctx context.Context, id string, read func(context.Context, string) (storedBackup, error)) (storedBackup, error) {
+	for deadline := time.Now().Add(stallTimeout); ; {
+		stored, err := read(ctx, id)
+		if !wire.IsTransient(err) || time.Now().After(deadline) || wait.Sleep(ctx, retryDelay) != nil {
+			return stored, err
+		}
+	}
 }
 
 // getIncompletenessError requires that the result has IncompleteRanges.

@@ -39,7 +39,7 @@ func (r *jobRun) beginRollback(ctx context.Context, source *Manifest) error {
 	if r.state.UndoID == "" {
 		return nil
 	}
-	undo, err := r.findBackup(ctx, r.state.UndoID)
+	undo, err := r.findRestoredBackup(ctx, r.state.UndoID)
 	if err == nil {
 		r.undoEntries = undo.Entries
 	}

@@ -177,7 +177,8 @@ func (l *leader) runJob(ctx context.Context, job backup.Job, policy adminapi.Pol
 	if job.Request.FromReturned && err != nil {
 		store, err = &backup.Store{}, nil // The cluster need not have a repository.
 	}
-	if err == nil && job.Request.Operation == adminapi.BackupRestore && job.ID <= l.lastInheritedJobID {
+	isInherited := job.ID <= l.lastInheritedJobID
+	if err == nil && job.Request.Operation == adminapi.BackupRestore && isInherited {
 		// The previous leader's imports must end before this restore can, even if it is canceled.
 		expiry := l.heartbeats.createdAt.Add(backup.TaskExpiry)
 		if err = wait.Sleep(ctx, time.Until(expiry)); errors.Is(context.Cause(ctx), backup.ErrCanceled) {
@@ -189,6 +190,7 @@ func (l *leader) runJob(ctx context.Context, job backup.Job, policy adminapi.Pol
 		return backup.Outcome{JobID: job.ID, Error: err.Error()}
 	}
 	coordinator := l.newCoordinator(store)
+	coordinator.IsJobInherited = isInherited
 	runCoordinator := func() backup.Outcome {
 		return coordinator.RunJob(ctx, job, policy, func(progress adminapi.BackupProgress) { running.progress.Store(&progress) })
 	}

@@ -31,8 +31,15 @@ func TestReplicasFromBeforeARestoreThatAGapHidesDoNotRun(t *testing.T) {
 	harness.RequireNoError(t, os.Remove(listSegments()[earlierCount]))
 	for _, node := range keyNodes {
 		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
-		d.RunCLI("key-service", "recover", "--allow-gap", "--token-file", node.GetFlag("--token-file"), "--data-dir", node.DataDirectory,
-			"--seal-store", "file", "--seal-dir", node.SealDirectory)
+		arguments := []string{"key-service", "recover", "--allow-gap", "--token-file", node.GetFlag("--token-file"), "--data-dir", node.DataDirectory,
+			"--seal-store", "file", "--seal-dir", node.SealDirectory}
+		// If a change was acknowledged while the emptied mirrors lagged, the gap also hides a generation that the seal store
+		// has recorded. Only that refusal is tolerated. The adoption still depends on --allow-gap, as the repository's end is known.
+		if result := d.TryCLI(arguments...); strings.Contains(result.Stderr, "no copy that was read has mirror generation") {
+			d.RunCLI(append(arguments, "--storage-lost")...)
+		} else if result.ExitCode != 0 {
+			t.Fatalf("recovery of %s = %+v, expected exit code 0", node.Name, result)
+		}
 	}
 	swapDataDirectories(t, nodes[:2]...)
 	d.StartNodes(append(keyNodes, nodes[:2]...)...)
