@@ -84,6 +84,9 @@ func (l *leader) observeRecent(ctx context.Context) (*observation, error) {
 		if err := wait.Sleep(ctx, tickInterval); err != nil {
 			return nil, err
 		}
+		if l.leader.Load() != l { // The nodes now report to another term.
+			return nil, &wire.NotLeaderError{Leader: l.group.GetStatus().Leader}
+		}
 	}
 	return l.observe(time.Now().Add(-downTimeout)), nil
 }
