@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
+	"github.com/harbornote/shredstore/internal/api/mirrorapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -71,6 +74,38 @@ func recoverFromOutdatedRepository(r *run) {
 	keyNodes, allNodes := r.listActiveNodes(wire.RoleKey), r.listActiveNodes(wire.RoleKey|wire.RoleStorage)
 	harness.KillNodes(allNodes)
 	rollBack()
+	if slices.ContainsFunc(keyNodes, r.hasLaterMirrorGeneration) {
+		r.logf("the seal stores refuse the outdated repository")
+		r.recoverFromMirrorDirectories(keyNodes)
+	} else {
+		r.startOutdatedRecovery(keyNodes, allNodes)
+		r.recoverKeyService()
+	}
+	r.runCLI(0, "key-service confirm-archive --yes --token-file", keyNodes[0].GetFlag("--token-file"))
+	compareCredentials(r)
+}
+
+// hasLaterMirrorGeneration reports whether the seal store of node refuses every readable copy of the key archive.
+// It does so for an earlier copy once a change was acknowledged ahead of the mirrors, as on a loaded machine.
+func (r *run) hasLaterMirrorGeneration(node *harness.Node) bool {
+	return strings.Contains(r.tryCLI("key-service recover --check", listSealArguments(node)...).Stderr, "no copy that was read has mirror generation")
+}
+
+// recoverFromMirrorDirectories is recoverKeyService for stopped storage nodes whose mirrors are needed.
+func (r *run) recoverFromMirrorDirectories(keyNodes []*harness.Node) {
+	command := "key-service recover"
+	for _, node := range r.listActiveNodes(wire.RoleStorage) {
+		directory := filepath.Join(node.DataDirectory, mirrorapi.DirectoryName)
+		if _, err := os.Stat(directory); err == nil {
+			command += " --mirror " + directory
+		}
+	}
+	r.rebuildController()
+	r.restartNodes(keyNodes, func(node *harness.Node) { r.recoverKeyNode(node, command) })
+}
+
+// startOutdatedRecovery recovers keyNodes, starts allNodes, and returns once the key service has found the newer mirrors.
+func (r *run) startOutdatedRecovery(keyNodes, allNodes []*harness.Node) {
 	for _, node := range keyNodes {
 		r.recoverKeyNode(node, "key-service recover")
 	}
@@ -82,8 +117,4 @@ func recoverFromOutdatedRepository(r *run) {
 		}
 		return nil
 	})
-
-	r.recoverKeyService()
-	r.runCLI(0, "key-service confirm-archive --yes --token-file", keyNodes[0].GetFlag("--token-file"))
-	compareCredentials(r)
 }
