@@ -22,17 +22,9 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 	if err := r.beginRestoreOfIntact(ctx); err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
-	stored, err := r.findRestoredBackup(ctx, request.BackupID)
-	if err == nil && request.DiscardMinority && request.All {
-		err = r.verifyReplacement(ctx, stored.Manifest)
-	}
-	if err == nil && request.Rollback {
-		err = r.beginRollback(ctx, stored.Manifest)
-	}
-	if err != nil && r.IsJobInherited {
-		return fmt.Errorf("the restore could not resume after a change of the controller leader, and may be unfinished: %w", err)
-	} else if err != nil {
-		return fmt.Errorf("nothing was restored: %w", err)
+	stored, err := r.prepareSource(ctx)
+	if err != nil {
+		return err
 	}
 	var lost []wire.PartitionID
 	if request.All && !request.Rollback {
@@ -82,6 +74,24 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		return errors.Join(r.getIncompletenessError(), cmp.Or(r.getRepairError(), r.getDamageError()), r.getDivergenceError())
 	}
 	return errors.Join(r.getRepairError(), r.getDivergenceError(), r.getUnorderedError())
+}
+
+// prepareSource returns the backup to restore, once the job may replace data with it.
+func (r *jobRun) prepareSource(ctx context.Context) (storedBackup, error) {
+	request := r.job.Request
+	stored, err := r.findRestoredBackup(ctx, request.BackupID)
+	if err == nil && request.DiscardMinority && request.All {
+		err = r.verifyReplacement(ctx, stored.Manifest)
+	}
+	if err == nil && request.Rollback {
+		err = r.beginRollback(ctx, stored.Manifest)
+	}
+	if err != nil && r.IsJobInherited {
+		return stored, fmt.Errorf("the restore could not resume after a change of the controller leader, and may be unfinished: %w", err)
+	} else if err != nil {
+		return stored, fmt.Errorf("nothing was restored: %w", err)
+	}
+	return stored, nil
 }
 
 // findRestoredBackup is findBackup. For an inherited job it outlasts an outage, as the tasks of the previous leader would have.
