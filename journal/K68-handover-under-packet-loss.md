@@ -20,4 +20,7 @@
 
 **Test.** `TestVerdictLastsAsLongAsThePacketLoss` and `TestNodeThatLosesPacketsFindsItsPeersDelayed`. The scenarios are unchanged.
 
+**Still open.** `TestLossyStorageNodeHandsOver` failed 1 of 500 runs. The verdict came after 2.25 s, and one gateway's connection had lost the same segment three times, which delayed its vote and its requests by 1.4 s.
+Counting one gateway's and one peer's vote together would be quicker, but a delayed zone could then blame a healthy node, so it was not built. `TestLossyGatewayIsRemoved` passed 272 of 272 runs.
+
 **Cost.** Up to 100 probes a second from each of at most 31 probers, while a node is in doubt or recovering.

@@ -6,6 +6,6 @@
 
 **Fix.** While the presumed leader reports itself slow, one call in 200 ms goes to a healthy replica first, which serves it or names the leader.
 
-**Test.** `TestHealthyReplicaIsAskedBeforeASlowLeader`. In the scenario, at least 8 of 40 runs had a slow request after 2 s, and none of 40 with the fix.
+**Test.** `TestHealthyReplicaIsAskedBeforeASlowLeader`. In the scenario, at least 8 of 40 runs had a slow request after 2 s, and none of 40 with the fix. The unchanged scenario passed 500 of 500 runs.
 
 **Cost.** Up to five redirects a second for each gateway and partition whose slow leader keeps leading.

@@ -79,6 +79,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Four caveats of the manual that hid faults under defaults](restore-caveats.md)
 - [Continuous backup and restore points](restore-points.md)
 - [The repository's price and permissions](repository-price.md)
+- [One definition of completeness for restore points](restore-point-completeness.md)
 
 ## Replication
 
@@ -171,6 +172,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [What the redesigns of 0.6.0 cost](cost-of-redesigns.md)
 - [A second reading of the tests that 0.6.0 changed](changed-tests-0.6.0.md)
 - [Switches that are off by default](switches.md)
+- [Recorded bugs that 0.7.0 has not reproduced](recorded-bugs-0.7.0.md)
 
 ## Bugs
 
@@ -218,6 +220,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [DISK-44: a diverged replica that could not be exported closed the whole store](DISK-44-diverged-replica-on-full-disk.md)
 - [DISK-45: repaired damage in the log discarded the store at the next start](DISK-45-repaired-log-damage.md)
 - [DISK-46: a damaged last chunk counted as a torn write](DISK-46-damaged-last-chunk.md)
+- [DISK-47 and DISK-49: a vote relied on an outdated or missing answer of the observers](DISK-47-late-commit-escapes-observers.md)
+- [DISK-48: a replica's brief return hid the loss of a hold](DISK-48-brief-return-hides-lost-hold.md)
 - [ERASE-1: A paused gateway ran attempts that the client had abandoned](ERASE-1-late-copies.md)
 - [ERASE-2: The gateway's own retry applied one request twice](ERASE-2-repeated-rpc.md)
 - [ERASE-3: An abandoned `bucket-defaults set` brought back a removed rule](ERASE-3-late-bucket-defaults.md)
@@ -332,6 +336,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [LOAD-19: a batch with a repeated member took hundreds of MiB](LOAD-19-repeated-batch-member.md)
 - [LOAD-20: finished waits kept their watches for two minutes](LOAD-20-abandoned-watches.md)
 - [LOAD-21 (K58): after one pause, TLS handshakes kept HAProxy from serving anything](LOAD-21-handshake-storm.md)
+- [LOAD-22 (K55): without a key majority, cached users get 503 behind HAProxy](LOAD-22-cached-users-behind-haproxy.md)
 - [OBJECT-1: a gateway with outdated default rules destroyed data](OBJECT-1-outdated-defaults.md)
 - [OBJECT-2: an undeleted version lost its day](OBJECT-2-undeleted-version.md)
 - [OBJECT-3: one gateway's clock decided expiry](OBJECT-3-gateway-clock.md)
@@ -528,14 +533,23 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [STATUS-22: small mismatches between the manual, the messages and the product](STATUS-22-misleading-text.md)
 - [STATUS-23: runbooks 12 and 16 could not be followed as written](STATUS-23-runbooks-12-and-16.md)
 - [STATUS-24: the verdict stayed critical after a damaged record was restored](STATUS-24-critical-after-repair.md)
+- [K1: one rolled-back key node could stop the key service](K1-rolled-back-controller-replica.md)
 - [K2: a diverged replica that stayed away for 16 terms was overwritten](K2-diverged-replica-after-many-terms.md)
+- [K4: a node exits if a write of Pebble's manifest fails](K4-exit-at-failed-manifest-write.md)
+- [K8: large copies fail at a gateway that is far from the storage nodes](K8-large-copy-at-a-distant-gateway.md)
 - [K18: a drill accepted a copy of the repository from before the first mirrors](K18-drill-before-first-mirrors.md)
 - [K20, K21 and K11: three recorded cases of recoveries and replacements](K20-K21-K11-review.md)
 - [K22: a recovery changed the last receipts, and lost the last access keys and tokens](K22-last-receipts-and-credentials.md)
+- [K31: a large user's first quota holds up the partition](K31-usage-counter-in-apply.md)
+- [K32: one user's unreadable objects stop every run of `migrate`](K32-one-user-stops-migration.md)
 - [K34: the continuous backup was off by default in some clusters, and needed a first backup](K34-continuous-backup-by-default.md)
 - [K36: new writes expired by a default rule that a lost rule had replaced](K36-default-rule-after-a-restore.md)
+- [K41: `damage list` misses damage that nothing has read](K41-unread-chunk-damage.md)
 - [K44: overwritten chunks were not deleted for 15 minutes after a storage node had failed](K44-pin-of-stopped-leader.md)
 - [K45: a rollback to a time in an idle period was refused after a controller failover](K45-idle-period-after-failover.md)
+- [K49: the verdict is healthy although one zone has a key majority](K49-healthy-with-key-majority-in-one-zone.md)
+- [K51: a stop approval ends before its node has stopped](K51-stop-approval-ends-early.md)
+- [K56, K62 and K64: three open faults of admission control](K56-K62-K64-admission.md)
 - [K67: an overload of equal users had a p99 of 200 to 305 ms in one run of twelve](K67-wait-in-an-overload.md)
 - [K68, K70: packet loss was detected late, and its verdict ended early](K68-handover-under-packet-loss.md)
 - [K69: requests paid a slow node's round trip after it had handed over](K69-request-at-a-former-leader.md)
