@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 // These limits apply to the repository and to each mirror.
@@ -147,6 +148,23 @@ func (t *term) paceBase(ctx context.Context, writer *archive.Writer, partBytes i
 	}
 }
 
+// writeBase archives the current state. The base of a mirror waits for the repository, because a recovery
+// cannot examine the commands in a base, and must take one that is ahead of its origin for lost changes.
+func (t *term) writeBase(ctx context.Context, writer *archive.Writer) error {
+	snapshot := t.machine.database.OpenSnapshot()
+	defer snapshot.Close()
+	if writer.IsMirror() {
+		view, err := state.ReadView(snapshot)
+		if err != nil {
+			return err
+		}
+		if t.mirrors.waitForRepository(ctx, view.Mark.Sequence); t.ctx.Err() != nil {
+			return t.ctx.Err()
+		}
+	}
+	return writer.WriteBase(ctx, snapshot, func(partBytes int, isBehind bool) { t.paceBase(ctx, writer, partBytes, isBehind) })
+}
+
 // maintainBase writes a base whenever writer needs one, and verifies its files meanwhile. advanced must follow its segments.
 func (t *term) maintainBase(ctx context.Context, writer *archive.Writer, advanced *signal, publish func() error) (err error) {
 	err = t.deleteAbandonedParts(ctx, writer)
@@ -157,9 +175,7 @@ func (t *term) maintainBase(ctx context.Context, writer *archive.Writer, advance
 		switch {
 		case advanced.waitUntil(ctx, delay, writer.NeedsBase):
 			if err = publish(); err == nil {
-				snapshot := t.machine.database.OpenSnapshot()
-				err = writer.WriteBase(ctx, snapshot, func(partBytes int, isBehind bool) { t.paceBase(ctx, writer, partBytes, isBehind) })
-				snapshot.Close()
+				err = t.writeBase(ctx, writer)
 			}
 			if err == nil {
 				err = publish()

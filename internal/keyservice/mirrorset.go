@@ -160,6 +160,14 @@ func (s *mirrorSet) getMirroredSequence(view *state.View) uint64 {
 	return min(sequences[len(sequences)-record.Majority()], view.Mark.Sequence)
 }
 
+// waitForRepository delays a write to a mirror until a working repository has the command at sequence.
+// It returns at once while the mirrors are required, because a recovery then reads them.
+func (s *mirrorSet) waitForRepository(ctx context.Context, sequence uint64) {
+	if record := &s.term.state.View().Archive; !record.Mirrors.IsRequired && record.Sequence < sequence {
+		s.term.archiver.waitForRepository(ctx, sequence)
+	}
+}
+
 // isStored reports whether a recovery would find the command at sequence.
 func (s *mirrorSet) isStored(sequence uint64) bool {
 	return max(s.term.logic.GetArchivedSequence(), s.securedSequence.Load()) >= sequence

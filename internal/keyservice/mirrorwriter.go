@@ -99,7 +99,9 @@ func (w *mirrorWriter) writeMirror(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { fail(w.set.term.maintainBase(ctx, writer, &advanced, publish)) })
 	loops.Go(func() { fail(w.checkTail(ctx, writer)) })
-	fail(writeSegments(ctx, writer, &w.set.demand, func() {}, publish, func(time.Time) {}))
+	// A RecordMirrors that only a mirror has would make the repository look outdated after a recovery.
+	waitForRecord := func() { w.set.waitForRepository(ctx, w.set.term.state.View().Archive.Mirrors.Sequence) }
+	fail(writeSegments(ctx, writer, &w.set.demand, waitForRecord, publish, func(time.Time) {}))
 	loops.Wait()
 	return context.Cause(ctx)
 }

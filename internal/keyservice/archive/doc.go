@@ -18,6 +18,8 @@
 //     writes a new base and deletes the old files when the segments exceed half of the base (at least 512 MiB; in a
 //     mirror, twice the base) or 50,000 files. It writes that base at 32 MiB/s, or four times as fast as the segments
 //     up to 200 MiB/s, which the repository and the mirrors share. Allow for four times the database.
+//   - A mirror gets a base, or a new record of the mirrors, only after the repository has those commands, unless the
+//     repository has failed or is 5 s behind. A recovery would otherwise take the repository for an outdated copy.
 //   - The credentials may be append-only, if they can overwrite a file. The leader then logs how many replaced files
 //     it could not delete. They take space and slow down its listings, so delete them with other credentials: every
 //     `base-`, `manifest-` and `segment-` file whose last 20-digit number is below that of the newest `manifest-` file
