@@ -173,6 +173,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A second reading of the tests that 0.6.0 changed](changed-tests-0.6.0.md)
 - [Switches that are off by default](switches.md)
 - [Recorded bugs that 0.7.0 has not reproduced](recorded-bugs-0.7.0.md)
+- [What the fixes of 0.7.0 cost the main job](cost-of-the-fixes-0.7.0.md)
 
 ## Bugs
 
