@@ -7,4 +7,4 @@
 - **Test:** `TestSavedResponseIsASCIIAndVerifies`, and the page's case `pending-response`.
 - **Cost:** one copy of each receipt in the gateway, and one in the Go client.
 - **Failed attempt:** escaping only in the gateway. The compatibility tests compare the bytes of a receipt across releases, as a caller may, so the Go client now undoes the escape.
-- **Changed test:** the promise checker compared raw responses, and so failed P4 across an upgrade. It now gives that one dash one spelling, and still compares every other byte.
+- **Changed test:** the promise checker compared raw responses, and so failed P4 across an upgrade. In that test alone it now gives the dash one spelling, and still compares every other byte.

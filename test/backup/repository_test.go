@@ -162,8 +162,8 @@ func mountRepository(t *testing.T, options string) string {
 	return location
 }
 
+// It is not parallel, because a process that another test forks keeps deleted files, and their space, until its exec.
 func TestConcurrentWritersLeaveTheReserve(t *testing.T) {
-	t.Parallel()
 	for options, fileBytes := range map[string]int{"size=16m": 1 << 20, "size=1g,nr_inodes=64": 1} {
 		location := mountRepository(t, options)
 		files, err := repository.Open(location)

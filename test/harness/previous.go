@@ -120,3 +120,6 @@ func (n *Node) UseCurrentRelease() {
 		n.Command, n.currentCommand = n.currentCommand, nil
 	}
 }
+
+// RunsEarlierRelease reports whether UseRelease is in effect.
+func (n *Node) RunsEarlierRelease() bool { return n.currentCommand != nil }

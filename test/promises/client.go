@@ -70,6 +70,8 @@ type client struct {
 	trust    *trustFile
 	// purgeSize, unless 0, makes each request a batch of that many users.
 	purgeSize int
+	// spansUpgrade is as in workloadConfig.
+	spansUpgrade bool
 }
 
 func (c *client) withPurgeSize(purgeSize int) *client {
@@ -183,6 +185,9 @@ func (c *client) completeExchange(ctx context.Context, e *exchange, body []byte)
 }
 
 func (c *client) parseReply(e *exchange, header http.Header, reply []byte) error {
+	if c.spansUpgrade && e.Operation == operationPoll {
+		reply = normalizeDashes(reply)
+	}
 	switch {
 	case e.PurgeSize > 0:
 		return c.parsePurgeReply(e, reply)
@@ -219,7 +224,7 @@ func parseErasure(e *exchange, reply []byte) error {
 		Code, State string
 		Receipt     json.RawMessage
 	}
-	err := json.Unmarshal(normalizeDashes(reply), &erasure)
+	err := json.Unmarshal(reply, &erasure)
 	if e.Code, e.Receipt = erasure.Code, erasure.Receipt; (erasure.State == "complete") != (e.Receipt != nil) {
 		return fmt.Errorf("state %q has a receipt of %d bytes", erasure.State, len(e.Receipt))
 	}

@@ -65,6 +65,7 @@ func startLoad(t *testing.T, cluster *harness.Cluster, purgeSize int) *loadedClu
 	c.workload = newWorkload(workloadConfig{
 		credentials: credentials{c.AccessKey.ID, c.AccessKey.Secret}, endpoints: c.ListEndpoints(),
 		trust: c.trust, clientsPerEndpoint: 3, purgeSize: purgeSize, finishTimeout: harness.Timeout, metricsURLs: metricsURLs,
+		spansUpgrade: c.ListNodes(wire.RoleGateway)[0].RunsEarlierRelease(),
 	}, newRecord())
 	loadContext, cancel := context.WithCancel(t.Context())
 	loadResult := make(chan error)

@@ -61,7 +61,6 @@ func (c *client) parsePurgeReply(e *exchange, reply []byte) error {
 		Code            string
 		Users, Erasures []purgeResult
 	}
-	reply = normalizeDashes(reply)
 	err := json.Unmarshal(reply, &parsed)
 	if e.Code = parsed.Code; err != nil || !e.isSuccess() {
 		return err

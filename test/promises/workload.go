@@ -30,6 +30,8 @@ type workloadConfig struct {
 	finishTimeout        time.Duration
 	// metricsURLs maps the name of each node whose outages are observed to its metrics listener.
 	metricsURLs map[string]string
+	// spansUpgrade means that the gateways start with a release before 0.7.0, which spells a receipt's dash differently.
+	spansUpgrade bool
 }
 
 // workload binds each of its goroutines to one gateway, so that a gateway that
@@ -52,7 +54,7 @@ type workload struct {
 func newWorkload(config workloadConfig, history *record) *workload {
 	w := &workload{workloadConfig: config, history: history}
 	for _, endpoint := range config.endpoints {
-		w.clients = append(w.clients, &client{credentials: config.credentials, endpoint: endpoint, history: history, trust: config.trust})
+		w.clients = append(w.clients, &client{credentials: config.credentials, endpoint: endpoint, history: history, trust: config.trust, spansUpgrade: config.spansUpgrade})
 	}
 	return w
 }
