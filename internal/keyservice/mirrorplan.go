@@ -62,6 +62,10 @@ func (p *mirrorPlanner) run() {
 		if len(plan.Nodes) == 0 || (isCurrent && reflect.DeepEqual(plan, record.MirrorPlan)) {
 			return
 		}
+		if plan.IsRequired || plan.LagGeneration == generation {
+			p.term.Logger.Info("a copy of the key archive lags, so a recovery will need a later mirror generation",
+				"generation", generation, "repository_lags", plan.IsRequired, "mirrors_lag", plan.MayLag())
+		}
 		_, err := p.term.logic.Propose(p.term.ctx, &state.RecordMirrors{MirrorPlan: plan, PreviousGeneration: record.Generation, Generation: generation})
 		if p.term.reportProblem(p.term.ctx, "record the key archive's mirrors", err); err == nil {
 			sequence := p.term.state.View().Archive.Mirrors.Sequence

@@ -14,6 +14,11 @@ import (
 	"github.com/harbornote/shredstore/test/harness"
 )
 
+const (
+	outdatedRecoveryMessage = "the last recovery read an outdated archive"
+	archiveLagMessage       = "a copy of the key archive lags"
+)
+
 var mirrorSteps = []step{
 	{name: "recover from an outdated repository, and then from the mirrors", weight: 0.5, conditions: []condition{hasRecords},
 		commands: []string{"key-service recover", "key-service confirm-archive"}, execute: recoverFromOutdatedRepository},
@@ -51,17 +56,19 @@ func (s *s3Server) copyKeyArchive() (rollBack func()) {
 	}
 }
 
-func (r *run) countOutdatedRecoveryLogLines() (lineCount int) {
+func (r *run) countKeyLogLines(message string) (lineCount int) {
 	for _, node := range r.listActiveNodes(wire.RoleKey) {
 		logged, err := os.ReadFile(node.LogFile)
 		harness.RequireNoError(r.t, err)
-		lineCount += bytes.Count(logged, []byte("the last recovery read an outdated archive"))
+		lineCount += bytes.Count(logged, []byte(message))
 	}
 	return lineCount
 }
 
 // recoverFromOutdatedRepository leaves a user and a revocation only in the mirrors, which the first recovery cannot read.
 func recoverFromOutdatedRepository(r *run) {
+	// The leader logs a lag before it proposes the generation, so a copy with key has the generations of all counted lines.
+	earlierLagCount := r.countKeyLogLines(archiveLagMessage)
 	key := r.createAccessKey("read")
 	r.waitForMirrors()
 	rollBack := r.server.copyKeyArchive()
@@ -75,6 +82,9 @@ func recoverFromOutdatedRepository(r *run) {
 	harness.KillNodes(allNodes)
 	rollBack()
 	if slices.ContainsFunc(keyNodes, r.hasLaterMirrorGeneration) {
+		if r.countKeyLogLines(archiveLagMessage) == earlierLagCount {
+			r.t.Fatalf("the seal stores refuse the outdated repository, but no key node has logged %q since it was copied", archiveLagMessage)
+		}
 		r.logf("the seal stores refuse the outdated repository")
 		r.recoverFromMirrorDirectories(keyNodes)
 	} else {
@@ -109,10 +119,10 @@ func (r *run) startOutdatedRecovery(keyNodes, allNodes []*harness.Node) {
 	for _, node := range keyNodes {
 		r.recoverKeyNode(node, "key-service recover")
 	}
-	earlierLineCount := r.countOutdatedRecoveryLogLines()
+	earlierLineCount := r.countKeyLogLines(outdatedRecoveryMessage)
 	harness.ApplyToNodes(allNodes, (*harness.Node).Start)
 	harness.WaitUntil(r.t, "the key service reports the outdated recovery", func() error {
-		if lineCount := r.countOutdatedRecoveryLogLines(); lineCount == earlierLineCount {
+		if lineCount := r.countKeyLogLines(outdatedRecoveryMessage); lineCount == earlierLineCount {
 			return fmt.Errorf("the logs have %d such lines, expected more", lineCount)
 		}
 		return nil
