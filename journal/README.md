@@ -513,6 +513,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-92: a second `partition recover` stopped the restore points for 10 minutes](RESTORE-92-second-recovery.md)
 - [RESTORE-93: the backup after `partition recover` dropped the intact copy of a damaged record](RESTORE-93-damaged-record-in-new-lineage.md)
 - [RESTORE-94: a rollback left a damaged record unreadable](RESTORE-94-rollback-leaves-damaged-record.md)
+- [RESTORE-95: a restore succeeded although a version that a hold keeps stayed damaged](RESTORE-95-damaged-retained-record.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

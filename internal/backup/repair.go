@@ -71,7 +71,8 @@ func (r *jobRun) getRepairError() error {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("repaired %d versions, but %d still have a damaged record or lost, damaged or unavailable chunks of which this backup has no intact copy; "+
-		"bring their disks back, try another backup, or see `shredstore damage list`; after `damage delete`, a restore adds the object's earlier content",
+		"bring their disks back, try another backup, or see `shredstore damage list`; after `damage delete`, a restore adds the object's earlier content; "+
+		"no restore replaces the damaged record of a version that only a hold keeps",
 		result.RepairedVersions, result.UnrepairedVersions), r.getDamageError())
 }
 
@@ -128,6 +129,8 @@ type repairPass struct {
 type repairItem struct {
 	*export.Item
 	isDamaged bool
+	// recordErr is set instead of isDamaged if the record is damaged and cannot be replaced.
+	recordErr error
 }
 
 // blobRepair is a blob with an unreadable chunk, and its copy in the backup.
@@ -155,13 +158,17 @@ func (p *repairPass) repairView(ctx context.Context, view export.View) error {
 		if err != nil {
 			return err
 		}
+		var recordErr error
+		if isDamaged && storageapi.IsRetainedKey(item.Record.Key) {
+			recordErr = errRetainedRecordDamaged
+		}
 		if previous = item; storageapi.IsRetainedKey(item.Record.Key) || !isDamaged && !isMissingBlobs {
 			isDamaged, item.Record.Meta, item.Record.Value = false, nil, nil
 		} else {
 			isDamaged, item.Record.Meta, item.Record.Value = true, slices.Clone(item.Record.Meta), slices.Clone(item.Record.Value)
 		}
-		if isDamaged || len(item.Record.Blobs) > 0 {
-			batch = append(batch, repairItem{Item: item, isDamaged: isDamaged})
+		if isDamaged || recordErr != nil || len(item.Record.Blobs) > 0 {
+			batch = append(batch, repairItem{Item: item, isDamaged: isDamaged, recordErr: recordErr})
 		}
 		if len(batch) < repairBatchRecordCount {
 			return nil
@@ -234,7 +241,7 @@ func (p *repairPass) repairBatch(ctx context.Context, items []repairItem) error 
 			continue
 		}
 		repairs, err := p.findCopies(ctx, item, isIncomplete)
-		if len(repairs) == 0 && err == nil {
+		if err = cmp.Or(err, items[index].recordErr); len(repairs) == 0 && err == nil {
 			if slices.ContainsFunc(item.Record.Blobs, p.isRepairedByJob) {
 				p.repairedCount.Add(1)
 			}

@@ -17,6 +17,8 @@ import (
 
 var errNoRecordCopy = fmt.Errorf("the backup has no copy of the damaged record's write: %w", wire.ErrNotFound)
 
+var errRetainedRecordDamaged = fmt.Errorf("a restore cannot replace a damaged retained record: %w", wire.ErrNotFound)
+
 // recordRepair replaces a record that is damaged on every replica, or that has lost its blobs.
 type recordRepair struct {
 	// replacement has the key, revision, expiry and attributes of the stored record.
