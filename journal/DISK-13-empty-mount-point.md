@@ -22,3 +22,12 @@ its mount point. Absolute names miss one case that relative ones caught: the dat
 
 The absolute names at first failed `TestWrongMountsLoseNothingAndCauseNoFalseStatement`. After an old copy had been mounted over the data directory, the original continued under a new ID and was refused as an empty
 mount point. A disk whose sequence shows that it has been used therefore registers without its mount point first.
+
+**Two regressions and a missed trigger.** An independent tester of the late changes found three faults.
+
+- The exception for used disks also admitted a formerly used directory below a missing mount, and the mount later hid an acknowledged photo. It now covers only a directory inside the data directory of a node with partitions.
+- After a disk failure, a new data directory on the parent filesystem was refused as not mounted, because both have the directory name `blobs`. A disk now sends its resolved path, and the recorded mount point counts only if it contains that path.
+- If the directory had been copied to the new disk, the outdated original marked that disk as rolled back, which the mount check skips. Release 0.6.0 does the same. The original is now refused, and the disk's record stays unchanged.
+
+The leader decides all three before it proposes a registration, so replicated commands and their results are unchanged. `TestRegistrationAboveTheRecordedMountPoint` and `TestUsedDiskAcceptsTheRefusalOfItsMountPoint` cover them.
+A used blob directory inside the data directory of a node with partitions still takes uploads while the mount over that data directory is missing. The controller cannot tell it from an original that a wrong mount had covered.

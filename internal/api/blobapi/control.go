@@ -53,8 +53,9 @@ type DiskRegistration struct {
 	// IsOnRootFilesystem tells an empty mount point from an empty disk, even if the node has lost its data directory.
 	IsOnRootFilesystem bool `json:"root,omitempty"`
 	// MountPoint does the same below any other filesystem. The controller records it from wire.ClusterVersion4 on.
-	// It is relative to the data directory if Directory is.
 	MountPoint string `json:"mount_point,omitempty"`
+	// ResolvedPath is the absolute path of Directory without symbolic links. Only the leader reads it, and it is not replicated.
+	ResolvedPath string `json:"resolved_path,omitempty"`
 	// PreviousNode, unless zero, is the removed node whose disk the caller takes over. It needs wire.ClusterVersion3.
 	PreviousNode wire.NodeID `json:"previous_node,omitempty"`
 }

@@ -123,7 +123,7 @@ func (s *State) registerDisk(logIndex uint64, request *Registration) error {
 				request.Directory, wire.ErrConflict)
 		}
 		if !isKnown && request.MountPoint != "" && strings.HasPrefix(other.MountPoint, request.MountPoint+"/") {
-			return fmt.Errorf("%s is not mounted; mount its disk or a new one there: %w", other.MountPoint, wire.ErrConflict)
+			return newNotMountedError(other.MountPoint)
 		}
 		displaced = append(displaced, other)
 	}

@@ -79,7 +79,12 @@ func (l *Leader) RegisterDisk(ctx context.Context, node wire.NodeID, request blo
 		}
 	}
 	watermark := l.tracker.GetWatermark(request.ID)
-	err := l.host.ProposeVolumeCommand(ctx, &Command{Watermarks: WatermarkList{watermark}, Register: &Registration{DiskRegistration: request, Node: node}})
+	registrations, err := cluster.State.planRegistration(Registration{DiskRegistration: request, Node: node}, watermark.Sequence)
+	for _, registration := range registrations {
+		if err = l.host.ProposeVolumeCommand(ctx, &Command{Watermarks: WatermarkList{watermark}, Register: &registration}); err != nil {
+			break
+		}
+	}
 	_, version := l.host.GetVolumeState()
 	return version, err
 }

@@ -31,10 +31,12 @@ type disk struct {
 	filesystem *detachableFS
 	directory  string
 	mountPoint string
-	scheduler  *iosched.Scheduler
-	logger     *slog.Logger
-	metrics    *metrics
-	lock       io.Closer
+	// resolvedPath is directory without symbolic links.
+	resolvedPath string
+	scheduler    *iosched.Scheduler
+	logger       *slog.Logger
+	metrics      *metrics
+	lock         io.Closer
 	// ctx ends when the disk must be closed.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -71,7 +73,8 @@ func (s *Store) openDisk(ctx context.Context, filesystem *detachableFS, director
 		readSlots: make(chan struct{}, maxConcurrentReads), reclaimRequests: make(chan struct{}, 1), failureLog: rate.Sometimes{Interval: time.Minute},
 		replicas: map[blobapi.VolumeID]*replica{},
 	}
-	filesystem.setLocation(resolveLinks(directory))
+	d.resolvedPath = resolveLinks(directory)
+	filesystem.setLocation(d.resolvedPath)
 	d.mountPoint = filesystem.location.Load().mount.point
 	if err := d.checkIsMounted(); err != nil {
 		return nil, err

@@ -193,25 +193,12 @@ func (d *disk) requestRegistration(stored identity, session uint64) (placement.V
 	config := &d.store.config
 	request := blobapi.DiskRegistration{
 		ID: stored.id, Session: session, Sequence: stored.sequence, Directory: config.getReportedName(d.directory), IsOnRootFilesystem: d.containsPath("/"),
-		MountPoint: d.mountPoint,
+		MountPoint: d.mountPoint, ResolvedPath: d.resolvedPath,
 	}
 	if stored.node != config.Endpoint.ID() {
 		request.PreviousNode = stored.node
 	}
-	send := func(request blobapi.DiskRegistration) (placement.Version, error) {
-		return transport.CallJSON[placement.Version](ctx, config.Controller, transport.LaneControl, blobapi.MethodRegisterDisk, request)
-	}
-	version, err := send(request)
-	if !errors.Is(err, wire.ErrConflict) || stored.sequence == 0 {
-		return version, err
-	}
-	// A disk that has been used is no empty mount point, even under a new ID. The controller compares only the mount points of unknown disks.
-	withoutMountPoint := request
-	withoutMountPoint.MountPoint = ""
-	if _, err := send(withoutMountPoint); err != nil {
-		return version, err
-	}
-	return send(request)
+	return transport.CallJSON[placement.Version](ctx, config.Controller, transport.LaneControl, blobapi.MethodRegisterDisk, request)
 }
 
 // takeOver makes the disk of a removed node this node's. It changes nothing unless the controller agrees.
