@@ -114,7 +114,8 @@ func (e *jsonEncoder) addTime(value reflect.Value) {
 		e.err = err
 		return
 	}
-	e.buffer = append(encoded, '"')
+	e.buffer = encoded
+	e.addSyntax(`"`)
 }
 
 func (e *jsonEncoder) addMarshaled(value reflect.Value) {
