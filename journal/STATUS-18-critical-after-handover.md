@@ -15,6 +15,8 @@
 **The key leader.** An independent tester of the fix saw `no key leader holds the root` and `the key archive is not recoverable` for under a second after a clean restart of the key leader. A new term answered before
 it had opened the root, checked the archive and heard from the members. In its first 2 s it now answers once the root is open and the archive is recoverable or has an error. A real fault is thus reported up to 2 s later.
 `TestNewKeyLeaderReportsAnOpenRootAndARecoverableArchive` covers it.
+That wait also delayed the controller's first reading of the cluster time: just after the start of a cluster, 32 of 96 changes of the bucket defaults got 503, against 3 of 96 without the wait.
+The controller now reads the time with a request that skips the wait.
 
 **A deposed leader.** `TestNewControllerLeaderReportsNoUnavailableVolume` failed in 3 of 6 runs. A leader that lost its term while it waited for the reports went on waiting, and then answered without them.
 It now refers the caller to its successor.

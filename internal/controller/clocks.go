@@ -31,7 +31,7 @@ func (c *Controller) fetchClusterTime(ctx context.Context) (keyapi.Status, error
 	ctx, cancel := context.WithTimeout(ctx, keyStatusTimeout)
 	defer cancel()
 	requestedAt := time.Now()
-	status, err := c.keys.GetStatus(ctx)
+	status, err := c.keys.GetImmediateStatus(ctx)
 	if err == nil {
 		c.clusterClock.SetInterval(clustertime.ChooseReading(status.ClusterInterval, status.ClusterTime), requestedAt)
 	}

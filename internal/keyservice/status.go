@@ -25,11 +25,11 @@ const (
 
 // getStatus first gives a new term time to open the root, check the archive and hear from the
 // members. That it has not done so yet says nothing about them.
-func (c leaderCall) getStatus(struct{}) (keyapi.Status, error) {
+func (c leaderCall) getStatus(request keyapi.StatusRequest) (keyapi.Status, error) {
 	for {
 		status := c.buildStatus()
 		isArchiveKnown := !status.Archive.Enabled || status.Archive.Recoverable || status.Archive.LastError != ""
-		if (status.RootOpen && isArchiveKnown) || time.Since(c.electedAt) >= termStartupTimeout {
+		if request.IsImmediate || (status.RootOpen && isArchiveKnown) || time.Since(c.electedAt) >= termStartupTimeout {
 			return status, nil
 		}
 		if wait.Sleep(c.ctx, termStartupPollInterval) != nil {

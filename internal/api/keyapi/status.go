@@ -134,3 +134,9 @@ type MirrorStatus struct {
 	// Problem is empty if the mirror is complete and has just been read.
 	Problem string `json:"problem,omitempty"`
 }
+
+// StatusRequest is the request of MethodGetStatus.
+type StatusRequest struct {
+	// IsImmediate skips the wait of a new leader for its root and its archive.
+	IsImmediate bool `json:"isImmediate,omitempty"`
+}

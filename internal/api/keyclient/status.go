@@ -10,7 +10,12 @@ import (
 
 // GetStatus returns the leader's view. Every role may call it.
 func (c *Client) GetStatus(ctx context.Context) (keyapi.Status, error) {
-	return transport.CallJSON[keyapi.Status](ctx, c.leader, transport.LaneControl, keyapi.MethodGetStatus, struct{}{})
+	return transport.CallJSON[keyapi.Status](ctx, c.leader, transport.LaneControl, keyapi.MethodGetStatus, keyapi.StatusRequest{})
+}
+
+// GetImmediateStatus is GetStatus, except that a new leader may report a closed root and an unchecked archive.
+func (c *Client) GetImmediateStatus(ctx context.Context) (keyapi.Status, error) {
+	return transport.CallJSON[keyapi.Status](ctx, c.leader, transport.LaneControl, keyapi.MethodGetStatus, keyapi.StatusRequest{IsImmediate: true})
 }
 
 // GetTrust returns the contents of the trust file: a receipt.Trust in JSON.
