@@ -109,3 +109,4 @@ The open failures above have their causes in [K67](K67-wait-in-an-overload.md), 
 - **`TestNodesWithDisksNeedNoValidToken` found its recovery "outdated".** All nodes were killed when a mirror had a base one command ahead of the repository, probably the `RecordMirrors` that follows a key node's rejoin. By reading, release 0.6.0 has this race too; the fixes since then sent that command to the repository and the mirrors at the same time. A mirror's base, and a segment after a `RecordMirrors`, now wait for a working repository; the comparison after a recovery is unchanged. Other segments can still be ahead, and one with a `SaveControllerState` is a conflict, because that command can hold an acknowledged change. Test: `TestMirrorMaintenanceDoesNotMakeAWorkingRepositoryLookOutdated`.
 - **`TestConcurrentWritersLeaveTheReserve` found no space,** once. The cause is inferred: a process that a parallel test had forked still held deleted temporary files. Nodes do not fork. The test now runs before the parallel ones, with the same workload and checks.
 - **Open: `TestFloodOfOneUserCausesNoRefusalOfOthers` refuses a few writes of the other users,** in 7 of 320 runs, and in 3 of 160 without the change of the shares for K67. The window of a lightly loaded partition shrinks to a cost of 4 behind the latency that the flood causes on the shared disks. A lower bound of twice `minActiveCost` on the window still failed once in 300 runs, and failed `TestOverloadAfterAHighLatencyIsControlled` and `TestStallsThatCanBeWorkedOffRefuseNothing`, so it was withdrawn. The test is unchanged.
+- **`TestRetiredStoresResumeOnceTheirFilesAreComplete/empty_segment` left every partition unavailable,** once in CI and once in about 15 repetitions under load. The product was at fault, and lost data: if the clock ticked between the opening of an unfinished copy of a store and its refusal, retention found no group in the empty segment and retired it. The completed segment was then never replayed. A host now retires nothing before it has started a group or written a batch, unless it has found damage. An idle node without replicas thus keeps its few segments. Test: `TestUnusedHostRetiresNoSegment`.

@@ -49,6 +49,8 @@ type Host struct {
 	snapshotSlots                   chan struct{}
 	// lastSuspectSegment is the segment that was active when damage was last found, or zero.
 	lastSuspectSegment atomic.Uint32
+	// hasStartedGroup means that a group has run since Open.
+	hasStartedGroup atomic.Bool
 
 	// failure is cancelled with the cause that Err returns.
 	failure context.Context
@@ -232,6 +234,7 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	group.ctx, group.cancel = context.WithCancel(context.Background())
 	group.replica.PublishStatus()
 	h.groups[config.ID] = group
+	h.hasStartedGroup.Store(true)
 	h.workers.schedule(group)
 	return group, nil
 }

@@ -36,8 +36,14 @@ func (h *Host) getRetentionLimits() (limits core.RetentionLimits, active wal.Seg
 	return limits, active, first < limits.Soft || first <= suspect
 }
 
+// isUnused reports whether the host has neither started a group nor written a batch since Open. Its directory may
+// then be an unfinished copy, in which a segment only seems to hold nothing that a group needs.
+func (h *Host) isUnused() bool {
+	return !h.hasStartedGroup.Load() && h.GetPosition().Sequence == h.GetPositionAtOpen().Sequence
+}
+
 func (h *Host) requestRetention() {
-	if _, _, isExceeded := h.getRetentionLimits(); isExceeded {
+	if _, _, isExceeded := h.getRetentionLimits(); isExceeded && (!h.isUnused() || h.hasSuspectSegments()) {
 		select {
 		case h.retentionRequests <- struct{}{}:
 		default:
