@@ -71,8 +71,7 @@ func (r *jobRun) getRepairError() error {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("repaired %d versions, but %d still have a damaged record or lost, damaged or unavailable chunks of which this backup has no intact copy; "+
-		"bring their disks back, try another backup, or see `shredstore damage list`; after `damage delete`, a restore adds the object's earlier content; "+
-		"no restore replaces the damaged record of a version that only a hold keeps",
+		"bring their disks back, try another backup, or see `shredstore damage list`; after `damage delete`, a restore adds the object's earlier content",
 		result.RepairedVersions, result.UnrepairedVersions), r.getDamageError())
 }
 
@@ -129,8 +128,6 @@ type repairPass struct {
 type repairItem struct {
 	*export.Item
 	isDamaged bool
-	// recordErr is set instead of isDamaged if the record is damaged and cannot be replaced.
-	recordErr error
 }
 
 // blobRepair is a blob with an unreadable chunk, and its copy in the backup.
@@ -158,17 +155,13 @@ func (p *repairPass) repairView(ctx context.Context, view export.View) error {
 		if err != nil {
 			return err
 		}
-		var recordErr error
-		if isDamaged && storageapi.IsRetainedKey(item.Record.Key) {
-			recordErr = errRetainedRecordDamaged
-		}
 		if previous = item; storageapi.IsRetainedKey(item.Record.Key) || !isDamaged && !isMissingBlobs {
-			isDamaged, item.Record.Meta, item.Record.Value = false, nil, nil
+			item.Record.Meta, item.Record.Value = nil, nil
 		} else {
 			isDamaged, item.Record.Meta, item.Record.Value = true, slices.Clone(item.Record.Meta), slices.Clone(item.Record.Value)
 		}
-		if isDamaged || recordErr != nil || len(item.Record.Blobs) > 0 {
-			batch = append(batch, repairItem{Item: item, isDamaged: isDamaged, recordErr: recordErr})
+		if isDamaged || len(item.Record.Blobs) > 0 {
+			batch = append(batch, repairItem{Item: item, isDamaged: isDamaged})
 		}
 		if len(batch) < repairBatchRecordCount {
 			return nil
@@ -235,13 +228,24 @@ func (p *repairPass) repairBatch(ctx context.Context, items []repairItem) error 
 	copies.SetLimit(maxConcurrentRepairs)
 	for index := 0; index < len(items) && copyContext.Err() == nil; index++ {
 		item := items[index].Item
-		if items[index].isDamaged {
+		if items[index].isDamaged && !storageapi.IsRetainedKey(item.Record.Key) {
 			repair, err := p.planRecordRepair(ctx, item, isIncomplete)
 			copies.Go(func() error { return p.repairRecord(copyContext, repair, err) })
 			continue
 		}
 		repairs, err := p.findCopies(ctx, item, isIncomplete)
-		if err = cmp.Or(err, items[index].recordErr); len(repairs) == 0 && err == nil {
+		if items[index].isDamaged {
+			copied, planErr := p.findRetainedCopy(ctx, item)
+			copies.Go(func() error {
+				recordErr := planErr
+				if recordErr == nil {
+					recordErr = p.replaceRetainedPayload(copyContext, item, &copied)
+				}
+				return p.recordReplacement(cmp.Or(p.replaceBlobs(copyContext, item, repairs, unreadable), recordErr, err), repairs)
+			})
+			continue
+		}
+		if len(repairs) == 0 && err == nil {
 			if slices.ContainsFunc(item.Record.Blobs, p.isRepairedByJob) {
 				p.repairedCount.Add(1)
 			}
@@ -300,6 +304,15 @@ func (p *repairPass) recordOutcome(err error) error {
 		return err
 	}
 	return nil
+}
+
+// recordReplacement is recordOutcome for the replacement of a damaged record, for which the job has copied blobs.
+func (p *repairPass) recordReplacement(err error, blobs []blobRepair) error {
+	if err == nil && len(blobs) == 0 && !p.task.DryRun {
+		p.replacedCount.Add(1)
+		return nil
+	}
+	return p.recordOutcome(err)
 }
 
 func (p *repairPass) replaceBlobs(ctx context.Context, item *export.Item, repairs []blobRepair, unreadable map[blobapi.ChunkID]error) error {

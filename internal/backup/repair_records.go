@@ -17,8 +17,6 @@ import (
 
 var errNoRecordCopy = fmt.Errorf("the backup has no copy of the damaged record's write: %w", wire.ErrNotFound)
 
-var errRetainedRecordDamaged = fmt.Errorf("a restore cannot replace a damaged retained record: %w", wire.ErrNotFound)
-
 // recordRepair replaces a record that is damaged on every replica, or that has lost its blobs.
 type recordRepair struct {
 	// replacement has the key, revision, expiry and attributes of the stored record.
@@ -140,6 +138,7 @@ func (p *repairPass) repairRecord(ctx context.Context, repair recordRepair, plan
 	}
 	user, record := repair.replacement.User, &repair.replacement.Record
 	commit := storageapi.Commit{User: user, IgnoreConfig: true, Conditions: []storageapi.Condition{{Key: record.Key, Revision: record.Revision}}}
+	commit.IsRepair = p.storage.SupportsRepairCommits()
 	renewedAt := time.Now()
 	for _, blob := range repair.blobs {
 		upload, err := p.storage.CopyBlobWithPrefix(ctx, user, blob.BlobRef, p.getUploadPrefix(blob.BlobRef), func(index uint32) ([]byte, error) {
@@ -166,9 +165,5 @@ func (p *repairPass) repairRecord(ctx context.Context, repair recordRepair, plan
 		_, err := p.storage.Commit(ctx, &commit)
 		return err
 	})
-	if err == nil && len(repair.blobs) == 0 {
-		p.replacedCount.Add(1)
-		return nil
-	}
-	return p.recordOutcome(err)
+	return p.recordReplacement(err, repair.blobs)
 }

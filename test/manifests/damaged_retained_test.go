@@ -5,36 +5,43 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-// putDamagedHeldObject writes an object of a held user, backs it up, and damages its record on every replica.
-// It returns the object's name and the CLI arguments that restore the user from that backup.
-func (f *fixture) putDamagedHeldObject(userID string, beforeBackup func(name string)) (name string, restoreArguments []string) {
-	name = strings.Repeat("h", 1000)
+func TestRestoreRepairsTheDamagedRecordsOfAHeldUser(t *testing.T) {
+	f, user := newFixture(t).start("halina"), "halina"
+	name := func(letter string) string { return strings.Repeat(letter, 1000) }
+	current, deletedBefore, overwrittenAfter, unsaved := name("c"), name("b"), name("a"), name("u")
 	var backup struct{ ID string }
-	f.put(userID, "note", []byte("intact"))
-	f.RunCLI("hold", "set", userID)
-	f.putAndDamageName(userID, name, func() {
-		beforeBackup(name)
-		harness.RequireNoError(f.t, json.Unmarshal([]byte(f.RunCLI("backup", "create", "--json")), &backup))
+	f.RunCLI("hold", "set", user)
+	f.putAndDamageName(user, current, func() {
+		f.putAndDamageName(user, overwrittenAfter, func() {
+			f.putAndDamageName(user, deletedBefore, func() {
+				f.deleteObject(user, deletedBefore)
+				harness.RequireNoError(t, json.Unmarshal([]byte(f.RunCLI("backup", "create", "--json")), &backup))
+			})
+		})
 	})
-	return name, []string{"backup", "restore", backup.ID, "--user", userID, "--yes"}
-}
-
-// restoreDamagedRetainedVersion restores a user from a backup that has an intact copy of a damaged retained record.
-func (f *fixture) restoreDamagedRetainedVersion(userID string) (restoreExitCode, damageListExitCode int, restoreStderr string) {
-	_, restoreArguments := f.putDamagedHeldObject(userID, func(name string) { f.deleteObject(userID, name) })
-	if result := f.TryCLI("damage", "list"); result.ExitCode != 1 {
-		f.t.Fatalf("damage list = %+v, expected a damaged version", result)
+	f.put(user, overwrittenAfter, []byte("newer"))
+	f.RunCLI("backup", "restore", backup.ID, "--user", user, "--yes")
+	f.RunCLI("damage", "list")
+	f.expectObject(user, current, nil)
+	held := f.exportHeldVersions(user)
+	if len(held[deletedBefore]) != 1 || len(held[overwrittenAfter]) != 1 || len(held[current]) != 0 {
+		t.Fatalf("the hold keeps %d, %d and %d versions, expected 1, 1 and 0",
+			len(held[deletedBefore]), len(held[overwrittenAfter]), len(held[current]))
 	}
-	result := f.TryCLI(restoreArguments...)
-	return result.ExitCode, f.TryCLI("damage", "list").ExitCode, result.Stderr
-}
 
-func TestRestoreFailsIfARetainedVersionStaysDamaged(t *testing.T) {
-	restoreExitCode, damageListExitCode, stderr := newFixture(t).start("halina").restoreDamagedRetainedVersion("halina")
-	if restoreExitCode != damageListExitCode || restoreExitCode != 0 && !strings.Contains(stderr, "repaired 0 versions, but 1 still") {
-		t.Fatalf("restore exited with %d and %q, damage list with %d; expected both to report the same damage", restoreExitCode, stderr, damageListExitCode)
+	f.putWithDamagedName(user, unsaved)
+	f.deleteObject(user, unsaved)
+	result := f.TryCLI("backup", "restore", backup.ID, "--user", user, "--yes")
+	if result.ExitCode != 1 || !strings.Contains(result.Stderr, "repaired 0 versions, but 1 still") {
+		t.Fatalf("restore = %+v, expected the version that the backup lacks as unrepaired", result)
+	}
+	var report client.DamageReport
+	harness.RequireNoError(t, json.Unmarshal([]byte(f.TryCLI("damage", "list", "--json").Stdout), &report))
+	if len(report.Damaged) != 1 || report.Damaged[0].Key != unsaved {
+		t.Errorf("damage list = %+v, expected only the version that the backup lacks", report)
 	}
 }

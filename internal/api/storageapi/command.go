@@ -100,6 +100,7 @@ const (
 	// commitExpiryFlag announces IsExpiry, ChecksDefaults and DefaultsGeneration.
 	commitExpiryFlag
 	commitQuotaFlag
+	commitRepairFlag
 	// commitFlagLimit exceeds every valid set of flags.
 	commitFlagLimit
 )
@@ -119,6 +120,9 @@ func (c *Commit) encodeFlags() (flags byte) {
 	}
 	if c.Quota != (Quota{}) {
 		flags |= commitQuotaFlag
+	}
+	if c.IsRepair {
+		flags |= commitRepairFlag
 	}
 	return flags
 }
@@ -247,7 +251,7 @@ func (c *Command) decode(decoder *wire.Decoder) error {
 
 func (c *Command) decodeCommit(decoder *wire.Decoder, flags byte) {
 	const minConditionBytes, minUploadBytes = 3, 2
-	c.IgnoreConfig, c.IsInternal = flags&commitIgnoreConfigFlag != 0, flags&commitInternalFlag != 0
+	c.IgnoreConfig, c.IsInternal, c.IsRepair = flags&commitIgnoreConfigFlag != 0, flags&commitInternalFlag != 0, flags&commitRepairFlag != 0
 	if flags&commitDeadlineFlag != 0 {
 		c.Deadline = int64(decoder.Uvarint())
 	}

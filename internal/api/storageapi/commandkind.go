@@ -70,6 +70,9 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 
 // GetPermittedRoles returns who may send the command.
 func (c *Command) GetPermittedRoles() wire.Role {
+	if c.IsRepair {
+		return wire.RoleStorage
+	}
 	for index := range c.Mutations {
 		operation := c.Mutations[index].Operation
 		if operation >= OperationRelocate && operation <= OperationDeleteRetained || operation >= OperationStage && operation <= OperationStampConfig {

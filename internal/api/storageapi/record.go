@@ -88,7 +88,8 @@ const (
 	// files with their copies in Blobs, and changes nothing else but its revision. From
 	// wire.ClusterVersion3 on, it also replaces the blob whose upload ID is Value.
 	OperationRelocate
-	// OperationPutRetained restores a retained record of the record at Key.
+	// OperationPutRetained restores a retained record of the record at Key. With Commit.IsRepair, Key is
+	// that of a retained record. If that exists, only its Meta, Value and revision change.
 	OperationPutRetained
 	// OperationRelocateRetained is OperationRelocate for the retained record at Key.
 	OperationRelocateRetained
@@ -159,6 +160,9 @@ type Commit struct {
 	// deletion that it writes gets the Expiry.PayloadRevision of its mutation or, if that is zero, keeps its
 	// Record.GetChangeRevision. It needs wire.ClusterVersion4.
 	IsInternal bool
+	// IsRepair marks a commit that replaces damaged records with copies of the same writes, so a hold retains nothing. It
+	// needs wire.ClusterVersion6, and gateways may not use it.
+	IsRepair bool
 	// IsExpiry marks a gateway's commit of an expiry. In a re-created or recovered partition it retains what it
 	// replaces, as a hold does. With ChecksDefaults it fails with ErrDefaultsDiffer unless DefaultsGeneration is
 	// the partition's generation of the default lifecycle rules. All three need wire.ClusterVersion5.

@@ -53,7 +53,7 @@ func (m *Mutation) validate() error {
 			return err
 		}
 	}
-	if m.Operation == OperationRelocateRetained || m.Operation == OperationDeleteRetained || m.Operation == OperationStage {
+	if m.Operation >= OperationPutRetained && m.Operation <= OperationDeleteRetained || m.Operation == OperationStage {
 		return ValidateKey(GetOriginalKey(m.Key))
 	}
 	return ValidateKey(m.Key)

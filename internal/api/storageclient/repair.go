@@ -64,6 +64,11 @@ func (c *Client) FindUnreadableChunks(ctx context.Context, blobs []storageapi.Bl
 	return unreadable, lookups.Wait()
 }
 
+// SupportsRepairCommits reports whether a commit may have storageapi.Commit.IsRepair.
+func (c *Client) SupportsRepairCommits() bool {
+	return c.placement.GetClusterVersion() >= wire.ClusterVersion6
+}
+
 // CopyBlob writes the chunks that readChunk returns for blob, in order, as a new upload. It
 // yields to clients. The caller must commit or abort the upload.
 func (c *Client) CopyBlob(ctx context.Context, user wire.StorageID, blob storageapi.BlobRef, readChunk func(index uint32) ([]byte, error)) (*Upload, error) {

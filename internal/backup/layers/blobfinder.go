@@ -47,14 +47,15 @@ func (f *BlobFinder) loadIndex(ctx context.Context) error {
 	return err
 }
 
-// FindRecords returns the backup's intact records of the object at address, with their stamps. Addresses must not descend.
+// FindRecords returns the backup's intact records of the object at address, with their stamps. An address that
+// descends reads the user's records again.
 func (f *BlobFinder) FindRecords(ctx context.Context, address ObjectAddress) (records []storageapi.Record, _ error) {
 	if err := f.loadIndex(ctx); err != nil {
 		return nil, err
 	}
 	if f.records != nil && f.foundAddress == address {
 		return f.foundRecords, nil
-	} else if f.records == nil || f.foundAddress.User != address.User {
+	} else if f.records == nil || f.foundAddress.User != address.User || address.Compare(f.foundAddress) < 0 {
 		if f.records != nil {
 			f.records.close()
 		}

@@ -97,6 +97,10 @@ func TestGatewayCannotEndOrBypassAHold(t *testing.T) {
 		deletion.Mutations[0].Operation = storageapi.OperationDeleteRetained
 		_, err := c.client.Commit(t.Context(), &deletion)
 		testutil.RequireError(t, err, wire.ErrDenied)
+		repair := newPut(user, newKey(1), []byte("replacement"))
+		repair.IsRepair = true
+		_, err = c.client.Commit(t.Context(), &repair)
+		testutil.RequireError(t, err, wire.ErrDenied)
 	})
 }
 

@@ -205,6 +205,9 @@ func (a *Applier) applyPut(command *storageapi.Command, index int, payloadRevisi
 		Revision: revision, Expiry: mutation.Expiry, Pointer: values.NewPointer(address, mutation.Meta, mutation.Value), Blobs: mutation.Blobs,
 		Meta: mutation.Meta, Attributes: mutation.Attributes,
 	}
+	if command.IsRepair && mutation.Operation == storageapi.OperationPutRetained {
+		return a.replaceRetainedPayload(command.User, mutation.Key, &entry)
+	}
 	if err := a.setDate(command.User, mutation.Key, &entry); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func (a *Applier) applyHold(command *storageapi.Command, revision uint64) (stora
 // one index entry, and works on a full disk.
 func (a *Applier) retainRecord(user wire.StorageID, key []byte, revision uint64) error {
 	isHeld := a.transaction.GetUser(user).IsHeld()
-	if !isHeld && !a.isExpiryAfterLoss() {
+	if !isHeld && !a.isExpiryAfterLoss() || a.decoder.Command.IsRepair {
 		return nil
 	}
 	entry, err := a.transaction.Get(user, key)
@@ -47,6 +47,18 @@ func (a *Applier) retainRecord(user wire.StorageID, key []byte, revision uint64)
 			upload.Phase, upload.Owner = engine.UploadReleased, nil
 		}
 	})
+}
+
+// replaceRetainedPayload gives the retained record at key the payload and revision of intact. It keeps the blobs, which
+// may have been relocated since the sender read the record, and ignores a record that a release has deleted.
+func (a *Applier) replaceRetainedPayload(user wire.StorageID, key []byte, intact *engine.Entry) error {
+	entry, err := a.transaction.GetEntry(engine.KindRetained, user, key)
+	if err != nil || entry.Revision == 0 {
+		return err
+	}
+	entry.Revision, entry.Pointer, entry.Meta = intact.Revision, intact.Pointer, intact.Meta
+	a.transaction.PutEntry(engine.KindRetained, user, key, &entry)
+	return nil
 }
 
 func (a *Applier) deleteRetainedRecord(user wire.StorageID, key []byte, revision uint64) error {
