@@ -36,7 +36,7 @@ func (s *requestState) WriteEarly(headers []sigv4.Field, text string) error {
 			head.AddHeader("Transfer-Encoding", "chunked")
 		}
 		// A shutdown may begin before the response ends, and could then no longer be announced.
-		output = appendResponseHead(output, &head, -1, responseOptions{date: *s.connection.server.date.Load(), closesConnection: true})
+		output = appendResponseHead(output, &head, -1, responseOptions{date: s.connection.server.getDate(), closesConnection: true})
 	}
 	output = s.early.appendChunk(output, text)
 	defer returnOutputBuffer(buffer, output)

@@ -146,7 +146,7 @@ func (s *requestState) sendResponse() (isReusable bool) {
 		closesConnection, err = true, s.finishEarlyResponse()
 	} else {
 		err = writeResponse(s.stream, &s.response, responseOptions{
-			date: *c.server.date.Load(), isHead: s.request.Method == http.MethodHead, closesConnection: closesConnection,
+			date: c.server.getDate(), isHead: s.request.Method == http.MethodHead, closesConnection: closesConnection,
 		})
 	}
 	clear(s.response.Headers)

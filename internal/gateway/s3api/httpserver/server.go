@@ -62,8 +62,8 @@ type Config struct {
 // Server serves one listener.
 type Server struct {
 	config Config
-	// date is the value of the Date header.
-	date       atomic.Pointer[string]
+	// date caches the value of the Date header.
+	date       atomic.Pointer[formattedDate]
 	isDraining atomic.Bool
 	// isPastDrainDelay allows closing idle connections. Until it is set, a load
 	// balancer may be about to send a request on any of them.
@@ -82,16 +82,28 @@ type Server struct {
 
 // New returns a Server that is ready for Serve.
 func New(config Config) *Server {
-	server := &Server{
+	return &Server{
 		config:      config,
 		slots:       make(chan struct{}, config.MaxConnections),
 		connections: map[*connection]struct{}{},
 	}
-	server.updateDate()
-	return server
 }
 
-func (s *Server) updateDate() { s.date.Store(new(s.config.Clock.Now().UTC().Format(http.TimeFormat))) }
+type formattedDate struct {
+	unixSeconds int64
+	text        string
+}
+
+// getDate returns the value of the Date header. It must never lag: SDKs derive their signing time from it, and a
+// request that is signed before an identical earlier one is refused as superseded.
+func (s *Server) getDate() string {
+	now, date := s.config.Clock.Now(), s.date.Load()
+	if date == nil || date.unixSeconds != now.Unix() {
+		date = &formattedDate{unixSeconds: now.Unix(), text: now.UTC().Format(http.TimeFormat)}
+		s.date.Store(date)
+	}
+	return date.text
+}
 
 // CountConnections returns the number of open connections.
 func (s *Server) CountConnections() int {
@@ -206,7 +218,6 @@ func (s *Server) sampleConnections(stop <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
-		s.updateDate()
 		s.workers.Trim()
 		connections := s.listConnections()
 		limits := timeouts{idle: idleTimeout, client: s.config.ClientTimeout, toleratedLag: s.config.ClientTimeout, stall: s.config.StallTimeout}
