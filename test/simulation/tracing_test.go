@@ -67,6 +67,10 @@ func (c *cluster) requireLongestStage(expected string) []client.Trace {
 	// Any slow stage also makes later requests wait for their batch, once the partition has all its batches in flight.
 	for _, trace := range traces {
 		for stage, millis := range trace.StageMillis {
+			if stage == "raft" {
+				// A follower whose previous sync has just begun answers one sync and one round trip after the leader's.
+				millis -= simnet.MaxRoundTripTime.Seconds() * 1000
+			}
 			if stage != "batch" && millis > trace.StageMillis[expected] {
 				c.t.Errorf("trace = %+v, expected %s to be shorter than %s", trace, stage, expected)
 			}

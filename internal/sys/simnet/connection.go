@@ -251,7 +251,7 @@ func (c *connection) closeLocked() {
 		if resetDelay = userTimeout; c.output.writeErr == nil {
 			c.output.sendLocked(segment{err: io.EOF})
 			if !c.output.link.IsCut {
-				resetDelay = 4*minLatency + c.output.link.Delay
+				resetDelay = MaxRoundTripTime + c.output.link.Delay
 			}
 		}
 		c.output.writeErr = net.ErrClosed

@@ -19,6 +19,8 @@ import (
 const (
 	// Each segment takes from minLatency to twice as long, plus the delay of its link.
 	minLatency = 100 * time.Microsecond
+	// MaxRoundTripTime is that of a link without a fault.
+	MaxRoundTripTime = 4 * minLatency
 	// dialTimeout and userTimeout are those that package transport sets on its sockets.
 	dialTimeout = 2 * time.Second
 	userTimeout = 5 * time.Second
