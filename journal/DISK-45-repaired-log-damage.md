@@ -17,10 +17,26 @@ of each scrub, and on key and storage nodes after each hour in which no segment 
 **Cost.** After damage, a follower that lags behind the retired part needs a snapshot. A verification reads the unretired log, which is 256 MiB by default while no replica lags, and evicts it from the page cache.
 Its time was not measured. No format changes.
 
-**Limit.** A crash between the discovery and the retirement, or damage that nothing has found, still costs that node its store. `safe-to-stop` does not read the log.
-
-**Expected failure.** `unread-log-damage-discards-stores` in test/knownissues shows what remains. One flipped bit on each of three stopped nodes, each in another value, makes all three discard their stores.
-
 **A missed reader.** An independent tester of the fix flipped one bit of one value on each replica. The peers found their damage while they served the leader's repair, reported nothing, and discarded their stores
 at a clean restart. Only the partition's own read reported a segment. The report is now in the value store, which verifies every payload that is read; the test has a case for it. A peer requests no scrub, because two
 damaged replicas would start each other's scrubs without end. A Raft entry that a leader cannot read for a follower still fails that node at once.
+
+## Damage that only the restart finds
+
+**Symptom.** One flipped bit on each of three stopped nodes, each in another value, made all three discard their stores.
+
+**Fix.** The replay continues after a gap, which divides each group's log into fragments. Only the last is known to be current. Before a replica starts, it truncates past the gap if its index has flushed those entries and the map confirms its membership. Otherwise it extends the last fragment backward, with the entries of any replica's fragment that Raft's log matching or both commit indexes tie to it. If the peers have truncated them, that partition alone takes a snapshot. The node then scrubs, and retires the damaged segments.
+
+| Option | Outcome |
+|---|---|
+| Correct single bits from the CRC | It misses a lost sector, and takes 1 in 128 larger errors in a batch of 4 MiB for a single one. |
+| Flush and retire the log at a clean stop | It misses crashes, and a lagging follower would need a snapshot after each restart. |
+| Keep only the prefix before the gap | With gaps on all replicas, it silently loses every later write. |
+| Rewrite the batch in place | It moves the intact values of that batch, to which the index points. |
+| Repair in `Open` | A store that is behind its watermark, or of a replaced incarnation, would be changed before the controller has judged it. |
+
+**Test.** `TestUnreadLogDamageOnEveryNodeDiscardsNoStore` in test/simulation, and `repair_test.go` in internal/replication/multiraft. The tester's script discarded 3 of 3 stores before, and read every note afterwards.
+
+**Cost.** One RPC and one kind of record, from cluster version 6. Nothing changes for an intact log. With a gap on one node and another voter down, a partition waits as after a [torn write](DISK-6-damaged-last-batch.md); before, it had no majority until that voter returned.
+
+**Limit.** A node still sets its store aside if the manifest is damaged, if a segment is missing, truncated or answers EIO, if the gap held a group's only state record, or if no replica has an entry that its own index lacks. A key node rejoins after any gap.

@@ -39,6 +39,7 @@ const (
 	methodConfirmationQuery
 	methodConfirmationAnswer
 	methodRelayedConfirmation
+	methodFetchEntries
 )
 
 const (
@@ -68,7 +69,7 @@ var (
 	raftMessages  = []wire.Method{
 		methodRaftMessage, methodRaftPing, methodRaftPong, methodConfirmationQuery, methodConfirmationAnswer, methodRelayedConfirmation,
 	}
-	raftMethods = append([]wire.Method{methodOfferSnapshot, methodSnapshotChunk}, raftMessages...)
+	raftMethods = append([]wire.Method{methodOfferSnapshot, methodSnapshotChunk, methodFetchEntries}, raftMessages...)
 )
 
 // methodGroups lists every RPC.

@@ -8,7 +8,8 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-// One unreadable batch in an unretired segment fails the next Open, although the running replicas no longer need it.
+// One unreadable batch in an unretired segment fails the next Open of a key node, and makes a storage node depend on
+// its peers, although the running replicas no longer need it.
 // A host that finds damage therefore truncates every group's log past it, as it does at the hard retention limit.
 
 const (

@@ -51,11 +51,16 @@ type Host struct {
 	lastSuspectSegment atomic.Uint32
 	// hasStartedGroup means that a group has run since Open.
 	hasStartedGroup atomic.Bool
+	// hasGap means that Open has skipped synced batches.
+	hasGap bool
+	// repairs counts the goroutines of repairLog.
+	repairs sync.WaitGroup
 
 	// failure is cancelled with the cause that Err returns.
 	failure context.Context
 	fail    context.CancelCauseFunc
-	// cancel, like a failure, makes run stop everything and close stopped.
+	// cancel, like a failure, ends ctx, which makes run stop everything and close stopped.
+	ctx       context.Context
 	cancel    context.CancelFunc
 	stopped   chan struct{}
 	closeOnce sync.Once
@@ -64,13 +69,15 @@ type Host struct {
 	logs       raftlog.Set
 	groups     map[wire.GroupID]*Group
 	isStopping bool
+	// repairing holds the logs for which repairLog runs.
+	repairing map[*raftlog.Log]bool
 }
 
 // Open replays the log and increments its boot count. It starts no group. It
-// fails with wire.ErrCorrupt if the log is damaged.
+// fails with wire.ErrCorrupt if the log is damaged, unless StartGroup can repair it.
 func Open(config Config) (*Host, error) {
 	h := newHost(config.withDefaults())
-	log, err := wal.Open(wal.Config{
+	logConfig := wal.Config{
 		FS:                  h.config.FS,
 		Directory:           config.Directory,
 		SegmentBytes:        h.config.SegmentBytes,
@@ -78,11 +85,22 @@ func Open(config Config) (*Host, error) {
 		ObserveDamagedBatch: h.logs.ObserveDamagedBatch,
 		ObserveSync:         h.observeSync,
 		ObserveFailure:      h.fail,
-	})
+	}
+	if config.StoresValues {
+		logConfig.ObserveGap = func() {
+			h.hasGap = true
+			h.logs.ObserveGap()
+		}
+	}
+	log, err := wal.Open(logConfig)
 	if err != nil {
 		return nil, err
 	}
 	h.log = log
+	if h.hasGap {
+		h.config.Logger.Warn("the log has unreadable batches; each replica fetches its missing entries from its peers before it starts")
+		h.logs.JoinFragments()
+	}
 	if err = h.logs.FinishReplay(log); err == nil && config.Metrics != nil {
 		err = config.Metrics.Register(h.metrics)
 	}
@@ -90,9 +108,8 @@ func Open(config Config) (*Host, error) {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", config.Directory, err), log.Close())
 	}
 	h.registerHandlers()
-	ctx, cancel := context.WithCancel(h.failure)
-	h.cancel = cancel
-	go h.run(ctx)
+	h.ctx, h.cancel = context.WithCancel(h.failure)
+	go h.run(h.ctx)
 	return h, nil
 }
 
@@ -112,6 +129,7 @@ func newHost(config Config) *Host {
 		logs:              raftlog.Set{},
 		handovers:         map[wire.GroupID]handover{},
 		groups:            map[wire.GroupID]*Group{},
+		repairing:         map[*raftlog.Log]bool{},
 	}
 	h.failure, h.fail = context.WithCancelCause(context.Background())
 	h.detector = &peerhealth.Detector{
@@ -151,6 +169,7 @@ func (h *Host) run(ctx context.Context) {
 	}
 	h.workers.close()
 	retention.Wait()
+	h.repairs.Wait()
 }
 
 // Close stops every group and closes the log. No state machine is called after
@@ -206,7 +225,7 @@ func (h *Host) ListStoredGroups() map[wire.GroupID]wire.ReplicaID {
 
 // StartGroup starts a replica without waiting for a sync. It fails with
 // wire.ErrConflict if the group is running or stored under another replica ID,
-// and with wire.ErrCorrupt if the state machine's durable index is outside the log.
+// with ErrRepairPending while it lacks entries, and with wire.ErrCorrupt if the state machine's durable index is outside the log.
 // The state machine may be called before StartGroup returns.
 func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	if config.Replica.Node() != h.nodeID {
@@ -225,6 +244,9 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	group.isScheduled = true
 	log, err := h.logs.PrepareLog(config.ID, config.Replica, config.InitialVoters, config.Origin, h.log, group.wake)
 	if err != nil {
+		return nil, err
+	}
+	if err := h.prepareDamagedLog(log, config); err != nil {
 		return nil, err
 	}
 	logger := h.config.Logger.With("group", config.ID)

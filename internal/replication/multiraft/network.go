@@ -20,6 +20,7 @@ const (
 	methodConfirmationQuery
 	methodConfirmationAnswer
 	methodRelayedConfirmation
+	methodFetchEntries
 	methodEnd
 )
 
@@ -35,6 +36,7 @@ func (h *Host) registerHandlers() {
 	endpoint.HandleInline(methodPong, role, func(request transport.Request) { h.handleStamp(request, false) })
 	endpoint.HandleInline(methodPing, role, func(request transport.Request) { h.handleStamp(request, true) })
 	transport.HandleJSON(endpoint, methodOfferSnapshot, role, h.handleSnapshotOffer)
+	endpoint.Handle(methodFetchEntries, role, h.handleEntryQuery)
 	endpoint.Handle(methodSnapshotChunk, role, h.handleSnapshotChunk)
 }
 

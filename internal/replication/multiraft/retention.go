@@ -80,7 +80,7 @@ func (h *Host) retireSegments() error {
 		if log.GetOldestSegment() < limits.Soft {
 			if group := h.groups[id]; group != nil {
 				group.enqueueTask(func(r *core.Replica) { r.ReleaseSegments(limits) })
-			} else if log.StateSegment < limits.Soft {
+			} else if log.StateSegment < limits.Soft && !log.IsDamaged() {
 				log.WriteState(raftlog.RecordState, log.State)
 			}
 		}

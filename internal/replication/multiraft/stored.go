@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -75,6 +77,12 @@ func (h *Host) readStoredEntries(id wire.GroupID, appliedIndex uint64) ([]Entry,
 	}
 	if appliedIndex < log.Base.Index || appliedIndex >= lastIndex {
 		return nil, nil
+	}
+	if appliedIndex+1 < log.FirstIndex {
+		if log = log.FindCommittedFragment(appliedIndex + 1); log == nil {
+			return nil, fmt.Errorf("entry %d of group %d is unreadable: %w", appliedIndex+1, id, wire.ErrCorrupt)
+		}
+		lastIndex = min(lastIndex, log.GetLastIndex(), log.HardState.Commit)
 	}
 	slots := log.GetSlots(appliedIndex+1, lastIndex+1, core.FetchBytes)
 	entries, err := raftlog.LoadEntries(h.log, appliedIndex+1, slots)

@@ -35,8 +35,10 @@
 // # Torn writes and corruption
 //
 // Only one batch is in flight, so only the last can be torn, and the next boot reuses its sequence. A gap in the
-// sequences therefore means that a synced batch is unreadable, and Open fails with ErrCorrupt. So does a missing
-// segment or manifest. An unreadable last batch is skipped, and restricts the node's votes. When a write fails, as on
+// sequences therefore means that a synced batch is unreadable. Open reports the gap to Config.ObserveGap, or fails with
+// ErrCorrupt. A missing or truncated segment, or a damaged manifest, always fails it.
+//
+// An unreadable last batch is skipped, and restricts the node's votes. When a write fails, as on
 // a full disk, the log zeroes that batch's header so that it restricts nothing.
 //
 // Damage that is found while the log is open does not fail the next Open, provided that its segment is retired first.

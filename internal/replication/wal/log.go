@@ -23,7 +23,7 @@ var (
 	ErrClosed = errors.New("log is closed")
 )
 
-// Config configures a Log. All fields except ObserveDamagedBatch are required.
+// Config configures a Log. All fields except ObserveDamagedBatch and ObserveGap are required.
 type Config struct {
 	FS vfs.FS
 	// Directory holds the log and nothing else. It is created if missing.
@@ -37,6 +37,9 @@ type Config struct {
 	// ObserveDamagedBatch is called between the calls of Replay, for the last batch of a
 	// boot if that is unreadable. It was either torn, or synced and damaged afterwards.
 	ObserveDamagedBatch func()
+	// ObserveGap is called between the calls of Replay, for synced batches that are unreadable.
+	// If it is nil, they fail Open.
+	ObserveGap func()
 	// ObserveSync is called after each synced batch.
 	ObserveSync func(batchBytes int, duration time.Duration)
 	// ObserveFailure is called once if a write or sync fails. Nothing is
@@ -71,7 +74,7 @@ type Log struct {
 }
 
 // Open replays the log, increments its boot count and starts a new segment. It
-// ignores a torn last batch, and fails with wire.ErrCorrupt on other damage.
+// ignores a torn last batch, and fails with wire.ErrCorrupt on other damage that Config.ObserveGap does not accept.
 func Open(config Config) (*Log, error) {
 	if err := durable.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create log directory %s: %w", config.Directory, err)

@@ -9,7 +9,10 @@ import (
 
 // replaySegments returns the sequence of the last intact batch.
 func (l *Log) replaySegments(stored manifest) (uint64, error) {
-	replayer := segmentReplayer{logID: stored.LogID, nextSequence: stored.FirstSequence, replay: l.config.Replay, observeDamagedBatch: l.config.ObserveDamagedBatch}
+	replayer := segmentReplayer{
+		logID: stored.LogID, nextSequence: stored.FirstSequence,
+		replay: l.config.Replay, observeDamagedBatch: l.config.ObserveDamagedBatch, observeGap: l.config.ObserveGap,
+	}
 	var data []byte
 	var lastWrittenPath string
 	for id := stored.FirstSegment; id <= stored.LastSegment; id++ {
@@ -47,8 +50,10 @@ type segmentReplayer struct {
 	logID        uint64
 	nextSequence uint64
 	replay       func(Address, []byte) error
-	// observeDamagedBatch may be nil.
-	observeDamagedBatch func()
+	// observeDamagedBatch and observeGap may be nil.
+	observeDamagedBatch, observeGap func()
+	// unreadableCount bounds the number of batches that the bytes since the last intact one can hold.
+	unreadableCount uint64
 }
 
 func (r *segmentReplayer) reportDamagedBatch() {
@@ -65,7 +70,13 @@ func (r *segmentReplayer) replaySegment(id SegmentID, data []byte) error {
 				r.reportDamagedBatch()
 			}
 			offset += blockBytes
+			r.unreadableCount++
 			continue
+		}
+		// A larger gap means that a file is truncated. It may be an unfinished copy.
+		if r.observeGap != nil && header.sequence > r.nextSequence && header.sequence-r.nextSequence <= r.unreadableCount {
+			r.observeGap()
+			r.nextSequence, r.unreadableCount = header.sequence, 0
 		}
 		if header.sequence != r.nextSequence {
 			return fmt.Errorf("batch at offset %d has sequence %d, expected %d: %w",
@@ -79,7 +90,9 @@ func (r *segmentReplayer) replaySegment(id SegmentID, data []byte) error {
 				return fmt.Errorf("batch at offset %d: %w", offset, err)
 			}
 			r.nextSequence++
+			r.unreadableCount = 0
 		} else {
+			r.unreadableCount++
 			r.reportDamagedBatch()
 		}
 		offset += directio.AlignSize(batchHeaderBytes + len(payload))

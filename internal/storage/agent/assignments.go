@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 	"github.com/harbornote/shredstore/internal/storage/partition"
 )
@@ -24,13 +25,16 @@ func (s *replicaSet) applyMap(current *placement.Map) (isComplete bool, err erro
 	}
 	var peers []wire.NodeID
 	previous, stored := s.replicas, s.server.ListReplicas()
-	s.replicas = map[wire.PartitionID]*replica{}
+	s.replicas, s.repairing = map[wire.PartitionID]*replica{}, nil
 	for _, placed := range current.ListPartitions() {
 		id, assigned := placed.Partition, placed.FindReplica(s.self)
 		if assigned == 0 || s.diverged[id] || (s.hasUnassignedReplicas() && cmp.Or(stored[id], assigned) != assigned) {
 			continue
 		}
 		if err := s.server.StartReplica(describeReplica(placed, assigned)); errors.Is(err, engine.ErrOverlap) || errors.Is(err, wire.ErrConflict) {
+			if errors.Is(err, multiraft.ErrRepairPending) {
+				s.repairing = append(s.repairing, id)
+			}
 			isComplete = false
 			continue
 		} else if err != nil {

@@ -38,6 +38,8 @@ type replicaSet struct {
 	keepDivergedReplica func(wire.PartitionID) error
 	// diverged holds the stopped replicas that keepDivergedReplica has not saved yet. The map does not apply to them.
 	diverged map[wire.PartitionID]bool
+	// repairing holds the assigned replicas that wait for entries of their damaged log.
+	repairing []wire.PartitionID
 	// released holds the replicas that releaseReplicas has returned, and that a later pass deletes.
 	released map[wire.PartitionID]wire.ReplicaID
 	// maxRemovalDuration ends the deletions of one pass, which delay the next heartbeat.
@@ -131,7 +133,7 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 	defer cancel()
 	heartbeat := placement.Heartbeat{Build: wire.GetBuild(), Placement: s.version, Slowness: s.health.endpoint.GetMonitor().GetSlowness().String()}
 	heartbeat.DamagedRecordCount = s.server.CountDamagedRecords()
-	heartbeat.Recovering = slices.Collect(maps.Keys(s.diverged))
+	heartbeat.Recovering = append(slices.Collect(maps.Keys(s.diverged)), s.repairing...)
 	var mutex sync.Mutex
 	var confirmations sync.WaitGroup
 	for id, r := range s.replicas {

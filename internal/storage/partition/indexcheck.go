@@ -14,8 +14,15 @@ const initialGeneration = 1
 
 // checkIndex fails with wire.ErrCorrupt if the index lacks the state that a stored log
 // continues. Pebble opens an older or an empty index if its manifest is truncated or missing.
+// It also fails if a gap in the log may have held all records of a partition, whose data would count as orphaned.
 func (s *Server) checkIndex() error {
-	for id, replica := range s.ListReplicas() {
+	replicas := s.ListReplicas()
+	for _, partition := range s.engine.ListPartitions() {
+		if id := partition.ID(); s.host.HasGap() && replicas[id] == 0 && !s.host.DescribeStoredGroup(id.Group()).IsRemoved {
+			return fmt.Errorf("the damaged log has no record of partition %d: %w", id, wire.ErrCorrupt)
+		}
+	}
+	for id, replica := range replicas {
 		partition, stored := s.engine.OpenPartition(id), s.host.DescribeStoredGroup(id.Group())
 		if durableIndex := partition.GetDurableIndex(); durableIndex < stored.MinDurableIndex {
 			return fmt.Errorf("the index holds partition %d up to entry %d, but its log starts after entry %d: %w",

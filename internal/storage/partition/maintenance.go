@@ -33,7 +33,7 @@ func (s *Server) startMaintenance() {
 	s.runPeriodically(s.runLeaderWork)
 	s.runPeriodically(s.reapplyFences)
 	s.background.Go(s.runUserStateComparisons)
-	if s.engine.HadDamagedPack() {
+	if s.engine.HadDamagedPack() || s.host.HasGap() {
 		s.RequestScrub()
 	}
 	s.background.Go(func() { s.scrubber.Run(s.ctx) })

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -122,7 +123,7 @@ func (s *Server) startChild(config ReplicaConfig) {
 			}
 		}
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, multiraft.ErrRepairPending) {
 		s.fail(fmt.Errorf("start partition %d after its split: %w", config.Partition, err))
 	}
 	select {

@@ -80,6 +80,14 @@
 // only a term that follows such a skip can lack committed entries. A storage node keeps a diverged replica as a returned replica and takes a snapshot; a key node
 // rejoins.
 //
+// # Gaps in the log
+//
+// A storage node's replay skips unreadable batches. Before each replica starts, it truncates its log past the gap if
+// its state machine has flushed those entries. Otherwise it fetches them from the stored logs of its peers, which need
+// not run (raftlog/repair.go). If none has them, it waits for a snapshot from a peer whose log is not behind its own.
+// It then votes as after an unreadable last batch. The host fails with ErrCorrupt if the gap held a group's only state
+// record, if every peer has answered for 30 s without help, and below cluster version 6. A key node rejoins instead.
+//
 // # Groups that start from existing data
 //
 // The child of a split, a partition that a restore re-creates and a recovered partition start with an empty log whose

@@ -19,7 +19,7 @@ type Description struct {
 
 // Describe summarizes log. The caller must own the log.
 func Describe(log *Log) Description {
-	last := log.GetLastPosition()
+	last := log.estimateLastPosition()
 	stored := Description{
 		Replica: log.Replica, IsRemoved: log.IsRemoved, Term: log.HardState.Term, LastTerm: last.Term, LastIndex: last.Index, IsRestoring: log.IsRestoring,
 	}

@@ -14,6 +14,8 @@
 //   - Kind 2, state: replica ID, base term, base index, vote floor term, vote floor index (uvarint); membership at
 //     the base; restoring (1); removed (1). It truncates the entries up to the base.
 //   - Kind 3, reset: as kind 2. It discards all entries.
+//   - Kind 4, copies: as kind 1, from cluster version 6. It holds a peer's entries in place of unreadable ones. A
+//     replay ignores it.
 //
 // A membership is the voters and then the learners, each a uvarint count and 8 bytes for each replica ID, followed by
 // its log index (uvarint). An entry of type 1 is a raftpb.ConfChange whose context is the resulting membership.

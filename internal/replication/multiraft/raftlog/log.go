@@ -59,6 +59,10 @@ type Log struct {
 	TruncatedTermStarts []EntryID
 	// replayedStartTerm is the value of the latest record with tailStartTerm.
 	replayedStartTerm uint64
+	// damage is nil unless the replay has skipped synced batches, and the replica has not started since.
+	damage *replayDamage
+	// lastCopiedIndex is the last entry that only a recordCopies holds, or zero.
+	lastCopiedIndex uint64
 	// LastSequence is the batch that holds the group's newest record.
 	LastSequence uint64
 	// notifySynced, if not nil, is called after each sync of a record.
@@ -76,6 +80,9 @@ func (s Set) ReplayRecord(address wal.Address, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", err, wire.ErrCorrupt)
 	}
+	if decoded.Kind == recordCopies {
+		return nil
+	}
 	if s[decoded.group] == nil {
 		s[decoded.group] = &Log{Group: decoded.group}
 	}
@@ -90,10 +97,10 @@ func (s Set) ObserveDamagedBatch() {
 	}
 }
 
-// FinishReplay checks that each log is complete and connects it to store.
+// FinishReplay checks that each log is complete, or can be repaired, and connects it to store.
 func (s Set) FinishReplay(store Store) error {
 	for _, log := range s {
-		if log.StateSegment == 0 || log.FirstIndex != log.Base.Index+1 || log.HardState.Commit > log.GetLastIndex() {
+		if log.StateSegment == 0 || log.damage == nil && (log.FirstIndex != log.Base.Index+1 || log.HardState.Commit > log.GetLastIndex()) {
 			return fmt.Errorf("group %d has entries %d to %d, base %d and commit index %d: %w",
 				log.Group, log.FirstIndex, log.GetLastIndex(), log.Base.Index, log.HardState.Commit, wire.ErrCorrupt)
 		}
@@ -139,7 +146,7 @@ func (s Set) PrepareLog(
 // binding if the same replica ID joins the group again.
 func (l *Log) Remove() {
 	state := State{Replica: l.Replica, VoteFloor: l.VoteFloor, IsRemoved: true}
-	if last := l.GetLastPosition(); state.VoteFloor.IsBehind(last) {
+	if last := l.estimateLastPosition(); state.VoteFloor.IsBehind(last) {
 		state.VoteFloor = last
 	}
 	l.HardState.Commit, l.notifySynced = 0, nil
@@ -179,6 +186,9 @@ func (l *Log) WriteTailStatus(tail TailStatus) {
 // WriteRecord appends written, with the group and the hard state, but does not index it.
 func (l *Log) WriteRecord(written *Record) (address wal.Address, length int) {
 	written.group, written.hardState = l.Group, l.HardState
+	if written.Kind == RecordEntries && len(written.Entries) > 0 {
+		l.lastCopiedIndex = min(l.lastCopiedIndex, written.Entries[0].Index-1)
+	}
 	buffer := recordBufferPool.Get().(*[]byte)
 	defer recordBufferPool.Put(buffer)
 	*buffer = appendRecord((*buffer)[:0], written)
@@ -197,6 +207,9 @@ func (l *Log) indexRecord(indexed *Record, address wal.Address, length int) {
 		l.indexEntries(indexed.Entries, address, length)
 	} else {
 		l.State, l.StateSegment = indexed.state, address.Segment
+		if indexed.Kind == RecordReset {
+			l.damage, l.lastCopiedIndex = nil, 0
+		}
 		if indexed.Kind == RecordReset || l.Base.Index >= l.GetLastIndex() || len(l.Slots) == 0 {
 			l.FirstIndex, l.Slots, l.changes = l.Base.Index+1, nil, nil
 		} else if l.Base.Index >= l.FirstIndex {
@@ -219,12 +232,18 @@ func (l *Log) indexEntries(entries []raftpb.Entry, address wal.Address, recordLe
 	l.Slots = l.Slots[:first-l.FirstIndex]
 	l.changes = slices.DeleteFunc(l.changes, func(change Membership) bool { return change.Index >= first })
 	l.Slots = AppendSlots(l.Slots, entries, address, recordLength)
+	l.changes = appendChanges(l.changes, entries)
+}
+
+// appendChanges appends the result of each membership change in entries.
+func appendChanges(changes []Membership, entries []raftpb.Entry) []Membership {
 	for index := range entries {
 		if entries[index].Type == raftpb.EntryConfChange {
 			_, result, _ := DecodeConfChange(&entries[index]) // DecodeEntries has validated it.
-			l.changes = append(l.changes, result)
+			changes = append(changes, result)
 		}
 	}
+	return changes
 }
 
 // AppendSlots locates entries, which end the record at address.
@@ -247,6 +266,9 @@ func (l *Log) PublishOldestSegment() {
 	oldest := l.StateSegment
 	if len(l.Slots) > 0 {
 		oldest = min(oldest, l.Slots[0].Location.Segment)
+	}
+	if l.damage != nil || l.lastCopiedIndex > l.Base.Index {
+		oldest = 0 // The next replay must find the gap again, or it would take the log for complete.
 	}
 	l.oldestSegment.Store(uint32(oldest))
 }

@@ -44,6 +44,8 @@ const (
 	RecordState
 	// RecordReset replaces the State and discards all entries.
 	RecordReset
+	// recordCopies stores a peer's entries in place of unreadable ones. A replay ignores it.
+	recordCopies
 )
 
 // TailStatus replaces the first index in a record without entries, where releases before 0.5.0 ignore it. It stores
@@ -76,7 +78,7 @@ func appendRecord(buffer []byte, r *Record) []byte {
 	for _, field := range [...]uint64{uint64(r.group), r.hardState.Term, r.hardState.Vote, r.hardState.Commit} {
 		buffer = wire.AppendUvarint(buffer, field)
 	}
-	if r.Kind == RecordEntries {
+	if r.Kind == RecordEntries || r.Kind == recordCopies {
 		firstIndex := uint64(r.tail)
 		if len(r.Entries) > 0 {
 			firstIndex = r.Entries[0].Index
@@ -98,7 +100,7 @@ func decodeRecord(data []byte) (r Record, err error) {
 	r.Kind, r.group = RecordKind(decoder.Byte()), wire.GroupID(decoder.Uvarint())
 	r.hardState = raftpb.HardState{Term: decoder.Uvarint(), Vote: decoder.Uvarint(), Commit: decoder.Uvarint()}
 	switch r.Kind {
-	case RecordEntries:
+	case RecordEntries, recordCopies:
 		firstIndex := decoder.Uvarint()
 		if r.Entries, err = DecodeEntries(decoder, firstIndex); err != nil {
 			return r, err
