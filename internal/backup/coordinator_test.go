@@ -37,6 +37,7 @@ type testCluster struct {
 	item         atomic.Pointer[export.Item]
 	isItemIntact atomic.Bool
 	lostSpans    atomic.Pointer[storageapi.SpanSet]
+	savedState   atomic.Pointer[JobState]
 	t            *testing.T
 	coordinator  *Coordinator
 	network      *transporttest.Network
@@ -74,10 +75,14 @@ func (c *testCluster) GetClusterVersion() wire.ClusterVersion {
 	return wire.ClusterVersion(c.version.Load())
 }
 func (c *testCluster) ListTaskNodes(wire.PartitionID) []wire.NodeID { return c.nodes }
-func (c *testCluster) SaveJobState(context.Context, JobState) error { return nil }
-func (c *testCluster) IsLeader(wire.PartitionID) bool               { return true }
-func (c *testCluster) GetRange() wire.Range                         { return wire.Range{} }
-func (c *testCluster) GetDateHistory() storageapi.DateHistory       { return storageapi.DateHistory{} }
+func (c *testCluster) SaveJobState(_ context.Context, state JobState) error {
+	c.savedState.Store(&state)
+	return nil
+}
+
+func (c *testCluster) IsLeader(wire.PartitionID) bool         { return true }
+func (c *testCluster) GetRange() wire.Range                   { return wire.Range{} }
+func (c *testCluster) GetDateHistory() storageapi.DateHistory { return storageapi.DateHistory{} }
 
 func (c *testCluster) GetLostSpans() storageapi.SpanSet {
 	return *cmp.Or(c.lostSpans.Load(), &storageapi.SpanSet{})
@@ -244,4 +249,26 @@ func TestLateManifestOfADeposedLeaderNamesTheSameFiles(t *testing.T) {
 	if stored := testutil.RequireValue(c.coordinator.findBackup(t.Context(), job.ID)); !slices.Equal(delayed.Entries, stored.Entries) {
 		t.Fatalf("the delayed manifest has entries %+v, expected %+v, because a prune deletes all other files", delayed.Entries, stored.Entries)
 	}
+}
+
+func TestLatePartialManifestOfADeposedLeaderChangesNoBackup(t *testing.T) {
+	c := startTestCluster(t, wire.MaxClusterVersion)
+	c.partitions = []Partition{{ID: 0, Range: wire.GetInitialRange(0, 2)}, {ID: 1, Range: wire.GetInitialRange(1, 2)}}
+	c.isUnavailable = map[wire.PartitionID]bool{1: true}
+	term, endTerm := context.WithCancel(t.Context())
+	files := &delayedManifestRepository{Repository: c.coordinator.Files, endTerm: endTerm}
+	c.coordinator.Files = files
+	job := newJob(adminapi.BackupCreate)
+	job.ID = c.now.Format(idLayout)
+	c.coordinator.RunJob(term, job, adminapi.Policy{BackupBytesPerSecond: 1 << 30}, func(adminapi.BackupProgress) {})
+
+	clear(c.isUnavailable)
+	job.State = c.savedState.Load()
+	outcome := c.runJob(0, job)
+	delayed := testutil.RequireValue(c.coordinator.decodeManifest(t.Context(), formatManifestName(job.ID), files.delayed))
+	if stored := testutil.RequireValue(c.coordinator.findBackup(t.Context(), job.ID)); !slices.Equal(delayed.Entries, stored.Entries) {
+		t.Fatalf("the delayed manifest has entries %+v, expected %+v", delayed.Entries, stored.Entries)
+	}
+	c.expectError(outcome, "is partial")
+	c.createBackups(1)
 }

@@ -34,15 +34,7 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 	} else if err := c.loadRestorePoint(ctx); err != nil {
 		return err
 	}
-	err := r.runWhileSaving(ctx, c.saveProgressManifest, func() error { return c.copyUsers(ctx) })
-	if err == nil {
-		// The next leader then uses the same files. Otherwise a late write of this manifest would need files that a prune has deleted.
-		err = c.saveProgressManifest(ctx)
-	}
-	manifest := c.buildManifest(false)
-	if err == nil && c.failure != nil {
-		err = c.carryOver(ctx, manifest)
-	}
+	manifest, err := c.prepareManifest(ctx)
 	if err == nil {
 		err = r.completeBackup(ctx, manifest)
 	}
@@ -56,6 +48,29 @@ func (r *jobRun) createBackup(ctx context.Context) error {
 		_ = c.saveProgressManifest(saveContext) // The next backup otherwise continues from an earlier one.
 	}
 	return err
+}
+
+// prepareManifest copies the users, and records the result so that every later attempt writes the same entries. A deposed
+// leader's write of its manifest may arrive at any time, and must neither name pruned files nor replace a complete backup.
+func (c *backupWriter) prepareManifest(ctx context.Context) (*Manifest, error) {
+	if inherited := c.job.State; inherited != nil && inherited.IsPartial {
+		c.failure = fmt.Errorf("the previous controller leader found partitions unavailable: %w", wire.ErrUnavailable)
+	} else if err := c.runWhileSaving(ctx, c.saveProgressManifest, func() error { return c.copyUsers(ctx) }); err != nil {
+		return nil, err
+	}
+	manifest := c.buildManifest(false)
+	if c.failure == nil {
+		return manifest, c.saveProgressManifest(ctx)
+	}
+	if err := c.carryOver(ctx, manifest); err != nil {
+		return nil, err
+	}
+	progressManifest := c.buildManifest(true)
+	progressManifest.Entries = manifest.Entries
+	if err := c.writeManifest(ctx, progressManifest); err != nil || c.Cluster.GetClusterVersion() < wire.ClusterVersion6 {
+		return manifest, err
+	}
+	return manifest, c.Cluster.SaveJobState(ctx, JobState{JobID: c.job.ID, IsPartial: true})
 }
 
 func (r *jobRun) completeBackup(ctx context.Context, manifest *Manifest) error {

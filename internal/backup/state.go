@@ -47,6 +47,8 @@ type JobState struct {
 	// HasSubmittedStart means that StartIndexes came with the submission, so the job reads no
 	// later one from a partition that serves users. It needs wire.ClusterVersion5.
 	HasSubmittedStart bool `json:"submitted_start,omitempty"`
+	// IsPartial means that a backup may have written a partial manifest, so no later attempt copies more. It needs wire.ClusterVersion6.
+	IsPartial bool `json:"partial,omitempty"`
 	// UndoID is the restore point that a rollback has written before its first change.
 	UndoID string `json:"undo_id,omitempty"`
 	// Merge is set once a restore from returned replicas may have written. Result then counts only later incarnations.
