@@ -24,8 +24,9 @@ func newDamageListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "list [ID... | --file FILE]",
 		Short: "List the objects that cannot be read",
-		Long: "Read every record of the given users, or of all users, and look up every chunk. Damage that a replica\n" +
-			"can repair is repaired and not listed. The command fails if an object is damaged or a user could not be checked.",
+		Long: "Read every record and chunk of the given users. Without users, read every record, and list the chunks\n" +
+			"that a read or a scrub has found damaged. Damage that a replica can repair is repaired and not listed.\n" +
+			"The command fails if an object is damaged or a user could not be checked.",
 		Example: "  shredstore damage list\n  shredstore damage list halina --json",
 	}
 	idFile.Register(command)
@@ -36,6 +37,9 @@ func newDamageListCommand() *cobra.Command {
 				if userIDs, err = idFile.ReadWithArguments(command, arguments); err != nil {
 					return client.DamageReport{}, err
 				}
+			}
+			if len(userIDs) == 0 {
+				fmt.Fprintln(command.ErrOrStderr(), "Without user IDs, chunks are looked up but not read, so only the damage that a read or a scrub has found is listed.")
 			}
 			return checkForDamage(command, cluster, userIDs)
 		},

@@ -27,6 +27,9 @@ func TestDamagedPhotoIsListedAndFailsNoBackup(t *testing.T) {
 	}
 	f.put("halina", "intact.jpg", photo)
 	f.put("marek", "note", []byte("text"))
+	if result := f.TryCLI("damage", "list", "halina"); result.ExitCode != 1 || !strings.Contains(result.Stdout, "damaged.jpg") {
+		t.Fatalf("damage list = %+v, expected damaged.jpg, which nothing has read", result)
+	}
 	if body, err := f.s3.Get(t.Context(), "halina", "damaged.jpg"); err == nil {
 		t.Fatalf("the damaged photo was read, with %d bytes", len(body))
 	}

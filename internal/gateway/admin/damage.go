@@ -123,8 +123,9 @@ func (h *handlers) handleDamageCheck(ctx context.Context, request *model.AdminRe
 	for index, userID := range step.Users {
 		checks.Go(func() error {
 			// An erased user has no objects.
-			if damaged, err := h.findDamagedObjects(ctx, userID, storageIDs[index]); err == nil || errors.Is(err, wire.ErrErased) {
-				results[index] = adminapi.DamageReport{CheckedUserCount: 1, Damaged: damaged}
+			var err error
+			if results[index].Damaged, err = h.findDamagedObjects(ctx, userID, storageIDs[index]); err == nil || errors.Is(err, wire.ErrErased) {
+				results[index].CheckedUserCount = 1
 			} else {
 				results[index].Unchecked = []adminapi.UncheckedUser{{User: userID, Error: err.Error()}}
 			}
@@ -139,10 +140,15 @@ func (h *handlers) handleDamageCheck(ctx context.Context, request *model.AdminRe
 	return http.StatusOK, report, err
 }
 
-// findDamagedObjects needs the user's key only to name what it finds, or if storageID is zero.
+// findDamagedObjects needs the user's key only to name what it finds, or if storageID is zero. That is so for a user whom
+// the request names, and whose chunks it also reads. For all users that would be a scrub. It may return objects with an error.
 func (h *handlers) findDamagedObjects(ctx context.Context, userID string, storageID wire.StorageID) (objects []adminapi.DamagedObject, err error) {
+	var readErr error
 	if storageID == (wire.StorageID{}) {
 		storageID, err = userdata.Serve(ctx, h.Store, userID, func(r *userdata.Request) (wire.StorageID, error) { return r.KeyHandle.StorageID(), nil })
+		if err == nil {
+			readErr = h.readUserChunks(ctx, storageID)
+		}
 	}
 	for _, isRetained := range []bool{false, true} {
 		var records []storageapi.Record
@@ -164,7 +170,7 @@ func (h *handlers) findDamagedObjects(ctx context.Context, userID string, storag
 	if err != nil {
 		return nil, err
 	}
-	return objects, nil
+	return objects, readErr
 }
 
 // dropExpiredDamage expires the user's due records, which no client can miss, and returns the damaged ones that remain.
