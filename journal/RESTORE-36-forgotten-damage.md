@@ -6,6 +6,8 @@
 
 **Fix.** From cluster version 4 the list is part of the controller state that the key service archives, beside the policy and the removed nodes.
 
-**Test.** `TestBackupAfterKeyServiceRecoveryReplacesAKnownDamagedFile`.
+That list reached the archive a moment after the job had reported the file, so a recovery could still forget it. A job that has found damage now ends only once the archive has its files.
 
-**Cost.** One entry in the key log for each change of the list, which has at most 1,001 elements. A job does not wait for the archive, so a recovery loses a change that is within the archive's lag.
+**Test.** `TestBackupAfterKeyServiceRecoveryReplacesAKnownDamagedFile`, `TestJobEndsOnlyOnceTheKeyArchiveHasItsDamage`.
+
+**Cost.** One entry in the key log for each change of the list, which has at most 1,001 elements. If the archive is unavailable, the job ends up to 10 s later and without it, because the next backup must not wait for it to replace the files.

@@ -142,9 +142,9 @@
 //     replicas: The restore is accepted after that one, whose objects it could not tell from new writes.
 //   - An unfinished restore may re-create or fill a partition of its users: The restore is accepted after that one.
 //
-// `--lost-only` and `--dry-run` replace nothing, and are accepted at once. Below cluster version 5 a job records its
-// positions after it is listed. Until it has them all, `status` and the command say `not started in every partition`,
-// and the job's `progress` has `"starting": true`.
+// `--lost-only` and `--dry-run` replace nothing, and are accepted at once. Below cluster version 5 only the controller
+// leader has the positions until the job saves its progress, and the next leader or one of release 0.5.0 reads later
+// ones. Until then `status` and the command say `not started in every partition`, and the job's `progress` has `"starting": true`.
 //
 // # Lost chunks
 //

@@ -12,6 +12,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
+	"github.com/harbornote/shredstore/internal/backup/layers"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -25,6 +26,8 @@ const (
 type runningJob struct {
 	cancel   context.CancelCauseFunc
 	progress atomic.Pointer[adminapi.BackupProgress]
+	// damage is that of the job's outcome, until that is committed.
+	damage atomic.Pointer[layers.DamageList]
 }
 
 func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (adminapi.BackupJob, error) {
@@ -34,6 +37,11 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 	var err error
 	if submission.Start, err = l.readStart(ctx, &submission); err != nil {
 		return adminapi.BackupJob{}, err
+	}
+	if submission.Start != nil && l.getClusterVersion() < wire.ClusterVersion5 {
+		// Release 0.5.0 refuses a log entry with the start, so the job gets it only from this leader.
+		l.unloggedStarts.Store(submission.Request.RequestID, submission.Start)
+		submission.Start = nil
 	}
 	_, _ = l.fetchClusterTime(ctx) // The last reading stays valid, unless the clocks have stepped since.
 	now := l.getClusterTime()
@@ -51,7 +59,7 @@ func (l *leader) submitJob(ctx context.Context, submission backup.Submission) (a
 
 // readStart returns the Start of submission, or nil if it needs none.
 func (l *leader) readStart(ctx context.Context, submission *backup.Submission) (*backup.Start, error) {
-	if submission.Request.Operation != adminapi.BackupRestore || l.getClusterVersion() < wire.ClusterVersion5 {
+	if submission.Request.Operation != adminapi.BackupRestore {
 		return nil, nil
 	}
 	// A new leader, and above all a rebuilt one, learns from heartbeats which nodes are up and which partitions exist.
@@ -141,7 +149,7 @@ func (l *leader) startJobs(ctx context.Context) error {
 				jobContext, cancel := context.WithCancelCause(ctx)
 				running := &runningJob{cancel: cancel}
 				l.runningJobs.Store(job.ID, running)
-				l.activities.Go(func() { l.commitOutcome(ctx, job, l.runJob(jobContext, job, policy, running)) })
+				l.activities.Go(func() { l.commitOutcome(ctx, job, running, l.runJob(jobContext, job, policy, running)) })
 			}
 		}
 		blockingPruneID = l.machine.jobs.FindBlockingPrune()
@@ -159,8 +167,9 @@ func (l *leader) startJobs(ctx context.Context) error {
 }
 
 // commitOutcome finishes job. If ctx ends first, the next leader resumes the job.
-func (l *leader) commitOutcome(ctx context.Context, job backup.Job, outcome backup.Outcome) {
+func (l *leader) commitOutcome(ctx context.Context, job backup.Job, running *runningJob, outcome backup.Outcome) {
 	defer l.runningJobs.Delete(job.ID)
+	l.archiveDamage(ctx, running, outcome.Damage)
 	l.recordOutcomeEvent(ctx, job, outcome)
 	for ; ctx.Err() == nil; time.Sleep(tickInterval) {
 		if _, err := l.propose(ctx, command{FinishJob: &outcome}); err == nil {
@@ -173,6 +182,9 @@ func (l *leader) commitOutcome(ctx context.Context, job backup.Job, outcome back
 
 func (l *leader) runJob(ctx context.Context, job backup.Job, policy adminapi.Policy, running *runningJob) backup.Outcome {
 	defer running.cancel(nil)
+	if start, exists := l.unloggedStarts.LoadAndDelete(job.Request.RequestID); exists && job.State == nil {
+		job.State = &backup.JobState{JobID: job.ID, StartIndexes: start.(*backup.Start).Indexes}
+	}
 	store, err := l.openStore(policy)
 	if job.Request.FromReturned && err != nil {
 		store, err = &backup.Store{}, nil // The cluster need not have a repository.

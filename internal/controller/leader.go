@@ -38,9 +38,11 @@ type leader struct {
 	reachability reachabilityTable
 	// runningJobs maps the ID of each job in progress to its client.BackupProgress.
 	runningJobs sync.Map
-	probe       repositoryProbe
-	archiver    *backup.Archiver
-	rounds      roundSchedule
+	// unloggedStarts maps the request ID of a restore to its *backup.Start until it runs. It is used only below wire.ClusterVersion5.
+	unloggedStarts sync.Map
+	probe          repositoryProbe
+	archiver       *backup.Archiver
+	rounds         roundSchedule
 	// formerProbes measures the repositories to which backups no longer go.
 	formerProbes formerRepositoryProbes
 	stopLeases   stopLeases

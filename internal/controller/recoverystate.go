@@ -16,7 +16,10 @@ import (
 	"github.com/harbornote/shredstore/internal/controller/topology"
 )
 
-const archiveRetryDelay = 10 * time.Second
+const (
+	archiveRetryDelay    = 10 * time.Second
+	damageArchiveTimeout = 10 * time.Second
+)
 
 // recoveryStateMethods can change the recoveryState. They reply only once the key service has it,
 // so the event of the change, which waits for the key archive, follows it in the key log.
@@ -70,8 +73,33 @@ func (l *leader) getRecoveryState() (current *indexedRecoveryState) {
 		}
 		current.StorageNodes = l.listCurrentStorageNodes(&l.machine.topology.Records)
 		current.BackupDamage = l.machine.jobs.Damage
+		for _, job := range l.machine.jobs.ListUnfinished() {
+			if running, isRunning := l.runningJobs.Load(job.ID); isRunning {
+				if damage := running.(*runningJob).damage.Load(); damage != nil {
+					current.BackupDamage = current.BackupDamage.Add(*damage...)
+				}
+			}
+		}
 	})
 	return current
+}
+
+// archiveDamage precedes the end of a job that has found damage, so that a recovery forgets no file that a job has
+// reported. The job also ends if the key archive is unavailable, because the next backup must replace the files.
+func (l *leader) archiveDamage(ctx context.Context, running *runningJob, damage layers.DamageList) {
+	if len(damage) == 0 || ctx.Err() != nil {
+		return
+	}
+	running.damage.Store(&damage)
+	ctx, cancel := context.WithTimeout(ctx, damageArchiveTimeout)
+	defer cancel()
+	err := l.saveRecoveryState(ctx)
+	if err == nil {
+		err = l.keys.WaitUntilArchived(ctx)
+	}
+	if err != nil {
+		l.config.Logger.Warn("the key archive does not have the list of damaged backup files yet", "error", err)
+	}
 }
 
 // saveRecoveryState returns nil once the key service has committed the current recoveryState.

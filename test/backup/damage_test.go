@@ -170,8 +170,6 @@ func TestBackupAfterKeyServiceRecoveryReplacesAKnownDamagedFile(t *testing.T) {
 	path := d.listFiles("blobs/*/*/*")[0]
 	harness.RequireNoError(t, harness.FlipBit(path, 100))
 	d.expectFailure(filepath.Base(path), "verify", damaged.ID)
-	// A change of the policy returns once the key archive has the controller's recovery state.
-	d.RunCLI("policy", "--max-moves-per-node", "7")
 	d.recoverKeyService()
 	harness.WaitUntil(t, "the cluster is healthy", d.CheckRepaired)
 	d.RunCLI("backup", "verify", d.createBackup().ID)

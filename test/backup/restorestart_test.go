@@ -13,7 +13,22 @@ import (
 // The simulation covers cut links. Paused processes differ, because a paused leader can continue its term.
 func TestRestoreSubmittedBesideAPausedMajorityUndoesNoLaterWrite(t *testing.T) {
 	t.Parallel()
-	d := startDataset(t, "", 1)
+	checkRestoreBesidePausedMajority(t, startDataset(t, "", 1))
+}
+
+func TestRestoreDuringAnUpgradeFromVersion4UndoesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	d := newDataset(t, harness.Version4Release.Start(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 1}), 1)
+	for _, node := range d.ListNodes(wire.RoleKey) {
+		node.Stop()
+		node.UseCurrentRelease()
+		d.StartNodes(node)
+	}
+	harness.WaitUntil(t, "every node serves", d.CheckRepaired)
+	checkRestoreBesidePausedMajority(t, d)
+}
+
+func checkRestoreBesidePausedMajority(t *testing.T, d *dataset) {
 	userID := d.userIDs[0]
 	d.putObject(userID, "rewritten", noteBytes)
 	d.putObject(userID, "reverted", noteBytes)
