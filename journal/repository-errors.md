@@ -33,4 +33,4 @@ The first change deleted 230 lines of product code and added 736, of which most 
 - One file that gets 503 with a throttling code forever is unavailable, not damaged.
 - A listing does not show the archive tiers of Intelligent-Tiering, or a denied file. A read of every file for each backup would cost more than the backup, so only verification finds them.
 - A page that takes over 80 s without a byte fails the listing.
-- The library sends a request for an Amazon region that its table lacks to `us-east-1`, which rejects it.
+- For a bucket name with a dot, the library sends a request for an Amazon region that its table lacks to `us-east-1`, which rejects it ([K42](K42-repository-faults.md)).

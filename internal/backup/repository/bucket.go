@@ -2,6 +2,7 @@ package repository
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -87,6 +88,12 @@ func (b *bucket) newClient(region string, transport http.RoundTripper) (*minio.C
 	}
 	// By default the library replaces an Amazon host with its dual-stack one, which private DNS does not cover.
 	client.SetS3EnableDualstack(strings.Contains(b.endpoint.Host, "dualstack."))
+	// It also replaces the host of a region that its table lacks with that of us-east-1. This setting pins the host, and
+	// has no other effect. The library refuses it for a bucket name with a dot.
+	regionalHost := "s3." + cmp.Or(region, s3utils.GetRegionFromURL(*b.endpoint)) + ".amazonaws.com"
+	if strings.Replace(b.endpoint.Host, ".dualstack.", ".", 1) == regionalHost && !strings.Contains(b.name, ".") {
+		client.SetS3TransferAccelerate(b.endpoint.Host)
+	}
 	return client, nil
 }
 

@@ -23,7 +23,7 @@ func (s stubTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 func TestRequestsGoToTheConfiguredHost(t *testing.T) {
 	for _, host := range []string{
 		"s3.eu-west-1.amazonaws.com", "s3.dualstack.eu-west-1.amazonaws.com", "s3-fips.us-east-2.amazonaws.com",
-		"bucket.vpce-0a1b-2c3d.s3.eu-west-1.vpce.amazonaws.com",
+		"bucket.vpce-0a1b-2c3d.s3.eu-west-1.vpce.amazonaws.com", "s3.xx-future-1.amazonaws.com", "s3.dualstack.xx-future-1.amazonaws.com",
 	} {
 		var hosts []string
 		files := openWithTransport(t, "s3://backups?endpoint=https://"+host, stubTransport(func(writer http.ResponseWriter, request *http.Request) {
