@@ -12,7 +12,7 @@ GO_BUILD = go build -trimpath -ldflags '-X github.com/harbornote/shredstore/inte
 export GOEXPERIMENT = runtimesecret
 export CGO_ENABLED = 0
 
-.PHONY: build build-offline demo test-tools test simulate-long lint command-reference receipt-page release
+.PHONY: build build-offline demo test-tools test simulate-long simulate-race lint command-reference receipt-page release
 
 build:
 	$(GO_BUILD) -o bin/shredstore ./cmd/shredstore
@@ -35,6 +35,9 @@ test: test-tools
 simulate-long:
 	SHREDSTORE_SIM_SEED=$${SEED:-$$(date +%Y%m%d)00} SHREDSTORE_SIM_SEED_COUNT=$${SEED_COUNT:-100} go test -timeout 0 ./test/simulation
 	SHREDSTORE_LONG_TESTS=1 go test -timeout 0 ./test/mutation -run TestRevertingAFixFailsTheSimulation
+
+simulate-race:
+	go run ./test/scheduler/runtests -race ./test/simulation $(TEST_FLAGS) ./test/simulation
 
 lint: test-tools
 	for platform in $(OFFLINE_PLATFORMS); do GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o /dev/null ./cmd/shredstore || exit; done

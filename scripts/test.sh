@@ -8,6 +8,6 @@ export SHREDSTORE_TEST_BINARY_DIRECTORY
 trap 'rm -rf "$SHREDSTORE_TEST_BINARY_DIRECTORY"' EXIT
 
 # The race detector skips the tests over real processes, and the simulators that run one goroutine at a time.
-race_packages=$(go list ./... | awk '!/\/shredstore\/test\// || /\/shredstore\/test\/simulation$/' |
-  grep -vE '/(api/admission|keyservice/(erasure|sim)|controller/(topology|volumes))$')
+# `make simulate-race` has the cluster simulation, which needs a larger machine.
+race_packages=$(go list ./... | grep -vE '/shredstore/test/|/(api/admission|keyservice/(erasure|sim)|controller/(topology|volumes))$')
 go run ./test/scheduler/runtests -race "$race_packages" "$@" ./...

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 const (
@@ -148,7 +150,7 @@ func requireNoError(t *testing.T, err error) {
 
 func TestEachAlertFiresOnItsFaultOnly(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("promtool is not on PATH; `make test` installs it")
+		testutil.SkipOutsideCI(t, "promtool is not on PATH; `make test` installs it")
 	}
 	rules, err := os.ReadFile(rulesPath)
 	requireNoError(t, err)

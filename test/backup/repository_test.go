@@ -17,6 +17,7 @@ import (
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -151,10 +152,10 @@ func TestRepositoryCanBeAddedLater(t *testing.T) {
 func mountRepository(t *testing.T, options string) string {
 	location := t.TempDir()
 	if !harness.HasMountNamespace() {
-		t.Skip("the test process has no private mount namespace")
+		testutil.SkipOutsideCI(t, "the test process has no private mount namespace")
 	}
 	if err := unix.Mount("tmpfs", location, "tmpfs", 0, options); errors.Is(err, fs.ErrPermission) {
-		t.Skipf("mount tmpfs: %v", err)
+		testutil.SkipOutsideCI(t, "mount tmpfs: %v", err)
 	} else {
 		harness.RequireNoError(t, err)
 	}

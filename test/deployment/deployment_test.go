@@ -66,7 +66,7 @@ func runAsUser(t *testing.T, node *harness.Node, userID int) {
 
 func TestDirectoryRepositoryIsSharedThroughAGroup(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can run nodes under other accounts")
+		testutil.SkipOutsideCI(t, "only root can run nodes under other accounts")
 	}
 	cluster := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 6})
 	testRoot := filepath.Dir(filepath.Dir(cluster.Directory))

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // MountTemporaryDirectories puts the later results of t.TempDir, and so a cluster that is
@@ -23,12 +25,12 @@ func MountTemporaryDirectories(t testing.TB) {
 func mountTmpfs(t testing.TB, directory string) {
 	t.Helper()
 	if os.Getenv(namespaceVariable) == "" {
-		t.Skip("the test process has no private mount namespace")
+		testutil.SkipOutsideCI(t, "the test process has no private mount namespace")
 	}
 	RequireNoError(t, os.MkdirAll(directory, 0o700))
 	err := unix.Mount("tmpfs", directory, "tmpfs", 0, memoryDiskOptions)
 	if errors.Is(err, fs.ErrPermission) {
-		t.Skipf("mount tmpfs: %v", err)
+		testutil.SkipOutsideCI(t, "mount tmpfs: %v", err)
 	}
 	RequireNoError(t, err)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // BalancerPort is the port of HAProxy, on the IP address of the first gateway.
@@ -29,7 +30,7 @@ func (c *Cluster) StartHAProxy(domain string, replacements ...string) (url strin
 	t := c.t
 	executable, err := exec.LookPath("haproxy")
 	if err != nil {
-		t.Skip("haproxy is not on PATH; `make test` installs it")
+		testutil.SkipOutsideCI(t, "haproxy is not on PATH; `make test` installs it")
 	}
 	gateways := c.ListNodes(wire.RoleGateway)
 	scheme, _, _ := strings.Cut(gateways[0].S3URL, "://")

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // LoopDisk is a filesystem in a sparse file, mounted on a directory.
@@ -55,7 +57,7 @@ func MountLoopFilesystem(t testing.TB, directory string, options LoopOptions) *L
 	runOrSkip := func(name string, arguments ...string) string {
 		output, err := exec.Command(name, arguments...).CombinedOutput()
 		if err != nil {
-			t.Skipf("%s %v: %v: %s", name, arguments, err, output)
+			testutil.SkipOutsideCI(t, "%s %v: %v: %s", name, arguments, err, output)
 		}
 		return strings.TrimSpace(string(output))
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // MinIORegion is not the default of S3 clients.
@@ -18,7 +20,7 @@ const MinIORegion = "eu-north-1"
 func StartMinIO(t testing.TB, accessKey, secretKey, bucket string) string {
 	executable, err := exec.LookPath("minio")
 	if err != nil {
-		t.Skip("minio is not on PATH; `make test` installs it")
+		testutil.SkipOutsideCI(t, "minio is not on PATH; `make test` installs it")
 	}
 	// Another socket can take the port before MinIO binds it.
 	const maxAttemptCount = 3

@@ -5,12 +5,14 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestMinIOThatCannotBindItsPortIsReported(t *testing.T) {
 	executable, err := exec.LookPath("minio")
 	if err != nil {
-		t.Skip("minio is not on PATH; `make test` installs it")
+		testutil.SkipOutsideCI(t, "minio is not on PATH; `make test` installs it")
 	}
 	// The local port of a connection is taken, but accepts no other connection.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -246,7 +246,7 @@ func TestSealDirectoryOnTmpfsIsRefused(t *testing.T) {
 	t.Parallel()
 	directory, err := os.MkdirTemp("/dev/shm", "seal")
 	if err != nil {
-		t.Skipf("no tmpfs: %v", err)
+		testutil.SkipOutsideCI(t, "no tmpfs: %v", err)
 	}
 	defer os.RemoveAll(directory)
 	cluster := harness.New(t, harness.Options{})

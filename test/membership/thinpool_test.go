@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harbornote/shredstore/internal/replication/wal"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -22,7 +23,7 @@ func mountThinDisk(t *testing.T) (pool, directory string) {
 	const script = `mount -t tmpfs -o size=256m pool "$1" && truncate -s 128M "$1/image" &&
 		mkfs.ext4 -q -b 4096 -E lazy_itable_init=0,lazy_journal_init=0 "$1/image" && fallocate -l 128M "$1/image" && mount -o loop "$1/image" "$2" && fstrim "$2"`
 	if output, err := exec.Command("sh", "-c", script, "sh", pool, directory).CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a loop device: %v: %s", err, output)
+		testutil.SkipOutsideCI(t, "cannot mount a loop device: %v: %s", err, output)
 	}
 	return pool, directory
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 	"github.com/harbornote/shredstore/test/scheduler"
 )
@@ -109,7 +110,7 @@ func TestTreePipelineModel(t *testing.T) {
 
 func (c modelCase) checkModel(t *testing.T, model []byte) {
 	if _, err := exec.LookPath("spin"); err != nil {
-		t.Skip("spin is not installed; `make test` installs it")
+		testutil.SkipOutsideCI(t, "spin is not installed; `make test` installs it")
 	}
 	t.Parallel()
 	scheduler.Reserve(t)

@@ -35,7 +35,7 @@ type fixture struct {
 
 func startFixture(t *testing.T, hasLock bool) *fixture {
 	if _, err := exec.LookPath("mc"); err != nil {
-		t.Skip("mc is not on PATH; `make test` installs it")
+		testutil.SkipOutsideCI(t, "mc is not on PATH; `make test` installs it")
 	}
 	address, directory := harness.StartMinIO(t, rootUser, secret, "unused"), t.TempDir()
 	newClient := func(user string) *minio.Client {

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
@@ -50,7 +51,7 @@ func (f *fixture) mountBucket(t *testing.T) string {
 func testS3FS(t *testing.T, f *fixture) {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
-		t.Skipf("FUSE is not available: %v", err)
+		testutil.SkipOutsideCI(t, "FUSE is not available: %v", err)
 	}
 	harness.RequireNoError(t, device.Close())
 	source := createFiles(t)

@@ -80,7 +80,7 @@ func checkKeyCount(expected int) error {
 func TestStoreWorksOnTheKernelsDevice(t *testing.T) {
 	kernelPath, err := exec.LookPath("guest-vmlinuz")
 	if err != nil || runtime.GOARCH != "amd64" {
-		t.Skip("it needs amd64, QEMU and guest-vmlinuz on PATH; `make test` installs them")
+		testutil.SkipOutsideCI(t, "it needs amd64, QEMU and guest-vmlinuz on PATH; `make test` installs them")
 	}
 	t.Parallel()
 	harness.ReserveMachine(t)

@@ -24,7 +24,7 @@ func RerunWithMemoryLimit(t *testing.T, limitBytes int) (isParent bool) {
 		return command.CombinedOutput()
 	}
 	if output, err := runCommand("true"); err != nil {
-		t.Skipf("private mounts are unavailable: %v: %s", err, output)
+		SkipOutsideCI(t, "private mounts are unavailable: %v: %s", err, output)
 	}
 	if output, err := runCommand(os.Args[0], "-test.run=^"+t.Name()+"$"); err != nil {
 		t.Errorf("with a memory limit of %d bytes: %v\n%s", limitBytes, err, output)

@@ -13,7 +13,7 @@ import (
 
 const (
 	// packageTimeout includes the time for which a package's tests wait for cores, so it grows below fullCoreCount.
-	packageTimeout       = 60 * time.Minute
+	packageTimeout       = 80 * time.Minute
 	fullCoreCount        = 8
 	minParallelTestCount = 2
 	// outputDelay bounds the wait for a process that has outlived its test binary and holds its output open.

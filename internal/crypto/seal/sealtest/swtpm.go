@@ -10,6 +10,8 @@ import (
 
 	"github.com/google/go-tpm/tpm2"
 	"github.com/google/go-tpm/tpm2/transport/linuxudstpm"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // Emulator is a swtpm process that lasts until its test ends.
@@ -25,7 +27,7 @@ type Emulator struct {
 func StartEmulator(t testing.TB) *Emulator {
 	t.Helper()
 	if _, err := exec.LookPath("swtpm"); err != nil {
-		t.Skip("swtpm is not installed; `make test` installs it")
+		testutil.SkipOutsideCI(t, "swtpm is not installed; `make test` installs it")
 	}
 	// The path of t.TempDir can exceed the length limit of a socket address.
 	directory, err := os.MkdirTemp("", "swtpm")
