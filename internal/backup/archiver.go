@@ -3,7 +3,9 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +23,10 @@ const (
 	deltaTimeout = 20 * time.Second
 	// pointTimeout bounds the other steps of a round, so that a repository that hangs is reported.
 	pointTimeout = time.Minute
+	// keyArchiveTimeout is how long a restore point waits for the key archive, and for a key leader to answer that.
+	keyArchiveTimeout = 15 * time.Second
+	// unknownListingChunkCount is the Manifest.ListingChunkCount of a restore point that may have any user.
+	unknownListingChunkCount = math.MaxUint64
 )
 
 // ErrNoBackup means that the repository has no backup that restore points could extend. From wire.ClusterVersion6 they need none.
@@ -75,6 +81,9 @@ type ArchiveStatus struct {
 func (s *ArchiveStatus) setPoint(state *archiveState, point *Manifest) {
 	s.PointID, s.RecoveryPoint, s.Completeness = point.ID, point.getRecoveryPoint(), point.getCompleteness(wire.Range{})
 	s.RoundID = point.RoundID
+	if point.mayLackKeys() { // The repository alone may not have the keys of the later writes.
+		s.RecoveryPoint = slices.MinFunc([]time.Time{s.RecoveryPoint, point.PreviousRecoveryPoint}, time.Time.Compare)
+	}
 	// Only a new base shows that a copy has the files which its restore points name.
 	if state.isCopy && slices.ContainsFunc(state.entries, func(entry layers.Entry) bool { return entry.Chain.IsClosed }) {
 		s.RecoveryPoint = time.Time{}
@@ -167,12 +176,22 @@ func (a *Archiver) runRound(ctx context.Context, coordinator *Coordinator, polic
 	a.status.LastCreateID = state.lastCreateID
 	failure := r.describeLag(point)
 	a.mutex.Unlock()
+	isUnchanged := state.point != nil && !point.isChangedFrom(state.point) && (!storesLag || failure == nil)
 	switch {
 	case slices.ContainsFunc(point.Entries, func(entry layers.Entry) bool { return entry.Index == "" }):
 		return nil, failure
-	case state.point != nil && !point.isChangedFrom(state.point) && (!storesLag || failure == nil):
+	case isUnchanged && !state.point.mayLackKeys():
 		point.ID = state.point.ID
 		return point, failure
+	}
+	point.FinishedAt = a.log.GetClusterTime()
+	if err := point.waitForKeys(ctx, coordinator.Keys); err != nil {
+		if failure = errors.Join(failure, err); ctx.Err() != nil {
+			return nil, err
+		} else if isUnchanged {
+			point.ID = state.point.ID
+			return point, failure
+		}
 	}
 	if err := a.writePoint(ctx, coordinator, state, point); err != nil {
 		return nil, err
@@ -225,15 +244,27 @@ func (m *Manifest) isChangedFrom(previous *Manifest) bool {
 	})
 }
 
-// writePoint sets the ID of point, which must follow the opening of all its views.
-func (a *Archiver) writePoint(ctx context.Context, coordinator *Coordinator, state *archiveState, point *Manifest) error {
-	point.FinishedAt = a.log.GetClusterTime()
-	point.ID = generatePointID(point.FinishedAt, point.RoundID)
-	archived, err := coordinator.Keys.WaitForArchivedUsers(ctx)
-	if err != nil {
+// waitForKeys sets the ListingChunkCount of a restore point. If it fails, the point is still worth writing, because the
+// live key service has the keys that a restore of lost storage needs.
+func (m *Manifest) waitForKeys(ctx context.Context, keys KeyService) error {
+	ctx, cancel := context.WithTimeout(ctx, keyArchiveTimeout)
+	defer cancel()
+	archived, err := keys.WaitForArchivedUsers(ctx)
+	if m.ListingChunkCount = archived.ListingChunkCount; err != nil {
+		m.ListingChunkCount = new(uint64(unknownListingChunkCount))
 		return fmt.Errorf("the key archive does not hold the keys of the restore point's users: %w", err)
 	}
-	point.ListingChunkCount = archived.ListingChunkCount
+	return nil
+}
+
+// mayLackKeys reports whether waitForKeys has failed.
+func (m *Manifest) mayLackKeys() bool {
+	return m.ListingChunkCount != nil && *m.ListingChunkCount == unknownListingChunkCount
+}
+
+// writePoint sets the ID of point from its FinishedAt, which must follow the opening of all its views.
+func (a *Archiver) writePoint(ctx context.Context, coordinator *Coordinator, state *archiveState, point *Manifest) error {
+	point.ID = generatePointID(point.FinishedAt, point.RoundID)
 	for index := range point.Entries {
 		head := &point.Entries[index].Chain
 		head.SourceID = cmp.Or(head.SourceID, point.ID)

@@ -51,8 +51,10 @@
 //
 // layers.Entry.GetCompleteness is the one definition of the time before which a copy has every write.
 //
-//   - The repository or the key archive is unreachable: That time has no restore points, and the next round catches
-//     up. It first reads back the new files, since a copy of the repository may have been mounted.
+//   - The repository is unreachable: That time has no restore points, and the next round catches up. It first reads
+//     back the new files, since a copy of the repository may have been mounted.
+//   - The key archive lags or is unreachable: Restore points continue, and protect against the loss of storage nodes.
+//     The recovery point in `status` waits for the archive.
 //   - A partition is unavailable, or takes over 20 s: The restore point has its earlier state, and is partial. No
 //     prune deletes the files since then. A new leader of the partition takes over in the next round.
 //   - A user's new chunks are not copied within 10 s (two thirds of the interval if they exceed 256 MiB), or one is

@@ -228,3 +228,30 @@ func TestUndoPointThatLagsIsStoredAsPartial(t *testing.T) {
 		testutil.RequireNoError(u.t, errors.Join(os.Remove(blobPath), os.Rename(blobPath+".saved", blobPath)))
 	})
 }
+
+func TestRestorePointsContinueWithoutTheKeyArchive(t *testing.T) {
+	simulateContinuousBackup(t, func(u *archivedUsers, archivePath string) {
+		ctx := u.t.Context()
+		getStatus := func() client.ContinuousBackupStatus {
+			return *testutil.RequireValue(u.admin.GetStatus(ctx)).Backup.Continuous
+		}
+		testutil.RequireNoError(u.t, os.Mkdir(archivePath+".data", 0o700))
+		testutil.RequireValue(u.admin.SetBackupRepository(ctx, archivePath+".data"))
+		u.waitForRestorePoint()
+		synctest.Wait()
+		testutil.RequireNoError(u.t, errors.Join(os.Rename(archivePath, archivePath+".unmounted"), os.Mkdir(archivePath, 0o700)))
+		testutil.RequireValue(u.admin.CreateUsers(ctx, "unarchived"))
+		outageStart := time.Now()
+		u.writePhotos("0")
+		time.Sleep(time.Minute)
+		status, expected := getStatus(), maps.Clone(u.contents)
+		if status.RecoveryPoint.After(outageStart) || !strings.Contains(status.Error, "key archive") {
+			u.t.Errorf("continuous backup = %+v, expected an error, and a recovery point before %s", status, outageStart)
+		}
+		testutil.RequireNoError(u.t, errors.Join(os.RemoveAll(archivePath), os.Rename(archivePath+".unmounted", archivePath)))
+		u.waitForRestorePoint() // Nothing has changed since the last one.
+		u.writePhotos("0")
+		u.rollBack(status.LastID, false)
+		u.requireContents("after the rollback to the outage", expected)
+	})
+}
