@@ -345,3 +345,18 @@ func TestBlobThatARestoreBringsBackSurvivesAPrune(t *testing.T) {
 		m.checkBackup(m.addPoint())
 	}
 }
+
+// No manifest but those of restore points names the index of a rebase.
+func TestBlobOfABaseWithoutAManifestSurvivesAPrune(t *testing.T) {
+	m := newPointModel(t, 1, 1)
+	photo := recordName{m.users[0], formatKey(1, 0)}
+	m.putRecord(photo, 10, maxUncheckedChunkCount+1)
+	saved := m.items[photo]
+	m.createBase()
+	m.putRecord(photo, 10, 1)
+	m.inspectBackups([]modelBackup{m.addPoint()}, func(inspection Inspection, ctx context.Context, files repository.Repository) (InspectionResult, error) {
+		return pruneFiles(ctx, inspection, files, func(jobID string) (bool, error) { return !strings.HasSuffix(jobID, "P"), nil })
+	})
+	m.setItem(saved.Kind, photo, saved.Record)
+	m.checkBackup(m.addPoint())
+}

@@ -46,7 +46,7 @@ func (n Inspection) listFiles(ctx context.Context, files repository.Repository) 
 // Check finds the files that are missing, archived or have the wrong size. It reads only
 // indexes, catalogs, and the files that VerifyAfterJobID selects.
 func (n Inspection) Check(ctx context.Context, files repository.Repository) (InspectionResult, error) {
-	v, err := n.takeInventory(ctx, files)
+	v, err := n.takeInventory(ctx, files, false)
 	if err != nil {
 		return InspectionResult{}, err
 	}
@@ -98,7 +98,7 @@ func (v *inventory) checkListing(ctx context.Context, files repository.Repositor
 
 // Verify compares every needed file with its digest.
 func (n Inspection) Verify(ctx context.Context, files repository.Repository) (InspectionResult, error) {
-	v, err := n.takeInventory(ctx, files)
+	v, err := n.takeInventory(ctx, files, false)
 	if err != nil {
 		return InspectionResult{}, err
 	}

@@ -33,6 +33,8 @@ type inventory struct {
 	// unknown holds the users for whom damage hides which files are needed.
 	unknown   []wire.Range
 	seenBlobs map[blobKey]bool
+	// isForPrune also includes the blobs of each open chain's base that its deltas have replaced.
+	isForPrune bool
 	// suspectUsers have a record without its blobs in some layer, which a later layer may supersede.
 	suspectUsers map[wire.StorageID]bool
 	result       InspectionResult
@@ -44,8 +46,9 @@ type blobKey struct {
 	jobID string
 }
 
-func (n Inspection) takeInventory(ctx context.Context, files repository.Repository) (*inventory, error) {
+func (n Inspection) takeInventory(ctx context.Context, files repository.Repository, isForPrune bool) (*inventory, error) {
 	v := &inventory{reader: NewReader(files), users: n.Prefix.GetRange(), needed: map[string]*neededFile{}, seenBlobs: map[blobKey]bool{}}
+	v.isForPrune = isForPrune
 	seenEntries := map[Entry]bool{}
 	for age, entries := range n.Backups {
 		entries = slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return seenEntries[entry] })
@@ -88,9 +91,13 @@ func (v *inventory) addEntry(ctx context.Context, entry Entry, isNewest bool) er
 	} else if err != nil {
 		return err
 	}
-	// A later delta may refer to any blob of these, even to one whose record has been deleted and is then restored.
-	if !entry.Chain.IsClosed {
-		if err := v.reader.visitDeltaBlobs(ctx, loaded.listDeltas(), v.users, func(record *item) { v.addBlobs(record, isNewest) }); err != nil {
+	// A later delta may refer to any blob of these or of the base, even to one whose record has been deleted and is then restored.
+	if !entry.Chain.IsClosed && entry.Chain.HasDeltas() {
+		err := v.reader.visitDeltaBlobs(ctx, loaded.listDeltas(), v.users, func(record *item) { v.addBlobs(record, isNewest) })
+		if err == nil && v.isForPrune { // A rebase has no manifest that would keep its blobs.
+			err = v.addCatalog(ctx, loaded.base, isNewest)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -107,6 +114,10 @@ func (v *inventory) addEntry(ctx context.Context, entry Entry, isNewest bool) er
 			file.references = append(file.references, segment)
 		}
 	}
+	return v.addCatalog(ctx, index, isNewest)
+}
+
+func (v *inventory) addCatalog(ctx context.Context, index Index, isNewest bool) error {
 	for next, err := range v.reader.mergeCatalog(ctx, index, v.users) {
 		switch {
 		case err != nil:

@@ -14,7 +14,7 @@ type JobFilter func(jobID string) (isEligible bool, _ error)
 // FindUnneeded sets the Unneeded of its result: the files of the jobs that isEligible accepts which no backup needs. Where damage
 // hides what a backup needs, it names none. Its listing also shows the damage that Check would find.
 func (n Inspection) FindUnneeded(ctx context.Context, files repository.Repository, isEligible JobFilter) (InspectionResult, error) {
-	v, err := n.takeInventory(ctx, files)
+	v, err := n.takeInventory(ctx, files, true)
 	if err != nil {
 		return InspectionResult{}, err
 	}
@@ -30,7 +30,7 @@ func (n Inspection) FindUnneeded(ctx context.Context, files repository.Repositor
 
 // ConfirmUnneeded is FindUnneeded for candidates, which another node has named, in place of a listing.
 func (n Inspection) ConfirmUnneeded(ctx context.Context, files repository.Repository, isEligible JobFilter, candidates []repository.VersionedFile) (InspectionResult, error) {
-	v, err := n.takeInventory(ctx, files)
+	v, err := n.takeInventory(ctx, files, true)
 	if err != nil {
 		return InspectionResult{}, err
 	}
