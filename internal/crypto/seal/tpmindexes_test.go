@@ -61,3 +61,20 @@ func TestNVIndexOfAnotherProgramIsNotOverwritten(t *testing.T) {
 	_, err := seal.OpenTPM(emulator.SocketPath)
 	testutil.RequireError(t, err, wire.ErrConflict)
 }
+
+func TestKeysOfKilledProcessesDoNotExhaustTheEmulator(t *testing.T) {
+	emulator := sealtest.StartEmulator(t)
+	tpm := testutil.RequireValue(linuxudstpm.Open(emulator.SocketPath))
+	t.Cleanup(func() { tpm.Close() })
+	createKey := func() error {
+		_, err := tpm2.CreatePrimary{PrimaryHandle: tpm2.TPMRHEndorsement, InPublic: tpm2.New2B(tpm2.ECCEKTemplate)}.Execute(tpm)
+		return err
+	}
+	err := createKey()
+	for err == nil {
+		err = createKey()
+	}
+	testutil.RequireError(t, err, tpm2.TPMRCObjectMemory)
+	testutil.RequireNoError(t, testutil.RequireValue(seal.OpenTPM(emulator.SocketPath)).Close())
+	testutil.RequireNoError(t, createKey())
+}

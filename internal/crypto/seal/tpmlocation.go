@@ -50,7 +50,13 @@ func (d *tpmDevice) readChecksums() (checksums slotChecksums, err error) {
 // readEndorsementKeyName identifies the TPM. TPM2_Clear keeps the endorsement seed.
 func (d *tpmDevice) readEndorsementKeyName() (name []byte, err error) {
 	err = d.execute(func() error {
-		created, err := tpm2.CreatePrimary{PrimaryHandle: tpm2.TPMRHEndorsement, InPublic: tpm2.New2B(tpm2.ECCEKTemplate)}.Execute(d.tpm)
+		creation := tpm2.CreatePrimary{PrimaryHandle: tpm2.TPMRHEndorsement, InPublic: tpm2.New2B(tpm2.ECCEKTemplate)}
+		created, err := creation.Execute(d.tpm)
+		if errors.Is(err, tpm2.TPMRCObjectMemory) {
+			if err = d.flushTransientObjects(); err == nil {
+				created, err = creation.Execute(d.tpm)
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -59,4 +65,19 @@ func (d *tpmDevice) readEndorsementKeyName() (name []byte, err error) {
 		return err
 	})
 	return name, err
+}
+
+// flushTransientObjects frees the keys of processes that were killed in readEndorsementKeyName. An emulator
+// has no resource manager that would, and the lock on its socket excludes other stores.
+func (d *tpmDevice) flushTransientObjects() error {
+	const maxHandleCount = 64
+	listed, err := tpm2.GetCapability{Capability: tpm2.TPMCapHandles, Property: uint32(tpm2.TPMHTTransient) << 24, PropertyCount: maxHandleCount}.Execute(d.tpm)
+	if err != nil {
+		return err
+	}
+	handles, err := listed.CapabilityData.Data.Handles()
+	for index := 0; err == nil && index < len(handles.Handle); index++ {
+		_, err = tpm2.FlushContext{FlushHandle: handles.Handle[index]}.Execute(d.tpm)
+	}
+	return err
 }
