@@ -12,6 +12,16 @@ When a partition does not take a hold, the leader commits `RestrictUsers`. Gatew
 `TestGatewaysRestrictAUserWhoseHoldIsPending`. `TestHoldThatMissedItsPartitionKeepsTheFirstDeletion` runs the race on real processes, and can pass by chance without the fix.
 
 ## Cost
-A new command and user state in cluster version 4. Reads of the user get 503 too. While a hold is shown as pending, a deletion during the first attempt of 5 s can still precede it. [The partition's own expiry](DISK-41-lost-hold.md) no longer can.
+A new command and user state in cluster version 4. Reads of the user get 503 too. [The partition's own expiry](DISK-41-lost-hold.md) waits for a pending hold too.
 
-**Expected failure.** `TestKnownIssueDeletionPrecedesAListedHold` in test/simulation shows what remains.
+## A hold that was listed during the first attempt
+
+The leader restricted the user only after its first attempt of 5 s. Meanwhile schedules and events showed the hold, and a deletion that was sent afterwards destroyed the version.
+
+**Fix.** Every reply that shows a pending hold first waits up to 1 s for the partition. It then commits `RestrictUsers` for all holds that are as old, and waits until each gateway has applied that or lost its lease.
+A healthy partition confirms within milliseconds, so no transfer is aborted. The replies to a cancellation or release also called a pending hold confirmed, and no longer do.
+
+**Test.** `TestNoDeletionPrecedesAHoldThatAReplyHasShown`.
+
+**Cost.** The first such reply takes up to 1 s longer. If a gateway is cut off as well, those replies get 503 until its lease ends or the partition has the hold.
+A deletion that overlaps the request for a hold can still come first, as with any two concurrent requests, but no reply has shown the hold by then.

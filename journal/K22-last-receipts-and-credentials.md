@@ -12,4 +12,6 @@
 
 **Cost.** One write of the archive before the first receipt of a round, and before each new credential; at most 5.5 s if the copies hang. It was not measured.
 
-**What remains.** The exception still holds while the copies that a recovery reads were failing. The last events can still be lost.
+**What remains.** The exception still holds while the copies that a recovery reads were failing.
+
+**Events** now wait in the same way, before they are listed and before a gateway acknowledges their request (`TestRecoveryKeepsTheLastAcknowledgedOrListedEvent`). That costs one write of the archive for each page and each administrative change.

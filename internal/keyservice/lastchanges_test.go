@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -41,4 +42,30 @@ func TestRecoveryKeepsTheLastReceiptAndAccessKey(t *testing.T) {
 			t.Errorf("access keys after the recovery = %+v, expected %s", keys, key.ID)
 		}
 	})
+}
+
+func TestRecoveryKeepsTheLastAcknowledgedOrListedEvent(t *testing.T) {
+	for name, isListed := range map[string]bool{"acknowledged": false, "listed": true} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
+				c, event := startMirroredCluster(t, 3), keyapi.Event{Type: adminapi.EventTokenCreated}
+				c.stopNodes(c.nodes...)
+				leader := c.startLeaderTerm()
+				listEvents := func() []adminapi.Event { return testutil.RequireValue(c.client.ListEvents(c.ctx, "", 0)).Events }
+				if isListed {
+					testutil.RequireNoError(t, leader.logic.RecordEvent(c.ctx, event))
+					listEvents()
+				} else {
+					testutil.RequireNoError(t, c.client.RecordEvent(c.ctx, event))
+				}
+				c.instrumentNode = nil
+				c.loseKeyDirectories()
+				testutil.RequireValue(c.recoverAll(RecoveryConfig{}))
+				c.startNodes(c.nodes...)
+				if events := listEvents(); !slices.ContainsFunc(events, func(listed adminapi.Event) bool { return listed.Type == event.Type }) {
+					t.Errorf("events after the recovery = %+v, expected %s", events, event.Type)
+				}
+			})
+		})
+	}
 }

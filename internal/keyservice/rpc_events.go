@@ -22,8 +22,12 @@ var archivedEventTypes = []string{
 
 func (c leaderCall) recordEvent(event keyapi.Event) (struct{}, error) {
 	err := c.logic.RecordEvent(c.ctx, event)
-	if err == nil && slices.Contains(archivedEventTypes, event.Type) {
+	switch {
+	case err != nil:
+	case slices.Contains(archivedEventTypes, event.Type):
 		err = c.waitUntilChangeIsArchived()
+	case c.peer.Role == wire.RoleGateway:
+		c.archiver.waitForWorkingCopies(c.ctx, c.state.View().Mark.Sequence)
 	}
 	return struct{}{}, err
 }

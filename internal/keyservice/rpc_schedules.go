@@ -44,7 +44,7 @@ func (n *node) registerScheduleHandlers() {
 	// onLeader stores the error of the handler.
 	handleJSON(n, keyapi.MethodCommitOutcome, gateways, func(_ leaderCall, refusal wire.Refusal) (struct{}, error) { return struct{}{}, refusal.Err() })
 	handleWithReferences(n, exchange, keyapi.MethodListSchedules, func(c leaderCall, query keyapi.ScheduleQuery) (keyapi.SchedulePage, error) {
-		page, err := c.logic.ListSchedules(query)
+		page, err := c.logic.ListSchedules(c.ctx, query)
 		return page, cmp.Or(err, c.logic.CheckHistory())
 	})
 	handleJSON(n, keyapi.MethodListHeld, wire.RoleKey, func(c leaderCall, cursor string) (keyapi.HeldPage, error) {
@@ -64,7 +64,7 @@ func (n *node) registerScheduleHandlers() {
 
 // getSchedules needs a current history unless every erasure has started, since only a tombstone is permanent.
 func (c leaderCall) getSchedules(userIDs []string) (keyapi.SchedulePage, error) {
-	page, err := c.logic.GetSchedules(userIDs)
+	page, err := c.logic.GetSchedules(c.ctx, userIDs)
 	if err == nil && slices.ContainsFunc(page.Schedules, func(schedule keyapi.Schedule) bool { return !schedule.State.HasStarted() }) {
 		err = c.logic.CheckHistory()
 	}
@@ -78,7 +78,10 @@ func (c leaderCall) submitErasures(submission keyapi.ErasureSubmission) ([]admin
 
 func (c leaderCall) listEvents(query keyapi.EventQuery) (adminapi.EventsResponse, error) {
 	for deadline := time.Now().Add(min(query.Wait, keyapi.MaxReceiptWait)); ; {
-		page, err := c.logic.ListEvents(query.Cursor)
+		page, err := c.logic.ListEvents(c.ctx, query.Cursor)
+		if err == nil && len(page.Events) > 0 {
+			c.archiver.waitForWorkingCopies(c.ctx, c.state.View().Mark.Sequence)
+		}
 		if err != nil || len(page.Events) > 0 || time.Now().After(deadline) || !waitForEvent(c.ctx, eventPollInterval, nil) {
 			return page, err
 		}

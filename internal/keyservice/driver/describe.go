@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"cmp"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -103,7 +105,7 @@ func (t *Term) DescribeErasure(subject wire.Subject) (adminapi.Erasure, error) {
 }
 
 // GetSchedules answers keyclient.Client.GetSchedules.
-func (t *Term) GetSchedules(userIDs []string) (page keyapi.SchedulePage, err error) {
+func (t *Term) GetSchedules(ctx context.Context, userIDs []string) (page keyapi.SchedulePage, err error) {
 	if err := keyapi.ValidateUserIDs(userIDs...); err != nil {
 		return page, err
 	}
@@ -118,7 +120,7 @@ func (t *Term) GetSchedules(userIDs []string) (page keyapi.SchedulePage, err err
 	for subjects := t.Unlocked.DeriveSubjects(userIDs); ; {
 		var fittingCount int
 		if page.Schedules, fittingCount, err = t.describeSchedules(subjects, maxBytes); err != nil || fittingCount == len(subjects) {
-			return page, err
+			return page, cmp.Or(err, t.enforceListedHolds(ctx, page))
 		}
 		subjects = subjects[:fittingCount]
 	}
@@ -166,7 +168,7 @@ func visitPage(listRecords recordLister, cursor string, visit func(*state.Subjec
 }
 
 // ListSchedules answers keyclient.Client.ListSchedules.
-func (t *Term) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.SchedulePage, err error) {
+func (t *Term) ListSchedules(ctx context.Context, query keyapi.ScheduleQuery) (page keyapi.SchedulePage, err error) {
 	var selected []state.SubjectSchedule
 	page.Cursor, err = visitPage(t.State.ListActiveSchedules, query.Cursor, func(listed *state.SubjectSchedule) bool {
 		isSelected := (query.ListsHolds && listed.IsHeld()) || (!query.ListsHolds && listed.IsScheduled())
@@ -182,7 +184,7 @@ func (t *Term) ListSchedules(query keyapi.ScheduleQuery) (page keyapi.SchedulePa
 			page.Schedules[index].Existed, err = t.State.Tree().Contains(subject)
 		}
 	}
-	return page, err
+	return page, cmp.Or(err, t.enforceListedHolds(ctx, page))
 }
 
 // ListHeld answers keyclient.Client.ListHeld. The position is read first, so any later

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -35,7 +36,7 @@ func (t *Term) RecordEvent(ctx context.Context, event keyapi.Event) error {
 }
 
 // ListEvents returns the next page of events, which is empty only at the end of the log.
-func (t *Term) ListEvents(cursor string) (page adminapi.EventsResponse, err error) {
+func (t *Term) ListEvents(ctx context.Context, cursor string) (page adminapi.EventsResponse, err error) {
 	after, err := events.ParseCursor(cursor)
 	if err != nil {
 		return page, err
@@ -46,6 +47,7 @@ func (t *Term) ListEvents(cursor string) (page adminapi.EventsResponse, err erro
 		listed, after, err = t.State.ListEvents(after, maxEventPageCount)
 	}
 	page = adminapi.EventsResponse{Events: make([]adminapi.Event, len(listed)), Cursor: after.String()}
+	var heldSubjects []wire.Subject
 	for index, pageBytes := 0, 0; index < len(listed) && err == nil; index++ {
 		event, described := listed[index], &page.Events[index]
 		*described = adminapi.Event{
@@ -56,11 +58,14 @@ func (t *Term) ListEvents(cursor string) (page adminapi.EventsResponse, err erro
 			described.Subject, described.DueAt = hex.EncodeToString(entry.Subject[:]), convertTime(entry.DueAtMillis)
 			described.ReferenceHash = hex.EncodeToString(entry.Reference.Hash)
 			err = t.openReferences(entry.Subject, sealedReference{entry.Reference, &described.Reference})
+			if event.Type == adminapi.EventHoldSet && t.State.View().Schedules.UnconfirmedHoldCount > 0 {
+				heldSubjects = append(heldSubjects, entry.Subject)
+			}
 		}
 		if pageBytes += estimateEventBytes(described); pageBytes > maxPageBytes {
 			page.Events, page.Cursor = page.Events[:index+1], described.Cursor
 			break
 		}
 	}
-	return page, err
+	return page, cmp.Or(err, t.enforceHolds(ctx, heldSubjects))
 }

@@ -53,7 +53,13 @@ func (t *Term) ChangeHolds(ctx context.Context, request keyapi.HoldChange) (page
 	if err != nil {
 		return page, qualifyFailure(err, outcome)
 	}
-	return t.describeOutcome(change, outcome, true)
+	if page, err = t.describeOutcome(change, outcome, true); err != nil || !request.IsHeld {
+		return page, cmp.Or(err, t.enforceListedHolds(ctx, page))
+	}
+	for index := range page.Schedules {
+		page.Schedules[index].IsHoldPending = false // The partitions have confirmed the holds since the command.
+	}
+	return page, nil
 }
 
 // holdUpdate lists users whose partitions must learn whether they are held.

@@ -53,7 +53,6 @@ func (t *Term) describeOutcome(change state.ScheduleChange, outcome state.Schedu
 			page.AbridgedCount++
 		}
 		described.CancelledOtherKeys = slices.ContainsFunc(dropped, func(request schedule.Request) bool { return request.AccessKeyID != change.Actor.AccessKeyID })
-		described.IsHoldPending = false // ChangeHolds answers only once the partitions have the change.
 		described.Existed, described.ReferenceHash = len(target.StorageID) > 0, hex.EncodeToString(target.Reference.Hash)
 		if record.IsStarted {
 			_, err = t.applyTombstone(record.Subject, &described.Erasure)
@@ -145,5 +144,5 @@ func (t *Term) CancelErasures(ctx context.Context, cancellation keyapi.Cancellat
 	}
 	page, err = t.describeOutcome(change, outcome, !coversAllUsers)
 	page.Cursor = cursor
-	return page, err
+	return page, cmp.Or(err, t.enforceListedHolds(ctx, page))
 }

@@ -49,6 +49,8 @@ type Term struct {
 
 	// retriedHoldPosition is the maxPosition of the last confirmHolds.
 	retriedHoldPosition uint64
+	// holdRestriction is nil until a reply has needed one.
+	holdRestriction atomic.Pointer[holdRestriction]
 
 	storeCopies   copyTable
 	gatewayClocks clustertime.Table
