@@ -10,7 +10,7 @@
 
 - Key nodes are observers. They refuse no partition, because that would block receipts.
 - Each replica asks the key leader which fences and holds its range may lack, and a leader commits the missing ones. It does so at its start, every hour, before an expiry, and after 5 s without a leader. The answer has the pending holds, and the pending fences older than 6 hours.
-- An election that a rollback may have escaped skips terms. After one, the answer also has all confirmed holds and releases, and the leader reads the list of erased users in the background.
+- An election that a rollback may have escaped skips terms. After one, the answer also has all confirmed holds and releases, and the leader reads the erased users of its range in the background.
 - A new leader refuses gateways for up to 3 s meanwhile. Without an answer since its start, or for 5 hours, it refuses them until it has one. A receipt passes over a fence only after 12 hours, so no partition serves that user afterwards.
 
 A node used to learn the cluster version by polling its map every 100 ms, so a starting replica could skip every check that depends on it, also the query of the gateways. It now learns the version with the map. The first form of that change started every node at the newest version, which the rolling upgrade tests showed (`TestWatcherStartsAtTheInitialVersion`).
@@ -23,6 +23,6 @@ A node used to learn the cluster version by polling its map every 100 ms, so a s
 
 **Tests.** The five in internal/storage/partition/userstates_test.go fail without the fix, which also reproduces K17 and the expiry of ERASE-12 in one process. `TestPartitionIsToldOfTheFencesAndHoldsThatItMayLack` covers the key leader's answer.
 
-**Cost.** One call to the key leader for each replica at its start and every hour, and one for each search that finds expired records. After a skip of terms, each affected node reads the whole list of erased users once; that was not measured at scale. A storage node that cannot reach the key service for 5 hours refuses gateways, whose own leases end after at most one.
+**Cost.** One call to the key leader for each replica at its start and every hour, and one for each search that finds expired records. After a skip of terms, each affected leader reads [the erased users of its range](K54-work-that-grows-with-the-cluster.md) once. A storage node that cannot reach the key service for 5 hours refuses gateways, whose own leases end after at most one.
 
 **Limits.** A deletion that commits while the request for a hold is still unanswered precedes that hold. If the key service is down during the 3 s after an escaped rollback, a deletion can precede the repair.

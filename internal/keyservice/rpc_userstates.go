@@ -43,6 +43,9 @@ func (l *userStateLister) getCurrentStates(scan func() (keyapi.UserStatePage, er
 
 // listUserStates needs no root key, because a restarted partition serves nobody until it has the answer.
 func (c leaderCall) listUserStates(query keyapi.UserStateQuery) (keyapi.UserStatePage, error) {
+	if query.ListsAllFences {
+		return c.listAllFences(query.Users)
+	}
 	lister, listHolds := &c.pendingUserStates, c.listPendingHolds
 	if query.IncludesConfirmedHolds {
 		lister, listHolds = &c.allUserStates, c.listAllHolds
@@ -62,6 +65,14 @@ func (c leaderCall) listUserStates(query keyapi.UserStateQuery) (keyapi.UserStat
 	}
 	for _, list := range lists {
 		*list = selectUsers(*list, query.Users)
+	}
+	return page, err
+}
+
+// listAllFences reads only the index of users, so its cost does not grow with the erasures of other partitions.
+func (c leaderCall) listAllFences(users wire.Range) (page keyapi.UserStatePage, err error) {
+	if page.Fenced, err = c.state.ListErased(users, maxListedUserCount+1); len(page.Fenced) > maxListedUserCount {
+		page.Fenced, page.Next = page.Fenced[:maxListedUserCount], page.Fenced[maxListedUserCount]
 	}
 	return page, err
 }
@@ -106,7 +117,8 @@ func (c leaderCall) listAllHolds(states *keyapi.UserStatePage) error {
 // listOldFences reads only the oldest pending erasures, so a wave of new ones costs nothing.
 func (c leaderCall) listOldFences(states *keyapi.UserStatePage) error {
 	maxRequestMillis := c.Endpoint.GetClock().Now().Add(-keyapi.ListedFenceAge).UnixMilli()
-	for sequence, limit := uint64(0), 1; ; limit = min(2*limit, keyapi.MaxBatchUserCount) {
+	sequence, err := c.findFirstPending()
+	for limit := 1; err == nil; limit = min(2*limit, keyapi.MaxBatchUserCount) {
 		erasures, err := c.state.ListPending(sequence, limit)
 		if err != nil || len(erasures) == 0 {
 			return err
@@ -120,4 +132,20 @@ func (c leaderCall) listOldFences(states *keyapi.UserStatePage) error {
 			}
 		}
 	}
+	return err
+}
+
+// findFirstPending continues from its last result. A scan from zero would pass the deleted record of each completed
+// erasure that no compaction has dropped, and a wave leaves millions.
+func (t *term) findFirstPending() (uint64, error) {
+	sequence := t.state.View().RequestCount
+	erasures, err := t.state.ListPending(t.firstPendingSequence.Load(), 1)
+	if err != nil {
+		return 0, err
+	}
+	if len(erasures) > 0 {
+		sequence = erasures[0].Sequence
+	}
+	t.firstPendingSequence.raise(sequence)
+	return sequence, nil
 }

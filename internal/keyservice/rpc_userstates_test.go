@@ -43,11 +43,15 @@ func TestPartitionIsToldOfTheFencesAndHoldsThatItMayLack(t *testing.T) {
 		expectPage(keyapi.UserStateQuery{}, nil, keyapi.StorageIDs{pending}, nil)
 		expectPage(keyapi.UserStateQuery{Users: wire.Range{End: pending}}, nil, nil, nil)
 		expectPage(keyapi.UserStateQuery{IncludesConfirmedHolds: true}, nil, keyapi.StorageIDs{confirmed, pending}, keyapi.StorageIDs{released})
+		expectPage(keyapi.UserStateQuery{ListsAllFences: true, Users: wire.Range{Start: erased}}, keyapi.StorageIDs{erased}, nil, nil)
+		expectPage(keyapi.UserStateQuery{ListsAllFences: true, Users: wire.Range{End: erased}}, nil, nil, nil)
 
 		c.stopNodes(c.nodes...)
 		time.Sleep(keyapi.ListedFenceAge)
 		c.ctx = newTestContext(t)
 		c.startNodes(c.nodes...)
-		expectPage(keyapi.UserStateQuery{}, keyapi.StorageIDs{erased}, keyapi.StorageIDs{pending}, nil)
+		for range 2 { // The second scan starts at the result of the first.
+			expectPage(keyapi.UserStateQuery{}, keyapi.StorageIDs{erased}, keyapi.StorageIDs{pending}, nil)
+		}
 	})
 }

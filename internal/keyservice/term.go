@@ -46,6 +46,8 @@ type term struct {
 	authorityFile                    authorityFile
 	userIndexBuilder                 singleflight.Group
 	pendingUserStates, allUserStates userStateLister
+	// No erasure before firstPendingSequence is pending.
+	firstPendingSequence atomicMaximum
 }
 
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {

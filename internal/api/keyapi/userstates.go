@@ -15,6 +15,8 @@ type UserStateQuery struct {
 	Users wire.Range `json:"users"`
 	// IncludesConfirmedHolds also lists the holds and releases that the partition has acknowledged.
 	IncludesConfirmedHolds bool `json:"includes_confirmed_holds,omitempty"`
+	// ListsAllFences lists every erased user of the range instead, and no hold.
+	ListsAllFences bool `json:"lists_all_fences,omitempty"`
 }
 
 // UserStatePage answers a UserStateQuery for the users below Next.

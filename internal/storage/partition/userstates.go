@@ -22,7 +22,6 @@ const (
 // UserStateSource is keyclient.Client.
 type UserStateSource interface {
 	ListUserStates(ctx context.Context, query keyapi.UserStateQuery) (keyapi.UserStatePage, error)
-	ListErased(ctx context.Context, after keyapi.FeedPosition) (keyapi.ErasedPage, error)
 }
 
 func (s *Server) canListUserStates() bool {
@@ -71,22 +70,25 @@ func (r *replica) runDueComparison() {
 
 // compareUserStates returns nil once the replica has every fence and hold that the key service lists for its range.
 func (r *replica) compareUserStates() error {
-	ctx, cancel := context.WithTimeout(r.ctx, userStateTimeout)
-	defer cancel()
-	startedAt := time.Now()
+	startedAt, includesConfirmedHolds := time.Now(), r.userStates.getProgress().mayLackConfirmedHolds
+	err := r.fetchUserStates(keyapi.UserStateQuery{IncludesConfirmedHolds: includesConfirmedHolds})
+	if err == nil {
+		r.userStates.recordComparison(startedAt, includesConfirmedHolds)
+	}
+	return err
+}
+
+// fetchUserStates commits each page of query for the replica's range.
+func (r *replica) fetchUserStates(query keyapi.UserStateQuery) error {
 	descriptor, _ := r.partition.GetDescriptor()
-	query := keyapi.UserStateQuery{Users: descriptor.Range, IncludesConfirmedHolds: r.userStates.getProgress().mayLackConfirmedHolds}
-	for {
+	for query.Users = descriptor.Range; ; {
+		ctx, cancel := context.WithTimeout(r.ctx, userStateTimeout)
 		page, err := r.server.config.UserStates.ListUserStates(ctx, query)
-		if err == nil {
+		if cancel(); err == nil {
 			err = r.commitUserStates(page)
 		}
-		if err != nil {
+		if query.Users.Start = page.Next; err != nil || page.Next == (wire.StorageID{}) {
 			return err
-		}
-		if query.Users.Start = page.Next; page.Next == (wire.StorageID{}) {
-			r.userStates.recordComparison(startedAt, query.IncludesConfirmedHolds)
-			return nil
 		}
 	}
 }
@@ -117,24 +119,14 @@ func (r *replica) commitUserStates(page keyapi.UserStatePage) error {
 	return nil
 }
 
-// reapplyFences reads the list of all erased users once for all leaders that may have lost an acknowledged fence.
+// reapplyFences reads the erased users of each partition whose leader may have lost an acknowledged fence.
 func (s *Server) reapplyFences(now time.Time) {
-	replicas := slices.DeleteFunc(s.listRunningReplicas(), func(r *replica) bool {
-		return !r.isLeader.Load() || !r.userStates.getProgress().mayLackConfirmedFences
-	})
-	for position := keyapi.FeedPosition(0); len(replicas) > 0 && s.canListUserStates(); {
-		ctx, cancel := context.WithTimeout(s.ctx, userStateTimeout)
-		page, err := s.config.UserStates.ListErased(ctx, position)
-		if cancel(); err != nil {
-			return
+	for _, r := range s.listRunningReplicas() {
+		if !r.isLeader.Load() || !r.userStates.getProgress().mayLackConfirmedFences || !s.canListUserStates() {
+			continue
 		}
-		position = page.Next
-		replicas = slices.DeleteFunc(replicas, func(r *replica) bool {
-			if len(page.StorageIDs) == 0 {
-				r.userStates.recordFenceScan(now)
-				return true
-			}
-			return r.commitUserStates(keyapi.UserStatePage{Fenced: page.StorageIDs}) != nil
-		})
+		if r.fetchUserStates(keyapi.UserStateQuery{ListsAllFences: true}) == nil { // The next period repeats a failed fetch.
+			r.userStates.recordFenceScan(now)
+		}
 	}
 }

@@ -37,16 +37,13 @@ func (k *fakeKeyService) ListUserStates(_ context.Context, query keyapi.UserStat
 	if page.Sequence = 1; query.IncludesConfirmedHolds {
 		page.Held = append(page.Held, k.confirmedHolds...)
 	}
+	if query.ListsAllFences {
+		page = keyapi.UserStatePage{Fenced: k.erased}
+	}
 	if k.isDown {
 		return keyapi.UserStatePage{}, wire.ErrUnavailable
 	}
 	return page, nil
-}
-
-func (k *fakeKeyService) ListErased(_ context.Context, after keyapi.FeedPosition) (keyapi.ErasedPage, error) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return keyapi.ErasedPage{StorageIDs: k.erased[after:], Next: keyapi.FeedPosition(len(k.erased))}, nil
 }
 
 func newClusterWithKeyService(t *testing.T) (*testCluster, *fakeKeyService) {
