@@ -63,6 +63,8 @@ The other changes have deterministic tests, and none was measured at full size.
 
 ## What remains
 
+[Release 0.7.0](K54-work-that-grows-with-the-cluster.md) narrows the first two points.
+
 - No large base completes while leaders change more often than every three minutes. The segments then grow, and with them the time of a recovery.
 - A mirror that is silent for over 5 s during its base starts that again, and one that is 50 s behind needs a base.
 - In an outage, three new mirrors take at least a minute at this size, in which sign-ups get 503.

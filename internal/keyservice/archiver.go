@@ -89,8 +89,10 @@ func (a *archiver) run() {
 		a.advanced.Broadcast()
 		return
 	}
+	followsFailure := false
 	a.term.retryUntilDone("write key archive", func() error {
-		err := a.writeArchive()
+		err := a.writeArchive(followsFailure)
+		followsFailure = true
 		a.term.logic.SetArchivedSequence(0)
 		a.writer.Store(nil)
 		a.updateStatus(func() { a.lastError, a.isCompared = err, true })
@@ -99,11 +101,11 @@ func (a *archiver) run() {
 }
 
 // writeArchive writes segments and bases until one fails or the term ends.
-func (a *archiver) writeArchive() error {
+func (a *archiver) writeArchive(followsFailure bool) error {
 	ctx, fail := context.WithCancelCause(a.term.ctx)
 	defer fail(nil)
 	source := a.term.newArchiveSource()
-	source.HasArchive = a.hadArchive
+	source.HasArchive, source.FollowsFailure = a.hadArchive, followsFailure
 	writer, err := a.term.archive.OpenWriter(ctx, source)
 	if errors.Is(err, archive.ErrDiverged) {
 		err = errors.Join(err, a.recordConflict(ctx, err))

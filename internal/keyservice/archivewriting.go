@@ -142,7 +142,7 @@ func (t *term) paceBase(ctx context.Context, writer *archive.Writer, partBytes i
 		<-t.basePacingSlot
 	case <-ctx.Done():
 	}
-	isSpareCopy := writer.IsMirror() && !t.archiver.isFailing()
+	isSpareCopy := writer.IsMirror() && !t.archiver.isFailing() && !writer.IsOverdue()
 	if isSpareCopy || (!isBehind && writer.IsContiguous() && writer.CheckHealth() == nil) {
 		waitForEvent(ctx, max(time.Duration(partBytes)*time.Second/rebaseBytesPerSecond-time.Since(startedAt), 0), nil)
 	}

@@ -147,7 +147,7 @@ func TestMirrorWriterOutlastsAMissedPing(t *testing.T) {
 		network := transporttest.NewNetwork(t)
 		keyNode, storageNode := network.AddEndpoint("key", wire.RoleKey), network.AddEndpoint("storage", wire.RoleStorage)
 		keymirror.Serve(storageNode, vfs.Default, t.TempDir())
-		files := mirrors.NewWriterClient(keyNode, storageNode.ID())
+		files := mirrors.NewWriterClient(keyNode, storageNode.ID(), func() bool { return false })
 		testutil.RequireNoError(t, files.Put(t.Context(), "first", nil))
 		time.AfterFunc(2*time.Second, network.PauseConnections())
 		if err := mirrors.NewClient(keyNode, storageNode.ID()).Put(t.Context(), "second", nil); !transport.IsPingTimeout(err) {

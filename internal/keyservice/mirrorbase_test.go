@@ -3,6 +3,7 @@ package keyservice
 import (
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -92,5 +93,45 @@ func TestMirrorsThatWereEmptiedBetweenTwoWritesDoNotPreventARecovery(t *testing.
 		}
 		c.recoverAfterUnarchivedCommand(faults, 2*time.Second)
 		c.requireLive("halina", storageID)
+	})
+}
+
+// slowBaseFilesystem delays each part of a base, and records the parts' names.
+type slowBaseFilesystem struct {
+	vfs.FS
+	partNames sync.Map
+}
+
+func (f *slowBaseFilesystem) Rename(oldPath, newPath string) error {
+	if name := f.PathBase(newPath); strings.HasPrefix(name, "base-") {
+		f.partNames.Store(name, true)
+		time.Sleep(2 * time.Second)
+	}
+	return f.FS.Rename(oldPath, newPath)
+}
+
+func (f *slowBaseFilesystem) countParts() (count int) {
+	for range f.partNames.Range {
+		count++
+	}
+	return count
+}
+
+func TestSilentMirrorKeepsItsUnfinishedBase(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c, filesystem := startMirroredCluster(t, 3), &slowBaseFilesystem{FS: vfs.Default}
+		time.Sleep(maxTailCheckAge)
+		silent := c.mirrors[0]
+		stopMirrors(silent)
+		silent.endpoint = c.network.AddEndpoint(silent.name, wire.RoleStorage)
+		keymirror.Serve(silent.endpoint, filesystem, t.TempDir())
+		testutil.WaitUntil(t, testTimeout, "the base has started", func() bool { return filesystem.countParts() > 0 })
+		c.network.Isolate(silent.endpoint.ID())
+		c.createUser("halina") // Another base would have another name.
+		time.Sleep(20 * time.Second)
+		c.network.Heal()
+		if c.waitForMirrors(); filesystem.countParts() != 1 {
+			t.Errorf("the mirror got %d bases, expected 1", filesystem.countParts())
+		}
 	})
 }

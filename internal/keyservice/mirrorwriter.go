@@ -42,7 +42,7 @@ func (s *mirrorSet) openMirror(node wire.NodeID) archive.Archive {
 func (s *mirrorSet) startWriter(node wire.NodeID) *mirrorWriter {
 	ctx, stop := context.WithCancel(context.WithoutCancel(s.term.ctx))
 	w := &mirrorWriter{set: s, node: node, stop: stop}
-	w.archive = archive.Archive{Repository: mirrors.NewWriterClient(s.term.Endpoint, node), Cluster: s.term.Settings.ClusterID}
+	w.archive = archive.Archive{Repository: mirrors.NewWriterClient(s.term.Endpoint, node, w.isWritingBase), Cluster: s.term.Settings.ClusterID}
 	w.checkedAt.Store(new(time.Now()))
 	w.writtenAt.Store(new(time.Now()))
 	context.AfterFunc(s.term.ctx, w.finishRequestedWrites)
@@ -73,6 +73,11 @@ func (w *mirrorWriter) getSequence() uint64 {
 		return writer.GetArchivedSequence()
 	}
 	return 0
+}
+
+func (w *mirrorWriter) isWritingBase() bool {
+	writer := w.writer.Load()
+	return writer != nil && writer.IsWritingBase()
 }
 
 // getIdleTime returns for how long the mirror has failed or not answered.
@@ -116,7 +121,7 @@ func (w *mirrorWriter) openWriter(ctx context.Context) (*archive.Writer, error) 
 		return nil, err
 	}
 	source := w.set.newArchiveSource()
-	source.GetRepositorySequence = t.logic.GetArchivedSequence
+	source.GetRepositorySequence, source.FollowsFailure = t.logic.GetArchivedSequence, w.lastError.Load() != nil
 	writer, err := w.archive.OpenWriter(ctx, source)
 	if err != nil {
 		return nil, w.set.reportDivergence(err)

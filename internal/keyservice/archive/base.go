@@ -30,6 +30,9 @@ const (
 	// A failure or an election discards an unfinished base. One that only these limits demand therefore waits
 	// until its Writer has lasted for about half the time that it will take: 60 s for 4 GB.
 	rebaseDelayPerByte = 15 * time.Nanosecond
+	// If terms are too short for that, the segments reach overdueFactor times their limit. The next
+	// leader then starts at once and at full speed.
+	overdueFactor = 1.5
 )
 
 const (
@@ -49,14 +52,28 @@ func (w *Writer) NeedsBase() bool {
 	if expected := w.source.getSignersHash(view); expected != w.signersHash && expected != view.Archive.SignersHash && expected != (receipt.Hash{}) {
 		return true
 	}
+	exceedsLimits := w.segmentCount > maxSegmentCount || w.segmentBytes > w.getSegmentLimitBytes()
+	return !w.isContiguous() || w.hasOutdatedSigner() || w.isDamaged || w.isConfirming || (w.isOverdue && !w.source.FollowsFailure) ||
+		(exceedsLimits && time.Since(w.openedAt) >= time.Duration(w.baseBytes)*rebaseDelayPerByte)
+}
+
+func (w *Writer) getSegmentLimitBytes() int64 {
 	ratio := maxSegmentToBaseRatio
 	if w.source.IsMirror {
 		ratio = maxMirrorSegmentToBaseRatio
 	}
-	exceedsLimits := w.segmentCount > maxSegmentCount || w.segmentBytes > max(minRebaseBytes, int64(ratio*float64(w.baseBytes)))
-	return !w.isContiguous() || w.hasOutdatedSigner() || w.isDamaged || w.isConfirming ||
-		(exceedsLimits && time.Since(w.openedAt) >= time.Duration(w.baseBytes)*rebaseDelayPerByte)
+	return max(minRebaseBytes, int64(ratio*float64(w.baseBytes)))
 }
+
+// IsOverdue reports whether the next base must not be slowed down, because earlier leaders have not completed theirs.
+func (w *Writer) IsOverdue() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isOverdue
+}
+
+// IsWritingBase reports whether WriteBase is running.
+func (w *Writer) IsWritingBase() bool { return w.isWritingBase.Load() }
 
 func (w *Writer) getSegmentBytes() int64 {
 	w.mutex.Lock()
@@ -68,6 +85,8 @@ func (w *Writer) getSegmentBytes() int64 {
 // that it replaces, if the repository allows that. It calls pace for each part. isBehind means that
 // the segments that a recovery would replay after this base grow too fast.
 func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace func(partBytes int, isBehind bool)) error {
+	w.isWritingBase.Store(true)
+	defer w.isWritingBase.Store(false)
 	view, err := state.ReadView(snapshot)
 	if err != nil {
 		return err
@@ -75,7 +94,7 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	signersHash := w.source.getSignersHash(view)
 	replacedBytes := w.getSegmentBytes()
 	partCount, baseBytes, err := w.writeParts(ctx, snapshot, view.Mark, func(partBytes int, totalBytes int64) bool {
-		isBehind := totalBytes < minBaseLeadFactor*(w.getSegmentBytes()-replacedBytes)
+		isBehind := w.IsOverdue() || totalBytes < minBaseLeadFactor*(w.getSegmentBytes()-replacedBytes)
 		pace(partBytes, isBehind)
 		return w.source.IsMirror || (!isBehind && w.IsContiguous() && w.CheckHealth() == nil)
 	})
@@ -91,7 +110,7 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	w.baseSequence, w.baseBytes, w.segmentBytes, w.segmentCount = view.Mark.Sequence, baseBytes, w.segmentBytes-replacedBytes, 0
 	isDamaged := w.damagedSequence > view.Mark.Sequence
 	w.isUnconfirmed, w.isConfirming, w.isDamaged, w.unscrubbed = found.isUnconfirmed, false, isDamaged, nil
-	w.signersHash = signersHash
+	w.signersHash, w.isOverdue = signersHash, false
 	w.advanceArchivedSequence()
 	w.mutex.Unlock()
 	if found.isDamaged && !isDamaged {

@@ -25,6 +25,8 @@ type listing struct {
 	// latest is the file that reaches furthest, or zero.
 	latest file
 	chain
+	// allSegmentBytes counts the segments after the base, also those that follow a gap.
+	allSegmentBytes                           int64
 	isUnconfirmed, hasConfirmation, isDamaged bool
 }
 
@@ -62,6 +64,9 @@ func (a Archive) listFiles(ctx context.Context) (found listing, err error) {
 		if found.files = append(found.files, parsed); compareEnds(parsed, found.latest) >= 0 {
 			found.latest = parsed
 		}
+		if parsed.kind == KindSegment && compareEnds(parsed, found.manifest) > 0 {
+			found.allSegmentBytes += stored.SizeBytes
+		}
 		switch base := (file{incarnation: parsed.incarnation, end: parsed.end}); {
 		case parsed.kind == KindBasePart:
 			baseBytes[base] += stored.SizeBytes
@@ -69,6 +74,7 @@ func (a Archive) listFiles(ctx context.Context) (found listing, err error) {
 		case parsed.kind == KindManifest:
 			if partCounts[base] >= parsed.partIndex {
 				found.chain = chain{manifest: parsed, end: parsed.end, baseBytes: baseBytes[base]}
+				found.allSegmentBytes = 0
 			}
 		case parsed.incarnation != found.manifest.incarnation || parsed.end.Sequence <= found.end.Sequence:
 		case parsed.start == found.end || parsed.start.Sequence < found.end.Sequence:

@@ -36,7 +36,8 @@
 // leader has written a new base; `status` names the last sequence before the gap.
 //
 // After an election or a failure, a base that only the size limits demand waits 15 s for each GB. The next leader
-// deletes unfinished bases.
+// deletes unfinished bases. If it finds 1.5 times the segments that demand a base, it starts at once and at full speed.
+// A mirror keeps its unfinished base through a silence of up to a minute.
 //
 // The leader signs each file with the key in its seal store, members sign their new seal keys, and each seal store
 // records which members a recovery must expect. A recovery therefore refuses files that someone else has added.
@@ -61,7 +62,7 @@
 //     in later ones.
 //   - An erasure request whose fence committed: The key service finds the fence and requests the erasure again, with a
 //     new request time.
-//   - A new access key or token: It is lost, and was acknowledged only if the copies that were read were failing.
+//   - A new access key, token or event: It is lost, and was acknowledged or listed only if the copies that were read were failing.
 //   - Any other erasure request; a schedule, cancellation or hold; a revocation or removal; a change of the policy or
 //     the bucket defaults: It was never acknowledged, and is lost.
 //   - A receipt: It was served only in the same case. The erasure stays complete and the receipt stays valid.

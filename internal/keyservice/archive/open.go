@@ -77,6 +77,8 @@ type Source struct {
 	// IsMirror means that the archive is a mirror. One that lacks files simply gets a new base, since a
 	// recovery reads a majority of them. Buffer must then be one of NewMirrorBuffer.
 	IsMirror bool
+	// FollowsFailure means that an earlier Writer of this term has failed, perhaps because its base filled the disk.
+	FollowsFailure bool
 	// GetRepositorySequence is set for a mirror. It returns the sequence that the repository is known to reach.
 	GetRepositorySequence func() uint64
 	// ConfirmLeadership, if set, fails if a later leader may have opened the archive before the call.
@@ -230,6 +232,7 @@ func (a Archive) OpenWriter(ctx context.Context, source Source) (*Writer, error)
 			return nil, err
 		}
 	}
+	w.isOverdue = float64(found.allSegmentBytes) > overdueFactor*float64(w.getSegmentLimitBytes())
 	if w.IsOriginal() {
 		w.abandonedParts = found.takeAbandonedParts(view, source.IsMirror)
 		w.tail = found.latest

@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
@@ -71,6 +74,35 @@ func TestBaseForWhichNothingWaitsWritesFewPartsAtATime(t *testing.T) {
 			if leader.writeBase(); time.Since(startedAt) != expectedDuration {
 				t.Errorf("hasGap = %t: duration = %s, expected %s", hasGap, time.Since(startedAt), expectedDuration)
 			}
+		}
+	})
+}
+
+// largeSegmentRepository lists each segment with the size of minRebaseBytes.
+type largeSegmentRepository struct{ repository.Repository }
+
+func (r largeSegmentRepository) List(ctx context.Context, prefix string) ([]repository.File, error) {
+	files, err := r.Repository.List(ctx, prefix)
+	for index := range files {
+		if strings.Contains(files[index].Name, "segment-") {
+			files[index].SizeBytes = minRebaseBytes
+		}
+	}
+	return files, err
+}
+
+func TestNewLeaderWritesAnOverdueBaseAtOnceAndAtFullSpeed(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
+		leader := startArchive(t)
+		leader.mountRepository(largeSegmentRepository{leader.mountRepository(nil)})
+		reopened := testutil.RequireValue(leader.archive.OpenWriter(t.Context(), Source{State: leader.state, Buffer: &leader.buffer, FollowsFailure: true}))
+		if testutil.RequireNoError(t, leader.openWriter()); !leader.writer.NeedsBase() || reopened.NeedsBase() {
+			t.Fatalf("NeedsBase = %t after an election and %t after a failure, expected true and false", leader.writer.NeedsBase(), reopened.NeedsBase())
+		}
+		var wasBehind bool
+		testutil.RequireNoError(t, leader.writer.WriteBase(t.Context(), leader.store, func(_ int, isBehind bool) { wasBehind = isBehind }))
+		if !wasBehind || leader.writer.NeedsBase() {
+			t.Errorf("isBehind = %t during the base and NeedsBase = %t after it, expected true and false", wasBehind, leader.writer.NeedsBase())
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,7 @@ type Writer struct {
 	openedAt    time.Time
 	// abandonedParts await DeleteAbandonedParts.
 	abandonedParts []file
+	isWritingBase  atomic.Bool
 
 	// tailMutex is held while the tail is checked or moved.
 	tailMutex sync.Mutex
@@ -48,6 +50,8 @@ type Writer struct {
 	baseBytes        int64
 	segmentBytes     int64
 	segmentCount     int
+	// isOverdue means that earlier writers have left overdueFactor times the segments that a base should replace.
+	isOverdue bool
 	// signersHash is that of the member set that signed the last base of this writer.
 	signersHash receipt.Hash
 	// isUnconfirmed and isConfirming mirror the files of those names.

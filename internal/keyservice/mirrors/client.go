@@ -30,8 +30,8 @@ type client struct {
 	node transport.Caller
 	// proof is set in a recovery.
 	proof []byte
-	// retriesPingTimeouts is set by NewWriterClient.
-	retriesPingTimeouts bool
+	// isRetried is set by NewWriterClient.
+	isRetried func(error) bool
 }
 
 // NewClient returns the mirror on node, for a key node.
@@ -40,9 +40,13 @@ func NewClient(endpoint *transport.Endpoint, node wire.NodeID) repository.Reposi
 }
 
 // NewWriterClient is NewClient, but repeats each call while the node is silent and its connection lasts, which is
-// about 5 s. Any failed call would discard an unfinished base, and a busy node often misses a ping.
-func NewWriterClient(endpoint *transport.Endpoint, node wire.NodeID) repository.Repository {
-	return client{node: endpoint.To(node), retriesPingTimeouts: true}
+// about 5 s, since a busy node often misses a ping. Any failed call would discard an unfinished base. So while
+// isWritingBase is true, it repeats a call for up to callTimeout, unless the node has refused it or has stopped.
+func NewWriterClient(endpoint *transport.Endpoint, node wire.NodeID, isWritingBase func() bool) repository.Repository {
+	return client{node: endpoint.To(node), isRetried: func(err error) bool {
+		isUnanswered := errors.Is(err, wire.ErrUnavailable) && !wire.IsRemoteError(err)
+		return transport.IsPingTimeout(err) || (isUnanswered && isWritingBase() && !endpoint.GetHealth(node).IsStopped(time.Now()))
+	}}
 }
 
 // OpenForRecovery returns the mirror of the storage node at address, which the seal store of a member may
@@ -67,7 +71,7 @@ func (c client) call(ctx context.Context, method wire.Method, request mirrorapi.
 	for attemptCount := 1; ; attemptCount++ {
 		reply, err = c.node.Call(ctx, transport.LaneBulk, method, request.Encode())
 		isRetriedRead := c.proof != nil && errors.Is(err, wire.ErrUnavailable) && attemptCount < readAttemptCount
-		if !isRetriedRead && (!c.retriesPingTimeouts || !transport.IsPingTimeout(err)) {
+		if !isRetriedRead && (c.isRetried == nil || !c.isRetried(err)) {
 			return reply, err
 		}
 		select {
