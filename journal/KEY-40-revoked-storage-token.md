@@ -1,4 +1,4 @@
-# KEY-40: A revoked storage token passes the comparison with the mirrors (fixed, except at a stopped node's address)
+# KEY-40: A revoked storage token passes the comparison with the mirrors (fixed)
 
 - **Cause:** a key service that was recovered from an outdated copy lacks the revocation, and only the stopped mirrors have it. Nodes on empty disks must be able to answer for lost ones.
 - **Fix:** no token is accepted before the comparison, and an empty disk counts only at the address that the cluster has for its name ([mirrors](key-archive-mirrors.md#a-revoked-storage-token-enrolled-during-the-comparison)).
@@ -21,3 +21,13 @@
 - **Test:** `TestEmptyDiskAtAnotherAddressAnswersOnlyForAClusterThatHadNoMirrors` replaces the script.
 - **Cost:** one write of each seal store.
 - **What remains:** the two ways to enroll at the address of a stopped storage node. Counting empty disks only beside a real mirror was written and withdrawn: runbook 16 starts every storage node on an empty disk at its old address, and looks the same.
+
+## The seal stores record each revocation
+
+The two remaining ways looked the same as runbook 16, because no copy that could be read had the revocation. The seal stores survive every recovery, so they now show that one exists.
+
+- **Fix:** the revocation of a token is acknowledged only once a majority of the seal stores has recorded a mirror generation that follows it (cluster version 6). `recover` already refuses a copy from before a recorded generation. Runbook 16 reads the current repository, and is unchanged.
+- **Tests:** `TestRecoveryFromBeforeTheRevocationOfAStorageTokenIsRefused` replaces the script, and `TestRecoveryRefusesACopyFromBeforeATokenRevocation` repeats it with stopped mirrors.
+  The test of the comparison could no longer recover from before a revocation. Its copy now lacks a user, and it expects that even a valid token enrolls no node (`TestStorageTokenEnrollsNoNodeBeforeTheMirrorsAreCompared`).
+- **Cost:** one command and one write of each seal store for each revocation.
+- **Limits:** `--storage-lost` accepts the loss of the revocation too. One that was made before cluster version 6, or before the first choice of mirrors, has no mark.

@@ -20,4 +20,18 @@ The leader now records every 2 s how many chunks of the user listing a recovery 
 
 **Test.** `TestRestartedLeaderWithholdsOnlyUnstoredUsers`. **Cost.** One small command every 2 s while users are created. The users of the last 2 to 4 s before such an outage may be withheld although they are archived. It has not run at scale.
 
-**Expected failure.** `TestKnownIssueRestartWithLaggingMirrorsAndNoRepositoryStopsSignUps` in test/simulation shows what remains. After a change that [no mirror has](KEY-46-recovery-from-lagging-mirrors.md), only the repository or an operator can verify the state.
+## A change that no mirror has
+
+After [such a change](KEY-46-recovery-from-lagging-mirrors.md), a current state looked like one that was rolled back by that change, so only the repository or an operator could verify it.
+
+**Fix.** File seal stores now record a later generation before each change that most mirrors lack is acknowledged. Concurrent changes share one. A state with the last recorded generation has all of them, so the three mirrors verify it.
+
+**Tests.** `TestRestartWithLaggingMirrorsAndNoRepositoryKeepsSignUps`, `TestFileSealStoresVerifyChangesThatNoMirrorHas` and `TestRollbackOfAChangeThatNoMirrorHasIsNotVerified`.
+
+**Cost.** While most mirrors lag, each group of changes takes one more command, and one write of the repository and of each seal store. It was not measured under load.
+
+**With TPMs no fix keeps the sign-ups of the outage.** Compare a restart on current data directories with one on copies from just before the last sign-up. The mirrors are the same in both, and the repository is missing.
+Only a seal store could differ, and only if it was written for that sign-up. At 200 sign-ups a second, that wears out a TPM. Serving would give the user of the second case another key.
+The alternative is to refuse all changes while no mirror works, which turns a rare outage into a more common one.
+
+**Expected failure.** `TestKnownIssueRestartWithTPMsAfterAnOutageOfAllMirrorsNeedsTheRepository` in internal/keyservice.

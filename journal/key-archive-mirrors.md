@@ -82,7 +82,7 @@ A guess that a scheduled erasure could start meanwhile, against a hold in the mi
 
 ### A revoked storage token enrolled during the comparison
 
-`TestRevokedStorageTokenEnrollsNoNodeBeforeTheMirrorsAreCompared` reproduces it. Nodes on empty disks under the mirrors' names could then also answer the comparison, which made the token valid for good.
+An earlier form of `TestStorageTokenEnrollsNoNodeBeforeTheMirrorsAreCompared` reproduced it. Nodes on empty disks under the mirrors' names could then also answer the comparison, which made the token valid for good.
 
 | Option | Result |
 |---|---|

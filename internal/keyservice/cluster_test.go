@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,11 +118,14 @@ type testCluster struct {
 	client    retryingClient
 	verifier  *receipt.Verifier
 
+	storeType      receipt.StoreType
 	hasControllers bool
 	// The keys of excludedControllers are the wire.NodeID values that the controller's group removes.
 	excludedControllers sync.Map
 	instrumentNode      func(*node)
 }
+
+func useTPMs(c *testCluster) { c.storeType = receipt.StoreTPM }
 
 func enableControllers(c *testCluster) { c.hasControllers = true }
 
@@ -161,7 +165,7 @@ func (c *testCluster) addNode() *testNode {
 }
 
 func (c *testCluster) openStore(node *testNode) *seal.Store {
-	store, err := seal.Open(node.device)
+	store, err := seal.OpenAs(node.device, cmp.Or(c.storeType, receipt.StoreFile))
 	testutil.RequireNoError(c.t, err)
 	return store
 }

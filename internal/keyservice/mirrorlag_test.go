@@ -47,7 +47,7 @@ func TestRecoveryFromLaggingMirrorsIsRefused(t *testing.T) {
 
 func TestFlappingMirrorsCostFewWritesOfTheSealStores(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		c := startMirroredCluster(t, 3)
+		c := startMirroredCluster(t, 3, useTPMs)
 		countWrites := func() uint64 { return testutil.RequireValue(seal.Open(c.nodes[0].device.Clone())).WriteCount() }
 		time.Sleep(time.Second)
 		initialCount := countWrites()

@@ -3,7 +3,9 @@ package keyservice
 import (
 	"context"
 	"sync"
+	"time"
 
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -38,7 +40,7 @@ func (s *mirrorSet) markSealStores() {
 		if generation == 0 {
 			return
 		}
-		if marks.generation != generation {
+		if marks.generation < generation {
 			marks = &storeMarks{generation: generation, isMarked: map[receipt.PublicKey]bool{}}
 		}
 		for _, member := range view.ListParticipants() {
@@ -53,8 +55,11 @@ func (s *mirrorSet) markSealStores() {
 // selectMark returns zero until a copy that a recovery would read has the record that the mark demands.
 func (s *mirrorSet) selectMark(view *state.View) uint64 {
 	record, archivedSequence := &view.Archive.Mirrors, s.term.logic.GetArchivedSequence()
+	isAwaited := s.awaitedGeneration.Load() > s.markedGeneration.Load()
 	switch {
 	case record.IsRequired && s.getMirroredSequence(view) >= record.Sequence:
+		return record.Generation
+	case isAwaited && archivedSequence >= record.Sequence && (record.MayLag() || s.getMirroredSequence(view) >= record.Sequence):
 		return record.Generation
 	case record.MayLag() && (archivedSequence >= record.Sequence || (s.term.archiver.isFailing() && s.getMirroredSequence(view) >= record.Sequence)):
 		return record.LagGeneration
@@ -65,6 +70,42 @@ func (s *mirrorSet) selectMark(view *state.View) uint64 {
 		return firstMirrorsMark
 	}
 	return 0
+}
+
+// newLaterMarkCondition returns a condition for s.changed, which requests and awaits the mark of a generation that follows the command
+// at sequence. A copy or a state without that command then has an earlier generation than a majority of the seal stores.
+func (s *mirrorSet) newLaterMarkCondition(sequence uint64) func(*state.MirrorRecord) bool {
+	var generation uint64
+	return func(record *state.MirrorRecord) bool {
+		if generation == 0 && record.Sequence >= sequence {
+			generation = record.Generation
+		}
+		if (generation == 0 && s.precedingSequence.raise(sequence)) || s.awaitedGeneration.raise(generation) {
+			s.changed.Broadcast()
+		}
+		return generation != 0 && generation <= s.markedGeneration.Load()
+	}
+}
+
+// waitForLaterMark reports whether, within timeout, a recovery refuses every copy that lacks the command at sequence.
+// A cluster without mirrors has no generations, and returns true.
+func (s *mirrorSet) waitForLaterMark(ctx context.Context, sequence uint64, timeout time.Duration) bool {
+	hasLaterMark := s.newLaterMarkCondition(sequence)
+	return s.changed.waitUntil(ctx, timeout, func() bool {
+		view := s.term.state.View()
+		return !s.hasGenerations(view) || hasLaterMark(&view.Archive.Mirrors)
+	})
+}
+
+// hasGenerations reports whether the seal stores can record what the mirrors of view lack.
+func (s *mirrorSet) hasGenerations(view *state.View) bool {
+	return s.isEnabled() && view.Version >= wire.ClusterVersion6 && len(view.Archive.Mirrors.Nodes) > 0
+}
+
+// canMarkEachChange is false if that would wear out a TPM, or exhaust the generations of the incarnation.
+func canMarkEachChange(view *state.View) bool {
+	const maxGenerationCount = state.MirrorGenerationsPerIncarnation / 2
+	return getMarkInterval(view) == minRequiredDuration && view.Archive.Mirrors.Generation < view.GetFirstMirrorGeneration()+maxGenerationCount
 }
 
 func (s *mirrorSet) startMarking(marks *storeMarks, member *state.Member) {

@@ -87,6 +87,9 @@ func TestOutdatedCopyIsFoundInMirrorsThatItDoesNotName(t *testing.T) {
 			virtualtime.Run(t, func(t *testing.T) {
 				c := startMirroredCluster(t, 6, func(started *testCluster) {
 					started.settings.InitialVersion = version
+					if version >= wire.ClusterVersion6 {
+						useTPMs(started) // File stores record each step of the lag, and refuse the copy.
+					}
 					started.instrumentNode = func(n *node) { n.GetClusterVersion = func() wire.ClusterVersion { return version } }
 				})
 				if version >= wire.ClusterVersion6 {
@@ -155,7 +158,7 @@ func TestMirrorKeepsTheChangesThatARecoveryGaveUp(t *testing.T) {
 
 // recoverWithoutTheNewerMirror leaves the user "halina" only on the first mirror, which returns after the two others have agreed.
 func (c *mirroredCluster) recoverWithoutTheNewerMirror() (storageID wire.StorageID) {
-	// The seal stores would expose a copy from before the first change that the mirrors lack.
+	// TPMs would expose a copy from before the first change that the mirrors lack, and file stores one from before any.
 	stopMirrors(c.mirrors[1:]...)
 	c.createUser("zofia")
 	c.recoverFromOutdatedCopy(RecoveryConfig{}, func() {
@@ -173,7 +176,7 @@ func (c *mirroredCluster) recoverWithoutTheNewerMirror() (storageID wire.Storage
 
 func TestStatusNamesALateNewerMirrorUntilItIsDeleted(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		c := startMirroredCluster(t, 3)
+		c := startMirroredCluster(t, 3, useTPMs)
 		c.recoverWithoutTheNewerMirror()
 		testutil.RequireNoError(t, os.RemoveAll(c.mirrors[0].getPath()))
 		testutil.WaitUntil(t, testTimeout, "the status names no newer mirror", func() bool { return len(c.getStatus().Archive.NewerMirrors) == 0 })
@@ -182,7 +185,7 @@ func TestStatusNamesALateNewerMirrorUntilItIsDeleted(t *testing.T) {
 
 func TestLateNewerMirrorRecoversItsUsers(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		c := startMirroredCluster(t, 3)
+		c := startMirroredCluster(t, 3, useTPMs)
 		storageID := c.recoverWithoutTheNewerMirror()
 		c.loseKeyDirectories()
 		// These are the steps of docs/operations/disaster-recovery.md.

@@ -30,7 +30,7 @@ const (
 // mirrorPlanner keeps state.MirrorRecord current.
 type mirrorPlanner struct {
 	*mirrorSet
-	chosenAt, spreadAt, requiredAt, cleanedAt time.Time
+	chosenAt, spreadAt, requiredAt, cleanedAt, loggedAt time.Time
 	// lagStartedAt is when LagGeneration was last set, and lagEndsAt the earliest time to clear it.
 	lagStartedAt, lagEndsAt time.Time
 	failedAt                map[wire.NodeID]time.Time
@@ -58,16 +58,22 @@ func (p *mirrorPlanner) run() {
 			generation = max(generation, p.term.getMarkedGeneration()+1)
 		}
 		p.planLag(&plan, view, generation)
-		isCurrent := record.Generation >= view.GetFirstMirrorGeneration() && record.SignersHash == view.Archive.SignersHash
+		// The changes that arrive during one mark share the next, so that no mark is overtaken forever.
+		needsMark := record.Sequence < p.precedingSequence.Load() && p.awaitedGeneration.Load() <= p.markedGeneration.Load()
+		isCurrent := record.Generation >= view.GetFirstMirrorGeneration() && record.SignersHash == view.Archive.SignersHash && !needsMark
 		if len(plan.Nodes) == 0 || (isCurrent && reflect.DeepEqual(plan, record.MirrorPlan)) {
 			return
 		}
-		if plan.IsRequired || plan.LagGeneration == generation {
+		if plan.IsRequired || plan.LagGeneration == generation || (needsMark && plan.MayLag() && time.Since(p.loggedAt) >= time.Second) {
+			p.loggedAt = time.Now()
 			p.term.Logger.Info("a copy of the key archive lags, so a recovery will need a later mirror generation",
 				"generation", generation, "repository_lags", plan.IsRequired, "mirrors_lag", plan.MayLag())
 		}
 		_, err := p.term.logic.Propose(p.term.ctx, &state.RecordMirrors{MirrorPlan: plan, PreviousGeneration: record.Generation, Generation: generation})
 		if p.term.reportProblem(p.term.ctx, "record the key archive's mirrors", err); err == nil {
+			if needsMark {
+				p.awaitedGeneration.raise(generation)
+			}
 			sequence := p.term.state.View().Archive.Mirrors.Sequence
 			p.demand.requestAtOnce(sequence)
 			p.term.archiver.demand.requestAtOnce(sequence)

@@ -36,6 +36,7 @@ var errUnmarkedLag = fmt.Errorf("a majority of the key archive's mirrors is %w, 
 //
 // Only the first creation of an outage waits for steps 1 to 3. A change that the repository has and the mirrors
 // lack waits for the same three steps, with the repository in step 2, so that no recovery relies on the mirrors alone.
+// File seal stores repeat them for each such change, which exposes every copy and every state that lacks one.
 type mirrorSet struct {
 	term *term
 	// changed covers awaitedSequence, markedGeneration and the progress of the writers.
@@ -51,6 +52,8 @@ type mirrorSet struct {
 	// markedGeneration has passed step 3, and securedSequence step 4.
 	markedGeneration atomicMaximum
 	securedSequence  atomicMaximum
+	// Conditions of newLaterMarkCondition wait for a generation that follows precedingSequence, and for the mark of awaitedGeneration.
+	precedingSequence, awaitedGeneration atomicMaximum
 	// demand also covers what the repository is writing, although nothing depends on that.
 	demand segmentDemand
 	// copyTimedOutAt is the last expiry of creationCopyTimeout, or nil.
@@ -218,25 +221,34 @@ func (s *mirrorSet) waitForCopyUnlessPaused(ctx context.Context, sequence uint64
 // waitForCopyOrMark follows waitForCopy. It returns true once a recovery from the mirrors alone finds the command at sequence, or is refused.
 func (s *mirrorSet) waitForCopyOrMark(ctx context.Context, sequence uint64, timeout time.Duration) bool {
 	isCopied := func(view *state.View) bool {
-		return !s.isEnabled() || view.Version < wire.ClusterVersion6 || len(view.Archive.Mirrors.Nodes) == 0 ||
-			max(s.getMirroredSequence(view), s.copiedSequence.Load()) >= sequence
+		return !s.hasGenerations(view) || max(s.getMirroredSequence(view), s.copiedSequence.Load()) >= sequence
 	}
-	// While one mirror has each change, all of them together can still verify the state.
+	// While one mirror or a later mark covers each change, all mirrors together can still verify the state.
 	s.changed.waitUntil(ctx, min(timeout/2, creationCopyTimeout), func() bool {
 		view := s.term.state.View()
-		return isCopied(view) || view.Archive.Mirrors.MayAllLag || s.getFurthestSequence(view) >= sequence || s.countWorkingMirrors(view) == 0
+		furthest := s.getFurthestSequence(view)
+		doAllLag := view.Archive.Mirrors.MayAllLag || furthest < s.precedingSequence.Load() || s.countWorkingMirrors(view) == 0
+		return isCopied(view) || doAllLag || furthest >= sequence
 	})
+	hasLaterMark := s.newLaterMarkCondition(sequence)
 	return s.changed.waitUntil(ctx, timeout, func() bool {
 		view := s.term.state.View()
 		if isCopied(view) {
 			return true
 		}
-		record, hasAnyCopy := &view.Archive.Mirrors, s.getFurthestSequence(view) >= sequence
-		isRaised := !hasAnyCopy && s.uncopiedSequence.raise(sequence)
-		if s.laggingSequence.raise(sequence) || isRaised {
+		if s.laggingSequence.raise(sequence) {
 			s.changed.Broadcast()
 		}
-		return record.MayLag() && record.LagGeneration <= s.markedGeneration.Load() && (hasAnyCopy || record.MayAllLag)
+		record := &view.Archive.Mirrors
+		isLagMarked := record.MayLag() && record.LagGeneration <= s.markedGeneration.Load()
+		if canMarkEachChange(view) {
+			return hasLaterMark(record) && isLagMarked
+		}
+		hasAnyCopy := s.getFurthestSequence(view) >= sequence
+		if !hasAnyCopy && s.uncopiedSequence.raise(sequence) {
+			s.changed.Broadcast()
+		}
+		return isLagMarked && (hasAnyCopy || record.MayAllLag)
 	})
 }
 

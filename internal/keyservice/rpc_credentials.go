@@ -172,12 +172,22 @@ func (c leaderCall) commitRevocation(command state.Command) error {
 	return err
 }
 
+// commitTokenRevocation also makes a recovery refuse each copy of the archive that lacks command. The mirrors could
+// not expose such a copy, because the token's holder can answer for their storage nodes with empty disks.
+func (c leaderCall) commitTokenRevocation(command state.Command) error {
+	err := c.commitRevocation(command)
+	if err == nil && !c.mirrors.waitForLaterMark(c.ctx, c.state.View().Mark.Sequence, changeArchiveTimeout) {
+		return fmt.Errorf("the change is in force, but the seal stores have not recorded it yet; repeat it: %w", wire.ErrOverloaded)
+	}
+	return err
+}
+
 func (c leaderCall) revokeToken(id string) (struct{}, error) {
 	credentials := &c.state.View().Credentials
 	initialID := credentials.GetInitialKeyTokenID(c.scheduler.GetWallTime())
 	// The state no longer describes a token whose revocation is repeated.
 	mayBeInitial := id == initialID || (initialID == "" && !credentials.HasToken(id))
-	err := c.verifyNotFound(c.commitRevocation(&state.RevokeToken{ID: id}))
+	err := c.verifyNotFound(c.commitTokenRevocation(&state.RevokeToken{ID: id}))
 	if err == nil && mayBeInitial {
 		err = c.waitForAuthorityFile()
 	}
@@ -185,7 +195,7 @@ func (c leaderCall) revokeToken(id string) (struct{}, error) {
 }
 
 func (c leaderCall) retireLegacyTokens(struct{}) (keyapi.AuthorityStatus, error) {
-	err := c.commitRevocation(&state.RetireLegacyTokens{})
+	err := c.commitTokenRevocation(&state.RetireLegacyTokens{})
 	return c.getAuthorityStatus(), err
 }
 

@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -90,22 +88,6 @@ func TestKnownIssueBatchAppliesAfterItsRetryWasRefused(t *testing.T) {
 		c.putNotes(affectedUserID, "index")
 		status := sendFirstAttempt()
 		testutil.ExpectKnownIssue(c.t, "OBJECT-66", c.isObjectMissing("note"), "the first attempt got %d after the retry's 412", status)
-	})
-}
-
-func TestKnownIssueDeletionPrecedesAListedHold(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		c.cutLinks(c.listMachines(wire.RoleKey), c.listMachines(wire.RoleStorage))
-		sendHold, status := c.signPost(0, client.PathPrefix+"holds", `{"users": ["halina"]}`, time.Now()), make(chan int)
-		go func() { status <- sendHold() }()
-		time.Sleep(time.Second)
-		wasListed := c.isAffectedUserHeld()
-		_, err := c.newS3Client(0).DeleteObject(c.t.Context(), &s3.DeleteObjectInput{Bucket: new(affectedUserID), Key: new("note")})
-		<-status
-		c.endFaults()
-		c.holdAffectedUser()
-		isLost := c.isObjectMissing("note") && c.countHeldVersions() == 0
-		testutil.ExpectKnownIssue(c.t, "ERASE-12", wasListed && isLost, "hold listed = %t, DeleteObject() = %v, note lost = %t", wasListed, err, isLost)
 	})
 }
 
@@ -257,24 +239,6 @@ func TestKnownIssueLargeCopyFailsAtADistantGateway(t *testing.T) {
 			c.t.Fatalf("CopyObject() = %v, expected success or ServiceUnavailable", err)
 		}
 		testutil.ExpectKnownIssue(c.t, "K8", err != nil, "without any other write, CopyObject() = %v", err)
-	})
-}
-
-func TestKnownIssueRestartWithLaggingMirrorsAndNoRepositoryStopsSignUps(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		time.Sleep(10 * time.Second)
-		forEach(c.listMachines(wire.RoleStorage), (*machine).kill)
-		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "marek"))
-		forEach(c.machines, (*machine).kill)
-		repository := filepath.Join(c.directory, repositoryDirectory)
-		testutil.RequireNoError(c.t, errors.Join(os.Rename(repository, repository+".unmounted"), os.Mkdir(repository, 0o700)))
-		forEach(c.machines, (*machine).start)
-		time.Sleep(30 * time.Second)
-		_, err := c.admin.CreateUsers(c.t.Context(), "olga")
-		testutil.ExpectKnownIssue(c.t, "KEY-53", err != nil, "with all nodes up, CreateUsers() = %v", err)
-		testutil.RequireNoError(c.t, errors.Join(os.RemoveAll(repository), os.Rename(repository+".unmounted", repository)))
-		c.waitForRepair()
-		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "olga"))
 	})
 }
 

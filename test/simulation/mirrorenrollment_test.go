@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -30,6 +31,15 @@ func (m *machine) hasCertificate() bool {
 
 // recoverFromOutdatedRepository runs change after copying the repository, and recovers from that copy while the storage nodes are stopped.
 func (c *cluster) recoverFromOutdatedRepository(change func()) {
+	c.rollBackRepositoryAfter(change)
+	for _, m := range c.listMachines(wire.RoleKey) {
+		c.recoverKeyNode(m)
+	}
+	forEach(c.listMachines(wire.RoleKey), (*machine).start)
+}
+
+// rollBackRepositoryAfter also wipes the key nodes' data directories, and stops the storage nodes.
+func (c *cluster) rollBackRepositoryAfter(change func()) {
 	c.load.StopLoad()
 	c.waitForRepair()
 	time.Sleep(30 * time.Second) // A seal round after the copy would make that unopenable.
@@ -39,12 +49,8 @@ func (c *cluster) recoverFromOutdatedRepository(change func()) {
 	change()
 	forEach(keyNodes, (*machine).wipeDataDirectory)
 	forEach(c.listMachines(wire.RoleStorage), (*machine).losePower)
-	testutil.RequireNoError(c.t, os.RemoveAll(repository))
+	testutil.RequireNoError(c.t, os.Rename(repository, repository+".current"))
 	testutil.RequireNoError(c.t, os.Rename(repository+".old", repository))
-	for _, m := range keyNodes {
-		c.recoverKeyNode(m)
-	}
-	forEach(keyNodes, (*machine).start)
 }
 
 func (c *cluster) waitForLogLine(expected string) {
@@ -76,14 +82,32 @@ func (c *cluster) confirmArchive() {
 	c.waitForRepair()
 }
 
-func TestRevokedStorageTokenEnrollsNoNodeBeforeTheMirrorsAreCompared(t *testing.T) {
-	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
-		c.requireProgress()
-		c.recoverFromOutdatedRepository(func() {
+func TestRecoveryFromBeforeTheRevocationOfAStorageTokenIsRefused(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		c.rollBackRepositoryAfter(func() {
 			tokens := testutil.RequireValue(c.admin.ListTokens(c.t.Context()))
 			index := slices.IndexFunc(tokens, func(token client.JoinToken) bool { return token.Role == "storage" })
 			testutil.RequireNoError(c.t, c.admin.RevokeToken(c.t.Context(), tokens[index].ID))
+			time.Sleep(time.Second) // The last seal store records the revocation too.
 		})
+		for _, m := range c.listMachines(wire.RoleKey) {
+			if err := c.tryKeyRecovery(m); err == nil || !strings.Contains(err.Error(), "no copy that was read has mirror generation") {
+				c.t.Fatalf("error = %v, expected the refusal of the outdated copy", err)
+			}
+		}
+		repository := filepath.Join(c.directory, repositoryDirectory)
+		testutil.RequireNoError(c.t, errors.Join(os.RemoveAll(repository), os.Rename(repository+".current", repository)))
+		forEach(c.listMachines(wire.RoleKey), c.recoverKeyNode)
+		forEach(c.listMachines(wire.RoleKey|wire.RoleStorage), (*machine).start)
+		c.waitForRepair()
+	})
+}
+
+// The seal stores would refuse a copy from before the revocation of a token, so this copy lacks a user instead.
+func TestStorageTokenEnrollsNoNodeBeforeTheMirrorsAreCompared(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		c.requireProgress()
+		c.recoverFromOutdatedRepository(func() { testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "latest")) })
 		// One node has a new name. The others have empty disks and the mirrors' names, but not their addresses.
 		storageNodes, knownCount := c.listMachines(wire.RoleStorage), len(c.machines)
 		added := []*machine{c.addMachine(wire.RoleStorage)}
@@ -95,7 +119,7 @@ func TestRevokedStorageTokenEnrollsNoNodeBeforeTheMirrorsAreCompared(t *testing.
 		time.Sleep(time.Minute)
 		for _, m := range added {
 			if m.hasCertificate() {
-				c.t.Fatalf("%s has enrolled with the revoked token", m)
+				c.t.Fatalf("%s has enrolled before the comparison", m)
 			}
 		}
 		forEach(added, (*machine).losePower)

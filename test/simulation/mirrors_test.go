@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -80,5 +81,21 @@ func TestRecoveryWithStoppedStorageNodesNeedsNoFurtherStep(t *testing.T) {
 		c.endFaults()
 		c.waitForRepair()
 		c.requireProgress()
+	})
+}
+
+func TestRestartWithLaggingMirrorsAndNoRepositoryKeepsSignUps(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		time.Sleep(10 * time.Second)
+		forEach(c.listMachines(wire.RoleStorage), (*machine).kill)
+		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "marek"))
+		forEach(c.machines, (*machine).kill)
+		repository := filepath.Join(c.directory, repositoryDirectory)
+		testutil.RequireNoError(c.t, errors.Join(os.Rename(repository, repository+".unmounted"), os.Mkdir(repository, 0o700)))
+		forEach(c.machines, (*machine).start)
+		time.Sleep(30 * time.Second)
+		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "olga"))
+		testutil.RequireNoError(c.t, errors.Join(os.RemoveAll(repository), os.Rename(repository+".unmounted", repository)))
+		c.waitForRepair()
 	})
 }

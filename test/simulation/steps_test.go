@@ -16,6 +16,7 @@ import (
 	"github.com/harbornote/shredstore/internal/node"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 	"github.com/harbornote/shredstore/internal/sys/simdisk"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -167,6 +168,10 @@ func TestBackupAndRestoreInterruptedAtAnyStep(t *testing.T) {
 // recoverKeyNode runs `key-service recover` for a stopped key node.
 func (c *cluster) recoverKeyNode(m *machine) {
 	c.t.Helper()
+	testutil.RequireNoError(c.t, c.tryKeyRecovery(m))
+}
+
+func (c *cluster) tryKeyRecovery(m *machine) error {
 	var output bytes.Buffer
 	ctx := cli.WithDialer(c.t.Context(), func(ctx context.Context, peer transport.PeerInfo) (net.Conn, error) {
 		return c.clientSockets.Dial(ctx, peer.Address)
@@ -175,8 +180,9 @@ func (c *cluster) recoverKeyNode(m *machine) {
 		"key-service", "recover", "--token-file", node.GetTokenPath(c.directory, wire.RoleKey),
 		"--data-dir", m.config.DataDirectory, "--seal-store", "file", "--seal-dir", m.config.Key.SealDirectory,
 	}, nil, &output, &output); status != 0 {
-		c.t.Fatalf("key-service recover on %s exited with %d: %s", m, status, &output)
+		return fmt.Errorf("key-service recover on %s exited with %d: %s", m, status, &output)
 	}
+	return nil
 }
 
 // A recovery may lose the changes of the last 0.5 s, so the gateways are cut off 2 s before. Nothing else may be lost.

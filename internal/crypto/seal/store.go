@@ -88,8 +88,11 @@ type Store struct {
 // Open returns the store on a simulated device, which it reports as a file
 // store. Like OpenFile and OpenTPM, it corrects single flipped bits, overwrites the
 // empty slots, and leaves damaged slots as they are.
-func Open(device Device) (*Store, error) {
-	return loadStore(&Store{device: device, storeType: receipt.StoreFile, collectGarbage: func() {}})
+func Open(device Device) (*Store, error) { return OpenAs(device, receipt.StoreFile) }
+
+// OpenAs is Open for a device that simulates one of storeType.
+func OpenAs(device Device, storeType receipt.StoreType) (*Store, error) {
+	return loadStore(&Store{device: device, storeType: storeType, collectGarbage: func() {}})
 }
 
 func loadStore(store *Store) (*Store, error) {

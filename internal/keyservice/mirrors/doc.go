@@ -17,7 +17,9 @@
 // 0.5 s; after that timeout, none does for 10 s. Before a change that they lack is acknowledged, a majority of the seal
 // stores records a new generation, so that `recover` refuses the mirrors alone until they have caught up. The same
 // follows the replacement of a mirror. If they lag
-// twice within 10 s (with TPMs, an hour), it refuses them for that long, unless the leader sees the repository fail.
+// twice within 10 s (with TPMs, an hour), it refuses them for that long, unless the leader sees the repository fail. File seal stores
+// record a further generation for each change that the mirrors lack, which would wear out a TPM. All seal stores record
+// one after the revocation of a token. `recover` refuses every copy from before a recorded generation.
 //
 // Before the first sign-up of an outage is acknowledged, a majority of the seal stores records the mirrors' current
 // generation. `recover` then refuses to go on without two of those mirrors, until the repository has a later
@@ -35,7 +37,7 @@
 // node for a mirror, for up to 4 s:
 //
 //   - The repository, or two mirrors, verify the state. After sign-ups during a repository outage, only two mirrors do.
-//     If two mirrors were lagging, it takes all three. If all were, it takes the repository.
+//     If two mirrors were lagging, it takes all three. If all were, and the seal stores are TPMs, it takes the repository.
 //   - With one mirror, the leader serves only the users that it knows, and starts no erasure. With no copy, it serves no gateway.
 //   - A mirror with a command that the state lacks stops the key service, and is never deleted. The log names it. Recover
 //     or, to give up its changes, delete its directory. `confirm-archive` is refused meanwhile.

@@ -7,8 +7,8 @@ import (
 	"github.com/harbornote/shredstore/receipt"
 )
 
-// mirrorGenerationsPerIncarnation keeps a recovery from reusing the generations of its lost tail.
-const mirrorGenerationsPerIncarnation = 1 << 24
+// MirrorGenerationsPerIncarnation keeps a recovery from reusing the generations of its lost tail.
+const MirrorGenerationsPerIncarnation = 1 << 24
 
 // Mirror is a storage node that keeps a copy of the key archive.
 type Mirror struct {
@@ -57,7 +57,7 @@ func (r *MirrorRecord) Majority() int { return len(r.Nodes)/2 + 1 }
 
 // GetFirstMirrorGeneration returns the lowest generation of the current incarnation.
 func (c *Control) GetFirstMirrorGeneration() uint64 {
-	return c.Incarnation * mirrorGenerationsPerIncarnation
+	return c.Incarnation * MirrorGenerationsPerIncarnation
 }
 
 // RecordMirrors replaces the plan of PreviousGeneration, and starts Generation.
