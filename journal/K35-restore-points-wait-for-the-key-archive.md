@@ -10,6 +10,8 @@
 
 **Wrong guess.** We expected the archive's refusal after 5 s to end the wait. The client repeats such a call until its context ends.
 
+We also missed that the wait had kept restore points off a mounted copy of the repository. In `TestRecoveryPointHoldsAfterACopyOfTheRepositoryWasMounted`, the original returned during a round, whose restore point then extended one that only the copy had. A round now looks for the previous restore point again just before it writes.
+
 **Test.** `TestRestorePointsContinueWithoutTheKeyArchive`. The full size was not run again.
 
 **Cost.** If such a restore point is damaged, users who signed up after it can get a lost span too.

@@ -41,7 +41,7 @@ func (a *Archiver) refreshState(ctx context.Context, store *Store, queue *Queue)
 	state := a.state
 	isCopy := state != nil && state.location != store.Location
 	if state != nil && !isCopy && state.point != nil {
-		_, err := store.Files.GetRange(ctx, formatPointName(state.point.ID), 0, 1)
+		err := store.checkPointExists(ctx, state.point.ID)
 		if isCopy = layers.IsDamage(err); err != nil && !isCopy {
 			return nil, err
 		}
@@ -112,8 +112,13 @@ func (s *Store) readNewestPoint(ctx context.Context) (*Manifest, error) {
 	return nil, nil
 }
 
-// confirmBundles fails unless the repository, as it is mounted now, has the new bundles. The storage nodes may have written
-// them while a copy of it was mounted. The state is then discarded, so the next round extends the last restore point.
+func (s *Store) checkPointExists(ctx context.Context, id string) error {
+	_, err := s.Files.GetRange(ctx, formatPointName(id), 0, 1)
+	return err
+}
+
+// confirmBundles fails unless the repository, as it is mounted now, has the new bundles and the previous restore point. They may
+// have been written while a copy of it was mounted. The next round then extends the last restore point that it has.
 func (a *Archiver) confirmBundles(ctx context.Context, store *Store, state *archiveState) error {
 	a.mutex.Lock()
 	var heads []layers.ChainHead
@@ -123,6 +128,15 @@ func (a *Archiver) confirmBundles(ctx context.Context, store *Store, state *arch
 	a.mutex.Unlock()
 	reads, readContext := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentManifestCount)
+	if previous := state.point; previous != nil { // The mount may have changed since the round began.
+		reads.Go(func() error {
+			err := store.checkPointExists(readContext, previous.ID)
+			if layers.IsDamage(err) {
+				err = fmt.Errorf("the repository has lost restore point %s: %s: %w", previous.ID, err.Error(), wire.ErrUnavailable)
+			}
+			return err
+		})
+	}
 	for _, head := range heads {
 		reads.Go(func() error {
 			err := head.CheckLastDelta(readContext, store.Files)
