@@ -26,6 +26,14 @@
 
 **Cost.** One scan of the index for each of those searches. While any record of a voter's node is damaged, a returning disk yields returned replicas, which an operator discards.
 
-**Limit.** Only the node with the disk searches it. If the partition has moved off that node, the returned replica is kept but supplies no value, and a retired store is deleted.
+## The partition that has moved off the disk's node
 
-**Expected failure.** `TestKnownIssueReturningDiskSuppliesNoValueAfterItsPartitionHasMoved` in internal/controller shows what remains.
+**Symptom.** Only the node with the disk searched it, for its own replicas. After a drain or a repair the value stayed lost, and a retired store with it was deleted.
+
+**Fix.** The controller names the nodes that share a partition with a node that reports damage. Each lists its lost values, and the node with the disk sends the payloads that it finds. The recipient compares the checksums again. A retired store is kept until all of them have answered. Returned replicas are searched again while damage is reported, after 15 seconds at first and at last hourly.
+
+**Wrong guess.** The first version took the peers from the node's map, which holds only its own partitions.
+
+**Test.** `TestReturningDiskSuppliesTheValueAfterItsPartitionHasMoved` in internal/controller, for a returned replica and for a retired store.
+
+**Cost.** Two RPCs, from cluster version 6. Each search scans the indexes of those nodes; without reported damage it asks none. A node that sends a lost value in a snapshot starts a scrub.

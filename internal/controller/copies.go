@@ -113,9 +113,29 @@ func (l *leader) assessStores(ctx context.Context, peer transport.Peer, query pl
 		return placement.StoreVerdict{}, err
 	}
 	verdict := o.assessStores(peer.ID, query)
+	verdict.LostValuePeers = o.listLostValuePeers(peer.ID)
 	isAdoptable, err := l.hasAdoptableReplicas(ctx, query.Stopped)
 	verdict.IsCurrentDispensable = verdict.IsCurrentDispensable && !isAdoptable
 	return verdict, err
+}
+
+// listLostValuePeers implements placement.StoreVerdict.LostValuePeers.
+func (o *observation) listLostValuePeers(caller wire.NodeID) (peers []wire.NodeID) {
+	mayHaveLostValues := func(voter wire.ReplicaID) bool {
+		latest := o.heartbeats[voter.Node()]
+		return latest.DamagedRecordCount > 0 || latest.HasSentLostValue
+	}
+	for _, partition := range o.Records.Partitions {
+		if !slices.ContainsFunc(partition.Voters, mayHaveLostValues) {
+			continue
+		}
+		for _, replica := range partition.Target {
+			if replica.Node() != caller && !slices.Contains(peers, replica.Node()) {
+				peers = append(peers, replica.Node())
+			}
+		}
+	}
+	return peers
 }
 
 func (o *observation) assessStores(node wire.NodeID, query placement.StoreQuery) placement.StoreVerdict {

@@ -6,11 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -40,6 +42,24 @@ func TestReturningDiskSuppliesTheValueThatItsPartitionHasLost(t *testing.T) { ch
 
 func TestRetiredStoreSuppliesTheValueThatItsPartitionHasLost(t *testing.T) { checkLostValue(t, true) }
 
+func TestReturningDiskSuppliesTheValueAfterItsPartitionHasMoved(t *testing.T) {
+	for name, isRetired := range map[string]bool{"returned replica": false, "retired store": true} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.Run(t, func(t *testing.T) {
+				l := createLostValue(t)
+				l.startNodeWithVolumes("storage-4")
+				time.Sleep(3 * time.Second)
+				testutil.RequireValue(transport.CallJSON[adminapi.NodeStatus](l.ctx, l.admin, transport.LaneControl, placement.MethodDrainNode, adminapi.DrainRequest{Node: intactNode}))
+				testutil.WaitUntil(t, testTimeout/4, "the node has no replica", func() bool {
+					return slices.ContainsFunc(l.waitForPartitions(0).Nodes, func(node adminapi.NodeStatus) bool { return node.Name == intactNode && node.ReplicaCount == 0 })
+				})
+				l.returnDisk(isRetired)
+				testutil.WaitUntil(t, testTimeout/2, "the value is readable", func() bool { return l.readValue() == nil })
+			})
+		})
+	}
+}
+
 // lostValue is a value whose only intact copy is on the unmounted disk of intactNode.
 type lostValue struct {
 	*testCluster
@@ -53,6 +73,7 @@ const intactNode = "storage-3"
 
 func (l *lostValue) startNodeWithVolumes(name string) {
 	l.startNode(name, wire.RoleStorage, func(ctx context.Context, endpoint *transport.Endpoint, watcher *placement.Watcher) error {
+		endpoint.RaiseClusterVersion(wire.MaxClusterVersion)
 		return agent.Run(ctx, agent.Config{
 			DataDirectory: filepath.Join(l.directory, name), Endpoint: endpoint, Placement: watcher, Settings: l.settings,
 			Metrics: prometheus.NewRegistry(), Volumes: l.volumes.NewClient(endpoint),

@@ -133,7 +133,7 @@ var methodGroups = []methodGroup{
 	{"repair", wire.RoleStorage, wire.RoleStorage, []wire.Method{
 		storageapi.MethodFetchChunk, storageapi.MethodFetchRecord, blobapi.MethodCopyChunk, blobapi.MethodDeleteUploads, blobapi.MethodAdoptUpload,
 		methodReadReturned, methodCopyPart, blobapi.MethodListDifferencesPage, blobapi.MethodListExtents,
-		methodRecordDeletions,
+		methodRecordDeletions, storageapi.MethodListLostValues, storageapi.MethodSupplyLostValue,
 	}},
 	{"health probes of key nodes", wire.RoleKey, wire.AllRoles, []wire.Method{transport.MethodProbe}},
 	{"health probes of storage nodes", wire.RoleStorage, wire.AllRoles, []wire.Method{transport.MethodProbe}},

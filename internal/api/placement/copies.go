@@ -51,6 +51,8 @@ type StoreVerdict struct {
 	IsCurrentDispensable bool `json:"current_dispensable,omitempty"`
 	// IsPreviousOwnerRemoved means that the calling node may take over the stores.
 	IsPreviousOwnerRemoved bool `json:"previous_owner_removed,omitempty"`
+	// LostValuePeers are the other nodes with a replica of a partition that may have lost values.
+	LostValuePeers []wire.NodeID `json:"lost_value_peers,omitempty"`
 }
 
 // AssessCopies returns a verdict for each of copies. It needs no session.

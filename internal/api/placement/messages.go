@@ -145,6 +145,8 @@ type Heartbeat struct {
 	Returned []ReturnedReplica `json:"returned,omitempty"`
 	// DamagedRecordCount is as in adminapi.NodeStatus.
 	DamagedRecordCount int `json:"damaged_record_count,omitempty"`
+	// HasSentLostValue means that a snapshot has passed over a value that no replica could read.
+	HasSentLostValue bool `json:"has_sent_lost_value,omitempty"`
 	// KeptCopyCount counts the retired stores and the unassigned replicas that the node has not deleted.
 	KeptCopyCount int `json:"kept_copy_count,omitempty"`
 	// SlowMoves describes the node's partitions that have been changing for some time.

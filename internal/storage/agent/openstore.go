@@ -48,9 +48,10 @@ type openStore struct {
 	stateQueries map[uint64][]wire.PartitionID
 	// stopped describes the replicas with data that do not run.
 	stopped atomic.Pointer[placement.ReplicaReport]
-	// salvaged belongs to the goroutine that has set isSalvaging.
-	isSalvaging atomic.Bool
-	salvaged    []placement.ReturnedReplica
+	// salvaged and salvageDelay belong to the goroutine that has set isSalvaging.
+	isSalvaging  atomic.Bool
+	salvaged     []placement.ReturnedReplica
+	salvageDelay time.Duration
 	// end stops the session with a cause.
 	end context.CancelCauseFunc
 }

@@ -132,7 +132,7 @@ func (s *replicaSet) buildReport(ctx context.Context) placement.Heartbeat {
 	ctx, cancel := context.WithTimeout(ctx, maxHeartbeatInterval/2)
 	defer cancel()
 	heartbeat := placement.Heartbeat{Build: wire.GetBuild(), Placement: s.version, Slowness: s.health.endpoint.GetMonitor().GetSlowness().String()}
-	heartbeat.DamagedRecordCount = s.server.CountDamagedRecords()
+	heartbeat.DamagedRecordCount, heartbeat.HasSentLostValue = s.server.CountDamagedRecords(), s.server.HasSentLostValue()
 	heartbeat.Recovering = append(slices.Collect(maps.Keys(s.diverged)), s.repairing...)
 	var mutex sync.Mutex
 	var confirmations sync.WaitGroup

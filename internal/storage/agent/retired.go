@@ -94,7 +94,7 @@ func (s *openStore) superviseRetiredStores(ctx context.Context) error {
 		case err != nil:
 			_ = wait.Sleep(ctx, maxHeartbeatInterval) // The loop's condition notices the end of ctx.
 		case verdict.IsRedundant && s.isReplaced.Load():
-			s.salvageAndDeleteRetiredStores(ctx)
+			s.salvageAndDeleteRetiredStores(ctx, verdict.LostValuePeers)
 		case verdict.IsNeeded && verdict.IsCurrentDispensable, !verdict.IsNeeded && verdict.HasMissingReplicas:
 			// The files of a store that is still being copied change during the call.
 			if s.hasInspectableStore(verdict.IsNeeded) && slices.Equal(fingerprints, s.stores.computeFingerprints()) {
@@ -111,12 +111,12 @@ func (s *openStore) superviseRetiredStores(ctx context.Context) error {
 }
 
 // salvageAndDeleteRetiredStores requires placement.StoreVerdict.IsRedundant, which considers only log positions.
-func (s *openStore) salvageAndDeleteRetiredStores(ctx context.Context) {
+func (s *openStore) salvageAndDeleteRetiredStores(ctx context.Context, peers []wire.NodeID) {
 	var directories []string
 	for _, retired := range s.stores.retired {
 		directories = append(directories, s.stores.getPinnedPath(retired))
 	}
-	if err := s.server.SalvageLostValues(ctx, directories); err == nil {
+	if err := s.server.SalvageLostValues(ctx, directories, peers); err == nil {
 		s.deleteRetiredStores()
 	} else if ctx.Err() == nil {
 		s.Logger.Warn("keeping retired stores until they have been searched for lost values", "error", err)

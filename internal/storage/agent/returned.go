@@ -130,9 +130,9 @@ func describeKeepError(id wire.PartitionID, err error) error {
 }
 
 // salvageFromReturnedReplicas searches the returned replicas for lost values, once for each list of them, when
-// the node's replicas have caught up.
+// the node's replicas have caught up. It repeats that while a peer reports damage, whose snapshots may be unfinished.
 func (s *openStore) salvageFromReturnedReplicas(ctx context.Context, heartbeat *placement.Heartbeat) {
-	isRebuilt := len(heartbeat.Recovering) == 0 && !s.replicas.needsMapAgain && len(s.replicas.replicas) > 0
+	isRebuilt := len(heartbeat.Recovering) == 0 && !s.replicas.needsMapAgain && s.replicas.version != placement.Version{}
 	if len(heartbeat.Returned) == 0 || !isRebuilt || s.isSalvaging.Swap(true) {
 		return
 	}
@@ -141,12 +141,17 @@ func (s *openStore) salvageFromReturnedReplicas(ctx context.Context, heartbeat *
 		if slices.Equal(s.salvaged, heartbeat.Returned) {
 			return
 		}
-		if err := s.server.SalvageLostValues(ctx, []string{s.returned.GetDirectory()}); err == nil {
-			s.salvaged = heartbeat.Returned
-		} else if ctx.Err() == nil {
-			s.Logger.Warn("searching the returned replicas for lost values failed", "error", err)
-			_ = wait.Sleep(ctx, inspectionBackoff.MinDelay) // It only spaces the attempts.
+		verdict, err := s.assessStores(ctx, placement.StoreQuery{})
+		err = errors.Join(err, s.server.SalvageLostValues(ctx, []string{s.returned.GetDirectory()}, verdict.LostValuePeers))
+		if err == nil && len(verdict.LostValuePeers) == 0 {
+			s.salvaged, s.salvageDelay = heartbeat.Returned, 0
+			return
 		}
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("searching the returned replicas for lost values failed", "error", err)
+		}
+		s.salvageDelay = inspectionBackoff.GetNextDelay(s.salvageDelay)
+		_ = wait.Sleep(ctx, s.salvageDelay) // It only spaces the attempts.
 	})
 }
 

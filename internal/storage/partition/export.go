@@ -94,7 +94,9 @@ func (e *exporter) writePage(ctx context.Context, page []engine.Item) error {
 		}
 		if item.IsDamaged {
 			item.Record.Meta = page[index].Pointer.EncodeLost()
-			e.replica.repairs.hasSentLostValue.Store(true)
+			if !e.replica.repairs.hasSentLostValue.Swap(true) {
+				e.replica.server.RequestScrub() // Its count survives a restart.
+			}
 			if !toleratesDamage {
 				return fmt.Errorf("no replica has an intact copy of a record at revision %d: %w", item.Record.Revision, wire.ErrCorrupt)
 			}

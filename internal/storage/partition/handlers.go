@@ -94,6 +94,7 @@ func (s *Server) registerHandlers() {
 	s.config.Endpoint.Handle(storageapi.MethodFetchDefaultsGeneration, wire.RoleGateway, s.handleFetchDefaultsGeneration)
 	s.config.Endpoint.HandleInline(storageapi.MethodWatchUser, wire.RoleGateway, s.handleWatchUser)
 	s.config.Endpoint.HandleInline(storageapi.MethodRelayConfirmation, wire.RoleGateway, s.handleRelayRequest)
+	s.registerSalvageHandlers()
 	for method, handler := range s.listHandlers() {
 		s.config.Endpoint.HandleInline(method, handler.roles, func(request transport.Request) { s.admitCall(&handler, method, request) })
 	}
@@ -105,6 +106,8 @@ func (s *Server) removeHandlers() {
 	s.config.Endpoint.RemoveHandler(storageapi.MethodFetchDefaultsGeneration)
 	s.config.Endpoint.RemoveHandler(storageapi.MethodWatchUser)
 	s.config.Endpoint.RemoveHandler(storageapi.MethodRelayConfirmation)
+	s.config.Endpoint.RemoveHandler(storageapi.MethodListLostValues)
+	s.config.Endpoint.RemoveHandler(storageapi.MethodSupplyLostValue)
 	for method := range s.listHandlers() {
 		s.config.Endpoint.RemoveHandler(method)
 	}
