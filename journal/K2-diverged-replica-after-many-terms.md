@@ -12,8 +12,14 @@
 
 **Cost.** Up to 64 records without entries at each truncation, instead of 32. Earlier releases read them and keep 16 terms. An intact replica that misses more than 32 elections after restarts, and the truncation of the log, is kept although it has nothing new.
 
-## Open: a term that a rollback of all disks reuses
+## A term that a rollback of all disks reuses
 
-If all voters are rolled back, their reports are conclusive and no term is skipped. A later merge then takes the stamps of the lost history for known ones. It needs a rollback that the watermarks miss, a fourth copy from the lost history, and then the loss of the partition. `TestKnownIssueMergeMissesAWriteOfAReusedTerm` in test/simulation is expected to fail: it rolls back every disk of the cluster, and the merge reports success without the write. That is a race, since the two histories can reach different terms. With four more restarts in the lost history, and so a later term, the merge restored it.
+**Symptom.** If all voters were rolled back, their reports were conclusive and no term was skipped. A later merge then took the stamps of the lost history for known ones, and reported success without its write. It needs a rollback that the watermarks miss, a fourth copy from the lost history, and then the loss of the partition.
 
-Skipping terms at every restart of a whole group would close it without a new format. It was not built, because a skip makes each node read the list of all erased users (DISK-41), and that would then follow every restart of a cluster.
+**Fix.** A partition's replica skips to the Unix time in milliseconds before it campaigns, if no voter has outlived the restart. It needs no extra election and no new format.
+
+**Test.** `TestMergeRestoresAWriteFromBeforeARollbackOfAllDisks` in test/simulation, and `TestRestartOfAllVotersSkipsToATermThatNoEarlierHistoryHas` in internal/replication/multiraft/core.
+
+**Cost.** After a restart of all replicas of a partition, its leader compares the confirmed holds, and its node reads the list of all erased users once in the background (DISK-41). That is right, since the same rollback can undo a fence. A term then takes 6 bytes instead of 1 in log records, messages and stored stamps. A restart of one or two replicas skips as before. None of this was timed.
+
+**Limit.** The clock must have advanced between the two histories, and must not have been ahead at an earlier skip.

@@ -56,7 +56,7 @@ Where an earlier release wrote both copies, more objects are left than 0.5.0 lef
 
 ## Limits
 
-A replica whose log has diverged by a rollback of all disks can reuse a term and an index. If its partition is then lost too, nothing identifies it. The merge notices only an object that it lacks without any tombstone.
+A replica whose log had diverged by a rollback of all disks could reuse a term and an index, until [K2](K2-diverged-replica-after-many-terms.md) was fixed.
 
 ## An index of changed keys
 

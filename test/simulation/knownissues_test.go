@@ -150,46 +150,6 @@ func TestKnownIssueIdleBucketKeepsTheObjectsOfAnAbandonedRuleChange(t *testing.T
 	})
 }
 
-// This is a race, because the elections of the two histories can reach different terms.
-func TestKnownIssueMergeMissesAWriteOfAReusedTerm(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		directories := []string{filepath.Join(c.directory, machinesDirectory), filepath.Join(c.directory, repositoryDirectory)}
-		snapshotDirectory, returning := c.t.TempDir(), c.listMachines(wire.RoleStorage)[0]
-		forEach(c.machines, (*machine).stop)
-		for _, directory := range directories {
-			harness.CopyDirectory(c.t, directory, filepath.Join(snapshotDirectory, filepath.Base(directory)))
-		}
-		c.waitForRepair()
-		c.putNotes(affectedUserID, "lost")
-		c.waitForRepair()
-		forEach(c.machines, (*machine).stop)
-		lostHistory := filepath.Join(snapshotDirectory, "lost")
-		harness.CopyDirectory(c.t, returning.config.DataDirectory, lostHistory)
-		testutil.RequireNoError(c.t, os.RemoveAll(filepath.Join(lostHistory, "key-archive-mirror"))) // It would expose the rollback.
-		for _, directory := range directories {                                                      // Every disk is rolled back.
-			testutil.RequireNoError(c.t, errors.Join(os.RemoveAll(directory), os.Rename(filepath.Join(snapshotDirectory, filepath.Base(directory)), directory)))
-		}
-		forEach(c.machines, (*machine).start)
-		c.confirmArchive() // The repository is a copy.
-		for index := range 20 {
-			c.putNotes(affectedUserID, fmt.Sprint("later-", index))
-		}
-		c.loseAndRestorePartitions(c.createQuietBackup())
-		unmounted := returning.config.DataDirectory + ".unmounted"
-		testutil.RequireNoError(c.t, errors.Join(os.RemoveAll(unmounted), os.Rename(lostHistory, unmounted)))
-		c.remountDataDirectory(returning)
-		var job client.BackupJob
-		c.waitUntil("the merge has compared the replica", func() (err error) {
-			if job, err = c.admin.RunBackupJob(c.t.Context(), mergeRequest, nil); job.Result.UnorderedObjects > 0 {
-				return nil
-			}
-			return err
-		})
-		isMissed := job.Result.UnorderedObjects == 0 && c.isObjectMissing("lost")
-		testutil.ExpectKnownRace(c.t, "K2", isMissed, "the merge has neither restored nor reported the write")
-	})
-}
-
 func TestKnownIssueDefaultRuleWithAPlainDateIsRefused(t *testing.T) {
 	simulateWithUser(t, func(c *cluster) {
 		const document = `{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "trash/"}, "Expiration": {"Date": "2030-01-01%s"}}]}`

@@ -76,9 +76,10 @@
 // continues without those entries, and a replica that had committed them is diverged. Each response to the leader
 // names the follower's last committed entry, so the leader counts such a replica toward no majority. A restarted
 // replica raises its term to the Unix time in milliseconds before it votes without conclusive reports, so a lost
-// vote cannot give a term two leaders. It does the same before it votes for a shorter log than a voter has reported, so
-// only a term that follows such a skip can lack committed entries. A storage node keeps a diverged replica as a returned replica and takes a snapshot; a key node
-// rejoins.
+// vote cannot give a term two leaders. It does the same before it votes for a shorter log than a voter has reported, and
+// before it campaigns in a partition whose voters have all restarted. So only a term that follows such a skip can lack
+// committed entries, and no term repeats. A storage node keeps a diverged replica as a returned replica and takes a
+// snapshot; a key node rejoins.
 //
 // # Gaps in the log
 //

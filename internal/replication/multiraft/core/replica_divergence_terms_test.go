@@ -44,3 +44,22 @@ func TestDivergedReplicaIsRecognizedAfterManyTerms(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartOfAllVotersSkipsToATermThatNoEarlierHistoryHas(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		s := newGroupSimulation(t, seed, wire.PartitionID(0).Group())
+		s.commitCommand(time.Second)
+		s.runFor(time.Second)
+		for _, node := range s.nodes {
+			node.crash()
+		}
+		startTime := s.nodes[0].GetWallTime()
+		for _, node := range s.nodes {
+			node.boot()
+		}
+		s.commitCommand(10 * time.Second)
+		if term := s.history[len(s.history)-1].Term; term < uint64(startTime.UnixMilli()) {
+			s.fail("term = %d, expected at least the time of the restart, which no earlier history has reached", term)
+		}
+	})
+}

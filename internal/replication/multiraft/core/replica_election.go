@@ -156,6 +156,7 @@ func (r *Replica) runElection() {
 		state.probeCount++
 	}
 	if state.campaignDelayTicks <= 0 && r.canCampaign() {
+		r.skipTermsAfterGroupRestart()
 		r.delayCampaign(0)
 		state.campaignCount++
 		state.supportedCandidate = 0

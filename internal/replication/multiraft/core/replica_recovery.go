@@ -182,12 +182,33 @@ func (r *Replica) skipUnknownTerms(term uint64, position raftlog.EntryID) bool {
 	if !mayHaveLostVote && !slices.ContainsFunc(r.listComparedVoters(), hasLongerLog) {
 		return false
 	}
+	r.skipTermsAfter(term)
+	r.election.campaignDelayTicks = 0
+	return true
+}
+
+// skipTermsAfterGroupRestart precedes a campaign. If no voter of a partition has outlived the restart, all may have been rolled
+// back. Their next term must not be one of the lost history, or the stamps of a returned replica would be ambiguous.
+func (r *Replica) skipTermsAfterGroupRestart() {
+	state := r.recovery
+	if !IsPartition(r.log.Group) || r.isLogVerified() || state.hasSkippedTerms || state.heartbeatTerm != 0 ||
+		r.log.GetLastPosition().Term <= raftlog.BootstrapPosition.Term || !r.hasConclusiveReports() {
+		return
+	}
+	if !slices.ContainsFunc(r.listComparedVoters(), func(voter wire.ReplicaID) bool {
+		report, exists := state.reports[voter]
+		return exists && !report.isUnverified && !report.mayLackEntries
+	}) {
+		r.skipTermsAfter(0)
+	}
+}
+
+// skipTermsAfter requires r.recovery.
+func (r *Replica) skipTermsAfter(term uint64) {
 	// A rollback can also undo an earlier skip. The wall clock survives a rollback, so the new term depends on it.
 	term = max(max(term, r.raftStatus.Term)+raftlog.SkippedTermCount, uint64(max(r.environment.GetWallTime().UnixMilli(), 0)))
 	r.raiseTerm(term)
-	state.firstNewTerm, state.hasSkippedTerms = cmp.Or(state.firstNewTerm, term), true
-	r.election.campaignDelayTicks = 0
-	return true
+	r.recovery.firstNewTerm, r.recovery.hasSkippedTerms = cmp.Or(r.recovery.firstNewTerm, term), true
 }
 
 // RecordCleanStop marks the log as closed, so that the next start does not wait for silent voters. It does nothing
