@@ -1,4 +1,4 @@
-"""Prints where the time of one run on many hosts went. README.md describes the input files."""
+"""Prints where the time of one run on many hosts went. README.md describes the input."""
 
 import collections
 import gzip
