@@ -151,6 +151,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The runs of 0.4.0 on many machines](scale-0.4.0.md)
 - [Why leaderships and gateways flapped at full size](flapping-at-full-size.md)
 - [Bases of the key archive at 40 million users](key-archive-bases-at-full-size.md)
+- [The plan for the next run at full size](full-size-plan-0.7.0.md)
 - [Every fault on real processes](fault-measurements.md)
 
 ## Checks and releases
@@ -424,6 +425,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-89: `migrate` could not copy an object with long tags](OBJECT-89-long-tags-in-a-migration.md)
 - [OBJECT-90: an interrupted change of the rules stopped expiry](OBJECT-90-interrupted-rule-change.md)
 - [OBJECT-91: minio-go could not read lifecycle rules](OBJECT-91-minio-lifecycle.md)
+- [OBJECT-110: a lagging `Date` header got a repeated DeleteBucket refused](OBJECT-110-lagging-date-header.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)
@@ -514,6 +516,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-93: the backup after `partition recover` dropped the intact copy of a damaged record](RESTORE-93-damaged-record-in-new-lineage.md)
 - [RESTORE-94: a rollback left a damaged record unreadable](RESTORE-94-rollback-leaves-damaged-record.md)
 - [RESTORE-95: a restore succeeded although a version that a hold keeps stayed damaged](RESTORE-95-damaged-retained-record.md)
+- [RESTORE-100: a prune deleted a video that the newest restore point needed](RESTORE-100-prune-deletes-blob-of-rebase.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)
@@ -542,15 +545,20 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [K18: a drill accepted a copy of the repository from before the first mirrors](K18-drill-before-first-mirrors.md)
 - [K20, K21 and K11: three recorded cases of recoveries and replacements](K20-K21-K11-review.md)
 - [K22: a recovery changed the last receipts, and lost the last access keys and tokens](K22-last-receipts-and-credentials.md)
+- [K23: killed key nodes exhausted the objects of an emulated TPM](K23-leaked-tpm-objects.md)
 - [K31: a large user's first quota holds up the partition](K31-usage-counter-in-apply.md)
 - [K32: one user's unreadable objects stop every run of `migrate`](K32-one-user-stops-migration.md)
 - [K34: the continuous backup was off by default in some clusters, and needed a first backup](K34-continuous-backup-by-default.md)
+- [K35: restore points stopped with the key archive](K35-restore-points-wait-for-the-key-archive.md)
 - [K36: new writes expired by a default rule that a lost rule had replaced](K36-default-rule-after-a-restore.md)
 - [K41: `damage list` misses damage that nothing has read](K41-unread-chunk-damage.md)
+- [K42: three limits of the repository client](K42-repository-faults.md)
 - [K44: overwritten chunks were not deleted for 15 minutes after a storage node had failed](K44-pin-of-stopped-leader.md)
 - [K45: a rollback to a time in an idle period was refused after a controller failover](K45-idle-period-after-failover.md)
 - [K49: the verdict is healthy although one zone has a key majority](K49-healthy-with-key-majority-in-one-zone.md)
+- [K50: a restore during an upgrade from 0.5.0 undid later writes](K50-restore-during-an-upgrade.md)
 - [K51: a stop approval ends before its node has stopped](K51-stop-approval-ends-early.md)
+- [K54: bases that restart, and work that grew with the number of erasures](K54-work-that-grows-with-the-cluster.md)
 - [K56, K62 and K64: three open faults of admission control](K56-K62-K64-admission.md)
 - [K67: an overload of equal users had a p99 of 200 to 305 ms in one run of twelve](K67-wait-in-an-overload.md)
 - [K68, K70: packet loss was detected late, and its verdict ended early](K68-handover-under-packet-loss.md)
