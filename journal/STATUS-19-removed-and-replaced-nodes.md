@@ -14,6 +14,5 @@
 
 **Cost.** None.
 
-**What remains of K47.** A running gateway is missing from `status` until it has reached the rebuilt controller. The key service knows only its ID. `safe-to-stop` errs on the side of refusing meanwhile.
-
-**Expected failure.** `TestKnownIssueStatusOmitsAGatewayAfterARecovery` in test/simulation shows what remains.
+**The rest of K47.** A running gateway was missing from `status` until it had reached the rebuilt controller, so the verdict could be healthy beside a cut-off one. The controller now archives the gateways beside the storage nodes,
+and lists those that have not registered as down (`TestStatusListsAnUnreachableGatewayAfterARecovery`). A lost gateway therefore needs `node remove` after a recovery, as at any other time. Each new gateway costs one more write of the controller's archived state.

@@ -74,7 +74,7 @@ func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest)
 	removal := topology.Command{Remove: request.Node}
 	if err == nil && !isRegistered {
 		removal.UnregisteredNode = &node.Node
-		if !request.Force {
+		if !request.Force && node.Role == wire.RoleStorage {
 			err = newUnregisteredError(node.Name)
 		}
 	}

@@ -59,8 +59,8 @@ type leader struct {
 	savedRecoveryState recoveryState
 	// minIncarnations is nil until getMinIncarnations has succeeded.
 	minIncarnations atomic.Pointer[versionedIncarnations]
-	// savedStorageNodes is recoveryState.StorageNodes at the start of the term. It is set before minIncarnations.
-	savedStorageNodes atomic.Pointer[[]placement.Node]
+	// savedNodes is recoveryState.StorageNodes and Gateways at the start of the term. It is set before minIncarnations.
+	savedNodes atomic.Pointer[[]placement.Node]
 	// publishedRemovalCount is the number of removed nodes that the key service is known to have.
 	publishedRemovalCount int
 	// mirroredAt is when the node's key replica was last current.

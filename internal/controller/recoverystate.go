@@ -42,6 +42,8 @@ type recoveryState struct {
 	UnconfirmedRanges []wire.Range `json:"unconfirmed_ranges,omitempty"`
 	// StorageNodes are sorted by name, and not removed. Release 0.4.0 omits them.
 	StorageNodes []placement.Node `json:"storage_nodes,omitempty"`
+	// Gateways are as StorageNodes. Release 0.6.0 omits them.
+	Gateways []placement.Node `json:"gateways,omitempty"`
 
 	// mayBeOutdated is that of the keyapi.ControllerState.
 	mayBeOutdated bool
@@ -56,7 +58,8 @@ func (s *recoveryState) mayLackIncarnations() bool {
 func (s *recoveryState) isEqual(other *recoveryState) bool {
 	return reflect.DeepEqual(s.Policy, other.Policy) && len(s.RemovedNodes) == len(other.RemovedNodes) &&
 		slices.Equal(s.BackupDamage, other.BackupDamage) && slices.Equal(s.MinIncarnations, other.MinIncarnations) &&
-		slices.Equal(s.UnconfirmedRanges, other.UnconfirmedRanges) && slices.Equal(s.StorageNodes, other.StorageNodes)
+		slices.Equal(s.UnconfirmedRanges, other.UnconfirmedRanges) && slices.Equal(s.StorageNodes, other.StorageNodes) &&
+		slices.Equal(s.Gateways, other.Gateways)
 }
 
 // indexedRecoveryState is the recoveryState after the entry at logIndex.
@@ -71,7 +74,8 @@ func (l *leader) getRecoveryState() (current *indexedRecoveryState) {
 			recoveryState: recoveryState{Policy: new(l.machine.policy), RemovedNodes: l.machine.topology.ListRemovedNodes()},
 			logIndex:      l.machine.appliedIndex,
 		}
-		current.StorageNodes = l.listCurrentStorageNodes(&l.machine.topology.Records)
+		current.StorageNodes = l.listCurrentNodes(&l.machine.topology.Records, wire.RoleStorage)
+		current.Gateways = l.listCurrentNodes(&l.machine.topology.Records, wire.RoleGateway)
 		current.BackupDamage = l.machine.jobs.Damage
 		for _, job := range l.machine.jobs.ListUnfinished() {
 			if running, isRunning := l.runningJobs.Load(job.ID); isRunning {

@@ -216,6 +216,7 @@ func sortNodes(nodes []adminapi.NodeStatus) []adminapi.NodeStatus {
 }
 
 func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterStatus, error) {
+	l.fetchSavedNodes(ctx)
 	mayLackLostVolumes := l.mayLackLostVolumes()
 	o, err := l.observeRecent(ctx)
 	if err != nil {

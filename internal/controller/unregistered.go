@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
@@ -12,10 +13,10 @@ import (
 	"github.com/harbornote/shredstore/internal/controller/topology"
 )
 
-// listUnregisteredNodes returns the storage nodes that the key service has stored and records lack, because they
+// listUnregisteredNodes returns the storage nodes and gateways that the key service has stored and records lack, because they
 // have not run since the controller was rebuilt. It is empty until getMinIncarnations has succeeded.
 func (l *leader) listUnregisteredNodes(records *topology.Records) (nodes []placement.Node) {
-	if saved := l.savedStorageNodes.Load(); saved != nil && records.IsRebuilt {
+	if saved := l.savedNodes.Load(); saved != nil && records.IsRebuilt {
 		for _, node := range *saved {
 			if _, exists := records.Nodes[node.ID()]; !exists {
 				nodes = append(nodes, node)
@@ -23,6 +24,15 @@ func (l *leader) listUnregisteredNodes(records *topology.Records) (nodes []place
 		}
 	}
 	return nodes
+}
+
+// fetchSavedNodes completes listUnregisteredNodes for the first status of a term.
+func (l *leader) fetchSavedNodes(ctx context.Context) {
+	if l.savedNodes.Load() == nil && l.machine.takeSnapshot().Records.IsRebuilt {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, _ = l.getMinIncarnations(ctx) // The status reports a key service that fails.
+	}
 }
 
 // listUnnamedNodes returns the nodes of which only a partition lists the ID, because the key archive lacks them too.
@@ -39,7 +49,7 @@ func (o *observation) listUnnamedNodes() (ids []wire.NodeID) {
 // checkCopiesAreKnown is a check of listStopObstacles. The others pass over a partition or volume that rebuilt records have yet to find.
 func (o *observation) checkCopiesAreKnown(stopping []wire.NodeID) string {
 	for _, node := range o.unregisteredNodes {
-		if slices.Contains(stopping, node.ID()) {
+		if node.Role == wire.RoleStorage && slices.Contains(stopping, node.ID()) {
 			return fmt.Sprintf("node %q has not registered since the key service was recovered, so nothing shows which copies it keeps", node.Name)
 		}
 	}
@@ -49,11 +59,11 @@ func (o *observation) checkCopiesAreKnown(stopping []wire.NodeID) string {
 	return ""
 }
 
-// listCurrentStorageNodes returns the value of recoveryState.StorageNodes.
-func (l *leader) listCurrentStorageNodes(records *topology.Records) []placement.Node {
-	nodes := l.listUnregisteredNodes(records)
+// listCurrentNodes returns the value of recoveryState.StorageNodes or Gateways.
+func (l *leader) listCurrentNodes(records *topology.Records, role wire.Role) []placement.Node {
+	nodes := slices.DeleteFunc(l.listUnregisteredNodes(records), func(node placement.Node) bool { return node.Role != role })
 	for _, node := range records.Nodes {
-		if node.Role == wire.RoleStorage && !node.IsRemoved {
+		if node.Role == role && !node.IsRemoved {
 			nodes = append(nodes, node.Node)
 		}
 	}
@@ -61,13 +71,13 @@ func (l *leader) listCurrentStorageNodes(records *topology.Records) []placement.
 	return nodes
 }
 
-// findKnownNode is findNode, but also returns an unregistered storage node that the key service has stored, or whose ID a partition lists.
+// findKnownNode is findNode, but also returns an unregistered node that the key service has stored, or whose ID a partition lists.
 func (l *leader) findKnownNode(ctx context.Context, name string) (node topology.Node, isRegistered bool, err error) {
 	if node, err = l.findNode(name); err == nil {
 		return node, true, nil
 	}
 	if l.machine.takeSnapshot().Records.IsRebuilt {
-		if _, err := l.getMinIncarnations(ctx); err != nil { // It fetches savedStorageNodes.
+		if _, err := l.getMinIncarnations(ctx); err != nil { // It fetches savedNodes.
 			return node, false, err
 		}
 	}

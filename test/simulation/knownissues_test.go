@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -199,23 +198,5 @@ func TestKnownIssueLargeCopyFailsAtADistantGateway(t *testing.T) {
 			c.t.Fatalf("CopyObject() = %v, expected success or ServiceUnavailable", err)
 		}
 		testutil.ExpectKnownIssue(c.t, "K8", err != nil, "without any other write, CopyObject() = %v", err)
-	})
-}
-
-func TestKnownIssueStatusOmitsAGatewayAfterARecovery(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		keyNodes, gateway := c.listMachines(wire.RoleKey), c.listMachines(wire.RoleGateway)[1]
-		time.Sleep(10 * time.Second)
-		forEach(keyNodes, (*machine).wipeDataDirectory)
-		forEach(keyNodes, c.recoverKeyNode)
-		c.cutLinks([]*machine{gateway}, keyNodes)
-		forEach(keyNodes, (*machine).start)
-		var status client.ClusterStatus
-		c.waitUntil("the status is available", func() (err error) {
-			status, err = c.newAdminClient(c.target.Gateways[0].URL).GetStatus(c.t.Context())
-			return err
-		})
-		isListed := slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return node.Name == gateway.name })
-		testutil.ExpectKnownIssue(c.t, "K47", !isListed, "expected the running %s among the %d nodes of the status", gateway, len(status.Nodes))
 	})
 }
