@@ -27,6 +27,7 @@ func (c *Controller) registerHandlers() {
 	handleOnLeader(c, placement.MethodAssessCopies, wire.RoleStorage, (*leader).assessCopies)
 	handleOnLeader(c, placement.MethodAssessStores, wire.RoleStorage, (*leader).assessStores)
 	handleOnLeader(c, placement.MethodListGateways, wire.RoleStorage|wire.RoleGateway, (*leader).listGateways)
+	handleOnLeader(c, placement.MethodClaimRuleChanges, wire.RoleGateway, (*leader).claimRuleChanges)
 	handleOnLeader(c, placement.MethodCommitRefusal, wire.RoleGateway, (*leader).commitRefusal)
 	handleAdminRequest(c, placement.MethodListReturned, (*leader).describeReturned)
 	handleAdminRequest(c, placement.MethodReadReturnedRecords, (*leader).readReturnedRecords)
@@ -183,6 +184,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, peer transport.Peer, hear
 	reply.StateQueries = l.heartbeats.stateQueries.exchangeQueries(peer.ID, heartbeat.StateAnswers)
 	slices.Sort(heartbeat.Recovering)
 	l.usage.recordUsage(heartbeat.Usage, time.Now())
+	l.ruleChanges.recordUsage(heartbeat.Usage, time.Now())
 	l.heartbeats.recordContact(peer.ID, heartbeat, time.Now())
 	return reply, l.recordReturned(ctx, peer.ID, &heartbeat)
 }

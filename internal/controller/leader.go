@@ -30,10 +30,11 @@ const (
 // leader is the controller's activity during one term.
 type leader struct {
 	*Controller
-	heartbeats *heartbeatTable
-	volumes    *volumes.Leader
-	usage      usageTable
-	splits     splitState
+	heartbeats  *heartbeatTable
+	volumes     *volumes.Leader
+	usage       usageTable
+	ruleChanges ruleChangeTable
+	splits      splitState
 	// reachability holds the results of checkReachability.
 	reachability reachabilityTable
 	// runningJobs maps the ID of each job in progress to its client.BackupProgress.

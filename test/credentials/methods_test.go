@@ -144,6 +144,7 @@ var methodGroups = []methodGroup{
 	{"observed entries of key nodes", wire.RoleKey, wire.RoleStorage, []wire.Method{storageapi.MethodListObservedEntries}},
 	{"missing fences and holds", wire.RoleKey, wire.RoleStorage, []wire.Method{keyapi.MethodListUserStates}},
 	{"list of gateways", wire.RoleKey, wire.RoleStorage | wire.RoleGateway, []wire.Method{placement.MethodListGateways}},
+	{"unfinished changes of rules", wire.RoleKey, wire.RoleGateway, []wire.Method{placement.MethodClaimRuleChanges}},
 	{"links to blob nodes", wire.RoleGateway, wire.RoleKey, []wire.Method{blobapi.MethodListUnreachableNodes}},
 	{"traces", wire.RoleGateway, wire.RoleGateway, []wire.Method{tracing.MethodListTraces, tracing.MethodSummarizeSeconds, tracing.MethodComputeTop}},
 	{"observed entries", wire.RoleGateway, wire.RoleStorage, []wire.Method{storageapi.MethodListObservedEntries}},

@@ -123,32 +123,6 @@ func TestKnownIssueRestoreAfterALossRevivesAReleasedVersion(t *testing.T) {
 	})
 }
 
-func TestKnownIssueIdleBucketKeepsTheObjectsOfAnAbandonedRuleChange(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		const objectCount, objectBytes = 100, 60_000
-		for index := range objectCount {
-			testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), affectedUserID, fmt.Sprint(index), make([]byte, objectBytes)))
-		}
-		var initialBytes *int64
-		testutil.WaitUntil(c.t, 5*time.Minute, "the partition has reported the objects", func() bool {
-			initialBytes = c.listPartitions()[0].SizeBytes
-			return initialBytes != nil && *initialBytes >= objectCount*objectBytes
-		})
-		isFreed := func() bool {
-			sizeBytes := c.listPartitions()[0].SizeBytes
-			return sizeBytes != nil && *sizeBytes < *initialBytes-objectCount*objectBytes/2
-		}
-		c.abandonRuleChange(affectedUserID)
-		forEach(c.listMachines(wire.RoleGateway), (*machine).kill)
-		c.endFaults()
-		c.waitForRepair()
-		time.Sleep(3 * time.Minute)
-		testutil.ExpectKnownIssue(c.t, "OBJECT-90", !isFreed(), "expected the due objects to be freed within 3 minutes")
-		c.isObjectMissing("note")
-		testutil.WaitUntil(c.t, 5*time.Minute, "a request has freed the objects", isFreed)
-	})
-}
-
 func TestKnownIssueDefaultRuleWithAPlainDateIsRefused(t *testing.T) {
 	simulateWithUser(t, func(c *cluster) {
 		const document = `{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "trash/"}, "Expiration": {"Date": "2030-01-01%s"}}]}`

@@ -40,3 +40,20 @@ func TestFeedResumesAnAbandonedChangeOfTheRules(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleBucketFreesTheObjectsOfAnAbandonedRuleChange(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		// A request for the bucket would resume the change, so the test reads a storage node's count.
+		countRecords := func() float64 { return c.sumMetric("shredstore_storage_records", c.listMachines(wire.RoleStorage)[0]) }
+		c.abandonRuleChange(affectedUserID)
+		forEach(c.listMachines(wire.RoleGateway), (*machine).kill)
+		c.endFaults()
+		c.waitForRepair()
+		time.Sleep(time.Minute)
+		initialCount := countRecords()
+		time.Sleep(2 * time.Minute)
+		if count := countRecords(); count >= initialCount {
+			c.t.Errorf("%v of %v records remain after 3 minutes, expected the due note to be freed", count, initialCount)
+		}
+	})
+}

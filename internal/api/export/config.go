@@ -31,8 +31,9 @@ type ConfigValue struct {
 	// Settings is a result of storageapi.JoinConfig.
 	Settings []byte
 	Progress MigrationProgress
-	// NeedsPass means that a merge, which cannot decrypt Settings, has replaced the bucket's lifecycle rules or versioning
-	// state, and that no gateway has stored the new expiry hints yet. It needs wire.ClusterVersion5.
+	// NeedsPass means that the bucket's lifecycle rules or versioning state have changed, and that no gateway has stored the
+	// new expiry hints yet. A merge, which cannot decrypt Settings, sets it from wire.ClusterVersion5, and a gateway
+	// from wire.ClusterVersion6.
 	NeedsPass bool
 	// GraceEnd, unless zero, is the Unix time before which no rule expires a version of the bucket. A restore or a merge sets it
 	// if a lost or missing replica may have replaced the rules. It needs wire.ClusterVersion5.
@@ -46,6 +47,12 @@ func (v ConfigValue) GetGeneration() int64 {
 		return 0
 	}
 	return history.GetGeneration()
+}
+
+// IsPassNeeded returns the NeedsPass of an encoded ConfigValue, without copying value.
+func IsPassNeeded(value []byte) bool {
+	_, remainder, err := storageapi.SplitConfig(value)
+	return err == nil && len(remainder) > 0 && remainder[0] == needsPassTag
 }
 
 // ParseConfigValue copies value. A malformed one becomes Settings, and fails to decrypt.

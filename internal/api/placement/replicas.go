@@ -52,6 +52,8 @@ type PartitionUsage struct {
 	// IsPinned means that a backup is reading the partition, or that its chunk files
 	// are moving to volumes.
 	IsPinned bool `json:"pinned,omitempty"`
+	// UnfinishedRuleChanges are the first users whose configs have export.ConfigValue.NeedsPass.
+	UnfinishedRuleChanges []wire.StorageID `json:"unfinished_rule_changes,omitempty"`
 }
 
 // StoredReplica is a replica that holds a range.

@@ -5,7 +5,8 @@
 //  1. A request that finds a due version commits its expiry, and then reads again (expire.go).
 //  2. The partition refuses that commit if the record, the bucket's config or the defaults have changed.
 //  3. A write stores a hint, by which storage nodes expire what nobody reads, and listings avoid reading tags.
-//  4. A change of the rules voids the hints, and a pass stores new ones (pass.go).
+//  4. A change of the rules voids the hints, and a pass stores new ones (pass.go). If its gateway fails, the
+//     partition reports the unfinished change, and the controller hands it to another gateway.
 //
 // Outdated rules or a slow clock can therefore delay an expiry, but cannot cause or undo one.
 //

@@ -136,6 +136,7 @@ func (r *Request) CommitConfig(config *BucketConfig, commit storageapi.Commit) e
 // addEncryptedConfig makes commit replace the settings and the migration's progress with those of config.
 func (r *Request) addEncryptedConfig(commit *storageapi.Commit, config BucketConfig) error {
 	value := export.ConfigValue{Progress: config.getMigrationProgress(), GraceEnd: config.stored.GraceEnd}
+	value.NeedsPass = config.IsApplyingRules && r.GetClusterVersion() >= wire.ClusterVersion6
 	config.MigrationRun = ""
 	return r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
 		plaintext, err := json.Marshal(&config)

@@ -39,6 +39,8 @@ type span struct {
 	// ownerHashes are the sorted hashes of the keys of the records that have blobs.
 	ownerHashes []uint16
 	openUploads []UserUpload
+	// selectedUsers are those whose configs WorkRequest.SelectConfig has selected.
+	selectedUsers []wire.StorageID
 }
 
 // changeHint says that the span of user is due after dueAt, or at once if it has keyHash.
@@ -131,9 +133,11 @@ type WorkRequest struct {
 	// HandleExpired receives, in batches, the records that have something to free, and the
 	// retained records of users that are not held. Those that remain are passed again later.
 	HandleExpired func([]Item) error
+	// SelectConfig, unless nil, selects the users of WorkReport.SelectedUsers. It must be the same in each call.
+	SelectConfig func(config []byte) bool
 }
 
-// WorkReport lists the uploads that FindWork has found for a partition's leader.
+// WorkReport lists the uploads and users that FindWork has found for a partition's leader.
 type WorkReport struct {
 	// Index is the applied index as of which the report holds.
 	Index uint64
@@ -142,6 +146,8 @@ type WorkReport struct {
 	// No record can refer to DeadUploads again. They are reported until they are forgotten.
 	// If there are too many, this is a random sample, so none starves the others.
 	DeadUploads []UserUpload
+	// SelectedUsers are all known users whose configs WorkRequest.SelectConfig has selected.
+	SelectedUsers []wire.StorageID
 	// ScannedEntryCount is the cost of the call.
 	ScannedEntryCount int
 }
@@ -183,6 +189,7 @@ func (p *Partition) FindWork(ctx context.Context, request WorkRequest) (WorkRepo
 	}
 	for index := range w.spans {
 		search.report.OpenUploads = append(search.report.OpenUploads, w.spans[index].openUploads...)
+		search.report.SelectedUsers = append(search.report.SelectedUsers, w.spans[index].selectedUsers...)
 	}
 	return search.report, err
 }

@@ -90,8 +90,30 @@ func (s *workSearch) scanSpan(users wire.Range) (_ span, end wire.StorageID, err
 	if err == nil {
 		err = s.resolveMarker(&scanned, nil)
 	}
+	if err == nil && s.SelectConfig != nil {
+		scanned.selectedUsers, err = s.selectUsers(wire.Range{Start: users.Start, End: end})
+	}
 	slices.Sort(scanned.ownerHashes)
 	return scanned, end, err
+}
+
+// selectUsers returns those of users whose configs SelectConfig selects.
+func (s *workSearch) selectUsers(users wire.Range) (selected []wire.StorageID, _ error) {
+	err := s.view.VisitUsers(users.Start, 0, func(user wire.StorageID, _ UserState, config []byte) error {
+		if !users.Contains(user) {
+			return errEndOfRange
+		}
+		s.report.ScannedEntryCount++
+		s.pacer.CountItem()
+		if s.SelectConfig(config) {
+			selected = append(selected, user)
+		}
+		return nil
+	})
+	if errors.Is(err, errEndOfRange) {
+		return selected, nil
+	}
+	return selected, err
 }
 
 func (s *workSearch) addRecord(scanned *span, item *Item) error {

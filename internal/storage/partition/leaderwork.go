@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
@@ -39,18 +40,25 @@ func (r *replica) expireIdleState(now time.Time) {
 	r.proposeCommands(append(r.idle.SelectDue(aborts, now, config.UploadTimeout), r.idlePins.SelectDue(removals, now, pinTimeout)...))
 }
 
-// startLeaderWork finds the leader's open and dead uploads, and deletes expired records.
+// startLeaderWork finds the leader's open and dead uploads and unfinished changes of rules, and deletes expired records.
 func (r *replica) startLeaderWork(now time.Time, entryBudget int) {
 	wallTime := r.server.config.Endpoint.GetClock().ToWallTime(now)
-	report, err := r.partition.FindWork(r.ctx, engine.WorkRequest{Now: wallTime, EntryBudget: entryBudget, HandleExpired: func(items []engine.Item) error {
+	handleExpired := func(items []engine.Item) error {
 		if r.isIncomplete() {
 			return nil // The holds of the users may not have been reapplied yet.
 		}
 		return r.deleteExpired(items, now)
-	}})
+	}
+	report, err := r.partition.FindWork(r.ctx, engine.WorkRequest{
+		Now: wallTime, EntryBudget: entryBudget, HandleExpired: handleExpired, SelectConfig: export.IsPassNeeded,
+	})
 	if !r.isLeader.Load() {
 		return
 	}
+	if r.isIncomplete() {
+		report.SelectedUsers = nil // A pass would miss the records that are still to be restored.
+	}
+	r.usage.unfinishedRuleChanges.Store(new(report.SelectedUsers[:min(len(report.SelectedUsers), maxReportedRuleChanges)]))
 	r.logFailure("find expired records and dead uploads", err)
 	// The lost replicas may have committed an upload that the survivor knows as open.
 	r.idle.SetOpenUploads(slices.DeleteFunc(report.OpenUploads, func(upload engine.UserUpload) bool {

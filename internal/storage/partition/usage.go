@@ -14,6 +14,9 @@ import (
 // loadSampleCount is the number of recent batches from which a split by load is chosen.
 const loadSampleCount = 256
 
+// maxReportedRuleChanges bounds placement.PartitionUsage.UnfinishedRuleChanges, which each heartbeat repeats.
+const maxReportedRuleChanges = 64
+
 // usageMeter measures a partition for the controller. It costs a request batch two
 // atomic additions and one store.
 type usageMeter struct {
@@ -22,10 +25,14 @@ type usageMeter struct {
 	samples     [loadSampleCount]atomic.Uint64
 	sampleCount atomic.Uint64
 	size        atomic.Pointer[engine.PartitionSize]
+	// unfinishedRuleChanges is nil until the replica has looked for work as the leader.
+	unfinishedRuleChanges atomic.Pointer[[]wire.StorageID]
 
 	// The fields below belong to TakeUsage.
 	takenAt         time.Time
 	takenGeneration uint32
+	// hadRecords makes a partition that has become empty report its new size once.
+	hadRecords bool
 }
 
 // recordRequests counts a call of a client in counter, which belongs to r.usage.
@@ -62,6 +69,7 @@ func (s *Server) TakeUsage(now time.Time) (usages []placement.PartitionUsage) {
 		meter := &r.usage
 		if !r.isLeader.Load() {
 			meter.takenAt = time.Time{}
+			meter.unfinishedRuleChanges.Store(nil)
 			continue
 		}
 		descriptor, _ := r.partition.GetDescriptor()
@@ -72,16 +80,20 @@ func (s *Server) TakeUsage(now time.Time) (usages []placement.PartitionUsage) {
 		if size := meter.size.Load(); size != nil && size.Generation == descriptor.Generation {
 			usage.SizeBytes, usage.RecordCount = &size.SizeBytes, size.RecordCount
 		}
+		if users := meter.unfinishedRuleChanges.Load(); users != nil {
+			usage.UnfinishedRuleChanges = *users
+		}
 		// The controller estimates an unreported partition at the average size, which would be wrong for an empty
 		// half of a split.
-		isUsed := usage.RecordCount > 0 || usage.WriteCount+usage.ReadCount > 0 || usage.Generation > 0
+		hasContents := usage.RecordCount > 0 || meter.hadRecords || len(usage.UnfinishedRuleChanges) > 0
+		isUsed := hasContents || usage.WriteCount+usage.ReadCount > 0 || usage.Generation > 0
 		// Only a later report clears IsPinned, so it is set only for a partition that is reported even when idle.
 		usage.IsPinned = (usage.RecordCount > 0 || usage.Generation > 0) &&
 			(len(r.partition.ListPins()) > 0 || r.partition.GetChunkFilePhase() == engine.ChunkFilesClosed)
 		if isUsed && !meter.takenAt.IsZero() && meter.takenGeneration == descriptor.Generation {
 			usages = append(usages, usage)
 		}
-		meter.takenAt, meter.takenGeneration = now, descriptor.Generation
+		meter.takenAt, meter.takenGeneration, meter.hadRecords = now, descriptor.Generation, usage.RecordCount > 0
 	}
 	return usages
 }
