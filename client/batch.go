@@ -42,8 +42,8 @@ type BatchOperation struct {
 // BatchRequest holds at most 100 operations, which may change each key once.
 type BatchRequest struct {
 	Operations []BatchOperation `json:"operations"`
-	// IdempotencyToken makes all calls with it apply once, for 24 hours. If it is empty,
-	// RunBatch draws one for its own retries. Set it to repeat a call after ErrOutcomeUnknown.
+	// IdempotencyToken gives all calls with it and the same Operations one outcome, which may be a refusal, for 24 hours.
+	// If it is empty, RunBatch draws one for its own retries. Set it to repeat a call after ErrOutcomeUnknown.
 	IdempotencyToken string `json:"idempotency_token,omitempty"`
 }
 
@@ -64,8 +64,8 @@ type BatchResult struct {
 
 // RunBatch applies all operations of batch to the objects of userID at one instant, or none, and returns their results in
 // order. Conditions and gets see the state before the batch. It fails with ErrPreconditionFailed if a condition
-// does not hold, and with ErrNotFound if the source of a rename is absent. If an earlier attempt got no answer, that one can still
-// apply, so any refusal becomes ErrOutcomeUnknown.
+// does not hold, and with ErrNotFound if the source of a rename is absent. If an earlier attempt got no answer, any refusal
+// becomes ErrOutcomeUnknown, because release 0.6.0 could still apply that attempt.
 func (c *Client) RunBatch(ctx context.Context, userID string, batch BatchRequest) ([]BatchResult, error) {
 	if userID == "" || strings.Contains(userID, "/") {
 		return nil, fmt.Errorf("user ID %q is empty or has a slash: %w", userID, ErrInvalid)

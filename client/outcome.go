@@ -89,8 +89,8 @@ func mayTakeEffect(err error) bool {
 // that every attempt gets. Any other, such as that of a credential or a slow body, concerns one attempt.
 var finalCodes = []string{"InvalidArgument", "NotFound", "ConditionalRequestConflict", "QuotaExceeded", adminapi.OutdatedPositionCode}
 
-// isFinalRefusal reports whether err is the outcome of every attempt of request. A refused batch stores nothing. The outcome
-// of a change of a partition is stored only after that change, and not at all by earlier releases.
+// isFinalRefusal reports whether err is the outcome of every attempt of request. Earlier releases store no refusal of a
+// batch, and no outcome of another change of a partition, which this release stores only after that change.
 func isFinalRefusal(request *Request, err error) bool {
 	refusal, isRefusal := errors.AsType[*Error](err)
 	firstSegment, _, _ := strings.Cut(request.Path, "/")

@@ -270,7 +270,7 @@ func testRenameObject(t *bucketTest) {
 
 	input := s3.RenameObjectInput{Key: target, ClientToken: new("token"), SourceIfMatch: written.ETag, DestinationIfNoneMatch: new("*")}
 	harness.RequireNoError(t, errors.Join(rename(input), rename(input)))
-	t.requireErrorCode(rename(s3.RenameObjectInput{Key: target, ClientToken: input.ClientToken}), "IdempotentParameterMismatch")
+	t.requireErrorCode(rename(s3.RenameObjectInput{Key: target, ClientToken: input.ClientToken}), "IdempotencyParameterMismatch")
 	t.requireErrorCode(rename(s3.RenameObjectInput{Key: target}), "NoSuchKey")
 	harness.RequireNoError(t, rename(s3.RenameObjectInput{Key: new("existing"), RenameSource: new("/" + *t.bucket + "/" + *target)}))
 	t.requireTexts("keys", t.listKeys(), "existing")

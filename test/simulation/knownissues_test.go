@@ -75,21 +75,6 @@ func TestKnownIssueDelayedReleaseUndoesALaterHold(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBatchAppliesAfterItsRetryWasRefused(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		const path, batch = "/halina?batch=", `{"idempotency_token": "1", "operations": [
-			{"type": "delete", "key": "note"}, {"type": "delete", "key": "index", "if_match": "*"}]}`
-		sendFirstAttempt := c.signPost(0, path, batch, time.Now()) // A proxy delivers it late.
-		time.Sleep(10 * time.Second)
-		if status := c.signPost(1, path, batch, time.Now())(); status != http.StatusPreconditionFailed {
-			c.t.Fatalf("the retry got %d, expected 412", status)
-		}
-		c.putNotes(affectedUserID, "index")
-		status := sendFirstAttempt()
-		testutil.ExpectKnownIssue(c.t, "OBJECT-66", c.isObjectMissing("note"), "the first attempt got %d after the retry's 412", status)
-	})
-}
-
 func TestKnownIssueReplacedRuleOfABackupExpiresANewObject(t *testing.T) {
 	simulateWithUser(t, func(c *cluster) {
 		c.setExpirationYear(affectedUserID, pastYear)

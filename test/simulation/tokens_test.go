@@ -2,14 +2,18 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
@@ -94,5 +98,60 @@ func TestTokenOfGetsWithLongHeadersIsNotDamaged(t *testing.T) {
 		gets := slices.Repeat([]client.BatchOperation{{Type: client.BatchGet, Key: "note"}}, 99)
 		testutil.RequireValue(c.admin.RunBatch(ctx, userID, client.BatchRequest{IdempotencyToken: "token", Operations: gets}))
 		c.expectUsage("the batch", client.Usage{User: userID, Objects: 1})
+	})
+}
+
+func TestRefusalOfABatchEndsItsOtherAttempts(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		const path, format = "/halina?batch=", `{"idempotency_token": "%s", "operations": [{"type": "delete", "key": "note"}, %s]}`
+		setQuota := func(objectCount int64) {
+			testutil.RequireNoError(c.t, c.admin.SetQuota(c.t.Context(), affectedUserID, client.Quota{Objects: &objectCount}))
+		}
+		setQuota(1)
+		for _, refusal := range []struct {
+			token, operations string
+			status            int
+			removeCause       func()
+		}{
+			{"quota", `{"type": "put", "key": "a"}, {"type": "put", "key": "b"}`, http.StatusForbidden, func() { setQuota(10) }},
+			{"condition", `{"type": "delete", "key": "index", "if_match": "*"}`, http.StatusPreconditionFailed, func() { c.putNotes(affectedUserID, "index") }},
+			{"source", `{"type": "rename", "key": "photo", "source": "upload"}`, http.StatusNotFound, func() { c.putNotes(affectedUserID, "upload") }},
+		} {
+			batch := fmt.Sprintf(format, refusal.token, refusal.operations)
+			sendFirstAttempt := c.signPost(0, path, batch, time.Now()) // A proxy delivers it late.
+			retryStatus := c.signPost(1, path, batch, time.Now())()
+			refusal.removeCause()
+			if status := sendFirstAttempt(); retryStatus != refusal.status || status != refusal.status || c.isObjectMissing("note") {
+				c.t.Fatalf("%s: the retry got %d and the first attempt %d, expected %d and no change", refusal.token, retryStatus, status, refusal.status)
+			}
+		}
+		corrected := fmt.Sprintf(format, "condition", `{"type": "delete", "key": "index"}`)
+		if status := c.signPost(0, path, corrected, time.Now())(); status != http.StatusOK || !c.isObjectMissing("note") {
+			c.t.Errorf("another batch with the token of a refused one got %d, expected it to apply", status)
+		}
+	})
+}
+
+// The condition begins to hold at each stage of the slow attempt in turn.
+func TestConcurrentAttemptsOfABatchGetOneOutcome(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		const delay = 50 * time.Millisecond
+		c.degradeLinks(c.listMachines(wire.RoleGateway)[:1], c.listMachines(wire.RoleStorage), newDelayedLink(delay))
+		statusCounts := map[int]int{}
+		for index := range 16 {
+			batch := fmt.Sprintf(`{"idempotency_token": "%[1]d", "operations": [{"type": "delete", "key": "%[1]d", "if_match": "*"}]}`, index)
+			sendSlowAttempt, slowStatus := c.signPost(0, "/halina?batch=", batch, time.Now()), make(chan int)
+			go func() { slowStatus <- sendSlowAttempt() }()
+			time.Sleep(time.Duration(index) * delay)
+			testutil.RequireNoError(c.t, c.newS3Client(1).Put(c.t.Context(), affectedUserID, fmt.Sprint(index), nil))
+			status := c.signPost(1, "/halina?batch=", batch, time.Now())()
+			if other, isDeleted := <-slowStatus, c.isObjectMissing(fmt.Sprint(index)); other != status || isDeleted != (status == http.StatusOK) {
+				c.t.Errorf("batch %d: the attempts got %d and %d, and the deletion applied = %t", index, other, status, isDeleted)
+			}
+			statusCounts[status]++
+		}
+		if statusCounts[http.StatusOK] == 0 || statusCounts[http.StatusPreconditionFailed] == 0 {
+			c.t.Errorf("statuses = %v, expected both outcomes", statusCounts)
+		}
 	})
 }

@@ -1,7 +1,10 @@
 package system
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -54,7 +57,18 @@ func runBatch(r *run) {
 		{Type: client.BatchRename, Key: otherKeys[0], Source: source.key}, {Type: client.BatchCheck, Key: source.key, IfMatch: source.etag},
 		{Type: client.BatchPut, Key: note.key, Body: generateBody(note.content)}, {Type: client.BatchDelete, Key: otherKeys[2]},
 	}}
+	// The condition of this batch fails until the other has renamed the source, and its refusal is final.
+	refused := client.BatchRequest{IdempotencyToken: batch.IdempotencyToken + "-refused", Operations: []client.BatchOperation{
+		{Type: client.BatchPut, Key: source.key, IfNoneMatch: "*"},
+	}}
 	for range 2 {
+		r.sendRequest(func(ctx context.Context, gateway harness.S3Client) error {
+			_, err := r.newGoClient(gateway).RunBatch(ctx, u.id, refused)
+			if errors.Is(err, client.ErrPreconditionFailed) {
+				return nil
+			}
+			return cmp.Or(err, fmt.Errorf("the batch has applied, expected its refusal: %w", errMismatch))
+		})
 		r.sendRequest(func(ctx context.Context, gateway harness.S3Client) error {
 			return getError(r.newGoClient(gateway).RunBatch(ctx, u.id, batch))
 		})

@@ -30,9 +30,9 @@ type batch struct {
 	input   *model.BatchInput
 	// keys and sourceKeys hold, for each operation, the key of the current record of its Key and its Source.
 	keys, sourceKeys []envelope.RecordKey
-	// tokenKey is valid if input.Token is not empty.
-	tokenKey envelope.RecordKey
-	records  recordSet
+	// tokenKey and refusalKey are valid if input.Token is not empty. Each commit that writes one requires that neither exists.
+	tokenKey, refusalKey envelope.RecordKey
+	records              recordSet
 	// omitsStoredBodies means that the quota has no room for the bodies of the gets in the token's record.
 	omitsStoredBodies bool
 }
@@ -58,7 +58,7 @@ func (s *Service) RunBatch(ctx context.Context, input model.BatchInput) error {
 			b.omitsStoredBodies = true // No quota refuses a deletion.
 			err = r.Transact(b.keys[writeIndex].Object, b.planCommit)
 		}
-		return err
+		return b.commitRefusal(err)
 	})
 }
 
@@ -76,6 +76,10 @@ func (b *batch) hasOperation(types ...model.BatchOperationType) bool {
 	return slices.ContainsFunc(b.input.Operations, func(operation model.BatchOperation) bool { return slices.Contains(types, operation.Type) })
 }
 
+func (b *batch) isDeletion() bool {
+	return !b.hasOperation(model.BatchPut, model.BatchRename, model.BatchGet)
+}
+
 func (b *batch) deriveKeys() (err error) {
 	b.keys, b.sourceKeys = make([]envelope.RecordKey, len(b.input.Operations)), make([]envelope.RecordKey, len(b.input.Operations))
 	for index := 0; index < len(b.keys) && err == nil; index++ {
@@ -86,6 +90,10 @@ func (b *batch) deriveKeys() (err error) {
 	}
 	if err == nil && b.input.Token != "" {
 		b.tokenKey, err = b.request.DeriveTokenKey(b.input.Token)
+	}
+	if err == nil && b.input.Token != "" {
+		// No token has a space. With the fingerprint in its key, a refusal leaves the token free for a corrected request.
+		b.refusalKey, err = b.request.DeriveTokenKey(b.input.Fingerprint + " " + b.input.Token)
 	}
 	return err
 }
@@ -112,7 +120,7 @@ func (b *batch) listReadKeys(isVersioned bool) (keys []envelope.RecordKey) {
 func (b *batch) planReads(t *userdata.Transaction) (err error) {
 	if b.records, err = readSnapshot(b.request, b.listReadKeys(false)); err != nil {
 		return err
-	} else if earlier := b.findTokenRecord(); earlier != nil {
+	} else if earlier := b.findTokenRecord(b.tokenKey); earlier != nil {
 		return b.repeatResponse(earlier)
 	}
 	if t != nil {
@@ -158,25 +166,28 @@ func (b *batch) omitBodies(results []model.BatchResult) []model.BatchResult {
 	return results
 }
 
-// planCommit fills t, unless an earlier attempt with the batch's token has committed.
+// planCommit fills t, unless an earlier attempt with the batch's token has stored its outcome.
 func (b *batch) planCommit(t *userdata.Transaction) (err error) {
 	keys := b.listReadKeys(t.BucketFlags.IsVersioned())
+	if b.input.Token != "" {
+		keys = append(keys, b.refusalKey)
+	}
 	if b.records, err = readRecords(b.request, keys); err != nil {
 		return err
 	}
-	// No commit confirms a refusal, so it needs a snapshot. The cause may also be a concurrent attempt with the same token.
-	if b.checkConditions() != nil && b.findTokenRecord() == nil && len(keys) > 1 {
+	// No commit confirms the reads of a refusal, so it needs a snapshot. The cause may also be a concurrent attempt with the same token.
+	if b.checkConditions() != nil && !b.hasStoredOutcome() && len(keys) > 1 {
 		if b.records, err = readSnapshot(b.request, keys); err != nil {
 			return err
 		}
 	}
-	if earlier := b.findTokenRecord(); earlier != nil {
-		return b.repeatResponse(earlier)
+	if b.hasStoredOutcome() {
+		return b.repeatOutcome()
 	}
 	for _, key := range keys {
 		t.RequireRevision(key, b.records[key].Revision)
 	}
-	t.Commit.IsDeletion = !b.hasOperation(model.BatchPut, model.BatchRename, model.BatchGet)
+	t.Commit.IsDeletion = b.isDeletion()
 	if err := b.planOperations(b.input.Token != ""); err != nil {
 		return err
 	}
@@ -186,9 +197,9 @@ func (b *batch) planCommit(t *userdata.Transaction) (err error) {
 	return nil
 }
 
-// findTokenRecord returns nil unless a request with the batch's token has committed.
-func (b *batch) findTokenRecord() *userdata.Record {
-	if record := b.records[b.tokenKey]; b.input.Token != "" && record.Exists() {
+// findTokenRecord returns nil unless the batch has read a record at key, which is tokenKey or refusalKey.
+func (b *batch) findTokenRecord(key envelope.RecordKey) *userdata.Record {
+	if record := b.records[key]; b.input.Token != "" && record != nil && record.Exists() {
 		return record
 	}
 	return nil

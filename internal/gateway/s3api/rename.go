@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -14,6 +15,9 @@ const (
 	renameSourceHeader = "x-amz-rename-source"
 	clientTokenHeader  = "x-amz-client-token"
 )
+
+// errClientTokenMismatch has the code of the SDKs' model of RenameObject.
+var errClientTokenMismatch = model.NewError(http.StatusBadRequest, "IdempotencyParameterMismatch", model.ErrIdempotencyMismatch.Message)
 
 var renameConditionHeaders = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since"}
 
@@ -55,7 +59,10 @@ func (x *exchange) renameObject() (err error) {
 			return err
 		}
 	}
-	return x.backend.RunBatch(x.Context, input)
+	if err = x.backend.RunBatch(x.Context, input); errors.Is(err, model.ErrIdempotencyMismatch) {
+		return errClientTokenMismatch
+	}
+	return err
 }
 
 // parseRenameSource accepts KEY and BUCKET/KEY, each with or without a leading slash, because the SDKs send the header as
