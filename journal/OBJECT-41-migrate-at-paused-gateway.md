@@ -4,4 +4,4 @@
 - **Cause:** an attempt had only a total timeout, sized for a link of 64 KiB/s.
 - **Fix:** the command uses the client's health checks, and leaves a gateway that ignores one for 30 s.
 - **Test:** `TestAttemptAtAPausedGatewayEndsBeforeItsTimeout` in internal/migration.
-- **Cost:** one health check every 10 s for each request that lasts that long. A paused source has no health check, and still costs the total timeout.
+- **Cost:** one health check every 10 s for each request that lasts that long. A paused source has no health check; see [K32](K32-one-user-stops-migration.md).

@@ -41,7 +41,8 @@ import (
 
 const (
 	userBatchSize = 1000
-	// maxConsecutiveFailureCount ends a run whose source or cluster is down.
+	// After maxConsecutiveFailureCount failures without a success, a run checks whether its source or cluster is down.
+	// It ends in any case after the failures of that many users.
 	maxConsecutiveFailureCount = 100
 )
 
@@ -116,9 +117,9 @@ type migration struct {
 	target     *service
 	cluster    *client.Client
 	// transfers runs the tasks of single objects, for all users.
-	transfers               errgroup.Group
-	stop                    context.CancelCauseFunc
-	consecutiveFailureCount atomic.Int64
+	transfers errgroup.Group
+	stop      context.CancelCauseFunc
+	failures  failureStreak
 	// hasSourceUser means that some user of the run has or had objects in the source.
 	hasSourceUser atomic.Bool
 
@@ -154,7 +155,7 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 		}
 		for _, user := range batch {
 			listings.Go(func() error {
-				m.recordOutcome(ctx, user.prefix, m.migrateUser(ctx, user))
+				m.recordOutcome(ctx, user, user.prefix, m.migrateUser(ctx, user))
 				return nil
 			})
 		}
@@ -174,7 +175,7 @@ func (m *migration) connect() error {
 	cluster := m.config.Cluster
 	source := &service{
 		signer:       sigv4.NewSigner(m.config.SourceAccessKeyID, m.config.SourceSecretKey, cmp.Or(parsed.Query().Get("region"), client.DefaultRegion)),
-		sessionToken: m.config.SourceSessionToken, client: newHTTPClient(nil, m.config.Concurrency),
+		sessionToken: m.config.SourceSessionToken, client: newHTTPClient(nil, m.config.Concurrency), stallTimeout: sourceStallTimeout,
 	}
 	if source.endpoints, err = (client.Config{Endpoints: parsed.Query()["endpoint"]}).ParseEndpoints(); err != nil {
 		return err
@@ -213,10 +214,10 @@ func (m *migration) updateResult(update func(*Result)) {
 	m.config.ReportProgress(m.result)
 }
 
-func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err error) {
+func (m *migration) recordOutcome(ctx context.Context, user sourceUser, sourceKey string, err error) {
 	// The user may have been erased during the run.
 	if err == nil || isUserErased(err) || ctx.Err() != nil {
-		m.consecutiveFailureCount.Store(0)
+		m.failures.reset()
 		return
 	}
 	m.updateResult(func(result *Result) {
@@ -226,8 +227,8 @@ func (m *migration) recordOutcome(ctx context.Context, sourceKey string, err err
 	isDifference := errors.Is(err, errDiffers) || errors.Is(err, errMissing) || errors.Is(err, errExtra) ||
 		errors.Is(err, errIncomplete) || errors.Is(err, errOtherOrigin) || errors.Is(err, errOtherPrefix) || errors.Is(err, errSourceEmpty) ||
 		errors.Is(err, errSelectedEarlier) || errors.Is(err, errEarlierRelease) || hasCode(err, adminapi.CodeMigrationRefused) || hasCode(err, "UserSuspended")
-	if !isDifference && m.consecutiveFailureCount.Add(1) == maxConsecutiveFailureCount {
-		m.stop(fmt.Errorf("stopped after %d failures in a row (rerunning is safe): %w", maxConsecutiveFailureCount, err))
+	if !isDifference {
+		m.recordFailure(ctx, user, err)
 	}
 }
 
@@ -256,7 +257,7 @@ func (m *migration) migrateUser(ctx context.Context, user sourceUser) error {
 	startTask := func(name string, run func(source, target location) error) {
 		source := location{m.source.service, m.source.bucket, user.prefix + name}
 		m.transfers.Go(func() error {
-			m.recordOutcome(ctx, source.key, run(source, location{m.target, user.id, name}))
+			m.recordOutcome(ctx, user, source.key, run(source, location{m.target, user.id, name}))
 			return nil
 		})
 	}

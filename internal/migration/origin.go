@@ -113,10 +113,21 @@ func (m *migration) checkSourceHasFile(ctx context.Context, users []sourceUser) 
 		return errors.New("the source has only directory markers; nothing was deleted")
 	}
 	// One user may have deleted every object, but a whole batch was more likely removed from the source.
+	var listingErr error
 	for _, user := range users {
-		if hasFile, err := (location{m.source.service, m.source.bucket, user.prefix}).containsFile(ctx); hasFile || err != nil {
-			return err
+		hasFile, err := location{m.source.service, m.source.bucket, user.prefix}.containsFile(ctx)
+		if hasFile {
+			return nil // The run reports the users whom it cannot list.
+		} else if err == nil {
+			continue
 		}
+		if _, outage := m.source.listFirstObject(ctx); outage != nil {
+			return outage
+		}
+		listingErr = err
+	}
+	if listingErr != nil {
+		return listingErr
 	}
 	return fmt.Errorf("the source has no object for any of the %d users, as below %q; nothing was deleted. To empty such a user, list that one alone, with --allow-empty", len(users), users[0].prefix)
 }
@@ -152,7 +163,7 @@ func (m *migration) findEmptiedUsers(ctx context.Context, sourceUsers []sourceUs
 				found, err := m.readOrigin(ctx, user)
 				switch {
 				case hasCode(err, "UserSuspended"):
-					m.recordOutcome(ctx, user.prefix, err)
+					m.recordOutcome(ctx, user, user.prefix, err)
 					return nil
 				case err != nil && !isUserErased(err):
 					return err

@@ -32,6 +32,8 @@ const (
 	maxDocumentBytes  = 16 << 20
 	// gatewayProbeTimeout ends an attempt at a paused gateway, whatever its size.
 	gatewayProbeTimeout = 30 * time.Second
+	// sourceStallTimeout ends an attempt at a paused source, which has no health check.
+	sourceStallTimeout = time.Minute
 	// avoidanceDuration exceeds minAttemptTimeout, which each request to a paused endpoint can take.
 	avoidanceDuration = 10 * time.Minute
 	abortTimeout      = 5 * time.Second
@@ -53,6 +55,8 @@ type service struct {
 	isTarget bool
 	// probeTimeout is as in liveness.WatchGateway, or zero for a service without health checks.
 	probeTimeout time.Duration
+	// stallTimeout, unless zero, bounds each wait for the response of a request for an object.
+	stallTimeout time.Duration
 	// run identifies this run of the command to the target.
 	run string
 	// failedAt holds the time at which an endpoint last failed, by its index.
@@ -146,6 +150,11 @@ func (l location) sendRequest(ctx context.Context, sent request) (*http.Response
 		ctx, cancelAttempt = context.WithCancelCause(ctx) // The caller's ctx ends with the attempt.
 		go liveness.WatchGateway(ctx, l.client, target, l.probeTimeout, cancelAttempt)
 	}
+	var stall *stallTimer
+	if l.stallTimeout > 0 && l.key != "" {
+		ctx, stall = startStallTimer(ctx, l.stallTimeout, func() { l.failedAt.Store(endpointIndex, time.Now()) })
+		defer stall.timer.Stop()
+	}
 	target.Path = "/" + strings.TrimPrefix(l.bucket+"/"+l.key, "/")
 	target.RawPath = string(sigv4.AppendEscapedPath(nil, target.Path))
 	var query []sigv4.Field
@@ -171,6 +180,9 @@ func (l location) sendRequest(ctx context.Context, sent request) (*http.Response
 	response, err := l.client.Do(outgoing)
 	if !errors.Is(err, context.Canceled) && (err != nil || response.StatusCode > http.StatusNotImplemented) {
 		l.failedAt.Store(endpointIndex, time.Now())
+	}
+	if err == nil && stall != nil {
+		response.Body = timedBody{response.Body, stall}
 	}
 	if err != nil || response.StatusCode/100 == 2 {
 		return response, err

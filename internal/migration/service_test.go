@@ -47,6 +47,28 @@ func TestAttemptAtAPausedGatewayEndsBeforeItsTimeout(t *testing.T) {
 	}
 }
 
+func TestAttemptAtAPausedSourceEndsBeforeItsTimeout(t *testing.T) {
+	paused := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/source/body" {
+			_ = http.NewResponseController(w).Flush() // After an error the client sees a stall too.
+		}
+		<-r.Context().Done()
+	}))
+	defer paused.Close()
+	for _, key := range []string{"header", "body"} {
+		source := location{bucket: "source", key: key, service: &service{
+			endpoints: []url.URL{{Scheme: "http", Host: paused.Listener.Addr().String()}},
+			signer:    sigv4.NewSigner("id", "secret", "region"), client: paused.Client(), stallTimeout: 100 * time.Millisecond,
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		_, err := source.call(ctx, request{method: http.MethodGet}, nil)
+		if _, isAvoided := source.failedAt.Load(0); err == nil || ctx.Err() != nil || !isAvoided {
+			t.Errorf("stall before the %s: error = %v, error of the context = %v, endpoint avoided = %t", key, err, ctx.Err(), isAvoided)
+		}
+		cancel()
+	}
+}
+
 func TestRetryAvoidsAnEndpointWithAWrongClock(t *testing.T) {
 	var skewedHost atomic.Value
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

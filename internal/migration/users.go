@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -113,7 +112,7 @@ func (m *migration) findUsers(ctx context.Context) ([]sourceUser, error) {
 
 // listSelectedUsers returns no user if the whole source is empty, as with a mistyped prefix.
 func (m *migration) listSelectedUsers(ctx context.Context) (users []sourceUser, unassigned []string, _ error) {
-	page, err := m.source.listPage(ctx, url.Values{"list-type": {"2"}, "prefix": {m.source.key}, "encoding-type": {"url"}, "max-keys": {"1"}})
+	page, err := m.source.listFirstObject(ctx)
 	if err != nil || len(page.Contents) == 0 && !page.IsTruncated {
 		return nil, nil, err
 	}

@@ -6,11 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
 
-func TestKnownIssueUnreadableObjectsOfOneUserStopTheRun(t *testing.T) {
+func TestUnreadableObjectsOfOneUserDoNotStopTheRun(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	for index := range 150 {
@@ -25,9 +24,7 @@ func TestKnownIssueUnreadableObjectsOfOneUserStopTheRun(t *testing.T) {
 	}))
 	outcome := f.cluster.TryCLI(f.listArguments("--concurrency", "1")...)
 	_, err := f.target.Get(t.Context(), "zofia", "note")
-	isStopped := strings.Contains(outcome.Stderr, "failures in a row")
-	if outcome.ExitCode != 1 || isStopped != (harness.GetErrorCode(err) == "NoSuchKey") {
-		t.Fatalf("migrate = %+v, GetObject() = %v, expected exit code 1, and the second user's note unless the run has stopped", outcome, err)
+	if outcome.ExitCode != 1 || strings.Contains(outcome.Stderr, "failures in a row") || err != nil {
+		t.Errorf("migrate = %+v, GetObject() = %v, expected exit code 1 and the second user's note", outcome, err)
 	}
-	testutil.ExpectKnownIssue(t, "K32", isStopped, "GetObject() of the second user's note = %v", err)
 }
