@@ -193,17 +193,11 @@ func (x *Index) applyScan(
 		}
 	}()
 	var first *Batch
-	var hasBuildSlot atomic.Bool
-	defer func() {
-		if hasBuildSlot.Load() {
-			x.cache.builds.release()
-		}
-	}()
+	slot := buildSlot{builds: &x.cache.builds}
+	defer slot.release()
 	ctx = progress.WithReporter(ctx, func() {
 		x.lock.recordProgress()
-		if hasBuildSlot.Load() {
-			x.cache.builds.recordProgress()
-		}
+		slot.recordProgress()
 	})
 	for batch, err := range source.ScanBatches(ctx, target.position, keyPrefixes) {
 		if err != nil {
@@ -216,17 +210,18 @@ func (x *Index) applyScan(
 		if err := apply(&batch); err != nil {
 			return false, err
 		}
-		if first != nil {
+		isFirst := first == nil
+		if isFirst {
+			first = &batch
+		}
+		if !first.More {
 			continue
 		}
-		if first = &batch; first.More {
-			if err := x.cache.builds.acquire(ctx); err != nil {
-				return false, err
-			}
-			hasBuildSlot.Store(true)
-			if target.window != nil {
-				target.window.workerCount = source.GetWorkerCount()
-			}
+		if err := slot.acquire(ctx); err != nil {
+			return false, err
+		}
+		if isFirst && target.window != nil {
+			target.window.workerCount = source.GetWorkerCount()
 		}
 	}
 	target.position, target.ruleGenerations = first.Position, first.RuleGenerations

@@ -27,7 +27,7 @@ func (s stalledSource) ScanBatches(ctx context.Context, since storageapi.Partiti
 	}
 }
 
-func TestKnownIssueStalledScansBlockTheListingsOfOtherUsers(t *testing.T) {
+func TestStalledScansDoNotBlockTheListingsOfOtherUsers(t *testing.T) {
 	virtualtime.RunInProcess(t, func(t *testing.T) {
 		const nameCount = 30
 		cache, store := NewCache(1<<20), newModelStore(1)
@@ -48,7 +48,8 @@ func TestKnownIssueStalledScansBlockTheListingsOfOtherUsers(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		startedAt := time.Now()
 		testutil.RequireNoError(t, listUser(maxConcurrentBuilds, store))
-		delay := time.Since(startedAt)
-		testutil.ExpectKnownIssue(t, "LOAD-6", delay > 5*time.Second, "the listing of a healthy partition took %s", delay)
+		if delay := time.Since(startedAt); delay > 0 {
+			t.Errorf("the listing of a healthy partition took %s, expected no delay", delay)
+		}
 	})
 }
