@@ -2,15 +2,18 @@
 
 **Found by** independent testers of procedures and platforms.
 
-**Fixed.**
+| Mismatch | Fix | Test |
+|---|---|---|
+| SIGHUP ended a node at once, without a log line. | Every command treats it as SIGTERM, except under `nohup`. | `TestHangupStopsTheCommandGracefully` |
+| `bucket-defaults set` refused a `Date` without a time, which the AWS CLI accepts. | The gateway completes the date before it stores the document, so earlier releases can parse it. | `TestDefaultRuleTakesADateWithoutATime` |
+| A reused `ClientToken` got `IdempotentParameterMismatch`, a code that the SDKs do not model. | RenameObject answers `IdempotencyParameterMismatch`. A batch keeps its code. | `TestTwoGateways/rename` |
+| The printed audit report had only 500 unexplained accounts of each kind. | It has all. The other tables keep their limit. | `TestHTMLTablesAreBoundedUnlessUnexplained` |
+| `status` named `receipt verify --require-tpm`, a flag of `receipt trust`, and `Delayed repair` omitted maintenance windows. | Both lines are corrected. | |
+| The manual omitted `node remove` after a key node's replacement, and the stop of a gateway before its removal. | It has both steps. | |
 
-- SIGHUP ended a node at once, without a log line. Every command now treats it as SIGTERM, except under `nohup` (`TestHangupStopsTheCommandGracefully`).
-- The replacement of a key node lacked `node remove`.
+**Kept, and now documented.**
 
-**Open,** with no fix attempted yet:
+- `node drain-disk` names a directory inside the data directory relative to that. The controller does not know the full path, and a match of its last part would drain the default disk for any mistyped path that ends in `blobs`.
+- An encryption context with U+FFFD is refused. The Go SDK sends that for every invalid byte, so two different contexts would open each other's ciphertexts.
 
-- `bucket-defaults set` refuses a `Date` without a time, which the AWS CLI accepts. `TestKnownIssueDefaultRuleWithAPlainDateIsRefused` in test/simulation is expected to fail.
-- `status` names `receipt verify --require-tpm`, a flag of `receipt trust`. `Delayed repair` does not mention a maintenance window.
-- `node drain-disk` knows the default blob directory only as `blobs`. The manual does not say to stop a gateway before its removal.
-- A reused `ClientToken` gets `IdempotentParameterMismatch`, where the SDKs expect `IdempotencyParameterMismatch`. An encryption context with U+FFFD is refused.
-- The printed audit report has only the first 500 accounts of each table, and says so.
+**Cost.** The report of a wrong list, in which every account is unexplained, grows with the list.

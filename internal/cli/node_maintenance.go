@@ -54,9 +54,10 @@ func newNodeMaintenanceCommand() *cobra.Command {
 
 func newNodeDrainDiskCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "drain-disk NAME DIRECTORY",
-		Short:   "Move every volume off one blob disk",
-		Long:    "Move every volume off one --blob-dir of a storage node and wait until that is done.\nThe drain continues if the command is interrupted.",
+		Use:   "drain-disk NAME DIRECTORY",
+		Short: "Move every volume off one blob disk",
+		Long: "Move every volume off one --blob-dir of a storage node and wait until that is done.\nThe drain continues if the command is interrupted.\n" +
+			"Name a directory inside the data directory relative to that, so the default one is \"blobs\".",
 		Example: "  shredstore node drain-disk storage-4 /mnt/shredstore/disk-2/blobs",
 		Args:    cobra.ExactArgs(2),
 	}

@@ -23,7 +23,7 @@ func printRisks(output io.Writer, status client.ClusterStatus, keyStatus keyapi.
 		}
 	}
 	if len(otherStores) > 0 {
-		fmt.Fprintf(output, "Stores without TPM:\t%s; flash storage may keep their old keys, and 'receipt verify --require-tpm' refuses their receipts\n",
+		fmt.Fprintf(output, "Stores without TPM:\t%s; flash storage may keep their old keys, and a file from 'receipt trust --require-tpm' refuses their receipts\n",
 			strings.Join(otherStores, ", "))
 	}
 	if count := keyStatus.NonExpiringTokenCount; count > 0 {

@@ -27,7 +27,7 @@ func printVolumeStatus(output io.Writer, status client.ClusterStatus) {
 	printCount("Volume zones", counts.InTooFewZones, "have several replicas in one zone, because another is or was full or down")
 	printCount("Deferred repair", counts.RepairDeferred, "with two replicas wait for the many nodes that are down")
 	printCount("Blocked repair", counts.WithoutDestination, "need a disk on another node with space beyond the reserve for uploads")
-	printCount("Delayed repair", counts.AwaitingDisks, "wait for a missing disk; those with a working replica are copied after the repair delay")
+	printCount("Delayed repair", counts.AwaitingDisks, "wait for a missing disk; those with a working replica are copied after the repair delay and any maintenance window")
 	printCount("Queued repair", counts.RepairQueued, "wait for the moves of other volumes")
 	printCount("Synchronizing", counts.Synchronizing, "have a replica on a working disk that is loading, behind or damaged")
 	for _, node := range status.Nodes {

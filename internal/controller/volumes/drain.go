@@ -46,7 +46,8 @@ func (a *Assessment) FindDisk(node wire.NodeID, directory string) (blobapi.DiskI
 		}
 		directories = append(directories, disk.Directory)
 	}
-	return 0, fmt.Errorf("the node has no blob directory %.256q, expected one of %q: %w", directory, directories, wire.ErrNotFound)
+	return 0, fmt.Errorf("the node has no blob directory %.256q, expected one of %q, where a relative name is inside the data directory: %w",
+		directory, directories, wire.ErrNotFound)
 }
 
 // CheckDrain returns why the volumes of node cannot move to other nodes, or "".

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"html/template"
 	"io"
+	"iter"
 	"slices"
 	"sort"
 	"strings"
 	"time"
 )
 
-// maxHTMLRowCount bounds the rows of each table, so that the report of a large list opens quickly.
+// maxHTMLRowCount bounds the rows of each table but the unexplained ones, so that the report of a large list opens quickly.
 const maxHTMLRowCount = 500
 
 const day = 24 * time.Hour
@@ -35,8 +36,9 @@ type rowGroup struct {
 type htmlTable struct {
 	rowGroup
 	Title, Meaning string
-	RowCount       int
-	Rows           []Row
+	// Rows yields ListedCount of the group's RowCount accounts.
+	RowCount, ListedCount int
+	Rows                  iter.Seq[Row]
 }
 
 // histogramBin counts the receipts with a time to receipt in one interval.
@@ -122,8 +124,16 @@ func (r *Report) buildTables(exceptions map[rowGroup][]rankedRow) (tables []html
 		slices.SortFunc(ranked, func(left, right rankedRow) int {
 			return cmp.Or(cmp.Compare(left.rank, right.rank), cmp.Compare(left.userIndex, right.userIndex))
 		})
-		for _, row := range ranked[:min(len(ranked), maxHTMLRowCount)] {
-			table.Rows = append(table.Rows, r.getRow(row.userIndex))
+		listed := ranked
+		if isUnexplained := table.Explanation == ExplanationNone && (table.Status == StatusMissing || table.Status == StatusLate); !isUnexplained {
+			listed = ranked[:min(len(ranked), maxHTMLRowCount)]
+		}
+		table.ListedCount, table.Rows = len(listed), func(yield func(Row) bool) {
+			for _, row := range listed {
+				if !yield(r.getRow(row.userIndex)) {
+					return
+				}
+			}
 		}
 		if table.RowCount = len(ranked); table.RowCount > 0 {
 			tables = append(tables, table)

@@ -54,7 +54,7 @@ func TestDeadlineCountsFromClosure(t *testing.T) {
 		"<td>future-date</td>", "<td>scheduled</td>", "<td>30 d 3 s</td>", config.Trust.ComputeFingerprint())
 }
 
-func TestHTMLTablesAreBounded(t *testing.T) {
+func TestHTMLTablesAreBoundedUnlessUnexplained(t *testing.T) {
 	issuer := receipttest.NewIssuer(t, "cluster")
 	issuer.EraseUser("unlisted")
 	var userIDs []string
@@ -63,10 +63,14 @@ func TestHTMLTablesAreBounded(t *testing.T) {
 	}
 	report, err := Reconcile(t.Context(), exportUsers(t, issuerSource{issuer, 2}, userIDs))
 	var page strings.Builder
-	if err != nil || report.WriteHTML(&page) != nil || strings.Count(page.String(), "<td>user-") != maxHTMLRowCount {
-		t.Fatalf("error = %v, or the page does not have %d rows", err, maxHTMLRowCount)
+	if err != nil || report.WriteHTML(&page) != nil || strings.Count(page.String(), "<td>user-") != len(userIDs) {
+		t.Fatalf("error = %v, or the page does not have %d rows", err, len(userIDs))
 	}
-	requireSubstringsInOrder(t, page.String(), "No listed account has a receipt", "1000 missing", "lists all", `<thead><tr class="group"><th colspan="6">1000 missing`)
+	requireSubstringsInOrder(t, page.String(), "No listed account has a receipt", "1000 missing", `<thead><tr class="group"><th colspan="6">1000 missing`)
+	held := report.buildTables(map[rowGroup][]rankedRow{{StatusMissing, ExplanationHeld}: make([]rankedRow, len(userIDs))})[0]
+	if count := len(slices.Collect(held.Rows)); count != maxHTMLRowCount || held.ListedCount != count || held.RowCount != len(userIDs) {
+		t.Errorf("the table of held accounts has %d of %d rows, expected %d of %d", count, held.RowCount, maxHTMLRowCount, len(userIDs))
+	}
 }
 
 func TestUnexplainedAccountsComeFirst(t *testing.T) {

@@ -35,7 +35,8 @@ func (h *handlers) handleGetDefaults(ctx context.Context, _ *model.AdminRequest)
 }
 
 func (h *handlers) handleSetDefaults(ctx context.Context, request *model.AdminRequest) (int, any, error) {
-	defaults, err := validation.ParseBucketDefaults(request.Body)
+	document := validation.CompleteDates(request.Body)
+	defaults, err := validation.ParseBucketDefaults(document)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -48,7 +49,7 @@ func (h *handlers) handleSetDefaults(ctx context.Context, request *model.AdminRe
 		} else {
 			sweeper.EndSweepClaim(h.Store, &state.Sweep)
 		}
-		state.Document = string(request.Body)
+		state.Document = string(document)
 		state, isSwapped, err = h.SwapDefaults(ctx, state)
 	}
 	if err == nil && state.IsStoppingRules {

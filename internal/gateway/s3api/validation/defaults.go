@@ -2,11 +2,21 @@ package validation
 
 import (
 	"encoding/json"
+	"regexp"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/gateway/s3api/model"
 	"github.com/harbornote/shredstore/internal/sys/strictjson"
 )
+
+// localDatePattern matches a member Date without a time or a zone. It cannot match inside a string, whose quotes are escaped.
+var localDatePattern = regexp.MustCompile(`(?i)("Date"\s*:\s*"\d{4}-\d\d-\d\d)(?:[T ]00:00:00)?"`)
+
+// CompleteDates returns document with each date in the form of RFC 3339, which every release can parse. Like the AWS CLI,
+// it takes a date without a time or a zone for midnight UTC.
+func CompleteDates(document []byte) []byte {
+	return localDatePattern.ReplaceAll(document, []byte(`${1}T00:00:00Z"`))
+}
 
 // ParseBucketDefaults validates and decodes a JSON object with the optional members
 // "CORSRules" and "Rules", each as the AWS CLI takes it for one bucket, and "Quota".
