@@ -35,12 +35,17 @@ func (c *Client) DrainNode(ctx context.Context, request DrainRequest) (NodeStatu
 
 // RemoveNode permanently locks a node out of the cluster. It is idempotent.
 func (c *Client) RemoveNode(ctx context.Context, request RemoveRequest) (NodeStatus, error) {
-	return postJSON[NodeStatus](ctx, c, "nodes/remove", request)
+	status, err := postJSON[NodeStatus](ctx, c, "nodes/remove", request)
+	if isMemberUnsupported(err, "running") {
+		request.AcceptsRunning = false
+		return postJSON[NodeStatus](ctx, c, "nodes/remove", request)
+	}
+	return status, err
 }
 
 // CheckSafeToStop reports whether every quorum and the root key would survive
 // if all the named nodes stopped now, together with those of earlier approvals.
-// An approval to a key with the admin permission lasts for a minute, or until its node restarts.
+// An approval to a key with the admin permission lasts until its node restarts.
 func (c *Client) CheckSafeToStop(ctx context.Context, nodeNames ...string) (SafeToStopResponse, error) {
 	return postJSON[SafeToStopResponse](ctx, c, "nodes/safe-to-stop", SafeToStopRequest{Nodes: nodeNames})
 }
@@ -48,7 +53,7 @@ func (c *Client) CheckSafeToStop(ctx context.Context, nodeNames ...string) (Safe
 // PreviewSafeToStop is CheckSafeToStop for monitoring. It neither leases an approval nor counts earlier ones.
 func (c *Client) PreviewSafeToStop(ctx context.Context, nodeNames ...string) (SafeToStopResponse, error) {
 	response, err := postJSON[SafeToStopResponse](ctx, c, "nodes/safe-to-stop", SafeToStopRequest{Nodes: nodeNames, IsCheckOnly: true})
-	if isCheckOnlyUnsupported(err) {
+	if isMemberUnsupported(err, "check_only") {
 		return c.CheckSafeToStop(ctx, nodeNames...)
 	}
 	return response, err

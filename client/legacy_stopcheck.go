@@ -6,9 +6,9 @@ import (
 	"strings"
 )
 
-// isCheckOnlyUnsupported reports whether a gateway of release 0.5.0 has refused SafeToStopRequest.IsCheckOnly.
-// A cluster with such a gateway leases no approval, so the request without the field is equivalent.
-func isCheckOnlyUnsupported(err error) bool {
+// isMemberUnsupported reports whether an earlier release has refused a request for its member name. Such a release always
+// acts as if that member were true: 0.5.0 for "check_only", and 0.6.0 for "running".
+func isMemberUnsupported(err error, name string) bool {
 	refusal, isRefusal := errors.AsType[*Error](err)
-	return isRefusal && refusal.StatusCode == http.StatusBadRequest && strings.Contains(refusal.Message, `unknown field "check_only"`)
+	return isRefusal && refusal.StatusCode == http.StatusBadRequest && strings.Contains(refusal.Message, `unknown field "`+name+`"`)
 }

@@ -12,4 +12,4 @@
 
 **Cost.** The controller reads the references while such a volume exists.
 
-**Limit.** The count stays while an object refers to the volume, even if `damage list` finds nothing.
+[K49](K49-healthy-with-key-majority-in-one-zone.md) ends the count of a volume whose objects are all complete.

@@ -6,7 +6,7 @@
 - **Fix:**
   - A read of the settings and a feed resume it too, and while a change is unfinished, a waiting feed scans every 15 s.
   - The commit that stores the rules also sets the config's unencrypted flag `NeedsPass`, which merges already had. The partition's leader finds it in its search for expired records, and names the user in its heartbeats.
-    After two minutes the controller hands the user to the next gateway that asks, and repeats that until the flag is gone. This covers a merge's rules too.
+    After a minute the controller hands the user to the next gateway that asks, and repeats that until the flag is gone. This covers a merge's rules too.
 - **Tests:** `TestFeedResumesAnAbandonedChangeOfTheRules` and `TestIdleBucketFreesTheObjectsOfAnAbandonedRuleChange` in test/simulation.
 - **Cost:** each gateway calls the controller every 15 s. The leader's search also reads the configs of the users that it visits. The first overdue change in a cluster builds the key service's user index, of about 21 bytes a user.
   It needs cluster version 6, so a change that an earlier release abandoned still waits for a request or a sweep.

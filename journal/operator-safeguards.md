@@ -8,7 +8,7 @@ Nodes without `--zone` are in no zone: treating them as one would alert on every
 ## Forced removal (DISK-38)
 
 The command asks only if the node is running. Asking always would break the documented recovery scripts, which remove lost nodes. `status` shows a killed node as up for 4 s, so the decision uses a fresh observation.
-`POST nodes/remove` is unchanged: like every HTTP route, it has no confirmation.
+[K51](K51-stop-approval-ends-early.md) later gave `POST nodes/remove` a confirmation too.
 
 ## Listeners (LOAD-14)
 
@@ -25,7 +25,7 @@ A limit that makes new connections wait would let a leaking health checker lock 
 | Early end | None | Rejected. A rolling restart of 600 nodes could wait for 10 hours. |
 | | The node reports another process ID, before the next caller's observation begins | Chosen |
 
-A node that is still running 60 s after its approval counts as up again. Keys without `admin` lease nothing, or an auditor could block every restart. Tests that only ask whether replicas have caught up now pass `--check-only`.
+A node that was still running 60 s after its approval counted as up again, until [K51](K51-stop-approval-ends-early.md). Keys without `admin` lease nothing, or an auditor could block every restart. Tests that only ask whether replicas have caught up now pass `--check-only`.
 
 ## Refusals to start
 

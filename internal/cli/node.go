@@ -72,12 +72,14 @@ func newNodeRemoveCommand() *cobra.Command {
 	isConfirmed := command.Flags().Bool("yes", false, "with --force, remove a running node without a question")
 	return clusterReport[client.NodeStatus]{
 		fetch: func(cluster *client.Client, arguments []string) (client.NodeStatus, error) {
+			request := client.RemoveRequest{Node: arguments[0], Force: *isForced, IsUnlisted: *isUnlisted, AcceptsRunning: *isForced && *isConfirmed}
 			if *isForced && !*isConfirmed {
-				if err := confirmForcedRemoval(command, cluster, arguments[0]); err != nil {
+				var err error
+				if request.AcceptsRunning, err = confirmForcedRemoval(command, cluster, request.Node); err != nil {
 					return client.NodeStatus{}, err
 				}
 			}
-			return cluster.RemoveNode(command.Context(), client.RemoveRequest{Node: arguments[0], Force: *isForced, IsUnlisted: *isUnlisted})
+			return cluster.RemoveNode(command.Context(), request)
 		},
 		printText: printNodeState,
 	}.attachTo(command)
@@ -88,7 +90,7 @@ func newNodeSafeToStopCommand() *cobra.Command {
 		Use:   "safe-to-stop NAME...",
 		Short: "Check that quorums and root shares survive if the nodes stop",
 		Long: "Check that every quorum and enough root shares survive if all the named nodes stop now.\nThe exit status is 1 if they would not.\n" +
-			"Later calls count the approved nodes as stopped for a minute, or until they restart.",
+			"Later calls count the approved nodes as stopped until they restart.",
 		Example: "  shredstore node safe-to-stop key-2 storage-1",
 		Args:    cobra.MinimumNArgs(1),
 	}

@@ -12,17 +12,17 @@ import (
 )
 
 // confirmForcedRemoval asks before --force, which is meant for lost nodes, removes one that is running.
-func confirmForcedRemoval(command *cobra.Command, cluster *client.Client, name string) error {
+func confirmForcedRemoval(command *cobra.Command, cluster *client.Client, name string) (wasAsked bool, _ error) {
 	node, err := cluster.GetNode(command.Context(), name)
 	if errors.Is(err, client.ErrNotFound) {
-		return nil // The removal refuses an unknown name, and accepts a node that has not registered.
+		return false, nil // The removal refuses an unknown name, and accepts a node that has not registered.
 	} else if err != nil || !node.IsUp || node.Role == wire.RoleKey.String() {
-		return err // The removal always refuses a member of the key service.
+		return false, err // The removal always refuses a member of the key service.
 	}
 	// A node still counts as up for some seconds after it has stopped.
 	verdict, err := cluster.PreviewSafeToStop(command.Context(), name)
 	if err == nil && len(verdict.DownNodes) > 0 {
-		return nil
+		return false, nil
 	}
 	question := fmt.Sprintf("%s is running. Removing it locks it out for good", name)
 	if replicaCount := node.ReplicaCount + node.VolumeCount; replicaCount > 0 {
@@ -34,5 +34,5 @@ func confirmForcedRemoval(command *cobra.Command, cluster *client.Client, name s
 	case !verdict.IsSafe:
 		question += ".\nWithout it, " + strings.Join(verdict.Reasons, "; ")
 	}
-	return confirmAction(command, question+".\nRemove it?")
+	return true, confirmAction(command, question+".\nRemove it?")
 }

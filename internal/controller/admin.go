@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/controller/topology"
 )
@@ -85,7 +87,9 @@ func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest)
 	case node.Role == wire.RoleStorage && !request.Force:
 		err = l.checkStorageNodeRemoval(ctx, node)
 	case node.Role == wire.RoleStorage:
-		err = l.checkLastReplicas(ctx, node)
+		if err = l.checkLastReplicas(ctx, node); err == nil && !request.AcceptsRunning {
+			err = l.checkNodeIsUnused(ctx, node)
+		}
 	case !request.Force:
 		err = l.checkGatewayRemoval(ctx, node)
 	}
@@ -97,6 +101,18 @@ func (l *leader) removeNode(ctx context.Context, request adminapi.RemoveRequest)
 		return status, err
 	}
 	return status, l.keys.RemoveNodes(ctx, []wire.NodeID{node.ID()})
+}
+
+// checkNodeIsUnused refuses a running storage node with replicas. An earlier gateway cannot pass RemoveRequest.AcceptsRunning.
+func (l *leader) checkNodeIsUnused(ctx context.Context, node topology.Node) error {
+	status := l.observe(time.Now().Add(-downTimeout)).describeNode(node.ID())
+	replicaCount := status.ReplicaCount + status.VolumeCount
+	// A node still counts as up for some seconds after it has stopped.
+	if l.getClusterVersion() < wire.ClusterVersion6 || !status.IsUp || replicaCount == 0 || !placement.DialStorageNode(ctx, l.config.Endpoint, node.Node) {
+		return ctx.Err()
+	}
+	return fmt.Errorf(`node %q is running and holds %d replicas; stop it first, or confirm with --yes or "running": true: %w`,
+		node.Name, replicaCount, wire.ErrConflict)
 }
 
 func (l *leader) checkKeyNodeRemoval(ctx context.Context, node topology.Node) error {

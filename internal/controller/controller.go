@@ -38,6 +38,8 @@ type Config struct {
 	// IsRecovered means that the key service was rebuilt from its archive. The
 	// placement is then learned from the storage nodes and never created anew.
 	IsRecovered bool
+	// IsDevelopment means that `shredstore dev` runs the cluster, whose key nodes always share a host.
+	IsDevelopment bool
 	// KeyIncarnation grows with each such rebuild.
 	KeyIncarnation uint64
 	Endpoint       *transport.Endpoint
@@ -48,8 +50,10 @@ type Config struct {
 	SweepVolume func(ctx context.Context, volume blobapi.VolumeID, gracePeriod time.Duration) (reportedCount int, _ error)
 	// ListReferencedVolumes is storageclient.Client.ListReferencedVolumes.
 	ListReferencedVolumes func(ctx context.Context, first wire.StorageID) (volumes []blobapi.VolumeID, next wire.StorageID, _ error)
-	Logger                *slog.Logger
-	Metrics               prometheus.Registerer
+	// ListVolumesWithMissingChunks is storageclient.Client.ListVolumesWithMissingChunks.
+	ListVolumesWithMissingChunks func(ctx context.Context, candidates []blobapi.VolumeID) ([]blobapi.VolumeID, error)
+	Logger                       *slog.Logger
+	Metrics                      prometheus.Registerer
 }
 
 // Controller is a running replica of the controller group.

@@ -37,7 +37,7 @@ func TestVolumeMajorityInOneDomainIsReported(t *testing.T) {
 		for _, domain := range status.CriticalDomains {
 			domains += fmt.Sprintf("%s %s %d;", domain.Kind, domain.Name, domain.VolumeCount)
 		}
-		if verdict, _ := assessCluster(&status, &keyapi.Status{RootOpen: true}); domains != test.expectedDomains || verdict != test.expectedVerdict {
+		if verdict, _ := assessCluster(&status, &keyapi.Status{RootOpen: true}, false); domains != test.expectedDomains || verdict != test.expectedVerdict {
 			t.Errorf("%+v: critical domains = %q, verdict = %s", test, domains, verdict)
 		}
 	}

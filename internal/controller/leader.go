@@ -114,6 +114,7 @@ func (l *leader) run(ctx context.Context) {
 		l.followDemand,
 		l.sweepVolumes,
 		l.checkLostVolumes,
+		l.checkIncompleteVolumes,
 		l.checkReachability,
 		l.startJobs,
 		l.writeRestorePoints,

@@ -12,7 +12,7 @@ import (
 
 const (
 	// ruleChangeClaimDuration is how long a gateway may work on a change of a bucket's rules before the next one gets it.
-	ruleChangeClaimDuration = 2 * time.Minute
+	ruleChangeClaimDuration = time.Minute
 	maxClaimedRuleChanges   = 64
 )
 

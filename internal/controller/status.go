@@ -248,11 +248,11 @@ func (l *leader) getStatus(ctx context.Context, _ struct{}) (adminapi.ClusterSta
 	keyStatus, err := l.getKeyStatus(ctx)
 	if err != nil {
 		status.KeyServiceError = err.Error()
-		status.Verdict, status.Problems = assessCluster(&status, nil)
+		status.Verdict, status.Problems = assessCluster(&status, nil, l.config.IsDevelopment)
 		return status, nil
 	}
 	status.Nodes = o.followKeyMembers(status.Nodes, &keyStatus)
-	status.Verdict, status.Problems = assessCluster(&status, &keyStatus)
+	status.Verdict, status.Problems = assessCluster(&status, &keyStatus, l.config.IsDevelopment)
 	status.KeyService, err = json.Marshal(keyStatus)
 	return status, err
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// stopApprovalLease is how long later callers of checkSafeToStop count an approved node as stopped, unless it restarts.
+// Later callers of checkSafeToStop count an approved node as stopped until it restarts, because its operator may stop it at
+// any time. stopApprovalLease is how long an approval is kept after that, or if the node's process is unknown.
 const stopApprovalLease = time.Minute
 
 // stopApprovals is replicated, because stopping a key node often changes the controller's leader. It maps the name of
@@ -92,8 +93,8 @@ func (l *leader) leaseStopApproval(ctx context.Context, o *observation, earlierC
 	if len(approvedNames) > 0 {
 		if obstacles := l.listStopObstacles(ctx, o, stopping, roles); len(obstacles) > 0 {
 			slices.Sort(approvedNames)
-			return []string{fmt.Sprintf("the stop of %s was approved less than %s ago, and no restart has followed; with that, %s",
-				strings.Join(approvedNames, ", "), stopApprovalLease, strings.Join(obstacles, "; "))}, nil
+			return []string{fmt.Sprintf("the stop of %s was approved, which counts until its restart; with that, %s",
+				strings.Join(approvedNames, ", "), strings.Join(obstacles, "; "))}, nil
 		}
 	}
 	for _, name := range names {
@@ -106,12 +107,18 @@ func (l *leader) leaseStopApproval(ctx context.Context, o *observation, earlierC
 	return nil, err
 }
 
-// listLeasedStops returns a copy of the approvals without the expired ones. It needs l.stopLeases.mutex.
+// listLeasedStops renews the leases of the nodes that have not restarted, and returns a copy of the approvals without the
+// expired ones. It needs l.stopLeases.mutex.
 func (l *leader) listLeasedStops() (leased stopApprovals, hasExpired bool) {
 	leased = stopApprovals{}
 	l.machine.read(func() { maps.Copy(leased, l.machine.stopApprovals) })
 	count := len(leased)
-	maps.DeleteFunc(leased, func(name string, _ uint64) bool {
+	maps.DeleteFunc(leased, func(name string, processID uint64) bool {
+		id, isRemoved := wire.NewNodeID(name), false
+		l.machine.read(func() { isRemoved = l.machine.topology.Nodes[id].IsRemoved })
+		if processID != 0 && !isRemoved && !l.heartbeats.getLastHeartbeat(id).isOtherProcess(processID) {
+			l.stopLeases.grantedAt[name] = time.Now()
+		}
 		grantedAt, isOwn := l.stopLeases.grantedAt[name]
 		if !isOwn {
 			grantedAt = l.heartbeats.createdAt

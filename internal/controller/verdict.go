@@ -19,7 +19,7 @@ const (
 // maxNamedNodes is the number of nodes that one problem names.
 const maxNamedNodes = 3
 
-// problemList collects the reasons for a verdict. Weak configurations are permitted, so they are none.
+// problemList collects the reasons for a verdict.
 type problemList []adminapi.Problem
 
 func (p *problemList) addIf(isPresent bool, severity adminapi.Verdict, description string) {
@@ -33,10 +33,14 @@ func (p *problemList) addCount(count int, severity adminapi.Verdict, label strin
 }
 
 // assessCluster returns the critical problems first. keyStatus is nil if the key service did not answer.
-func assessCluster(status *adminapi.ClusterStatus, keyStatus *keyapi.Status) (adminapi.Verdict, []adminapi.Problem) {
+func assessCluster(status *adminapi.ClusterStatus, keyStatus *keyapi.Status, isDevelopment bool) (adminapi.Verdict, []adminapi.Problem) {
 	var problems problemList
 	problems.addDataProblems(status)
 	problems.addKeyProblems(keyStatus)
+	for _, domain := range status.CriticalDomains {
+		problems.addIf(domain.KeyNodeCount > 0 && !isDevelopment, adminapi.VerdictDegraded,
+			fmt.Sprintf("the key majority depends on %s %s", domain.Kind, domain.Name))
+	}
 	problems.addNodeProblems(status.Nodes)
 	problems.addIf(status.Backup.LastError != "", adminapi.VerdictDegraded, "the last backup job failed or found damage")
 	if continuous := status.Backup.Continuous; continuous != nil {

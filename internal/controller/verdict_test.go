@@ -22,8 +22,21 @@ func TestVerdictFollowsTheWorstProblem(t *testing.T) {
 	} {
 		cluster := status{Nodes: []adminapi.NodeStatus{{Name: "storage-1", IsUp: true}}, Volumes: adminapi.VolumeCounts{Open: 1}}
 		test.change(&cluster)
-		if verdict, problems := assessCluster(&cluster, &keyapi.Status{RootOpen: true}); verdict != test.expected {
+		if verdict, problems := assessCluster(&cluster, &keyapi.Status{RootOpen: true}, false); verdict != test.expected {
 			t.Errorf("%s: verdict = %s with %+v, expected %s", name, verdict, problems, test.expected)
+		}
+	}
+}
+
+func TestKeyMajorityInOneDomainIsDegradedOutsideDevelopment(t *testing.T) {
+	for _, kind := range []string{adminapi.DomainZone, adminapi.DomainHost} {
+		status := adminapi.ClusterStatus{
+			Volumes: adminapi.VolumeCounts{Open: 1}, CriticalDomains: []adminapi.CriticalDomain{{Kind: kind, Name: "a", KeyNodeCount: 2}},
+		}
+		for isDevelopment, expected := range map[bool]adminapi.Verdict{false: adminapi.VerdictDegraded, true: adminapi.VerdictHealthy} {
+			if verdict, _ := assessCluster(&status, &keyapi.Status{RootOpen: true}, isDevelopment); verdict != expected {
+				t.Errorf("%s, isDevelopment = %t: verdict = %s, expected %s", kind, isDevelopment, verdict, expected)
+			}
 		}
 	}
 }

@@ -136,6 +136,7 @@ func (n *instance) startController(shared keyservice.ControllerConfig, storage *
 		Directory: shared.Directory, IsRecovered: shared.IsRecovered, KeyIncarnation: shared.Incarnation,
 		Endpoint: n.endpoint, Settings: n.Token.Settings, Storage: storage, Logger: n.Logger, Metrics: n.metrics,
 		SweepVolume: storage.SweepVolume, ListReferencedVolumes: storage.ListReferencedVolumes,
+		ListVolumesWithMissingChunks: storage.ListVolumesWithMissingChunks, IsDevelopment: n.Key.DevAccessKeyFile != "",
 	})
 	if err != nil {
 		return nil, err

@@ -108,45 +108,6 @@ func TestKnownIssueRestoreAfterALossRevivesAReleasedVersion(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDefaultRuleWithAPlainDateIsRefused(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		const document = `{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "trash/"}, "Expiration": {"Date": "2030-01-01%s"}}]}`
-		testutil.RequireValue(c.admin.SetBucketDefaults(c.t.Context(), fmt.Appendf(nil, document, "T00:00:00Z")))
-		status := c.signAdminRequest(http.MethodPost, "bucket-defaults", fmt.Sprintf(document, ""))()
-		testutil.ExpectKnownIssue(c.t, "STATUS-22", status == http.StatusBadRequest, "a Date without a time got %d", status)
-	})
-}
-
-func TestKnownIssueStopApprovalEndsBeforeTheStop(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		nodes := c.listMachines(wire.RoleStorage)
-		c.waitUntilSafeToStop(nodes[:1])
-		if response := c.requestStop(nodes[0]); !response.IsSafe {
-			c.t.Fatalf("the first request is refused: %v", response.Reasons)
-		}
-		time.Sleep(70 * time.Second)
-		isApproved := c.requestStop(nodes[1]).IsSafe
-		forEach(nodes[:2], (*machine).stop)
-		err := c.newS3Client(0).Put(c.t.Context(), affectedUserID, "note", nil)
-		testutil.ExpectKnownIssue(c.t, "K51", isApproved && err != nil, "second stop approved = %t, PutObject() = %v", isApproved, err)
-	})
-}
-
-func TestKnownIssueKeyMajorityInOneZoneIsHealthy(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		nodes := c.listMachines(wire.RoleKey)
-		nodes[1].stop()
-		nodes[1].config.Zone = nodes[0].config.Zone
-		c.waitForRepair()
-		time.Sleep(time.Minute)
-		status := testutil.RequireValue(c.admin.GetStatus(c.t.Context()))
-		if len(status.CriticalDomains) != 1 {
-			c.t.Fatalf("critical domains = %+v, expected the zone of two key nodes", status.CriticalDomains)
-		}
-		testutil.ExpectKnownIssue(c.t, "K49", status.Verdict == adminapi.VerdictHealthy, "the verdict is %s with %+v", status.Verdict, status.CriticalDomains)
-	})
-}
-
 func TestKnownIssueLargeCopyFailsAtADistantGateway(t *testing.T) {
 	simulateWithUser(t, func(c *cluster) {
 		input := c.prepareSlowCopy()

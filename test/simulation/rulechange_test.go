@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 // abandonRuleChange kills the first gateway after it has stored a rule that expires every object, and before it has applied it.
@@ -35,7 +38,8 @@ func TestFeedResumesAnAbandonedChangeOfTheRules(t *testing.T) {
 		device := c.newDevice("halina", "a")
 		c.load.StopLoad()
 		c.abandonRuleChange(device.UserID)
-		if result := <-c.startPoll(device, 90*time.Second); result.err != nil || len(result.page.Changes) != 1 || result.page.Changes[0].Type != client.ChangeDelete {
+		// The poll ends before the controller hands the change to a gateway.
+		if result := <-c.startPoll(device, 55*time.Second); result.err != nil || len(result.page.Changes) != 1 || result.page.Changes[0].Type != client.ChangeDelete {
 			c.t.Errorf("the poll = %+v, expected the expiry", result)
 		}
 	})
@@ -49,11 +53,23 @@ func TestIdleBucketFreesTheObjectsOfAnAbandonedRuleChange(t *testing.T) {
 		forEach(c.listMachines(wire.RoleGateway), (*machine).kill)
 		c.endFaults()
 		c.waitForRepair()
-		time.Sleep(time.Minute)
+		time.Sleep(40 * time.Second)
 		initialCount := countRecords()
-		time.Sleep(2 * time.Minute)
-		if count := countRecords(); count >= initialCount {
-			c.t.Errorf("%v of %v records remain after 3 minutes, expected the due note to be freed", count, initialCount)
+		testutil.WaitUntil(c.t, 2*time.Minute, "the due note is freed", func() bool {
+			time.Sleep(5 * time.Second)
+			return countRecords() < initialCount
+		})
+	})
+}
+
+func TestDefaultRuleTakesADateWithoutATime(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		const document = `{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "trash/"}, "Expiration": {"Date": "2030-01-01%s"}}]}`
+		for _, suffix := range []string{"", "T00:00:00", "T00:00:00Z"} {
+			stored, err := c.admin.SetBucketDefaults(c.t.Context(), fmt.Appendf(nil, document, suffix))
+			if err != nil || !strings.Contains(string(stored.Document), `"2030-01-01T00:00:00Z"`) {
+				c.t.Errorf("defaults for the suffix %q = %s, %v, expected midnight UTC", suffix, stored.Document, err)
+			}
 		}
 	})
 }

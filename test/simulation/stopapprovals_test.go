@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -46,7 +47,7 @@ func TestOneOfConcurrentCallersMayStopANodeUntilItRestarts(t *testing.T) {
 	})
 }
 
-func TestStopApprovalSurvivesAFailoverAndExpires(t *testing.T) {
+func TestStopApprovalSurvivesAFailoverAndLastsUntilTheRestart(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
 		c.load.StopLoad()
 		nodes := c.listMachines(wire.RoleStorage)
@@ -60,9 +61,26 @@ func TestStopApprovalSurvivesAFailoverAndExpires(t *testing.T) {
 		if response := c.requestStop(nodes[1]); response.IsSafe || !strings.Contains(response.Reasons[0], "the stop of "+nodes[0].name) {
 			c.t.Errorf("after the failover: %+v, expected a refusal that names %s", response, nodes[0])
 		}
-		time.Sleep(time.Minute)
+		time.Sleep(70 * time.Second)
+		if response := c.requestStop(nodes[1]); response.IsSafe {
+			c.t.Errorf("%s is approved while the approved %s still runs", nodes[1], nodes[0])
+		}
+		nodes[0].stop()
+		nodes[0].start()
+		c.waitUntilSafeToStop(nodes[1:2])
 		if response := c.requestStop(nodes[1]); !response.IsSafe {
-			c.t.Errorf("after the lease: %v, expected an approval", response.Reasons)
+			c.t.Errorf("after the restart: %v, expected an approval", response.Reasons)
+		}
+	})
+}
+
+func TestForcedRemovalOfARunningNodeNeedsAConfirmation(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
+		c.load.StopLoad()
+		removed := c.listMachines(wire.RoleStorage)[0]
+		request := client.RemoveRequest{Node: removed.name, Force: true}
+		if _, err := c.admin.RemoveNode(c.t.Context(), request); !errors.Is(err, client.ErrConflict) {
+			c.t.Fatalf("RemoveNode(%+v) = %v, expected ErrConflict", request, err)
 		}
 	})
 }

@@ -167,6 +167,8 @@ type RemoveRequest struct {
 	Force bool `json:"force,omitempty"`
 	// IsUnlisted, with Force, accepts the name of a storage node that the cluster has not known since `key-service recover`.
 	IsUnlisted bool `json:"unlisted,omitempty"`
+	// AcceptsRunning, with Force, accepts a storage node that is running and has replicas.
+	AcceptsRunning bool `json:"running,omitempty"`
 }
 
 // SafeToStopRequest is the body of POST nodes/safe-to-stop.

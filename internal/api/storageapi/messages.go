@@ -48,7 +48,8 @@ const (
 	// MethodFindDamaged takes a Scan, verifies that page of records, and returns a DamageReport.
 	MethodFindDamaged
 	// MethodListReferencedVolumes needs wire.ClusterVersion3. It takes the first user, and returns the partition's
-	// range up to the end of the page, and the volumes that the records of the page refer to.
+	// range up to the end of the page, and the volumes that the records of the page refer to. From wire.ClusterVersion6, a
+	// list of volumes may follow the user. It then returns only volumes that lack a chunk of a blob in one of those.
 	MethodListReferencedVolumes
 )
 

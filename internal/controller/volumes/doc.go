@@ -43,7 +43,8 @@
 //   - unavailable: fewer than two members work. The remaining one still serves what it has. Bring the disks back.
 //   - possibly incomplete: the volume was repaired before it was complete, while two members were dead or one was
 //     dead and one unreachable. Its last chunks may be missing. Put either old disk back or reconnect its node, and
-//     its chunks are merged. Otherwise restore them. The count ends once no object refers to the volume.
+//     its chunks are merged. Otherwise restore or delete the objects that "damage list" names. The count ends some
+//     minutes after the volume has every chunk that an object refers to.
 //   - lost: every member was replaced or removed, or has lost the volume's files. Put any old disk or the files back;
 //     the node needs no restart. Otherwise restore or delete the objects that "damage list" names. The count ends
 //     once no object refers to the volume.

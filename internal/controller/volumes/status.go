@@ -24,6 +24,8 @@ type Assessment struct {
 	Lost []*Record
 	// EmptyIncomplete holds the volumes that Counts.Incomplete counts, and whose members have no chunk.
 	EmptyIncomplete []*Record
+	// RebuiltIncomplete holds the others that it counts, once they are fully replicated again.
+	RebuiltIncomplete []*Record
 	// Only the parts of model that no later pass changes may be read, which excludes its tracks and holders.
 	model *model
 	// usable holds the disks that can store an upload.
@@ -108,6 +110,8 @@ func (a *Assessment) countVolume(m *model, v *volumeModel) {
 	count(&a.Counts.Incomplete, len(v.Unmerged) > 0)
 	if len(v.Unmerged) > 0 && v.Incoming == 0 && v.isEmpty() {
 		a.EmptyIncomplete = append(a.EmptyIncomplete, v.Record)
+	} else if len(v.Unmerged) > 0 && v.Incoming == 0 && !isUnderReplicated {
+		a.RebuiltIncomplete = append(a.RebuiltIncomplete, v.Record)
 	}
 	count(&a.Counts.InTooFewZones, !m.spansEnoughZones(v))
 	for slot, replica := range v.replicas {

@@ -56,7 +56,7 @@ var routeBodies = map[string]routeBody{
 
 	"POST nodes/confirm":      {adminapi.ConfirmRequest{}, "node destroyed"},
 	"POST nodes/drain":        {adminapi.DrainRequest{}, "node cancel"},
-	"POST nodes/remove":       {adminapi.RemoveRequest{}, "node force unlisted"},
+	"POST nodes/remove":       {adminapi.RemoveRequest{}, "node force unlisted running"},
 	"POST nodes/safe-to-stop": {adminapi.SafeToStopRequest{}, "nodes check_only"},
 	"POST nodes/maintenance":  {value: adminapi.MaintenanceRequest{}},
 	"POST disks/drain":        {value: adminapi.DiskDrainRequest{}},

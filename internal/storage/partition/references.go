@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,12 +13,18 @@ import (
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
-// referencePageRecords is the number of records after which a page ends with the current user.
-const referencePageRecords = 128 << 10
+// A page ends with the current user after referencePageRecords records, or referencePageBlobs blobs whose chunks it looks up.
+const referencePageRecords, referencePageBlobs = 128 << 10, 4 << 10
 
 func (r *replica) serveListReferencedVolumes(request *wire.Decoder, reply []byte) ([]byte, error) {
 	var first wire.StorageID
 	request.Fill(first[:])
+	isCandidate := map[blobapi.VolumeID]bool{}
+	if request.Remaining() > 0 {
+		for _, volume := range storageapi.DecodeVolumes(request) {
+			isCandidate[volume] = true
+		}
+	}
 	if request.Finish() != nil {
 		return nil, request.Err()
 	}
@@ -30,10 +37,12 @@ func (r *replica) serveListReferencedVolumes(request *wire.Decoder, reply []byte
 	}
 	defer view.Close()
 	users, volumes := view.GetRange(), map[blobapi.VolumeID]bool{}
+	var candidateBlobs []storageapi.BlobRef
 	for _, kind := range []engine.EntryKind{engine.KindRecord, engine.KindRetained} {
-		recordCount, lastUser := 0, first
+		recordCount, blobCount, lastUser := 0, 0, first
 		err := view.VisitEntries(kind, first, 0, false, func(item *engine.Item) error {
-			if recordCount >= referencePageRecords && item.User != lastUser && users.Contains(item.User) {
+			isFull := recordCount >= referencePageRecords || blobCount >= referencePageBlobs
+			if isFull && item.User != lastUser && users.Contains(item.User) {
 				users.End = item.User
 			}
 			if !users.Contains(item.User) {
@@ -44,6 +53,10 @@ func (r *replica) serveListReferencedVolumes(request *wire.Decoder, reply []byte
 				for _, extent := range blob.Extents {
 					volumes[extent.Volume] = true
 				}
+				if slices.ContainsFunc(blob.Extents, func(extent blobapi.Extent) bool { return isCandidate[extent.Volume] }) {
+					blob.Extents = slices.Clone(blob.Extents)
+					candidateBlobs, blobCount = append(candidateBlobs, blob), blobCount+1
+				}
 			}
 			return nil
 		})
@@ -51,6 +64,31 @@ func (r *replica) serveListReferencedVolumes(request *wire.Decoder, reply []byte
 			return nil, err
 		}
 	}
+	if len(isCandidate) > 0 {
+		if volumes, err = r.findVolumesWithMissingChunks(candidateBlobs); err != nil {
+			return nil, err
+		}
+	}
 	reply = users.Append(wire.AppendUvarint(reply, view.GetIndex()))
 	return storageapi.AppendVolumes(reply, slices.Collect(maps.Keys(volumes))), nil
+}
+
+// findVolumesWithMissingChunks returns the volumes that lack a chunk of blobs.
+func (r *replica) findVolumesWithMissingChunks(blobs []storageapi.BlobRef) (map[blobapi.VolumeID]bool, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, peerCallTimeout)
+	defer cancel()
+	unreadable, err := r.server.config.Client.FindUnreadableChunks(ctx, blobs)
+	volumes := map[blobapi.VolumeID]bool{}
+	for _, blob := range blobs {
+		chunk := blobapi.ChunkID{Upload: blob.Upload}
+		for _, extent := range blob.Extents {
+			for range extent.ChunkCount {
+				if unreadable[chunk] != nil {
+					volumes[extent.Volume] = true
+				}
+				chunk.Index++
+			}
+		}
+	}
+	return volumes, err
 }
