@@ -80,10 +80,10 @@ func (l location) abortEarlierUploads(ctx context.Context) {
 		} `xml:"Upload"`
 	}
 	bucket := location{service: l.service, bucket: l.bucket}
-	_, _ = bucket.call(ctx, request{method: http.MethodGet, query: url.Values{"uploads": {""}, "prefix": {l.key}}}, &listed)
+	_, _ = bucket.call(ctx, request{method: http.MethodGet, query: url.Values{"uploads": {""}, "prefix": {l.key}, "encoding-type": {"url"}}}, &listed)
 	header := http.Header{http.CanonicalHeaderKey(adminapi.MigrationHeader): {adminapi.MigrationReplace}}
 	for _, upload := range listed.Uploads {
-		if upload.Key == l.key {
+		if key, err := url.QueryUnescape(upload.Key); err == nil && key == l.key {
 			_, _ = l.call(ctx, request{method: http.MethodDelete, query: url.Values{"uploadId": {upload.UploadID}}, header: header}, nil)
 		}
 	}

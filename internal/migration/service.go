@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -41,6 +42,9 @@ const (
 
 // codeClockSkew may concern only one of a service's endpoints.
 const codeClockSkew = "RequestTimeTooSkewed"
+
+// echoedNamePattern matches the elements in which the response to a POST repeats its object's name. XML 1.0 cannot express every name.
+var echoedNamePattern = regexp.MustCompile(`<Key>[^<]*</Key>|<Location>[^<]*</Location>|<Resource>[^<]*</Resource>`)
 
 var retryBackoff = wait.Backoff{MinDelay: 250 * time.Millisecond, MaxDelay: 16 * time.Second, Jitter: wait.FullJitter}
 
@@ -208,6 +212,9 @@ func (l location) call(ctx context.Context, sent request, document any) (http.He
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxDocumentBytes))
+	if sent.method == http.MethodPost {
+		body = echoedNamePattern.ReplaceAll(body, nil)
+	}
 	if err == nil {
 		err = l.decodeLateError(body)
 	}

@@ -82,3 +82,10 @@ func TestTagsThatExceedAHeaderAreCopied(t *testing.T) {
 	f.expectMigration(migration.Result{Users: 1, UnchangedObjects: 3})
 	f.expectMigration(migration.Result{Users: 1, UnchangedObjects: 3}, "--check")
 }
+
+func TestMultipartObjectWithAControlCharacterIsCopied(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.putSourceParts("halina/a\x01b", 10)
+	f.expectMigration(migration.Result{Users: 1, CopiedObjects: 1})
+}

@@ -18,6 +18,8 @@ func TestRefusedWriteEndsAMigrationAtEveryGateway(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
 		ctx, userID, api := c.t.Context(), "halina", c.newAdminClient(c.target.Gateways[0].URL)
 		testutil.RequireValue(api.CreateUsers(ctx, userID))
+		// A token is no object, so the migration may replace what it has written.
+		testutil.RequireValue(api.RunBatch(ctx, userID, client.BatchRequest{IdempotencyToken: "early", Operations: []client.BatchOperation{{Type: client.BatchGet, Key: "note"}}}))
 		testutil.RequireNoError(c.t, api.Call(ctx, client.Request{Method: http.MethodPost, Path: "migrations/" + userID, Body: adminapi.MigrationRequest{Origin: "source"}}, nil))
 		migrateNote := func() error {
 			_, err := c.newS3Client(0).PutObject(ctx, &s3.PutObjectInput{Bucket: &userID, Key: new("note"), Body: strings.NewReader("source")},

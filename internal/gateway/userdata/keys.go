@@ -28,6 +28,11 @@ func IsUploadRecord(stored *storageapi.Record) bool {
 	return err == nil && (key.Kind == envelope.KindUpload || key.Kind == envelope.KindPart && !isTokenKey(key))
 }
 
+func isTokenRecord(stored *storageapi.Record) bool {
+	key, err := envelope.ParseRecordKey(stored.Key)
+	return err == nil && isTokenKey(key)
+}
+
 // isTokenKey reports whether key is a result of DeriveTokenKey.
 func isTokenKey(key envelope.RecordKey) bool {
 	return key.Kind == envelope.KindPart && key.PartNumber == 0

@@ -81,7 +81,7 @@ func (r *Request) guardMigration(bucketFlags CachedBucketFlags) error {
 }
 
 // errNotMigrating means that another request has ended the migration since the caller read the config.
-var errNotMigrating = errors.New("the config has no migration to end")
+var errNotMigrating = errors.New("the config has no migration to change")
 
 // endMigration records that a client has written. That changes the config's revision, so storage refuses the caller's
 // commit, which is then planned again.
@@ -113,8 +113,36 @@ func (r *Request) BeginMigrationRun(request adminapi.MigrationRequest) error {
 	if request.Resume {
 		return r.startMigration(migrationExclusive, request)
 	}
-	if err = r.startMigration(migrationExclusive, request, storageapi.Condition{Prefix: true}); errors.Is(err, storageapi.ErrConditionFailed) {
-		return r.startMigration(migrationAdditive, request)
+	if err = r.startMigration(migrationExclusive, request, storageapi.Condition{Prefix: true}); !errors.Is(err, storageapi.ErrConditionFailed) {
+		return err
+	}
+	if err := r.startMigration(migrationAdditive, request); err != nil {
+		return err
+	}
+	return r.promoteEmptyMigration(request.Run)
+}
+
+// promoteEmptyMigration makes the additive migration of run exclusive if the user has only records of tokens, which no
+// condition of a commit can tell from objects. A client's write that the scan misses has ended the migration.
+func (r *Request) promoteEmptyMigration(run string) error {
+	const pageRecordCount = 64
+	for stored, err := range r.ScanRecords(storageapi.Scan{Limit: pageRecordCount, ToleratesDamage: true}) {
+		if err != nil {
+			return err
+		}
+		if !isTokenRecord(stored) {
+			return nil
+		}
+	}
+	err := r.TransactConfig(storageapi.Commit{}, func(config *BucketConfig) error {
+		if config.Migration != migrationAdditive || config.MigrationRun != run {
+			return errNotMigrating
+		}
+		config.Migration = migrationExclusive
+		return nil
+	})
+	if errors.Is(err, errNotMigrating) {
+		return nil
 	}
 	return err
 }
