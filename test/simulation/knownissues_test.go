@@ -3,16 +3,11 @@ package simulation
 // These scenarios show the open bugs of docs/reference/known-issues.md. Each is expected to fail.
 
 import (
-	"errors"
-	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/simnet"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
