@@ -36,3 +36,20 @@ Blob directories keep their real paths, because a disk is meant to be replaceabl
 
 A wrong guess: hosts that alone see an old copy of the repository, with its marker, were expected to produce a complete backup with missing files. The read-back of each index
 stops that.
+
+## DISK-50: the original stayed refused after a wrong mount
+
+**Found by** the long matrix of `test/mounts`.
+
+**Symptom.** An empty disk was mounted over a blob directory, and removed again. The original was then refused as "not mounted". On all nodes at once, its objects stayed unreadable.
+
+**Cause.** The wrong disk had registered its mount point. From then on the history equals that of [DISK-13](DISK-13-empty-mount-point.md): a right disk is missing, and the used directory below it must take no uploads. No rule can accept one and refuse the other.
+
+**Fix.** The node prevents that state. It records whether a directory holds chunks, and refuses a disk that is mounted over them, unless that is a current copy. That also stops a late mount from hiding the only copies of acknowledged chunks.
+The record now names paths in the data directory relative to it. A disk inside a data directory that has moved is thus missed at the first start, where its empty mount point took uploads.
+
+**Test.** `TestMountOverAUsedDirectoryIsRefused` and `TestMovedDataDirectoryRemembersTheDiskInsideIt` in internal/storage/blob, and the long matrix.
+
+**Cost.** Every node with blobs writes `blob-mounts.json`. An operator who empties a used directory while the node is stopped, and mounts a new disk over it, must give that disk another `--blob-dir`.
+
+**Limit.** A mount over the whole data directory hides the record too, and must be accepted, because that is how its disk is replaced.

@@ -52,6 +52,8 @@ type disk struct {
 	scrubCursor  atomic.Pointer[scrubCursor]
 	// hasChanged means that the sequence must grow, and isProbeDue that the disk is in use.
 	hasChanged, isProbeDue atomic.Bool
+	// isUsed means that the disk may hold a chunk.
+	isUsed atomic.Bool
 
 	availableBytes, queuedBytes, queuedReadCount atomic.Int64
 	filesystemUsedBytes                          atomic.Uint64

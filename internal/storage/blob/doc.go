@@ -37,6 +37,8 @@
 //   - The disk is not mounted where it was before. Nothing is written to the mount point until a disk is mounted
 //     there. The node remembers its mount points in blob-mounts.json in its data directory, and so does the
 //     controller.
+//   - The disk is mounted over a directory with chunks, and is no current copy of it. It stays out of service, unless it
+//     also covers the data directory.
 //   - The disk has a volume file that vanished, returned or was replaced. The node reopens the disk within 8 s, or
 //     before it would change that file. A replica whose file has vanished takes no uploads until it is repaired.
 //     Nor does one whose file is truncated, and its volume is sealed.

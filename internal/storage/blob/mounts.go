@@ -85,6 +85,36 @@ func resolveLinks(path string) string {
 type knownMount struct {
 	Point string         `json:"mount_point"`
 	Disk  blobapi.DiskID `json:"disk"`
+	// IsShared means that the mount also holds Config.MountsFile, so the file is present only while the mount is.
+	IsShared bool `json:"shared,omitempty"`
+	// UsedPath is the directory without symbolic links, or empty if it holds no chunk.
+	UsedPath string `json:"used_path,omitempty"`
+}
+
+// convertPaths applies convert to each path of mounts, with the form of the data directory that the path may start with.
+func convertPaths(mounts map[string]knownMount, mountsFile string, convert func(dataDirectory, path string) string) map[string]knownMount {
+	dataDirectory := filepath.Dir(mountsFile)
+	converted, resolved := map[string]knownMount{}, resolveLinks(dataDirectory)
+	for directory, known := range mounts {
+		known.Point, known.UsedPath = convert(resolved, known.Point), convert(resolved, known.UsedPath)
+		converted[convert(dataDirectory, directory)] = known
+	}
+	return converted
+}
+
+// toStoredPath is relative within dataDirectory, which may move.
+func toStoredPath(dataDirectory, path string) string {
+	if relative, err := filepath.Rel(dataDirectory, path); err == nil && filepath.IsLocal(relative) {
+		return relative
+	}
+	return path
+}
+
+func fromStoredPath(dataDirectory, path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dataDirectory, path)
 }
 
 // knownMounts is the content of Config.MountsFile. It tells an empty mount point from an empty disk.
@@ -105,6 +135,7 @@ func (s *Store) loadKnownMounts() error {
 	if err := json.Unmarshal(encoded, &s.mounts.byDirectory); err != nil {
 		s.config.Logger.Warn("ignoring a damaged list of mount points", "path", s.config.MountsFile, "error", err)
 	}
+	s.mounts.byDirectory = convertPaths(s.mounts.byDirectory, s.config.MountsFile, fromStoredPath)
 	maps.DeleteFunc(s.mounts.byDirectory, func(directory string, _ knownMount) bool { return !slices.Contains(s.config.Directories, directory) })
 	return nil
 }
@@ -114,6 +145,14 @@ func (m *knownMounts) getAll() map[string]knownMount {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.byDirectory
+}
+
+// trackUse stores in Config.MountsFile when the disk gets its first chunk, or loses its last.
+func (d *disk) trackUse() {
+	isUsed := slices.ContainsFunc(d.listReplicas(), func(r *replica) bool { return !r.isLoaded() || r.state.GetReport().StoredBytes > 0 })
+	if d.isUsed.Swap(isUsed) != isUsed && d.registration.Load() != nil {
+		d.store.background.Go(d.storeMountPointUntilSuccess)
+	}
 }
 
 func (d *disk) storeMountPointUntilSuccess() {
@@ -130,9 +169,9 @@ func (d *disk) storeMountPoint() error {
 	mounts, path := &d.store.mounts, d.store.config.MountsFile
 	mounts.writeMutex.Lock()
 	defer mounts.writeMutex.Unlock()
-	current := knownMount{Point: d.mountPoint, Disk: d.identity.Load().id}
-	if isWithin(resolveLinks(path), current.Point) {
-		current = knownMount{} // The file is present only while that mount is, and may move together with the blobs.
+	current := knownMount{Point: d.mountPoint, Disk: d.identity.Load().id, IsShared: d.holdsMountsFile()}
+	if d.isUsed.Load() {
+		current.UsedPath = d.resolvedPath
 	}
 	if path == "" || mounts.getAll()[d.directory] == current {
 		return nil
@@ -140,8 +179,7 @@ func (d *disk) storeMountPoint() error {
 	next := map[string]knownMount{}
 	maps.Copy(next, mounts.getAll())
 	next[d.directory] = current
-	maps.DeleteFunc(next, func(_ string, known knownMount) bool { return known == knownMount{} })
-	encoded, err := json.Marshal(next)
+	encoded, err := json.Marshal(convertPaths(next, path, toStoredPath))
 	if err == nil {
 		err = durable.ReplaceFile(vfs.Default, path, encoded)
 	}
@@ -154,15 +192,33 @@ func (d *disk) storeMountPoint() error {
 	return nil
 }
 
-// checkIsMounted changes nothing. It fails if the directory's filesystem was unmounted, unless
-// its content has been moved to the filesystem that holds the mount point.
+func (d *disk) holdsMountsFile() bool {
+	return isWithin(resolveLinks(d.store.config.MountsFile), d.mountPoint)
+}
+
+// checkIsMounted changes nothing. It fails if the directory's filesystem was unmounted, or another one
+// was mounted over its chunks, unless its content has been moved to the filesystem that now holds it.
 func (d *disk) checkIsMounted() error {
 	known, exists := d.store.mounts.getAll()[d.directory]
-	if !exists || known.Point == d.mountPoint || !isWithin(known.Point, d.mountPoint) {
+	refusal := d.checkHidesNoChunks()
+	if exists && !known.IsShared && known.Point != d.mountPoint && isWithin(known.Point, d.mountPoint) {
+		refusal = fmt.Errorf("%s is not mounted; mount its disk or a new one there: %w", known.Point, wire.ErrConflict)
+	}
+	if refusal == nil {
 		return nil
 	}
 	if found, err := d.readIdentity(); err != nil || found.id == known.Disk {
 		return err
 	}
-	return fmt.Errorf("%s is not mounted; mount its disk or a new one there: %w", known.Point, wire.ErrConflict)
+	return refusal
+}
+
+// checkHidesNoChunks fails if the disk was mounted over the used directory. If both took uploads, the node could
+// not tell a wrong mount that has been removed from a right one that is missing.
+func (d *disk) checkHidesNoChunks() error {
+	known := d.store.mounts.getAll()[d.directory]
+	if known.UsedPath == "" || known.Point == d.mountPoint || !isWithin(d.mountPoint, known.Point) || !isWithin(known.UsedPath, d.mountPoint) || d.holdsMountsFile() {
+		return nil
+	}
+	return fmt.Errorf("the mount at %s hides a blob directory with chunks; unmount it, or give the new disk another --blob-dir: %w", d.mountPoint, wire.ErrConflict)
 }

@@ -161,6 +161,7 @@ func (d *disk) serve() error {
 	d.startTask(d.watchForChangedFiles)
 	session, probedAt := newSession(), time.Now()
 	for d.ctx.Err() == nil {
+		d.trackUse()
 		if d.registration.Load() == nil {
 			err := d.register(session)
 			if !wire.IsTransient(err) {
@@ -219,6 +220,9 @@ func (d *disk) register(session uint64) error {
 	current := *d.identity.Load()
 	version, err := d.requestRegistration(current, session)
 	if errors.Is(err, wire.ErrStale) {
+		if err := d.checkHidesNoChunks(); err != nil {
+			return err // The directory is an outdated copy of the hidden one.
+		}
 		d.logger.Warn("the disk went back in time; continuing under a new ID", "error", err)
 		current.id = newDiskID()
 		if err := d.storeIdentity(current); err != nil {
