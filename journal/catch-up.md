@@ -75,4 +75,4 @@ ended within a second, and the pacer exempts such a partition. The disk's schedu
 instrumented run of the package at a load average above 300, a snapshot's read of under 1 ms waited 3.35 s in that queue. Blocking the queue gave the same log as the failure: four refusals, then a timeout
 after 12 attempts. A 12 s stall of all syncs gives a similar log, so that cause is not excluded.
 
-The sender now reads each page as foreground I/O while commits need a lagging voter. The recipient still queues each 512 KiB that it writes as repair I/O, because the offer does not tell it that commits wait.
+The sender now reads each page as foreground I/O while commits need a lagging voter. The recipient at first still queued each 512 KiB that it wrote as repair I/O ([K9](K9-urgent-snapshot-as-repair.md)).

@@ -46,7 +46,7 @@ func (o *storeOwner) runReplica(ctx context.Context) error {
 	record := n.record.Get()
 	directory := filepath.Join(n.DataDirectory, record.Directory)
 	opened, err := database.Open(database.Config{
-		ParentDirectory: directory, CachedUserCount: n.CachedUserCount, Logger: n.Logger, OnCorruption: fail, FS: n.FS, Exit: n.Exit,
+		ParentDirectory: directory, CachedUserCount: n.CachedUserCount, Logger: n.Logger, OnCorruption: fail, OnFull: fail, FS: n.FS, Exit: n.Exit,
 	})
 	if err != nil {
 		return err

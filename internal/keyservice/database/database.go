@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -41,6 +42,8 @@ type Config struct {
 	Logger          *slog.Logger
 	// OnCorruption receives damage that is found after Open.
 	OnCorruption func(error)
+	// OnFull, unless it is nil, is called when the database stops because its manifest cannot grow. It must then be closed.
+	OnFull func(error)
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// Exit replaces os.Exit unless it is nil. It must not return.
@@ -64,7 +67,7 @@ type Database struct {
 	// clearCount rises before each Clear removes anything.
 	clearCount atomic.Uint64
 
-	// ctx ends at Close, or when a flush finds corruption.
+	// ctx ends at Close, or when a flush finds corruption, or when the manifest cannot grow.
 	ctx             context.Context
 	stop            context.CancelCauseFunc
 	loader, flusher sync.WaitGroup
@@ -89,13 +92,30 @@ func Open(config Config) (*Database, error) {
 	}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.options.FS = &pacedFS{FS: d.options.FS, isAllowed: d.isPacingAllowed}
-	if d.pebble, err = durable.OpenPebble(d.directory, d.options); err != nil {
+	d.options.FS = durable.NewReservingFS(d.options.FS, func(err error) {
+		if d.stop(err); config.OnFull != nil {
+			config.OnFull(err)
+		}
+	})
+	if err = d.checkManifestSpace(); err == nil {
+		d.pebble, err = durable.OpenPebble(d.directory, d.options)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open key database %s: %w", d.directory, classifyError(err)), users.releaseMemory())
 	}
 	d.source = d.pebble
 	d.loader.Go(func() { d.loadUsers(d.ctx) })
 	d.flusher.Go(func() { d.runFlushes(config) })
 	return d, nil
+}
+
+// checkManifestSpace accepts a database that does not exist yet.
+func (d *Database) checkManifestSpace() error {
+	err := durable.CheckManifestSpace(d.options.FS, d.directory, filepath.Join(d.directory, "manifest-space"+pendingExtension))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // Write applies writes. A crash keeps a prefix of the calls, each one whole. Until

@@ -97,7 +97,8 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 // Fatalf must not return. Pebble calls it, holding its locks, when a write to its
-// MANIFEST fails, so only a new process can open the database again.
+// MANIFEST fails, so only a new process can open the database again. A full disk does not get here; see
+// durable.NewReservingFS.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.logger.Error("the key database cannot continue; exiting", "error", fmt.Sprintf(format, arguments...))
 	if l.exit != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/core"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
 	"github.com/harbornote/shredstore/internal/replication/transport"
 )
 
@@ -28,6 +29,8 @@ const (
 	chunkMore chunkKind = iota
 	chunkLast
 	chunkAborted
+	// chunkUrgent is a flag, from wire.ClusterVersion6. It means that commits wait for a lagging voter.
+	chunkUrgent chunkKind = 1 << 7
 )
 
 // chunkTrailer follows the data of each snapshot chunk.
@@ -146,12 +149,17 @@ func (h *Host) handleSnapshotChunk(_ context.Context, peer transport.Peer, paylo
 		return nil, err
 	}
 	var restore *snapshotRestore
-	if group := h.GetGroup(trailer.group); group != nil {
+	group := h.GetGroup(trailer.group)
+	if group != nil {
 		restore = group.restore.Load()
 	}
 	if restore == nil || restore.transferID != trailer.transferID || restore.offer.Leader.Node() != peer.ID {
 		return nil, errTransferEnded
 	}
+	if restorer, isPaced := group.machine.(statemachine.UrgentRestorer); isPaced {
+		restorer.SetSnapshotUrgent(trailer.kind&chunkUrgent != 0)
+	}
+	trailer.kind &^= chunkUrgent
 	err = restore.writeChunk(trailer.index, data)
 	switch {
 	case err != nil || trailer.kind >= chunkAborted:

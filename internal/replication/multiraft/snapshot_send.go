@@ -150,7 +150,11 @@ func (w *snapshotWriter) sendChunk(kind chunkKind) error {
 	host.metrics.snapshotBytes.Add(float64(len(w.data)))
 	ctx, cancel := context.WithTimeout(w.group.ctx, snapshotTimeout)
 	defer cancel()
-	payload := appendChunkTrailer(w.data, chunkTrailer{w.group.id, w.transferID, w.chunkIndex, kind})
+	trailer := chunkTrailer{w.group.id, w.transferID, w.chunkIndex, kind}
+	if host.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion6 && w.group.GetStatus().LacksCurrentMajority() {
+		trailer.kind |= chunkUrgent
+	}
+	payload := appendChunkTrailer(w.data, trailer)
 	for range maxChunkAttemptCount {
 		_, w.err = w.peer.Call(ctx, transport.LaneBulk, methodSnapshotChunk, payload)
 		if !errors.Is(w.err, wire.ErrUnavailable) || kind == chunkAborted || wait.Sleep(ctx, chunkRetryDelay) != nil {

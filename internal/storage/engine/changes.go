@@ -105,14 +105,14 @@ func (t *tableWriter) recordChange(key []byte) {
 }
 
 // writeTable creates a synced table from the keys that fill adds in order.
-func (e *Engine) writeTable(class iosched.Class, pacer *iosched.Pacer, fill func(*tableWriter) error) (*tableWriter, error) {
+func (e *Engine) writeTable(getClass func() iosched.Class, pacer *iosched.Pacer, fill func(*tableWriter) error) (*tableWriter, error) {
 	table := &tableWriter{path: e.temporary.NewPath()}
 	file, err := e.config.FS.Create(table.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	// Writing back early keeps the final sync from delaying the log's syncs.
-	file = fileio.ScheduleWrites(file, e.config.Scheduler, class, pacer)
+	file = fileio.ScheduleWrites(file, e.config.Scheduler, getClass, pacer)
 	table.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
 	if err := errors.Join(fill(table), table.writer.Close()); err != nil {
 		return nil, errors.Join(err, e.config.FS.Remove(table.path))
@@ -127,7 +127,7 @@ func (e *Engine) ingestTable(fill func(*tableWriter) error) error {
 }
 
 func (e *Engine) ingestPacedTable(pacer *iosched.Pacer, fill func(*tableWriter) error) error {
-	table, err := e.writeTable(iosched.Foreground, pacer, fill)
+	table, err := e.writeTable(fileio.FixClass(iosched.Foreground), pacer, fill)
 	if err != nil {
 		return err
 	}

@@ -152,7 +152,7 @@ func Open(config Config) (*Engine, error) {
 	e.reclaimer.requestPass()
 	err := e.createDirectories()
 	if err == nil {
-		err = e.checkManifestSpace()
+		err = durable.CheckManifestSpace(config.FS, e.getPath(indexDirectory), e.temporary.NewPath())
 	}
 	if err != nil {
 		return nil, err

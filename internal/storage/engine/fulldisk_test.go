@@ -3,8 +3,6 @@ package engine
 import (
 	"context"
 	"log/slog"
-	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -38,56 +36,15 @@ func TestErasingATenthFreesSpaceOnAFullDisk(t *testing.T) {
 	f.expectPayload(wire.StorageID{4}, newKey(4), newPayload(4))
 }
 
-// fullManifestFS is a disk on which the manifest can grow only into preallocated space once isFull is set.
-type fullManifestFS struct {
-	vfs.FS
-	isFull atomic.Bool
-}
-
-type fullManifestFile struct {
-	vfs.File
-	fs                           *fullManifestFS
-	writtenBytes, allocatedBytes int64
-}
-
-type unallocatableFile struct{ vfs.File }
-
-func (unallocatableFile) Preallocate(_, _ int64) error { return syscall.ENOSPC }
-
-func (f *fullManifestFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(path, category)
-	if strings.Contains(path, "MANIFEST") {
-		file = &fullManifestFile{File: file, fs: f}
-	} else if err == nil && f.isFull.Load() {
-		file = unallocatableFile{file}
-	}
-	return file, err
-}
-
-func (f *fullManifestFile) Preallocate(offset, length int64) error {
-	if f.fs.isFull.Load() {
-		return syscall.ENOSPC
-	}
-	f.allocatedBytes = offset + length
-	return nil
-}
-
-func (f *fullManifestFile) Write(data []byte) (int, error) {
-	if f.writtenBytes += int64(len(data)); f.fs.isFull.Load() && f.writtenBytes > f.allocatedBytes {
-		return 0, syscall.ENOSPC
-	}
-	return f.File.Write(data)
-}
-
 // Pebble ends the process if a write of its manifest fails.
 func TestFullDiskClosesTheIndexInsteadOfEndingTheProcess(t *testing.T) {
-	disk := &fullManifestFS{FS: vfs.NewMem()}
+	disk := &testutil.FullManifestFS{FS: vfs.NewMem()}
 	failure, fail := context.WithCancelCause(t.Context())
 	e, err := Open(Config{Directory: "/", FS: disk, Log: newMemoryLog(), Logger: slog.New(slog.DiscardHandler), OnFailure: fail})
 	testutil.RequireNoError(t, err)
 	partition := e.OpenPartition(0)
 	testutil.RequireNoError(t, partition.Bootstrap(placement.Descriptor{}))
-	disk.isFull.Store(true)
+	disk.IsFull.Store(true)
 	for index := uint64(1); failure.Err() == nil; index++ {
 		testutil.RequireNoError(t, partition.Update(index, func(Transaction) error { return nil }))
 		testutil.RequireNoError(t, e.Flush())
@@ -97,6 +54,6 @@ func TestFullDiskClosesTheIndexInsteadOfEndingTheProcess(t *testing.T) {
 
 	_, err = Open(e.config)
 	testutil.RequireError(t, err, syscall.ENOSPC)
-	disk.isFull.Store(false)
+	disk.IsFull.Store(false)
 	testutil.RequireNoError(t, testutil.RequireValue(Open(e.config)).Close())
 }

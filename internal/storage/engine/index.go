@@ -30,7 +30,7 @@ func newIndexOptions(config Config, getCompactionUrgency func() float64) *pebble
 	const bloomBitsPerKey, maxCompactions = 10, 3
 	scheduledFS := schedulingFS{FS: config.FS, scheduler: config.Scheduler, getUrgency: getCompactionUrgency}
 	options := &pebble.Options{
-		FS:                 durable.NewPebbleFS(&reservingFS{FS: scheduledFS, onFull: config.OnFailure}),
+		FS:                 durable.NewPebbleFS(durable.NewReservingFS(scheduledFS, config.OnFailure)),
 		Logger:             indexLogger{config.Logger, config.Exit},
 		CacheSize:          config.IndexCacheBytes,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -88,7 +88,7 @@ func (l indexLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf ends the process. Pebble calls it, with its locks held, when it cannot
 // write its manifest, and can neither continue nor be closed afterwards. A full
-// disk does not get here; see reservingFS.
+// disk does not get here; see durable.NewReservingFS.
 func (l indexLogger) Fatalf(format string, arguments ...any) {
 	l.logger.Error("the index cannot be written, so the node exits", "detail", fmt.Sprintf(format, arguments...))
 	if l.exit != nil {

@@ -33,7 +33,7 @@ func (f schedulingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil || category != compactionCategory {
 		return file, err
 	}
-	return fileio.ScheduleWrites(file, f.scheduler, iosched.IndexCompaction, f.scheduler.NewDeferringPacer(f.getUrgency, maxDeferredCompactionUrgency)), nil
+	return fileio.ScheduleWrites(file, f.scheduler, fileio.FixClass(iosched.IndexCompaction), f.scheduler.NewDeferringPacer(f.getUrgency, maxDeferredCompactionUrgency)), nil
 }
 
 // Remove frees the blocks of a table gradually. Pebble removes one only when it has no reader.

@@ -30,7 +30,9 @@ type Partition struct {
 	lastBlobIndex atomic.Uint64
 	// isPurgingSuspended is set while an incremental snapshot is restored.
 	isPurgingSuspended atomic.Bool
-	work               workTracker
+	// isRestoreUrgent is the argument of SetRestoreUrgent.
+	isRestoreUrgent atomic.Bool
+	work            workTracker
 
 	mutex sync.RWMutex
 	state State

@@ -9,6 +9,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
 	"github.com/harbornote/shredstore/internal/storage/engine/values"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
@@ -35,9 +36,9 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 		dropped = []wire.Range{previous.Range}
 	}
 	state.Origin = nil
-	payloads := e.values.NewImporter()
+	payloads := e.values.NewImporter(p.selectRestoreClass)
 	defer payloads.Release()
-	written, err := e.writeTable(iosched.Repair, nil, func(table *tableWriter) error {
+	written, err := e.writeTable(p.selectRestoreClass, nil, func(table *tableWriter) error {
 		if header.SinceIndex != 0 {
 			dropped = previous.Range.ListGaps([]wire.Range{state.Range})
 			state.TombstoneHorizon = max(state.TombstoneHorizon, p.suspendPurging())
@@ -69,6 +70,16 @@ func (p *Partition) Restore(ctx context.Context, snapshot *export.Reader) error 
 		return err
 	}
 	return p.installTable(written, state.Range, hadRange)
+}
+
+// SetRestoreUrgent sets whether commits wait for Restore, which then must not queue behind the device's repairs.
+func (p *Partition) SetRestoreUrgent(isUrgent bool) { p.isRestoreUrgent.Store(isUrgent) }
+
+func (p *Partition) selectRestoreClass() iosched.Class {
+	if p.isRestoreUrgent.Load() {
+		return iosched.Foreground
+	}
+	return iosched.Repair
 }
 
 // suspendPurging fixes the tombstone horizon, and returns it.
@@ -145,7 +156,7 @@ type Replacement struct {
 // Repair stores the payloads of replacements, and points each record that is
 // still at the same revision to its new copy.
 func (p *Partition) Repair(replacements []Replacement) error {
-	payloads := p.engine.values.NewImporter()
+	payloads := p.engine.values.NewImporter(fileio.FixClass(iosched.Repair))
 	defer payloads.Release()
 	pointers := make([]values.Pointer, len(replacements))
 	for index, replacement := range replacements {

@@ -149,6 +149,9 @@ func (r *replica) OpenSnapshot() (multiraft.Snapshot, uint64, error) {
 	return snapshot{View: view, replica: r}, view.GetIndex(), nil
 }
 
+// SetSnapshotUrgent implements statemachine.UrgentRestorer.
+func (r *replica) SetSnapshotUrgent(isUrgent bool) { r.partition.SetRestoreUrgent(isUrgent) }
+
 func (r *replica) RestoreSnapshot(ctx context.Context, index uint64, input io.Reader) error {
 	reader, err := export.NewReader(input)
 	if err != nil {

@@ -140,7 +140,7 @@
 //
 // Snapshots stream over the bulk lane in chunks of 1 MiB. A host sends at most four at a time, paced by the disks'
 // schedulers and the catch-up rate, and retries a chunk for at least 5 s. While a partition cannot commit without a
-// lagging voter, the sender reads its snapshot as foreground I/O. The recipient always writes it as repair I/O. The
+// lagging voter, the sender reads its snapshot as foreground I/O, and flags each chunk so that the recipient does too. The
 // offer of a partition's snapshot names its range and its splits: the recipient first applies the splits that its log
 // holds, and refuses while another of its node's replicas holds a part of the range. The recipient reports its applied
 // index, so a state machine may send only later changes. Before the first chunk the recipient durably marks its state

@@ -159,3 +159,10 @@ type ObservationExpirer interface {
 	// includes the earlier answers, since a client may have restarted.
 	ExpireObservedEntry()
 }
+
+// UrgentRestorer is a StateMachine that restores snapshots at a low priority unless they are urgent.
+type UrgentRestorer interface {
+	// SetSnapshotUrgent precedes each chunk of a snapshot. isUrgent means that the group cannot commit without
+	// a lagging voter. It may be called from any goroutine.
+	SetSnapshotUrgent(isUrgent bool)
+}

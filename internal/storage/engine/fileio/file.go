@@ -31,16 +31,19 @@ const (
 type scheduledFile struct {
 	vfs.File
 	scheduler    *iosched.Scheduler
-	class        iosched.Class
+	getClass     func() iosched.Class
 	pacer        *iosched.Pacer
 	writtenBytes int64
 	buffer       []byte
 }
 
-// ScheduleWrites returns file with a writeback that scheduler paces as I/O of class. pacer, which may be nil, pauses
+// FixClass returns an argument of ScheduleWrites that never changes.
+func FixClass(class iosched.Class) func() iosched.Class { return func() iosched.Class { return class } }
+
+// ScheduleWrites returns file with a writeback that scheduler paces as I/O of the current class. pacer, which may be nil, pauses
 // the writes, and thereby the computation that produces them. Close discards what was written after the last sync.
-func ScheduleWrites(file vfs.File, scheduler *iosched.Scheduler, class iosched.Class, pacer *iosched.Pacer) vfs.File {
-	return &scheduledFile{File: file, scheduler: scheduler, class: class, pacer: pacer}
+func ScheduleWrites(file vfs.File, scheduler *iosched.Scheduler, getClass func() iosched.Class, pacer *iosched.Pacer) vfs.File {
+	return &scheduledFile{File: file, scheduler: scheduler, getClass: getClass, pacer: pacer}
 }
 
 func (f *scheduledFile) Write(data []byte) (writtenCount int, err error) {
@@ -69,7 +72,7 @@ func (f *scheduledFile) writeBuffer() error {
 }
 
 func (f *scheduledFile) writeBack() error {
-	return f.scheduler.Run(context.Background(), f.class, writebackBytes, func() error {
+	return f.scheduler.Run(context.Background(), f.getClass(), writebackBytes, func() error {
 		// SyncTo waits only for the writeback that an earlier call has started.
 		isSynced, err := f.SyncTo(f.writtenBytes)
 		if err == nil && !isSynced {

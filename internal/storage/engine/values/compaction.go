@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
 	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
@@ -122,7 +123,7 @@ func (c *Compaction) replaceFiles(ctx context.Context, files []*Candidate, copie
 }
 
 func (c *Compaction) writePack(copier *extentCopier) error {
-	writer, err := c.store.createPack(iosched.Reclaim, c.pacer)
+	writer, err := c.store.createPack(fileio.FixClass(iosched.Reclaim), c.pacer)
 	if err != nil {
 		return err
 	}

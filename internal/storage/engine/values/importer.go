@@ -7,13 +7,16 @@ import (
 
 // Importer stores payloads that did not arrive through the log. Reclamation ignores its packs until Release.
 type Importer struct {
-	store  *Store
-	writer *packWriter
-	packs  []*pack
+	store    *Store
+	writer   *packWriter
+	packs    []*pack
+	getClass func() iosched.Class
 }
 
 // NewImporter returns an Importer, whose Release the caller must call.
-func (s *Store) NewImporter() *Importer { return &Importer{store: s} }
+func (s *Store) NewImporter(getClass func() iosched.Class) *Importer {
+	return &Importer{store: s, getClass: getClass}
+}
 
 // Add returns a pointer that is valid after Finish.
 func (i *Importer) Add(meta, value []byte) (pointer Pointer, err error) {
@@ -21,7 +24,7 @@ func (i *Importer) Add(meta, value []byte) (pointer Pointer, err error) {
 		return Pointer{}, nil
 	}
 	if i.writer == nil {
-		if i.writer, err = i.store.createPack(iosched.Repair, nil); err != nil {
+		if i.writer, err = i.store.createPack(i.getClass, nil); err != nil {
 			return Pointer{}, err
 		}
 	}

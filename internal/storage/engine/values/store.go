@@ -210,7 +210,7 @@ func (s segmentSource) readAt(offset int64, buffer []byte) error {
 }
 
 // createPack starts a pack in the temporary directory.
-func (s *Store) createPack(class iosched.Class, pacer *iosched.Pacer) (*packWriter, error) {
+func (s *Store) createPack(getClass func() iosched.Class, pacer *iosched.Pacer) (*packWriter, error) {
 	s.mutex.Lock()
 	s.lastPackNumber++
 	number := s.lastPackNumber
@@ -220,7 +220,7 @@ func (s *Store) createPack(class iosched.Class, pacer *iosched.Pacer) (*packWrit
 	if err != nil {
 		return nil, err
 	}
-	return &packWriter{number: number, path: path, output: fileio.NewWriter(fileio.ScheduleWrites(file, s.scheduler, class, pacer))}, nil
+	return &packWriter{number: number, path: path, output: fileio.NewWriter(fileio.ScheduleWrites(file, s.scheduler, getClass, pacer))}, nil
 }
 
 func (s *Store) discardPack(writer *packWriter) error {

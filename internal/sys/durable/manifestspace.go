@@ -1,4 +1,4 @@
-package engine
+package durable
 
 import (
 	"errors"
@@ -10,14 +10,18 @@ import (
 )
 
 // manifestReserveBytes holds the edits of every compaction and ingestion that can
-// still finish between the report of a full disk and the closing of the index.
+// still finish between the report of a full disk and the closing of the database.
 const manifestReserveBytes = 1 << 20
 
 const manifestPrefix = "MANIFEST-"
 
-// reservingFS allocates the disk space of Pebble's manifest ahead of its writes.
+// NewReservingFS returns filesystem with the disk space of Pebble's manifest allocated ahead of its writes.
 // Pebble survives a full disk everywhere else, but must end the process if it cannot
-// append to the manifest. With the reserve, the store closes and opens again instead.
+// append to the manifest. onFull must close the database, because the reserve is running out.
+func NewReservingFS(filesystem vfs.FS, onFull func(error)) vfs.FS {
+	return &reservingFS{FS: filesystem, onFull: onFull}
+}
+
 type reservingFS struct {
 	vfs.FS
 	onFull func(error)
@@ -35,11 +39,10 @@ func (f *reservingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 	return reserving, nil
 }
 
-// checkManifestSpace fails with syscall.ENOSPC unless the manifest that Pebble writes
-// when it opens the index fits on the disk, together with its reserve.
-func (e *Engine) checkManifestSpace() error {
-	filesystem, path := e.config.FS, e.temporary.NewPath()
-	names, err := filesystem.List(e.getPath(indexDirectory))
+// CheckManifestSpace fails with syscall.ENOSPC unless the manifest that Pebble writes when it opens
+// the database in directory fits on the disk, together with its reserve. It creates and removes temporaryPath.
+func CheckManifestSpace(filesystem vfs.FS, directory, temporaryPath string) error {
+	names, err := filesystem.List(directory)
 	if err != nil {
 		return err
 	}
@@ -48,17 +51,17 @@ func (e *Engine) checkManifestSpace() error {
 		if !strings.HasPrefix(name, manifestPrefix) {
 			continue
 		}
-		info, err := filesystem.Stat(e.getPath(indexDirectory, name))
+		info, err := filesystem.Stat(filesystem.PathJoin(directory, name))
 		if err != nil {
 			return err
 		}
 		sizeBytes = max(sizeBytes, int(info.Size()))
 	}
-	file, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join((&reservingFile{File: file}).reserve(sizeBytes), file.Close(), filesystem.Remove(path))
+	return errors.Join((&reservingFile{File: file}).reserve(sizeBytes), file.Close(), filesystem.Remove(temporaryPath))
 }
 
 type reservingFile struct {
@@ -73,7 +76,7 @@ func (f *reservingFile) reserve(sizeBytes int) error {
 		return nil
 	}
 	if err := f.Preallocate(0, f.writtenBytes+manifestReserveBytes); errors.Is(err, syscall.ENOSPC) {
-		return fmt.Errorf("reserve space for the index's manifest: %w", err)
+		return fmt.Errorf("reserve space for the database's manifest: %w", err)
 	}
 	f.reservedBytes = f.writtenBytes + manifestReserveBytes
 	return nil
