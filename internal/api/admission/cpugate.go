@@ -15,6 +15,8 @@ const (
 	// During an overload, an owner with maxOwnerRequests is refused after a wait of dominantOwnerWait, so that the others need not be.
 	maxOwnerRequests  = 128
 	dominantOwnerWait = 2 * time.Millisecond
+	// A short queue is an overload only if those others send one in minOtherShareDivisor requests.
+	minOtherShareDivisor = 100
 	// An interval counts as one with refusals from one in this many requests. A busy gateway always has a few late ones.
 	notableRefusalDivisor = 100
 	// Delayed refusals drain the sockets too, so while they last, only a lasting drain raises the allowed wait,
@@ -35,8 +37,10 @@ type CPUGate struct {
 	// allowedWait is the result of computeAllowedWait, in nanoseconds.
 	allowedWait atomic.Int64
 	// These counters become the next sample.
-	arrivals              completionCounter
-	refusedCount          atomic.Int64
+	arrivals     completionCounter
+	refusedCount atomic.Int64
+	// dominantCount is the part of arrivals whose owners had maxOwnerRequests.
+	dominantCount         atomic.Int64
 	totalDelayNanoseconds atomic.Int64
 	pacer                 refusalPacer
 	// These fields belong to the goroutine of Run. The refusals so far will have been sent after remainingDelay.
@@ -52,8 +56,11 @@ type CPUGate struct {
 func (g *CPUGate) RefuseRequest(wait time.Duration, ownerCount *atomic.Int32) (isRefused bool) {
 	// A client that sends requests ahead makes them wait for each other.
 	g.arrivals.addRequest(1, min(wait, failoverTimeout))
-	allowedWait := time.Duration(g.allowedWait.Load())
-	if allowedWait == 0 || wait <= dominantOwnerWait || wait <= allowedWait && ownerCount.Load() < maxOwnerRequests {
+	allowedWait, isDominant := time.Duration(g.allowedWait.Load()), ownerCount.Load() >= maxOwnerRequests
+	if isDominant {
+		g.dominantCount.Add(1)
+	}
+	if allowedWait == 0 || wait <= dominantOwnerWait || wait <= allowedWait && !isDominant {
 		return false
 	}
 	g.refusedCount.Add(1)
@@ -81,7 +88,11 @@ func (g *CPUGate) takeSample(admittedCount int64) {
 	arrivals, refusedCount := g.arrivals.takeCompletions(), g.refusedCount.Swap(0)
 	// This is Little's law.
 	waitingCount := int64(arrivals.weightedLatency / sampleInterval)
-	isStanding, isDrained := arrivals.getMeanLatency() > minAllowedWait, arrivals.getMeanLatency() < minAllowedWait/3
+	// A shorter queue stands too if dominant owners cause it, and there are others to wait behind them.
+	dominantCount := g.dominantCount.Swap(0)
+	isFlooded := dominantCount > arrivals.cost/2 && dominantCount < arrivals.cost-arrivals.cost/minOtherShareDivisor
+	isDrained := arrivals.getMeanLatency() < minAllowedWait/3
+	isStanding := arrivals.getMeanLatency() > minAllowedWait || isFlooded && !isDrained
 	delay := g.pacer.updateDelay(!isDrained || refusedCount > 0, arrivals.getMeanLatency())
 	if g.remainingDelay -= sampleInterval; refusedCount*notableRefusalDivisor > arrivals.cost {
 		g.remainingDelay = max(g.remainingDelay, delay, 1)

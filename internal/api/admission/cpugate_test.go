@@ -198,6 +198,24 @@ func TestFloodOfOneOwnerLeavesTheCPUToOthers(t *testing.T) {
 	}
 }
 
+// K64: these connections keep the wait for the CPU below minAllowedWait.
+func TestModerateFloodOfOneOwnerLeavesTheCPUToOthers(t *testing.T) {
+	const maxLatencySteps = 15
+	others := &clientGroup{rate: modelCapacity / 10, idleCount: 8192}
+	gateway := newModelGateway(others, &clientGroup{rate: 1000, idleCount: 2048, ownerCount: new(atomic.Int32)})
+	gateway.runSteps(5_000)
+	if gateway.runSteps(10_000); others.refusedCount > 0 || others.getP99Steps() > maxLatencySteps {
+		t.Errorf("other owners had %d refusals and a p99 of %d ms, expected none and at most %d ms", others.refusedCount, others.getP99Steps(), maxLatencySteps)
+	}
+}
+
+func TestModerateFloodThatDelaysNoOtherOwnerIsNotRefused(t *testing.T) {
+	flood := &clientGroup{rate: 1000, idleCount: 2048, ownerCount: new(atomic.Int32)}
+	if newModelGateway(flood).runSteps(10_000); flood.refusedCount > 0 {
+		t.Errorf("refused %d requests, expected none", flood.refusedCount)
+	}
+}
+
 func TestCatchUpAfterAStallOfStorageRefusesNothing(t *testing.T) {
 	for _, connectionCount := range []int{8192, 1 << 20} {
 		for _, stallSteps := range []int{1_000, 3_000} {

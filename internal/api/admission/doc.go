@@ -26,17 +26,18 @@
 //  2. A trial then sends only 25 ms of work at once. If the latency stays high, it is no queue: it becomes the base
 //     latency, and the window opens again. Otherwise the window holds the latency at 50 ms, or at up to 2.5 times the
 //     base latency, the round trip or the wait for the gateway's CPU. All gateways repeat the trial together, at most
-//     every 4 s.
+//     every 4 s. Pauses and jitter are no queue: the window grows while over a quarter of its requests take under
+//     45 ms, up to 250 ms of work. It is at least 4, and at least 16 while one user floods another partition.
 //  3. A queue is an overload once it has stood for 2 s, and arrivals lead their earlier rate by 0.75 s, or
 //     completions trail it by 1.5 s beyond an initial stall. The counts do not matter if another partition is
 //     overloaded, or if one is fast while requests wait 2 s longer than that stall. Any other backlog has 30 s to
-//     drain, in which a request waits for up to 5 s.
+//     drain, or 5 s if completions never trailed that rate. A request waits for up to 5 s meanwhile.
 //  4. In an overload, requests may wait for 30 ms, and the excess gets 503. If pauses of the resource would leave it
 //     idle, that time grows up to 500 ms. After 2 s of over two refusals for each completion, in this queue and in all
 //     overloaded ones together, up to 512 requests may wait that long, which ends the retries of a small closed loop.
 //     If refusals go on, this is not tried again for 30 s.
 //  5. A user with over a quarter of a window waits behind all others. One with 128 requests in a gateway that lacks
-//     CPU is refused first.
+//     CPU is refused first. If such users send most requests, but not all, a wait of 10 ms for the CPU is a queue.
 //  6. The overload ends after 1 s without a refusal, once the resource has spare capacity.
 //
 // A partition that answers nothing for 2 s gets one request at a time, and the others get 503 at once. If all

@@ -51,6 +51,30 @@ func TestFloodOfOneOwnerCausesNoRefusalOfOthers(t *testing.T) {
 	}
 }
 
+// The queues share a disk, so the flood of the first raises the latency of the others, which have 42 requests a second.
+func TestFloodCausesNoRefusalInOtherQueuesOfItsDisk(t *testing.T) {
+	const capacity = 1
+	for seed := range uint64(40) {
+		model := newRandomLoadModel(3, seed)
+		model.hasGroupCommit, model.minLatency = seed%2 == 0, 5*time.Millisecond
+		ordinary := model.clients
+		for _, client := range ordinary {
+			client.weight = 100
+		}
+		model.clients = append(model.clients, &modelClient{queue: ordinary[0].queue, weight: 4500, ownerCost: new(atomic.Int32)})
+		model.runLoad(5*time.Second, 2*capacity, capacity)
+		for _, client := range ordinary {
+			client.refusedCount = 0
+		}
+		model.runLoad(10*time.Second, 2*capacity, capacity)
+		for index, client := range ordinary {
+			if client.refusedCount > 0 {
+				t.Fatalf("seed %d: queue %d refused %d requests of other owners, expected none", seed, index, client.refusedCount)
+			}
+		}
+	}
+}
+
 // In a pause, the owner with most requests reaches its share before the queue is full.
 func TestOverloadEndsForAPopularOwnerDespitePauses(t *testing.T) {
 	const offeredRate = 50

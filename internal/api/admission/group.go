@@ -12,6 +12,8 @@ const groupMemory = 2 * time.Second
 type Group struct {
 	// fastAt is when a queue last had a low latency, and overloadedAt when one last refused an overload.
 	fastAt, overloadedAt recentEvent
+	// floodedAt is when a queue last had a flood of its dominant owners.
+	floodedAt recentEvent
 	// excessRefusedCost sums how far the refusals of overloaded queues have exceeded retryLoopFactor times their completions.
 	excessRefusedCost atomic.Int64
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,8 @@ type loadModel struct {
 	hasGroupCommit bool
 	groupSize      int
 	groupEndsAt    time.Duration
+	// random, unless nil, makes the arrivals a Poisson process.
+	random *rand.Rand
 	// latencies belong to the requests that the latest runLoad has completed.
 	latencies []time.Duration
 }
@@ -62,6 +65,16 @@ func newLoadModel(queueCount int, connectionCount int64) *loadModel {
 	}
 	for _, client := range model.clients {
 		client.connectionCount = connectionCount * client.weight / model.sumWeights()
+	}
+	return model
+}
+
+// newRandomLoadModel returns a model whose arrivals are a Poisson process.
+func newRandomLoadModel(queueCount int, seed uint64) *loadModel {
+	model := newLoadModel(queueCount, 0)
+	model.random = rand.New(rand.NewPCG(1, seed))
+	for _, client := range model.clients {
+		client.weight *= 100 // drawArrivalGap rounds to whole weights.
 	}
 	return model
 }
@@ -94,7 +107,7 @@ func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64)
 			client.queue.closeIntervals(m.elapsed - client.startedAt)
 			m.collectWaiters(client)
 			client.unsentWeight += offeredRate * client.weight
-			for ; client.unsentWeight >= totalWeight && (client.connectionCount == 0 || client.pendingCount < client.connectionCount); client.unsentWeight -= totalWeight {
+			for ; client.unsentWeight >= totalWeight && (client.connectionCount == 0 || client.pendingCount < client.connectionCount); client.unsentWeight -= m.drawArrivalGap(totalWeight) {
 				m.sendRequest(client)
 			}
 		}
@@ -109,6 +122,13 @@ func (m *loadModel) runLoad(duration time.Duration, offeredRate, capacity int64)
 		refused += client.refusedCount
 	}
 	return int64(len(m.latencies)), refused
+}
+
+func (m *loadModel) drawArrivalGap(meanGap int64) int64 {
+	if m.random == nil {
+		return meanGap
+	}
+	return int64(m.random.ExpFloat64()*float64(meanGap) + 0.5)
 }
 
 func (m *loadModel) sendRequest(client *modelClient) {

@@ -16,6 +16,9 @@ const (
 	minActiveCost = 4
 	// An owner who holds over 1/ownerShareDivisor of the window and its queue waits behind all other owners.
 	ownerShareDivisor = 4
+	// A queue has a flood if such owners send minFloodCost in an interval, and no other owner is refused. The other queues of
+	// its Group then get at least windowBesideFlood, because on a shared disk the flood keeps their latency at the target too.
+	minFloodCost, windowBesideFlood = 32, 16
 	// maxWait bounds the wait without an overload, and the stall of a resource whose peers have all stalled too.
 	maxWait = 5 * time.Second
 )
@@ -57,6 +60,9 @@ type Queue struct {
 	intervalEnd, trialStart atomic.Int64
 	// These counters become the next sample.
 	completed, fresh completionCounter
+	unqueuedCost     atomic.Int64
+	// unqueuedLatency is the result of window.getUnqueuedLatency, in nanoseconds.
+	unqueuedLatency atomic.Int64
 
 	mutex     sync.Mutex
 	window    window
@@ -66,6 +72,9 @@ type Queue struct {
 	ordinary, dominant waitList
 	// ordinaryLimitedAt delays the limits of ordinary, which may only have to work off the delay that a flood has caused.
 	ordinaryLimitedAt time.Duration
+	// floodedAt is when this queue last had a flood. isBesideFlood means that windowBesideFlood applies.
+	floodedAt     recentEvent
+	isBesideFlood bool
 	// During an outage, only one request at a time is admitted.
 	hasOutage bool
 	// ownStallStart is zero unless the resource has been stalled since then, and some other has not.
@@ -75,7 +84,7 @@ type Queue struct {
 	// These describe the current interval.
 	longestWait            time.Duration
 	hasRefused, hasDrained bool
-	hasDominantOwner       bool
+	dominantArrivedCost    int64
 	isTimerArmed           bool
 }
 
@@ -136,6 +145,9 @@ func (q *Queue) getLimitLocked() int64 {
 	if q.hasOutage {
 		return 1
 	}
+	if q.isBesideFlood {
+		return max(q.window.limit, q.config.MinWindow, windowBesideFlood)
+	}
 	return max(q.window.limit, q.config.MinWindow)
 }
 
@@ -144,7 +156,8 @@ func (q *Queue) enqueueLocked(ticket Ticket) (*waiter, error) {
 	servedCost := max(q.window.limit, q.activeCost.Load())
 	list, shareCost := &q.ordinary, max((servedCost+q.ordinary.cost)/ownerShareDivisor, 2*minActiveCost)
 	if ticket.ownerCost != nil && int64(ticket.ownerCost.Load()) >= shareCost {
-		list, q.hasDominantOwner = &q.dominant, true
+		list = &q.dominant
+		q.dominantArrivedCost += int64(ticket.cost)
 	}
 	if q.hasOutage {
 		q.refusedAt = ticket.admittedAt
@@ -234,6 +247,10 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	group, endedAt := q.config.Group, q.createdAt.Add(now)
 	group.fastAt.recordIf(completed.cost > 0 && completed.getMeanLatency() < 2*minTargetLatency, endedAt)
 	group.overloadedAt.recordIf(q.hasRefused && q.shedder.allowedWait > 0 && q.ordinary.maxCost > 0, endedAt)
+	isFlooded := q.dominantArrivedCost >= minFloodCost && q.retryLoop.refusedCost == 0
+	group.floodedAt.recordIf(isFlooded, endedAt)
+	q.floodedAt.recordIf(isFlooded, endedAt)
+	q.isBesideFlood = group.floodedAt.isRecent(endedAt) && !q.floodedAt.isRecent(endedAt)
 	runningTrial := q.window.trial
 	isSaturated, hasTrial := q.window.isSaturated(), runningTrial != nil
 	// Whatever its cause, such a queue holds connections that requests to fast resources need.
@@ -242,12 +259,14 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 		completedCost: completed.cost, pendingCost: activeCost + waitingCost,
 		isStanding:    wait > minAllowedWait || isSaturated || hasTrial || q.window.highDuration > 0,
 		isDrained:     q.hasDrained || q.isOpen.Load() && q.window.highDuration == 0,
+		isIdle:        q.hasDrained && waitingCost == 0 && q.window.isMostlyUnqueued(),
 		isLong:        isExcessive || wait > minAllowedWait && !hasTrial && (q.window.isDegraded || isSaturated && q.window.highDuration == 0),
 		needsNoCounts: isExcessive || q.window.isDegraded || group.overloadedAt.isRecent(endedAt),
 		hasRefused:    q.hasRefused && !q.hasOutage,
 	})
 	sample := windowSample{
-		completed: completed, fresh: q.fresh.takeCompletions(), activeCost: activeCost, stallDuration: q.shedder.stallDuration,
+		completed: completed, fresh: q.fresh.takeCompletions(), unqueuedCost: q.unqueuedCost.Swap(0),
+		activeCost: activeCost, stallDuration: q.shedder.stallDuration,
 		isContended: q.isContended() && activeCost > minActiveCost, load: q.shedder.getLoadState(), usualCost: q.shedder.usualCost,
 		endedAt: endedAt, hasFastPeer: group.fastAt.isRecent(endedAt),
 	}
@@ -257,16 +276,19 @@ func (q *Queue) takeSampleLocked(now time.Duration) {
 	sample.roundTripTime = max(sample.roundTripTime, time.Duration(q.schedulingDelay.Load()))
 	if q.window.addSample(sample) {
 		q.trialStart.Store(int64(now))
-		if q.hasDominantOwner && q.ordinary.cost < q.ordinary.maxCost/2 {
+		q.window.trial.initialWaitingCost = waitingCost
+		if q.dominantArrivedCost > 0 && q.ordinary.cost < q.ordinary.maxCost/2 {
 			// The trial admits nothing until the flood's active requests have completed, which is no reason to refuse others.
 			q.ordinary.maxCost, q.ordinaryLimitedAt = 0, now+trialTimeout
 		}
 	} else if hasTrial && q.window.limit == unlimitedWindow {
-		q.shedder.restartBacklog(float64(waitingCost)/float64(runningTrial.sampleCount), float64(waitingCost))
+		demandCost := float64(waitingCost-runningTrial.initialWaitingCost) / float64(runningTrial.sampleCount)
+		q.shedder.restartBacklog(demandCost, float64(waitingCost))
 	}
+	q.unqueuedLatency.Store(int64(q.window.getUnqueuedLatency()))
 	q.retryLoop.addSample(group, completed.cost, q.shedder.allowedWait > 0 && !q.window.isDegraded)
 	q.updateWaitLimitsLocked(now)
-	q.longestWait, q.hasRefused, q.hasDrained, q.hasDominantOwner = 0, false, false, false
+	q.longestWait, q.hasRefused, q.hasDrained, q.dominantArrivedCost = 0, false, false, 0
 }
 
 func (q *Queue) updateWaitLimitsLocked(now time.Duration) {
@@ -346,6 +368,9 @@ func (t *Ticket) releaseAt(now time.Duration, err error) {
 	latency, hasSucceeded := now-t.admittedAt, err == nil || !wire.IsTransient(err)
 	if hasSucceeded {
 		q.completed.addRequest(cost, latency)
+		if int64(latency) < q.unqueuedLatency.Load() {
+			q.unqueuedCost.Add(cost)
+		}
 		if int64(t.admittedAt) >= q.trialStart.Load() {
 			q.fresh.addRequest(cost, latency)
 		}

@@ -124,7 +124,7 @@ func TestLastingChangeIsAnOverload(t *testing.T) {
 // With a bounded connection pool, arrivals level off at the capacity.
 func TestRisingDemandIsAnOverload(t *testing.T) {
 	const capacity = 50
-	for stepDuration, maxDelay := range map[time.Duration]time.Duration{sampleInterval: 13 * time.Second, time.Second: maxCatchUpTime + 5*time.Second} {
+	for stepDuration, maxDelay := range map[time.Duration]time.Duration{sampleInterval: 8 * time.Second, time.Second: 10 * time.Second} {
 		model := newLoadModel(1, 8192)
 		for offeredRate := range capacity + int64(maxDelay/stepDuration) {
 			model.runLoad(stepDuration, offeredRate, capacity)

@@ -17,6 +17,8 @@ const (
 	// failoverTimeout is longer than a failover, and maxCatchUpTime than the catch-up after it.
 	failoverTimeout = 2 * time.Second
 	maxCatchUpTime  = 30 * time.Second
+	// maxBurstCatchUpTime is longer than the catch-up after a burst.
+	maxBurstCatchUpTime = 5 * time.Second
 	// burstAllowance is the excess of arrivals, in time at their usual rate, that bursts explain.
 	burstAllowance = 750 * time.Millisecond
 	// deficitAllowance is how far completions may trail that rate, beyond the initial stall.
@@ -44,6 +46,8 @@ type loadSample struct {
 	isStanding bool
 	// isDrained means that the resource had spare capacity.
 	isDrained bool
+	// isIdle means that nothing waits and that most requests meet no queue, so that no backlog remains, despite any pauses.
+	isIdle bool
 	// isLong means that the wait has been measured, and that enough requests wait to justify refusals.
 	isLong     bool
 	hasRefused bool
@@ -120,7 +124,7 @@ func (s *shedder) updateBacklog(latest loadSample, arrivedCost float64) {
 	isStalled := completedCost < s.usualCost/2 && latest.pendingCost > latest.completedCost
 	b.standingDuration = extendWhile(b.standingDuration, latest.isStanding)
 	b.calmDuration = extendWhile(b.calmDuration, !latest.isStanding && !isStalled)
-	if b.calmDuration >= calmDuration {
+	if b.calmDuration >= calmDuration || latest.isIdle {
 		*b = backlog{calmDuration: calmDuration}
 		s.usualCost += (completedCost - s.usualCost) / float64(samplesPerSecond)
 		return
@@ -166,7 +170,7 @@ func (s *shedder) getLoadState() loadState {
 // group commit and too little bandwidth stalls for each sync, and each stall is longer than the previous one.
 func (s *shedder) suspectOverload() bool {
 	const margin, maxStallCount = 500 * time.Millisecond, 2
-	return s.hasDemandRisen(margin) || s.hasCapacityFallen(margin) || s.backlog.longerStallCount > maxStallCount || s.backlog.duration >= maxCatchUpTime
+	return s.hasDemandRisen(margin) || s.hasCapacityFallen(margin) || s.backlog.longerStallCount > maxStallCount || s.isCatchUpOverdue()
 }
 
 // detectOverload reports a standing queue that neither a stall nor a burst explains.
@@ -175,7 +179,14 @@ func (s *shedder) detectOverload(needsNoCounts bool) bool {
 	isSlow := s.sinceStall >= time.Second && float64(s.getThroughput(time.Second)) < s.getUsualCost(time.Second)*0.9
 	isFallingBehind := isSlow && b.deficitCost >= b.peakDeficitCost
 	isUnexplained := s.hasDemandRisen(burstAllowance) || isFallingBehind && s.hasCapacityFallen(deficitAllowance)
-	return b.standingDuration >= failoverTimeout && (needsNoCounts || isUnexplained || b.duration >= maxCatchUpTime)
+	return b.standingDuration >= failoverTimeout && (needsNoCounts || isUnexplained || s.isCatchUpOverdue())
+}
+
+// isCatchUpOverdue allows less time if completions have never trailed their usual rate. The counts miss a demand that
+// has slowly risen above the capacity, because full connection pools hold the arrivals near that rate.
+func (s *shedder) isCatchUpOverdue() bool {
+	b := &s.backlog
+	return b.duration >= maxCatchUpTime || b.standingDuration >= maxBurstCatchUpTime && b.peakDeficitCost < s.getUsualCost(minAllowedWait)
 }
 
 func (s *shedder) getUsualCost(duration time.Duration) float64 {
@@ -205,7 +216,7 @@ func (s *shedder) updateAllowedWait(latest loadSample) {
 	case s.sinceRefusal >= time.Second && s.backlog.calmDuration >= calmDuration:
 		s.allowedWait = 0
 	case latest.isDrained && s.hasRefusedSinceDrain:
-		s.allowedWait, s.hasRefusedSinceDrain = min(s.allowedWait+minAllowedWait, MaxAllowedWait), false
+		s.allowedWait, s.hasRefusedSinceDrain = min(2*s.allowedWait, MaxAllowedWait), false
 	case s.sinceDrain >= time.Second:
 		s.allowedWait = max(s.allowedWait*4/5, minAllowedWait)
 	}

@@ -22,6 +22,9 @@ const (
 	confirmedPeriodFactor = 4
 	minTrialPeriod        = 4 * time.Second
 	trialPeriodFactor     = 8
+	// A window grows while over 1/unqueuedShareDivisor of its requests meet no queue, up to maxWindowLatency of work.
+	unqueuedShareDivisor = 4
+	maxWindowLatency     = 250 * time.Millisecond
 )
 
 // completions sums served requests. weightedLatency is the sum of cost times latency.
@@ -38,7 +41,8 @@ func (c completions) getMeanLatency() time.Duration {
 type windowSample struct {
 	// fresh is the part of completed that was admitted after the start of the latest trial.
 	completed, fresh completions
-	activeCost       int64
+	// unqueuedCost is the part of completed with a latency below getUnqueuedLatency.
+	unqueuedCost, activeCost int64
 	// stallDuration is the time without a completion.
 	stallDuration, roundTripTime time.Duration
 	// isContended means that enough requests are pending to justify a window.
@@ -70,6 +74,8 @@ type window struct {
 	// throughput is the smoothed cost that completes in an interval outside trials, and meanLatency its latency.
 	throughput  float64
 	meanLatency time.Duration
+	// unqueuedThroughput is the part of throughput that has met no queue, and meanActiveCost the smoothed cost inside the resource.
+	unqueuedThroughput, meanActiveCost float64
 	// trial is nil unless the window is measuring baseLatency.
 	trial *trial
 }
@@ -83,6 +89,8 @@ type trial struct {
 	// sinceFall is the time since lowestLatency last fell by a tenth.
 	sinceFall   time.Duration
 	sampleCount int
+	// initialWaitingCost waited for the window when the trial started.
+	initialWaitingCost int64
 }
 
 // getTargetLatency leaves room for group commit. A lone request takes one sync, and one under a steady load also waits
@@ -98,15 +106,18 @@ func (w *window) getExpectedLatency() time.Duration {
 	return min(max(w.baseLatency, w.latency), failoverTimeout)
 }
 
-// getUnqueuedLatency returns the latency below which a request has met no queue inside the resource.
+// getUnqueuedLatency returns the latency below which a request has met no queue that a window should shorten.
 // A baseLatency above minTargetLatency does not count, because it may consist of the queues of other gateways.
 func (w *window) getUnqueuedLatency() time.Duration {
-	return max(w.targetLatency/3, min(w.baseLatency, minTargetLatency)*5/4)
+	return max(w.targetLatency/3, min(w.baseLatency, minTargetLatency)*5/4, minTargetLatency*9/10)
 }
+
+// isMostlyUnqueued reports that the resource has no standing queue, whatever pauses and jitter add to its mean latency.
+func (w *window) isMostlyUnqueued() bool { return w.unqueuedThroughput > w.throughput/2 }
 
 // isSaturated reports that the window keeps a queue inside the resource, so that a larger one would only add latency.
 func (w *window) isSaturated() bool {
-	return w.limit != unlimitedWindow && w.meanLatency > w.targetLatency*3/4
+	return w.limit != unlimitedWindow && w.meanLatency > w.targetLatency*3/4 && !w.isMostlyUnqueued()
 }
 
 // addSample reports whether a trial has started.
@@ -127,18 +138,14 @@ func (w *window) addSample(latest windowSample) (hasTrialStarted bool) {
 	} else {
 		// A long stall says nothing about the capacity.
 		if latest.stallDuration <= max(2*sampleInterval, w.targetLatency) {
-			w.throughput += (float64(latest.completed.cost) - w.throughput) / float64(max(smoothingSampleCount, 2*w.targetLatency/sampleInterval))
-		}
-		// Without a queue inside the resource, the window is the limit. The pauses in the mean would shrink it without end.
-		if latest.load == loadOverloaded && w.latency < w.getUnqueuedLatency() {
-			w.throughput = max(w.throughput, float64(latest.completed.cost))
+			sampleCount := float64(max(smoothingSampleCount, 2*w.targetLatency/sampleInterval))
+			w.throughput += (float64(latest.completed.cost) - w.throughput) / sampleCount
+			w.unqueuedThroughput += (float64(latest.unqueuedCost) - w.unqueuedThroughput) / sampleCount
+			w.meanActiveCost += (float64(latest.activeCost) - w.meanActiveCost) / sampleCount
 		}
 		isOpen = isOpen || latest.load == loadCalm && !w.isDegraded
 		if hasTrialStarted = !w.isDegraded && w.isTrialDue(latest, isOpen); hasTrialStarted {
-			if w.limit == unlimitedWindow && latest.stallDuration > 0 {
-				w.throughput = max(w.throughput, latest.usualCost)
-			}
-			w.trial = &trial{initialLatency: w.latency, initialBaseLatency: w.baseLatency, wasOpen: isOpen}
+			w.startTrial(latest, isOpen)
 			isOpen = false
 		}
 	}
@@ -150,16 +157,39 @@ func (w *window) addSample(latest windowSample) (hasTrialStarted bool) {
 	case w.isDegraded:
 		w.limit = degradedCost
 	case w.trial != nil:
-		w.limit = w.getCost(max(minTargetLatency/2, latest.roundTripTime))
+		w.limit = getWindowCost(w.throughput, max(minTargetLatency/2, latest.roundTripTime))
 	default:
-		w.limit = w.getCost(w.targetLatency)
+		w.limit = w.computeLimit(latest)
 	}
 	return hasTrialStarted
 }
 
-// getCost applies Little's law. It rounds up, so that the queues of one resource slowly approach equal windows.
-func (w *window) getCost(latency time.Duration) int64 {
-	return int64(w.throughput*float64(latency)/float64(sampleInterval)) + 1
+// computeLimit returns the size of a closed window. Throughput times targetLatency alone shrinks without end
+// while pauses, jitter or the queues of others keep the mean latency above the target.
+func (w *window) computeLimit(latest windowSample) int64 {
+	throughput := w.throughput
+	// A queue that is catching up must not lose its usual share to those that have less to catch up.
+	if latest.load != loadOverloaded && w.meanLatency < w.targetLatency*5/4 {
+		throughput = max(throughput, latest.usualCost)
+	}
+	growthFactor := unqueuedShareDivisor * w.unqueuedThroughput / max(w.throughput, 1)
+	unqueuedLimit := min(int64(growthFactor*w.meanActiveCost), getWindowCost(w.throughput, maxWindowLatency))
+	return max(getWindowCost(throughput, w.targetLatency), unqueuedLimit, minActiveCost)
+}
+
+// getWindowCost applies Little's law. It rounds up, so that the queues of one resource slowly approach equal windows.
+func getWindowCost(throughput float64, latency time.Duration) int64 {
+	return int64(throughput*float64(latency)/float64(sampleInterval)) + 1
+}
+
+func (w *window) startTrial(latest windowSample, isOpen bool) {
+	if w.limit == unlimitedWindow {
+		w.unqueuedThroughput, w.meanActiveCost = 0, 0
+		if latest.stallDuration > 0 {
+			w.throughput = max(w.throughput, latest.usualCost)
+		}
+	}
+	w.trial = &trial{initialLatency: w.latency, initialBaseLatency: w.baseLatency, wasOpen: isOpen}
 }
 
 func (w *window) isTrialDue(latest windowSample, isOpen bool) bool {

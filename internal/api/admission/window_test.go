@@ -240,3 +240,48 @@ func TestOverloadOfADistantResourceEndsDespitePauses(t *testing.T) {
 		}
 	}
 }
+
+// K56: the window must hold more than the mean throughput times the target latency.
+func TestOverloadEndsDespitePausesOfHalfOfTheTime(t *testing.T) {
+	const offeredRate, burstCapacity = 3, 10
+	model, cycle := newLoadModel(1, 0), pauseCycle{100 * time.Millisecond, 100 * time.Millisecond, burstCapacity}
+	model.minLatency = 40 * time.Millisecond
+	model.runLoad(5*time.Second, burstCapacity/10, burstCapacity)
+	if model.runLoad(10*time.Second, 2*burstCapacity, burstCapacity); !model.isOverloaded() {
+		t.Fatal("isOverloaded = false at twice the capacity")
+	}
+	model.runCycles(10*time.Second, offeredRate, cycle)
+	if completed, refused := model.runCycles(20*time.Second, offeredRate, cycle); refused > 0 {
+		t.Errorf("at 60%% of the mean capacity, %d requests completed and %d were refused, expected no refusal", completed, refused)
+	}
+}
+
+// K56: in a large cluster, each queue has a few dozen requests a second. The resource is half busy, its
+// latency varies around 25 ms, and it loses half of its time in pauses of 100 to 300 ms.
+func TestSmallQueuesWithRandomArrivalsAndPausesRefuseAlmostNothing(t *testing.T) {
+	const offeredRate, burstCapacity, meanLatency, maxRefusedPerMille = 2, 8, 25 * time.Millisecond, 1
+	for _, queueCount := range []int{12, 48} {
+		model := newRandomLoadModel(queueCount, 2)
+		model.minLatency = meanLatency
+		model.runLoad(3*time.Second, offeredRate, burstCapacity)
+		if model.runLoad(5*time.Second, 2*burstCapacity, burstCapacity); !model.isOverloaded() {
+			t.Fatalf("queueCount %d: isOverloaded = false at twice the capacity", queueCount)
+		}
+		runCycles := func(cycleCount int) (completedCount, refusedCount int64) {
+			for range cycleCount {
+				_, refused := model.runLoad(time.Duration(100+model.random.IntN(200))*time.Millisecond, offeredRate, 0)
+				refusedCount += refused
+				for range 5 + model.random.IntN(10) {
+					model.minLatency = time.Duration((1 + model.random.ExpFloat64()) / 2 * float64(meanLatency))
+					completed, refused := model.runLoad(20*time.Millisecond, offeredRate, burstCapacity)
+					completedCount, refusedCount = completedCount+completed, refusedCount+refused
+				}
+			}
+			return completedCount, refusedCount
+		}
+		runCycles(5)
+		if completed, refused := runCycles(100); refused*1000 > completed*maxRefusedPerMille {
+			t.Errorf("queueCount %d: completed %d requests and refused %d, expected at most %d in 1000", queueCount, completed, refused, maxRefusedPerMille)
+		}
+	}
+}
