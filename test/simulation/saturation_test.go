@@ -131,6 +131,18 @@ func TestKeyLeadershipThatSlowsItsNodeLateStopsMoving(t *testing.T) {
 	})
 }
 
+// K60: the fault is far worse than the load that has started the backoff.
+func TestFaultyKeyLeaderHandsOverDespiteBackoff(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		c.load.StopLoad()
+		leader := c.requireFewKeyLeaderMoves(2, 10*time.Second, 0, degradeLinksToRole(wire.RoleGateway, newDelayedLink(80*time.Millisecond)))
+		c.degradeAllLinks(leader, newDelayedLink(400*time.Millisecond))
+		if time.Sleep(3 * reactionTime); c.findKeyLeader() == leader {
+			c.t.Errorf("%s leads the key service although all its links have been delayed for %s", leader, 3*reactionTime)
+		}
+	})
+}
+
 // The first leader stays slow after its handover, so the group's load is not the cause.
 func TestSuccessorOfAFaultyKeyLeaderHandsOverWithoutBackoff(t *testing.T) {
 	simulate(t, grayLayout, func(c *cluster) {

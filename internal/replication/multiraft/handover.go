@@ -34,13 +34,14 @@ func (h *Host) handOverIfSlow() (hasSuccessor bool) {
 		return false
 	}
 	own, arePeersDelayed, mayBeLoad := monitor.GetOwnReport(), monitor.ArePeersDelayed(), monitor.MayBeSlowFromLoad()
+	roundTripTime := monitor.GetTypicalRoundTripTime(h.config.Endpoint.Role())
 	h.visitGroups(func(group *Group) {
 		status := group.GetStatus()
 		if !status.IsLeader {
 			return
 		}
 		attempts := h.handovers[group.id]
-		if mayBeLoad && h.backoffs.isPostponed(group.id, h.nodeID, time.Now()) || attempts.wasPostponed && own.HasRecovered() {
+		if mayBeLoad && h.backoffs.isPostponed(group.id, h.nodeID, roundTripTime, time.Now()) || attempts.wasPostponed && own.HasRecovered() {
 			attempts.wasPostponed = true
 			h.handovers[group.id] = attempts
 			return

@@ -18,12 +18,18 @@ const (
 	maxHandoverBackoff    = 10 * time.Minute
 	handoverBackoffFactor = 4
 	backoffResetDuration  = 5 * time.Minute
+	// That load does not explain a round trip to the peers of over faultyRoundTripRatio times the longest one to
+	// such a leader, plus faultyRoundTripMargin.
+	faultyRoundTripRatio  = 3
+	faultyRoundTripMargin = 250 * time.Millisecond
 )
 
 // departure is the end of one node's leadership.
 type departure struct {
 	node wire.NodeID
 	at   time.Time
+	// roundTripTime is the longest of this voter's latest round trips to the node at that time.
+	roundTripTime time.Duration
 	// isSlow is from the node's latest report.
 	isSlow bool
 }
@@ -37,11 +43,14 @@ type handoverBackoff struct {
 	recoveredNode wire.NodeID
 	duration      time.Duration
 	endsAt        time.Time
+	// loadedRoundTripTime is the longest departure.roundTripTime of the leaders that have recovered.
+	loadedRoundTripTime time.Duration
 }
 
 // recordRecovery does not lengthen the backoff if the same node recovers again, because that node is then the likely cause.
 func (b *handoverBackoff) recordRecovery(recovered departure) {
 	duration := minHandoverBackoff
+	b.loadedRoundTripTime = max(b.loadedRoundTripTime, recovered.roundTripTime)
 	if recovered.node != b.recoveredNode {
 		duration = min(max(handoverBackoffFactor*b.duration, minHandoverBackoff), maxHandoverBackoff)
 		b.recoveredNode, b.duration = recovered.node, duration
@@ -58,7 +67,7 @@ type handoverBackoffs struct {
 }
 
 // recordDeparture notes that another node has replaced node as the leader of group.
-func (t *handoverBackoffs) recordDeparture(group wire.GroupID, node wire.NodeID, now time.Time) {
+func (t *handoverBackoffs) recordDeparture(group wire.GroupID, node wire.NodeID, roundTripTime time.Duration, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.groups == nil {
@@ -67,7 +76,7 @@ func (t *handoverBackoffs) recordDeparture(group wire.GroupID, node wire.NodeID,
 	if t.groups[group] == nil {
 		t.groups[group] = new(handoverBackoff)
 	}
-	t.groups[group].departures = append(t.groups[group].departures, departure{node: node, at: now})
+	t.groups[group].departures = append(t.groups[group].departures, departure{node: node, at: now, roundTripTime: roundTripTime})
 }
 
 // updateBackoffs starts the backoff of each group whose former leader has recovered, and deletes expired state.
@@ -96,11 +105,12 @@ func (t *handoverBackoffs) updateBackoffs(getReport func(wire.NodeID) peerhealth
 }
 
 // isPostponed reports whether leader must keep group although its load may have made leader slow.
-func (t *handoverBackoffs) isPostponed(group wire.GroupID, leader wire.NodeID, now time.Time) bool {
+// roundTripTime is that from leader to a typical peer.
+func (t *handoverBackoffs) isPostponed(group wire.GroupID, leader wire.NodeID, roundTripTime time.Duration, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	backoff := t.groups[group]
-	if backoff == nil || backoff.recoveredNode == 0 {
+	if backoff == nil || backoff.recoveredNode == 0 || roundTripTime > faultyRoundTripRatio*backoff.loadedRoundTripTime+faultyRoundTripMargin {
 		return false
 	}
 	// A successor may become slow before its predecessor has recovered.

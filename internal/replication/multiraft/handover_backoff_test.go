@@ -33,14 +33,14 @@ func TestHandoverBackoffGrowsOnlyWhileDifferentLeadersRecover(t *testing.T) {
 		getReport := func(wire.NodeID) peerhealth.Report {
 			return peerhealth.Report{Slowness: peerhealth.SlowForPeers, IsRecovering: now.Sub(departedAt) >= step.recoveryDelay}
 		}
-		backoffs.recordDeparture(group, step.leader, now)
+		backoffs.recordDeparture(group, step.leader, 0, now)
 		var actual time.Duration
 		for now.Sub(departedAt) <= max(actual, recoveryWindow+time.Second) {
 			backoffs.updateBackoffs(getReport, now)
-			if backoffs.isPostponed(group, successor, now) {
+			if backoffs.isPostponed(group, successor, 0, now) {
 				actual = now.Sub(departedAt) + time.Second
 			}
-			if now.Sub(departedAt) == step.recoveryDelay && backoffs.isPostponed(group, step.leader, now) {
+			if now.Sub(departedAt) == step.recoveryDelay && backoffs.isPostponed(group, step.leader, 0, now) {
 				t.Errorf("step %d: the leader that has recovered would keep the group, expected it to hand over again", index)
 			}
 			now = now.Add(time.Second)

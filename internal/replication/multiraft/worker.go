@@ -280,7 +280,8 @@ func (e groupEnvironment) PublishStatus(status Status) {
 	}
 	if status.Leader != 0 && status.Leader != e.latestLeader {
 		if e.latestLeader != 0 {
-			e.host.backoffs.recordDeparture(e.id, e.latestLeader, time.Now())
+			roundTripTime := e.host.config.Endpoint.GetHealth(e.latestLeader).GetLongestRoundTripTime(time.Now())
+			e.host.backoffs.recordDeparture(e.id, e.latestLeader, roundTripTime, time.Now())
 		}
 		e.latestLeader = status.Leader
 	}

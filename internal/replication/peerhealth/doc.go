@@ -47,7 +47,8 @@
 // If a slow leader recovers within 10 s after its handover, the group's own load is the likely cause. The other voters
 // then postpone their handovers of that group by 30 s, and by 2, 8 and 10 minutes as further leaders recover. A slow
 // disk overrides that, and so does a caller that cannot reach the leader; for a key node it takes a quarter of the
-// gateways or of the storage nodes, or one of them that has complained for 3 s without interruption.
+// gateways or of the storage nodes, or one of them that has complained for 3 s without interruption. So does a
+// round trip to its peers of 250 ms more than three times that to the leaders which recovered.
 //
 // A verdict lasts 5 s longer than its cause. That time doubles, up to 160 s, if the cause returns within 3 minutes.
 //

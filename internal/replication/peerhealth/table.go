@@ -155,14 +155,19 @@ func (p *Peer) GetRoundTripTime(now time.Time) time.Duration {
 	return slices.Min(p.roundTrips[:])
 }
 
-// ExtendTimeout adds roundTripCount times the longest of the latest round trips to timeout.
-func (p *Peer) ExtendTimeout(timeout time.Duration, roundTripCount int, now time.Time) time.Duration {
+// GetLongestRoundTripTime returns the longest of the latest round trips, or zero if none is recent.
+func (p *Peer) GetLongestRoundTripTime(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now.Sub(p.roundTripAt) > roundTripLifetime {
-		return timeout
+		return 0
 	}
-	return timeout + time.Duration(roundTripCount)*slices.Max(p.roundTrips[:])
+	return slices.Max(p.roundTrips[:])
+}
+
+// ExtendTimeout adds roundTripCount times the longest of the latest round trips to timeout.
+func (p *Peer) ExtendTimeout(timeout time.Duration, roundTripCount int, now time.Time) time.Duration {
+	return timeout + time.Duration(roundTripCount)*p.GetLongestRoundTripTime(now)
 }
 
 // ScalePingTimeout doubles timeout for a node that has recently answered late, and allows for two round trips.
