@@ -33,5 +33,5 @@ func watchStorageNodes(config Config) {
 
 // isReady decides the answer of /readyz on the S3 port.
 func (b *backend) isReady() bool {
-	return b.KeyCache.CheckLease() == nil && !b.Placement.IsClockOutlier() && b.Endpoint.GetMonitor().GetImpairment() == ""
+	return b.KeyCache.CheckLease() == nil && b.KeyCache.CanServeUsers() && !b.Placement.IsClockOutlier() && b.Endpoint.GetMonitor().GetImpairment() == ""
 }

@@ -63,6 +63,7 @@ type Cache struct {
 	lease       lease
 	revocations revocationLog
 	erased      erasedSet
+	failures    lookupFailures
 	lookupCount atomic.Uint64
 	shards      [shardCount]shard
 }
@@ -128,10 +129,13 @@ func (c *Cache) loadKey(ctx context.Context, user hashedUserID, handle *Handle) 
 		info, err := c.config.KeyService.LookupKey(ctx, user.id)
 		if errors.Is(err, wire.ErrErased) {
 			c.erased.addUser(digest, startedAt)
+		} else if wire.IsTransient(err) && ctx.Err() == nil {
+			c.recordLookupFailure(user)
 		}
 		if err != nil {
 			return err
 		}
+		c.recordLookupSuccess()
 		if admitted, err := c.admitKey(ctx, user, info, handle); admitted || err != nil {
 			return err
 		}

@@ -49,6 +49,7 @@ type serviceState struct {
 	lookupDelay, renewalDelay time.Duration
 	losesReplies              bool
 	withholdsGrant            bool
+	withholdsKeys             bool
 	resetsFeed                bool
 }
 
@@ -130,6 +131,9 @@ func (f *fixture) expectKeyCount(expected uint64) {
 func (f *fixture) LookupKey(_ context.Context, userID string) (keyclient.KeyInfo, error) {
 	state := f.updateState(func(s *serviceState) { s.lookupCount++ })
 	time.Sleep(state.lookupDelay)
+	if state.withholdsKeys {
+		return keyclient.KeyInfo{}, wire.ErrUnavailable
+	}
 	if slices.Contains(state.feed, getStorageID(userID)) {
 		return keyclient.KeyInfo{}, wire.ErrErased
 	}
