@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// No overload starts while fewer than minWaitingRequests wait for the CPU, however busy the host is.
+	// No overload starts while fewer than minWaitingRequests wait for the CPU, however busy the host is, unless in a flood.
 	minWaitingRequests = 256
 	// Nothing is refused while clients have at most maxUnrefusedRequests outstanding, because so few would only send again.
 	// It leaves a closed loop of 512 connections a margin for the error of the estimate.
@@ -15,7 +15,9 @@ const (
 	// During an overload, an owner with maxOwnerRequests is refused after a wait of dominantOwnerWait, so that the others need not be.
 	maxOwnerRequests  = 128
 	dominantOwnerWait = 2 * time.Millisecond
-	// A short queue is an overload only if those others send one in minOtherShareDivisor requests.
+	// A flood starts an overload from a wait of minFloodWait. Such owners then send most requests,
+	// and owners without another request send at least one in minOtherShareDivisor.
+	minFloodWait         = 2 * dominantOwnerWait
 	minOtherShareDivisor = 100
 	// An interval counts as one with refusals from one in this many requests. A busy gateway always has a few late ones.
 	notableRefusalDivisor = 100
@@ -39,10 +41,10 @@ type CPUGate struct {
 	// These counters become the next sample.
 	arrivals     completionCounter
 	refusedCount atomic.Int64
-	// dominantCount is the part of arrivals whose owners had maxOwnerRequests.
-	dominantCount         atomic.Int64
-	totalDelayNanoseconds atomic.Int64
-	pacer                 refusalPacer
+	// dominantCount is the part of arrivals whose owners had maxOwnerRequests, and soleCount the part whose owners had none.
+	dominantCount, soleCount atomic.Int64
+	totalDelayNanoseconds    atomic.Int64
+	pacer                    refusalPacer
 	// These fields belong to the goroutine of Run. The refusals so far will have been sent after remainingDelay.
 	shedder        shedder
 	remainingDelay time.Duration
@@ -56,9 +58,12 @@ type CPUGate struct {
 func (g *CPUGate) RefuseRequest(wait time.Duration, ownerCount *atomic.Int32) (isRefused bool) {
 	// A client that sends requests ahead makes them wait for each other.
 	g.arrivals.addRequest(1, min(wait, failoverTimeout))
-	allowedWait, isDominant := time.Duration(g.allowedWait.Load()), ownerCount.Load() >= maxOwnerRequests
+	allowedWait, admittedCount := time.Duration(g.allowedWait.Load()), ownerCount.Load()
+	isDominant := admittedCount >= maxOwnerRequests
 	if isDominant {
 		g.dominantCount.Add(1)
+	} else if admittedCount == 0 {
+		g.soleCount.Add(1)
 	}
 	if allowedWait == 0 || wait <= dominantOwnerWait || wait <= allowedWait && !isDominant {
 		return false
@@ -88,11 +93,9 @@ func (g *CPUGate) takeSample(admittedCount int64) {
 	arrivals, refusedCount := g.arrivals.takeCompletions(), g.refusedCount.Swap(0)
 	// This is Little's law.
 	waitingCount := int64(arrivals.weightedLatency / sampleInterval)
-	// A shorter queue stands too if dominant owners cause it, and there are others to wait behind them.
-	dominantCount := g.dominantCount.Swap(0)
-	isFlooded := dominantCount > arrivals.cost/2 && dominantCount < arrivals.cost-arrivals.cost/minOtherShareDivisor
-	isDrained := arrivals.getMeanLatency() < minAllowedWait/3
-	isStanding := arrivals.getMeanLatency() > minAllowedWait || isFlooded && !isDrained
+	dominantCount, soleCount := g.dominantCount.Swap(0), g.soleCount.Swap(0)
+	isFlooded := arrivals.getMeanLatency() > minFloodWait && dominantCount > arrivals.cost/2 && soleCount*minOtherShareDivisor >= arrivals.cost
+	isStanding, isDrained := isFlooded || arrivals.getMeanLatency() > minAllowedWait, arrivals.getMeanLatency() < minAllowedWait/3
 	delay := g.pacer.updateDelay(!isDrained || refusedCount > 0, arrivals.getMeanLatency())
 	if g.remainingDelay -= sampleInterval; refusedCount*notableRefusalDivisor > arrivals.cost {
 		g.remainingDelay = max(g.remainingDelay, delay, 1)
@@ -101,7 +104,7 @@ func (g *CPUGate) takeSample(admittedCount int64) {
 	hasSpareCPU := isDrained && (g.remainingDelay <= 0 || isMostlyDrained)
 	g.shedder.addSample(loadSample{
 		completedCost: arrivals.cost - refusedCount, pendingCost: waitingCount + admittedCount,
-		isStanding: isStanding, isDrained: hasSpareCPU, isLong: isStanding && waitingCount >= minWaitingRequests,
+		isStanding: isStanding, isDrained: hasSpareCPU, isLong: isFlooded || isStanding && waitingCount >= minWaitingRequests,
 		hasRefused: g.remainingDelay > 0,
 	})
 	g.meanWait += (arrivals.getMeanLatency() - g.meanWait) / smoothingSampleCount

@@ -37,7 +37,7 @@
 //     overloaded ones together, up to 512 requests may wait that long, which ends the retries of a small closed loop.
 //     If refusals go on, this is not tried again for 30 s.
 //  5. A user with over a quarter of a window waits behind all others. One with 128 requests in a gateway that lacks
-//     CPU is refused first. If such users send most requests, but not all, a wait of 10 ms for the CPU is a queue.
+//     CPU is refused first. If such users send most requests, but not all, a wait of 4 ms for the CPU is a queue.
 //  6. The overload ends after 1 s without a refusal, once the resource has spare capacity.
 //
 // A partition that answers nothing for 2 s gets one request at a time, and the others get 503 at once. If all
