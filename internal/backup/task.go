@@ -346,6 +346,10 @@ func (w *Worker) restoreEntry(ctx context.Context, reader *layers.Reader, task T
 	}
 	isWithinLog := task.DryRun || index.LogIndex <= task.StartIndex
 	task.skipsRetained = task.Lineage != Lineage{} && isWithinLog && index.IsOfHistory(task.Lineage, task.PreviousCreateID)
+	// A recovered key service may have lost a hold, whose records the partition has then deleted without a release.
+	if task.target != nil && task.Lineage.HistoryID == index.Lineage.HistoryID && task.Lineage != index.Lineage {
+		task.skipsRetained = index.IsCoveredBy(task.target.GetCoverage())
+	}
 	if task.IsRollback {
 		return w.rollBackUsers(ctx, reader, task, entry, index)
 	}

@@ -3,6 +3,7 @@ package simulation
 // These scenarios show the open bugs of docs/reference/known-issues.md. Each is expected to fail.
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -85,19 +86,14 @@ func TestKnownIssueReplacedRuleOfABackupExpiresANewObject(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestoreAfterALossRevivesAReleasedVersion(t *testing.T) {
+func TestKnownIssueRestoreOfALostPartitionRevivesAReleasedVersion(t *testing.T) {
 	simulateWithUser(t, func(c *cluster) {
-		c.holdAffectedUser()
-		c.deleteNote(affectedUserID, "note")
-		backupID := c.createQuietBackup()
-		testutil.RequireValue(c.admin.ReleaseHolds(c.t.Context(), client.HoldsRequest{Users: []string{affectedUserID}}))
-		c.loseAndRestorePartitions(backupID)
-		time.Sleep(time.Minute)
+		backupID := c.releaseHoldAfterBackup()
 		c.holdAffectedUser()
 		if count := c.countHeldVersions(); count != 0 {
-			c.t.Fatalf("the new hold keeps %d versions before the second restore, expected 0", count)
+			c.t.Fatalf("the new hold keeps %d versions before the restore, expected 0", count)
 		}
-		c.runJob(client.BackupRequest{Operation: client.BackupRestore, BackupID: backupID, Users: []string{affectedUserID}})
+		c.loseAndRestorePartitions(backupID)
 		count := c.countHeldVersions()
 		testutil.ExpectKnownIssue(c.t, "RESTORE-85", count == 1, "the new hold keeps %d versions, expected 0", count)
 	})

@@ -31,6 +31,8 @@ type incarnation struct {
 	number int
 	// source is zero in the first one, and after `partition recover`.
 	source backup
+	// hasMerged means that `partition returned recover` has added the writes of other incarnations.
+	hasMerged bool
 }
 
 // unmountedBucket is a bucket on data directories that were replaced.

@@ -368,12 +368,29 @@ func (m *model) restoreBucket(u *user, source backup, options restoreOptions) {
 	}
 	if options.prefix != "" {
 		u.unreclaimed = append(u.unreclaimed, restored.heldVersions...)
-	} else if !options.isLostOnly && (source.incarnationNumber != m.incarnation.number || source.historyNumber != m.historyNumber) {
-		b.heldVersions = append(b.heldVersions, restored.heldVersions...)
+	} else if !options.isLostOnly {
+		m.restoreHeldVersions(u, source, restored.heldVersions)
 	}
 	for _, v := range b.listUnreadableBlobs() {
 		if source.blobs[v.getBlobNumber()] {
 			v.blob = blobIntact
+		}
+	}
+}
+
+// restoreHeldVersions adds versions, which a hold has kept in source, unless the partition has had every write of source.
+func (m *model) restoreHeldVersions(u *user, source backup, versions []version) {
+	filled := m.incarnation.source
+	for _, v := range versions {
+		wasFilled := slices.ContainsFunc(filled.getBucket(u).heldVersions, func(other version) bool { return other.writeNumber == v.writeNumber })
+		switch {
+		case source.historyNumber != m.historyNumber:
+			u.heldVersions = append(u.heldVersions, v)
+		case source.incarnationNumber == m.incarnation.number:
+		case filled.id != "" && source.id > filled.id && !wasFilled && !m.incarnation.hasMerged:
+			u.heldVersions = append(u.heldVersions, v)
+		default: // Only positions in logs tell whether the partition has had those writes.
+			u.unreclaimed = append(u.unreclaimed, v)
 		}
 	}
 }

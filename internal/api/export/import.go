@@ -37,7 +37,7 @@ type ImportOptions struct {
 	Overwrite bool
 	// RemovesObjects, with Overwrite, deletes an object of which the source has only a deletion, or only expired versions.
 	RemovesObjects bool
-	// SkipsRetained means that the source is an earlier state of the partition's own log. A retained record that the
+	// SkipsRetained means that the source is an earlier state of the partition, in any incarnation. A retained record that the
 	// partition lacks was then deleted after the release of its hold, and must not return under a later one.
 	SkipsRetained bool
 	// BackupTime is when the source was copied, or earlier. What had expired by then stays expired.

@@ -68,6 +68,27 @@ func (c Coverage) Covers(stamp Stamp) bool {
 	return stamp.IsZero() || slices.ContainsFunc(c, func(part CoveragePart) bool { return !part.IsInexact && part.Vector.Covers(stamp) })
 }
 
+// Includes reports whether the exact parts of c cover every command that other does, for the same addresses. The
+// entries of unknown term count as covered only through a later entry of their log.
+func (c Coverage) Includes(other Coverage) bool {
+	for _, included := range other {
+		remaining, vector := included.Spans, included.Vector
+		if len(vector) > 1 && vector[0].Term == 0 && vector[0].Incarnation == vector[1].Incarnation {
+			vector = vector[1:]
+		}
+		for _, part := range c {
+			isUncovered := func(stamp Stamp) bool { return stamp.Term == 0 || !part.Vector.Covers(stamp) }
+			if !part.IsInexact && !slices.ContainsFunc(vector, isUncovered) {
+				remaining = remaining.Subtract(part.Spans)
+			}
+		}
+		if len(remaining) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // GetPurgedIncarnation returns the highest CoveragePart.PurgedIncarnation.
 func (c Coverage) GetPurgedIncarnation() (incarnation uint64) {
 	for _, part := range c {

@@ -76,6 +76,17 @@ func (x *Index) IsOfHistory(lineage Lineage, lastCreateID string) bool {
 	return x.Lineage == lineage && x.JobID <= lastCreateID
 }
 
+// IsCoveredBy reports whether a partition with coverage reflects every command that x does, whichever incarnation has applied it.
+func (x *Index) IsCoveredBy(coverage storageapi.Coverage) bool {
+	var covered []wire.Range
+	for _, position := range x.Positions {
+		if len(position.Coverage) > 0 && coverage.Includes(position.Coverage.SelectUsers(x.Range)) {
+			covered = append(covered, position.Range)
+		}
+	}
+	return len(x.Range.ListGaps(covered)) == 0
+}
+
 // CompareWithView compares the first users of index with view.
 // If the two have one history, it reads only the records of view that have changed since index.
 func (r *Reader) CompareWithView(ctx context.Context, index Index, view export.View, comparison Comparison) (Difference, error) {
