@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync/atomic"
 	"time"
@@ -157,7 +158,7 @@ func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestB
 	var unavailableErr error
 	for attempt := 0; ; attempt++ {
 		endpointIndex := (firstIndex + attempt) % len(c.endpoints)
-		responseBody, err := c.sendOnce(ctx, c.endpoints[endpointIndex], *request, requestBody)
+		responseBody, err := c.sendOnce(ctx, c.endpoints[endpointIndex], request, requestBody)
 		request.wasDelivered = request.wasDelivered || mayTakeEffect(err)
 		switch {
 		case isMisconfigured(err):
@@ -197,7 +198,8 @@ func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestB
 	}
 }
 
-func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, requestBody []byte) ([]byte, error) {
+// sendOnce sets request.wasDelivered if net/http has repeated the attempt, since that hides the outcome of the first.
+func (c *Client) sendOnce(ctx context.Context, target url.URL, request *Request, requestBody []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout+request.Wait)
 	defer cancel()
 	if request.Wait > c.config.AttemptTimeout {
@@ -210,7 +212,12 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 	if request.isAtRoot {
 		target.Path = "/" + request.Path
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, target.String(), bytes.NewReader(requestBody))
+	var wasWritten, wasRepeated atomic.Bool
+	trace := &httptrace.ClientTrace{
+		WroteHeaders: func() { wasWritten.Store(true) },
+		GetConn:      func(string) { wasRepeated.Store(wasWritten.Load()) },
+	}
+	httpRequest, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), request.Method, target.String(), bytes.NewReader(requestBody))
 	if err != nil {
 		return nil, err
 	}
@@ -224,6 +231,7 @@ func (c *Client) sendOnce(ctx context.Context, target url.URL, request Request, 
 	}
 	signer.SignHTTP(httpRequest, sigv4.HashPayload(requestBody), time.Now())
 	httpResponse, err := c.config.HTTPClient.Do(httpRequest)
+	request.wasDelivered = request.wasDelivered || wasRepeated.Load()
 	if err != nil {
 		return nil, classifyTransportError(err)
 	}

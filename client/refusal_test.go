@@ -2,10 +2,15 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 )
 
 func TestRefusalIsFinalOnlyIfNoAttemptCanApply(t *testing.T) {
@@ -43,6 +48,36 @@ func TestRefusalIsFinalOnlyIfNoAttemptCanApply(t *testing.T) {
 		err := test.send(newTestClient(t, client.Config{}, router, router))
 		if errors.Is(err, test.class) != test.isStored || errors.Is(err, client.ErrOutcomeUnknown) == test.isStored {
 			t.Errorf("%q after an unanswered attempt: error = %v, expected it to be final: %t", test.code, err, test.isStored)
+		}
+	}
+}
+
+// net/http repeats a request with an idempotency key by itself if a reused connection breaks.
+func TestAttemptThatNetHTTPHasRepeatedMayApply(t *testing.T) {
+	for _, isCrash := range []bool{true, false} {
+		var requestCount atomic.Int64
+		server := httptest.NewUnstartedServer(nil)
+		server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			switch requestCount.Add(1) {
+			case 1:
+				fmt.Fprint(w, "{}")
+			case 2:
+				if isCrash {
+					_ = server.Listener.Close() // The test's cleanup closes it again.
+				}
+				panic(http.ErrAbortHandler)
+			default:
+				w.WriteHeader(http.StatusForbidden)
+			}
+		})
+		server.Start()
+		t.Cleanup(server.Close)
+		cluster := testutil.RequireValue(client.New(client.Config{
+			Endpoints: []string{server.URL}, AccessKeyID: "id", SecretAccessKey: "secret", RetryTimeout: time.Millisecond,
+		}))
+		testutil.RequireValue(cluster.GetStatus(t.Context()))
+		if _, err := cluster.ReleaseHolds(t.Context(), client.HoldsRequest{Users: []string{"halina"}}); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("isCrash = %t: error = %v, expected ErrOutcomeUnknown", isCrash, err)
 		}
 	}
 }
