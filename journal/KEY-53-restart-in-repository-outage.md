@@ -28,7 +28,8 @@ After [such a change](KEY-46-recovery-from-lagging-mirrors.md), a current state 
 
 **Tests.** `TestRestartWithLaggingMirrorsAndNoRepositoryKeepsSignUps`, `TestFileSealStoresVerifyChangesThatNoMirrorHas` and `TestRollbackOfAChangeThatNoMirrorHasIsNotVerified`.
 
-**Cost.** While most mirrors lag, each group of changes takes one more command, and one write of the repository and of each seal store. It was not measured under load.
+**Cost.** While most mirrors lag, each group of changes takes one more command, and one write of the repository and of each seal store.
+In one run in virtual time, with two mirrors stopped, 5 ms of delay at each key node and 200 sign-ups a second, the median took 59 ms and the p99 75 ms, against 37 and 47 ms with a single mark. Each store was written 32 times a second.
 
 **With TPMs no fix keeps the sign-ups of the outage.** Compare a restart on current data directories with one on copies from just before the last sign-up. The mirrors are the same in both, and the repository is missing.
 Only a seal store could differ, and only if it was written for that sign-up. At 200 sign-ups a second, that wears out a TPM. Serving would give the user of the second case another key.

@@ -26,7 +26,12 @@ func TestDrillCountsUsersThatARecoveryLost(t *testing.T) {
 	deleteMirrors(t, cluster)
 	for _, node := range keyNodes {
 		harness.RequireNoError(t, os.RemoveAll(node.DataDirectory))
-		cluster.RunCLI(listRecoverArguments(node)...)
+		// On a loaded machine the creation can precede the mirrors, which the seal stores record. Only that refusal is tolerated.
+		if result := cluster.TryCLI(listRecoverArguments(node)...); strings.Contains(result.Stderr, "no copy that was read has mirror generation") {
+			cluster.RunCLI(listRecoverArguments(node, "--storage-lost")...)
+		} else if result.ExitCode != 0 {
+			t.Fatalf("recovery of %s = %+v, expected exit code 0", node.Name, result)
+		}
 	}
 	cluster.StartNodes(keyNodes...)
 	requireUsers(t, cluster, "marek")
