@@ -3,7 +3,6 @@ package simulation
 // These scenarios show the open bugs of docs/reference/known-issues.md. Each is expected to fail.
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
