@@ -68,6 +68,8 @@ type ArchiveStatus struct {
 	// Completeness is that of PointID as of round RoundID, the last one that has ended with it.
 	RoundID      string
 	Completeness layers.Completeness
+	// Interval is the period of the rounds. Only a caller of SelectBackup sets it.
+	Interval time.Duration
 	// Err is why the round has not advanced RecoveryPoint.
 	Err error
 	// HasLateResult means that a task has ended after its round, and since the start of the last one.

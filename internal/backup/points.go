@@ -158,7 +158,7 @@ func (s storedBackup) isNewerThan(other storedBackup, status ArchiveStatus) bool
 	if s.err != nil || other.err != nil || !isPointID(other.id) {
 		return s.id > other.id
 	}
-	isMaintained := status.PointID == other.id && parseID(s.id).Sub(parseID(status.RoundID)) <= maxSelectionGap
+	isMaintained := status.PointID == other.id && parseID(s.id).Sub(parseID(status.RoundID)) <= status.Interval+maxSelectionGap
 	return s.id > other.RoundID && (!isMaintained || s.getCompleteness(wire.Range{}).CompleteBefore >= other.getCompleteness(wire.Range{}).CompleteBefore)
 }
 

@@ -44,8 +44,14 @@ func TestLatestPrefersTheSourceWithTheLaterRecoveryPoint(t *testing.T) {
 	point.RoundID, point.Entries[0].Chain.CopiedFrom, point.Entries[1].Chain.CopiedFrom = point.ID, point.ID, point.ID
 	testutil.RequireNoError(t, store.writeManifest(t.Context(), point))
 	pointID = point.ID
-	createPartial()
+	partialID := createPartial()
 	requireLatest(point.ID)
+	for interval, expectedID := range map[time.Duration]string{15 * time.Second: partialID, time.Hour: point.ID} {
+		status := ArchiveStatus{PointID: point.ID, RoundID: point.RoundID, Interval: interval} // No round has followed for 59 minutes.
+		if id := testutil.RequireValue(store.SelectBackup(t.Context(), adminapi.LatestBackupID, "", status, time.Time{})).ID; id != expectedID {
+			t.Errorf("with a period of %s, latest = %s, expected %s", interval, id, expectedID)
+		}
+	}
 	requireLatest(c.createBackups(1))
 	requireLatest(createPartial())
 }

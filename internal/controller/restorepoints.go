@@ -35,8 +35,8 @@ type roundSchedule struct {
 func (l *leader) writeRestorePoints(ctx context.Context) error {
 	policy := l.getPolicy()
 	interval := time.Duration(policy.ContinuousBackupSeconds) * time.Second
-	// A round may have lacked the backup that has just ended.
-	lastBackupID := l.GetQueue().LastBackupID
+	// A round may have lacked the backup that has just ended, and a partial one must not stay newer than the last restore point.
+	lastBackupID := new(l.GetQueue()).GetLastFinished(adminapi.BackupCreate).ID
 	location := l.getRepositoryLocation(policy)
 	if interval == 0 || location == "" {
 		l.rounds.enabledAt.Store(nil)
@@ -162,7 +162,7 @@ func (l *leader) selectBackup(ctx context.Context, selector string) (adminapi.Ba
 		return adminapi.Backup{}, err
 	}
 	status := l.archiver.GetStatus()
-	if l.getPolicy().ContinuousBackupSeconds == 0 {
+	if status.Interval = time.Duration(l.getPolicy().ContinuousBackupSeconds) * time.Second; status.Interval == 0 {
 		status.RoundID = "" // No round will add the writes since then.
 	}
 	selected, err := store.SelectBackup(ctx, selector, l.GetQueue().LastPointID, status, l.getClusterTime())
