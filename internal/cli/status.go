@@ -142,6 +142,9 @@ func printBackupStatus(output io.Writer, status client.BackupStatus) {
 	printIfSet(output, "Backup error", status.LastError)
 	if continuous := status.Continuous; continuous != nil {
 		state := "none"
+		if continuous.LastID == "" && continuous.Error == "" { // Without any restore point there is an error.
+			state = "not known until the new controller leader's first round has ended"
+		}
 		if !continuous.RecoveryPoint.IsZero() {
 			state = fmt.Sprintf("%s (%s), in restore point %s", continuous.RecoveryPoint.Format(time.RFC3339), humanize.Time(continuous.RecoveryPoint), continuous.LastID)
 		}
