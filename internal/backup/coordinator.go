@@ -72,6 +72,7 @@ type Fencer interface {
 	Fence(ctx context.Context, users []wire.StorageID) []error
 	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
 	CommitRecoveryStep(ctx context.Context, kind storageapi.CommandKind, partition placement.Assignment) error
+	ObserveEntry(ctx context.Context, partition wire.PartitionID, node wire.NodeID, entry storageapi.CommittedEntry) error
 }
 
 // Coordinator runs jobs on a key node.

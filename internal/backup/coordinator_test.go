@@ -94,6 +94,10 @@ func (c *testCluster) WaitForArchivedUsers(context.Context) (keyapi.ArchivedUser
 
 func (c *testCluster) GetCoverage(wire.Range) storageapi.Coverage { return nil }
 
+func (c *testCluster) GetAppliedEntry(wire.PartitionID) storageapi.CommittedEntry {
+	return storageapi.CommittedEntry{}
+}
+
 func (c *testCluster) GetTerm() uint64                     { return 1 }
 func (c *testCluster) GetIndex() uint64                    { return 1 }
 func (c *testCluster) KnowsChangesSince(index uint64) bool { return index <= 1 }

@@ -115,6 +115,10 @@ func (r *jobRun) runTask(ctx context.Context, task *Task, followsSplits bool) (T
 		}
 		startedAt := time.Now()
 		result, err := r.pollTask(ctx, node, task)
+		if err == nil && result.AppliedEntry.Index != 0 {
+			// No gateway has seen these commits, so only this node can tell a rolled-back replica of them.
+			err = r.Fencer.ObserveEntry(ctx, task.Partition, node, result.AppliedEntry)
+		}
 		result.node = node
 		isFinal := errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrQuota) || errors.Is(err, wire.ErrStale)
 		if err == nil || isFinal || !budget.allowRetry(err, startedAt, time.Now()) || wait.Sleep(ctx, retryDelay) != nil {

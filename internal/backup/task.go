@@ -181,6 +181,8 @@ type TaskResult struct {
 	LeftSpans storageapi.SpanSet `json:"left_spans,omitempty"`
 	// AppliedIndex is the result of a TaskRecordDeletions.
 	AppliedIndex uint64 `json:"applied_index,omitempty"`
+	// AppliedEntry follows every commit of a task that writes to its partition. It needs wire.ClusterVersion6.
+	AppliedEntry storageapi.CommittedEntry `json:"applied_entry,omitzero"`
 	// FillBackupID and HasLostSpans are the result of a TaskReadFill.
 	FillBackupID string `json:"fill_backup_id,omitempty"`
 	HasLostSpans bool   `json:"has_lost_spans,omitempty"`

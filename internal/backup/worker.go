@@ -11,6 +11,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
@@ -44,6 +45,8 @@ type Exporter interface {
 	IsLeader(partition wire.PartitionID) bool
 	// GetLeader returns the node that the local replica of partition follows or is, or zero.
 	GetLeader(partition wire.PartitionID) wire.NodeID
+	// GetAppliedEntry returns the last entry that the local replica of partition has applied, or zero.
+	GetAppliedEntry(partition wire.PartitionID) storageapi.CommittedEntry
 	UseBackupView(ctx context.Context, partition wire.PartitionID, use func(export.View) error) error
 	// UsePacedView is UseBackupView for work that yields to requests for up to duration. Only its opening ends with ctx.
 	UsePacedView(ctx context.Context, partition wire.PartitionID, duration time.Duration, use func(export.View) error) error
@@ -181,6 +184,9 @@ func (w *Worker) startOrRenewTask(key taskKey, task Task) (*taskRun, error) {
 		defer close(run.done)
 		if run.result, run.err = w.executeTask(ctx, run.files, task); run.err == nil {
 			run.err = run.files.checkFirstFile(ctx)
+		}
+		if (task.writesToCluster() || task.isFill()) && w.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion6 {
+			run.result.AppliedEntry = w.config.Exporter.GetAppliedEntry(task.Partition)
 		}
 		w.mutex.Lock()
 		defer w.mutex.Unlock()

@@ -14,7 +14,7 @@ import (
 
 // A gateway is an observer of the entries that its replies name. A replica whose disk may have been rolled back asks for
 // them before it votes. If a group loses such an entry nevertheless, the gateway refuses to serve its users.
-// A key node observes its fences and holds in the same way. It refuses nothing, since that would block receipts.
+// A key node observes its fences, holds and restores in the same way. It refuses nothing, since that would block receipts.
 
 // observer is the state of a client that has called StartObserver.
 type observer struct {
@@ -49,6 +49,14 @@ func (c *Client) listObservedEntries(_ context.Context, _ transport.Peer, reques
 		reply = observed.Append(reply)
 	}
 	return reply, decoder.Err()
+}
+
+// ObserveEntry records an entry of partition that node has reported outside a reply of the partition, as if such a reply had named it.
+func (c *Client) ObserveEntry(ctx context.Context, partition wire.PartitionID, node wire.NodeID, entry storageapi.CommittedEntry) error {
+	r := c.getRoute(partition)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.observeEntryLocked(ctx, node, entry)
 }
 
 var errNeedsObserverCall = errors.New("the reply's entry must be checked with further calls")

@@ -135,6 +135,14 @@ func (s *Server) queryObservers(requesters []*replica) {
 	}
 }
 
+// GetAppliedEntry returns the last entry that the local replica of partition has applied since its start, or zero.
+func (s *Server) GetAppliedEntry(partition wire.PartitionID) storageapi.CommittedEntry {
+	if r := s.getReplica(partition); r != nil {
+		return *cmp.Or(r.observer.applied.Load(), &storageapi.CommittedEntry{})
+	}
+	return storageapi.CommittedEntry{}
+}
+
 // appendReplyPrefix starts a leader's reply to a caller of role.
 func (r *replica) appendReplyPrefix(reply []byte, role wire.Role) []byte {
 	applied := r.observer.applied.Load()
