@@ -74,3 +74,14 @@ func TestAbandonedCopyDoesNotUndoADeletion(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeCopyAtADistantGatewayNamesItsVersion(t *testing.T) {
+	simulate(t, layout{keyNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		input := c.prepareSlowCopy()
+		c.degradeLinks(c.listMachines(wire.RoleGateway)[:1], c.listMachines(wire.RoleStorage), simnet.Link{Delay: 700 * time.Millisecond})
+		time.Sleep(10 * time.Second)
+		if copied := testutil.RequireValue(c.newS3Client(0).CopyObject(c.t.Context(), input)); copied.VersionId == nil {
+			c.t.Errorf("the copy reported %+v, expected a version", copied)
+		}
+	})
+}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
-	"github.com/harbornote/shredstore/internal/api/wire"
-	"github.com/harbornote/shredstore/internal/sys/simnet"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -95,18 +93,5 @@ func TestKnownIssueRestoreOfALostPartitionRevivesAReleasedVersion(t *testing.T) 
 		c.loseAndRestorePartitions(backupID)
 		count := c.countHeldVersions()
 		testutil.ExpectKnownIssue(c.t, "RESTORE-85", count == 1, "the new hold keeps %d versions, expected 0", count)
-	})
-}
-
-func TestKnownIssueLargeCopyFailsAtADistantGateway(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		input := c.prepareSlowCopy()
-		c.degradeLinks(c.listMachines(wire.RoleGateway)[:1], c.listMachines(wire.RoleStorage), simnet.Link{Delay: 700 * time.Millisecond})
-		time.Sleep(10 * time.Second)
-		_, err := c.newS3Client(0).CopyObject(c.t.Context(), input)
-		if err != nil && harness.GetErrorCode(err) != "ServiceUnavailable" {
-			c.t.Fatalf("CopyObject() = %v, expected success or ServiceUnavailable", err)
-		}
-		testutil.ExpectKnownIssue(c.t, "K8", err != nil, "without any other write, CopyObject() = %v", err)
 	})
 }

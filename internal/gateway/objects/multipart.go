@@ -90,6 +90,7 @@ func (s *Service) ListParts(ctx context.Context, ref model.UploadRef) ([]model.P
 
 // CompleteUpload implements model.UploadBackend.
 func (s *Service) CompleteUpload(ctx context.Context, input model.CompleteInput) (model.WriteResult, error) {
+	longwrite.FromContext(ctx).ExpectVersionID()
 	return userdata.ServeWithStages(ctx, &s.Store, input.Bucket, input.Stages, func(r *userdata.Request) (model.WriteResult, error) {
 		version, err := completeUpload(r, input)
 		// The condition of a retry may have failed against the version of its own first attempt.

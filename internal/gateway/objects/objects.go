@@ -25,6 +25,7 @@ type Service struct {
 
 // PutObject implements model.ObjectBackend.
 func (s *Service) PutObject(ctx context.Context, input model.PutInput) (result model.WriteResult, _ error) {
+	longwrite.FromContext(ctx).ExpectVersionID()
 	err := s.RunInSteps(ctx, input.Bucket, input.Stages, func(r *userdata.Request) (err error) {
 		result, err = putObject(r, &input)
 		return err

@@ -37,6 +37,8 @@ type Supervisor struct {
 	// versionID is that of the last Confirm. It is final once isResponseStarted is set.
 	versionID         string
 	isResponseStarted bool
+	// awaitsVersionID is set from ExpectVersionID until the next Confirm.
+	awaitsVersionID bool
 }
 
 // NewSupervisor returns the supervisor of request. An early response has the given headers, and the version ID.
@@ -61,6 +63,16 @@ func FromContext(ctx context.Context) *Supervisor {
 // before it reads any data, and pass it to Confirm.
 func (w *Supervisor) IsLarge() bool { return w != nil && w.isLarge }
 
+// ExpectVersionID delays the early response of a large write until the next Confirm, because it could not name the
+// version afterwards. The stall timeout bounds that delay.
+func (w *Supervisor) ExpectVersionID() {
+	if w.IsLarge() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.awaitsVersionID = true
+	}
+}
+
 // Confirm must precede each attempt to commit. versionID is empty for a part and for a null version. The backend must
 // return an error of Confirm, and commit nothing.
 func (w *Supervisor) Confirm(versionID string) error {
@@ -74,7 +86,7 @@ func (w *Supervisor) Confirm(versionID string) error {
 	if w.isResponseStarted && versionID != w.versionID {
 		return errVersionOvertaken
 	}
-	w.versionID = versionID
+	w.versionID, w.awaitsVersionID = versionID, false
 	return nil
 }
 
@@ -100,6 +112,10 @@ func (w *Supervisor) KeepAlive(ctx context.Context, startAt time.Time) {
 func (w *Supervisor) sendWhitespace() error {
 	text := " "
 	w.mutex.Lock()
+	if !w.isResponseStarted && w.awaitsVersionID {
+		w.mutex.Unlock()
+		return nil
+	}
 	if !w.isResponseStarted {
 		w.isResponseStarted, text = true, xml.Header // No whitespace may precede the declaration.
 		if w.versionID != "" {
