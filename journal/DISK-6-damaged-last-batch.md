@@ -40,7 +40,7 @@ An independent tester of disks found these.
 
 **A clean restart (partly explained).** With the third node paused, 2 of 19 restarts after SIGTERM stopped writes, one of them for 39 s. One cause was found by reading the code: every start adds a segment, so retention may rewrite a group's state before the group starts. That erased the mark of the clean stop. The rewrite now keeps it (`TestStateRewritePreservesTailStatus` in internal/replication/multiraft). This fits the 39 s stall. The other one followed a node's first restart, which triggers retention only with less than 32 GiB free. Neither stall was reproduced, so another cause may remain.
 
-**A torn write (DISK-26).** An independent tester of power loss stopped one of three key nodes and cut the power of another. The cluster served nothing for 779 s, because the 10 minutes were counted in ticks, which a busy host stretches. They are now measured in time (`TestMajorityResumesAfterTornWrite`). The wait itself is the cost above: in a recycled segment, the unwritten part of a torn batch holds old data and cannot be told from damage.
+**A torn write (DISK-26).** An independent tester of power loss stopped one of three key nodes and cut the power of another. The cluster served nothing for 779 s, because the 10 minutes were counted in ticks, which a busy host stretches. They are now measured in time (`TestMajorityResumesAfterTornWrite`). The wait itself is the cost above: in a recycled segment, the unwritten part of a torn batch holds old data and cannot be told from damage. A [later fix](DISK-26-torn-write-beside-a-stopped-voter.md) ends it for a voter that was down before.
 
 **A rollback across a split.** An independent tester noticed that a gateway which had written only to a split's child observed nothing of the parent. In the simulation, the rolled-back and the stale replica then elected a leader without the split,
 and one partition stayed unavailable after the holder returned, in 2 of 4 runs. At its first reply from a partition, a gateway now fetches the entries that created it, which costs one round trip

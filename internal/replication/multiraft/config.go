@@ -12,7 +12,7 @@ import (
 
 // Config configures a Host. Only Directory and Endpoint are required.
 type Config struct {
-	// Directory holds the log and nothing else. It is created if missing.
+	// Directory holds the log and the markers of absent peers. It is created if missing.
 	Directory string
 	// Endpoint carries the host's messages. It serves one open host at a time.
 	Endpoint *transport.Endpoint

@@ -53,8 +53,10 @@ type Host struct {
 	hasStartedGroup atomic.Bool
 	// hasGap means that Open has skipped synced batches.
 	hasGap bool
-	// repairs counts the goroutines of repairLog.
-	repairs sync.WaitGroup
+	// absentAtOpen is GroupConfig.AbsentNodes.
+	absentAtOpen []wire.NodeID
+	// background counts the goroutines of repairLog and trackAbsence.
+	background sync.WaitGroup
 
 	// failure is cancelled with the cause that Err returns.
 	failure context.Context
@@ -71,6 +73,7 @@ type Host struct {
 	isStopping bool
 	// repairing holds the logs for which repairLog runs.
 	repairing map[*raftlog.Log]bool
+	absences  map[wire.NodeID]*absence
 }
 
 // Open replays the log and increments its boot count. It starts no group. It
@@ -101,14 +104,20 @@ func Open(config Config) (*Host, error) {
 		h.config.Logger.Warn("the log has unreadable batches; each replica fetches its missing entries from its peers before it starts")
 		h.logs.JoinFragments()
 	}
-	if err = h.logs.FinishReplay(log); err == nil && config.Metrics != nil {
+	if err = h.logs.FinishReplay(log); err == nil {
+		err = h.loadAbsenceMarkers()
+	}
+	if err == nil && config.Metrics != nil {
 		err = config.Metrics.Register(h.metrics)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", config.Directory, err), log.Close())
 	}
-	h.registerHandlers()
 	h.ctx, h.cancel = context.WithCancel(h.failure)
+	for _, node := range h.absentAtOpen {
+		h.updateAbsence(node, false, true)
+	}
+	h.registerHandlers()
 	go h.run(h.ctx)
 	return h, nil
 }
@@ -130,6 +139,7 @@ func newHost(config Config) *Host {
 		handovers:         map[wire.GroupID]handover{},
 		groups:            map[wire.GroupID]*Group{},
 		repairing:         map[*raftlog.Log]bool{},
+		absences:          map[wire.NodeID]*absence{},
 	}
 	h.failure, h.fail = context.WithCancelCause(context.Background())
 	h.detector = &peerhealth.Detector{
@@ -169,7 +179,7 @@ func (h *Host) run(ctx context.Context) {
 	}
 	h.workers.close()
 	retention.Wait()
-	h.repairs.Wait()
+	h.background.Wait()
 }
 
 // Close stops every group and closes the log. No state machine is called after
@@ -249,6 +259,7 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	if err := h.prepareDamagedLog(log, config); err != nil {
 		return nil, err
 	}
+	config.AbsentNodes = h.absentAtOpen
 	logger := h.config.Logger.With("group", config.ID)
 	if group.replica, err = core.NewReplica(config, log, groupEnvironment{group}, logger); err != nil {
 		return nil, err

@@ -103,10 +103,12 @@ func (h *Host) handleMessage(request transport.Request) {
 	if m.IndicatesUse() {
 		h.detector.MarkUsed(request.Peer.ID)
 	}
-	if group := h.GetGroup(m.Group); group != nil && group.replicaID == wire.ReplicaID(m.To) {
-		group.enqueueMessage(&m)
-	} else if reply, isExpected := m.NewAbsentReply(); isExpected {
-		reply.SetFlag(core.FlagReplaced, group != nil && group.replicaID > wire.ReplicaID(m.To))
+	isDelivered, running := h.deliverMessage(request.Peer.ID, &m)
+	if isDelivered {
+		return
+	}
+	if reply, isExpected := m.NewAbsentReply(); isExpected {
+		reply.SetFlag(core.FlagReplaced, running > wire.ReplicaID(m.To))
 		h.sendMessage(nil, &reply)
 	}
 }
@@ -129,7 +131,9 @@ func (h *Host) handleStamp(request transport.Request, isPing bool) {
 }
 
 func (h *Host) observePeerChange(node wire.NodeID) {
-	h.config.Logger.Info("raft peer changed", "peer", node.String(), "is_reachable", h.detector.IsReachable(node))
+	isReachable := h.detector.IsReachable(node)
+	h.config.Logger.Info("raft peer changed", "peer", node.String(), "is_reachable", isReachable)
+	h.updateAbsence(node, isReachable, false)
 	task := func(r *core.Replica) { r.ObservePeerChange(node) }
 	h.visitGroups(func(group *Group) { group.enqueueTask(task) })
 }

@@ -78,7 +78,7 @@ func (h *Host) prepareDamagedLog(log *raftlog.Log, config GroupConfig) error {
 	}
 	peers = slices.DeleteFunc(slices.Clone(peers), func(peer wire.ReplicaID) bool { return peer.Node() == h.nodeID })
 	h.repairing[log] = true
-	h.repairs.Go(func() {
+	h.background.Go(func() {
 		if err := h.repairLog(log, peers); err != nil && h.ctx.Err() == nil {
 			h.fail(err)
 		}

@@ -26,7 +26,7 @@ var (
 // Config configures a Log. All fields except ObserveDamagedBatch and ObserveGap are required.
 type Config struct {
 	FS vfs.FS
-	// Directory holds the log and nothing else. It is created if missing.
+	// Directory holds the log. It is created if missing.
 	Directory string
 	// SegmentBytes is the size limit of a segment. Only a segment with a single
 	// record exceeds it.

@@ -30,6 +30,9 @@ type GroupConfig struct {
 	// SilentVoters is Entry.SilentVoters of the split that has created the group. The
 	// replica does not repeat its parent's wait for them.
 	SilentVoters []wire.ReplicaID
+	// AbsentNodes is set by the host. No message of those nodes has caused a record in a batch that the log may have
+	// lost, so the replica has committed none of its lost entries with them alone.
+	AbsentNodes []wire.NodeID
 	// AssignedReplicas may be the group's voters. While a partition's replica is empty, it compares logs with them
 	// before it votes.
 	AssignedReplicas []wire.ReplicaID

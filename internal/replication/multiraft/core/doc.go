@@ -48,7 +48,8 @@
 // An unreadable last batch may be a torn write, or damage to entries that were acknowledged. Until it has caught up,
 // each replica of that log votes only for the longest log among the voters, and only once the voters that it has not
 // heard from cannot have committed an entry with it. With three voters, it needs both others. It stops waiting after
-// 10 minutes without a leader, or once the missing storage node has started with an empty disk.
+// 10 minutes without a leader, or once the missing storage node has started with an empty disk. It does not wait for a
+// node that its host had marked as absent before that batch, which takes 2 s of unreachability.
 //
 // Gateways observe what a partition has committed. From cluster version 6, so do key nodes for their fences and holds,
 // except that a replica waits only 1 s for them, and that they refuse no partition.

@@ -114,6 +114,7 @@ func NewReplica(config GroupConfig, log *raftlog.Log, environment Environment, l
 			isFirstStart: config.IsFirstStart, isVerified: config.IsFirstStart,
 			followsCrash: !config.IsFirstStart && !log.IsClosed && log.HardState.Term > raftlog.BootstrapPosition.Term,
 			startedAt:    environment.GetUptime(), absentVoters: slices.Clone(config.SilentVoters), assignedReplicas: config.AssignedReplicas,
+			absentNodes: config.AbsentNodes,
 		},
 	}
 	if !r.needsRestore() {

@@ -48,6 +48,8 @@ type recoveryState struct {
 	probeDelayTicks int
 	// assignedReplicas is GroupConfig.AssignedReplicas.
 	assignedReplicas []wire.ReplicaID
+	// absentNodes is GroupConfig.AbsentNodes.
+	absentNodes []wire.NodeID
 	// isVoteRequested makes an empty replica compare logs.
 	isVoteRequested bool
 	// absentVoters run no replica, but their nodes have answered, or they are GroupConfig.SilentVoters.
@@ -254,7 +256,8 @@ func (r *Replica) mayHideCommittedEntries(position raftlog.EntryID) bool {
 		if position.IsBehind(report.last) {
 			return true
 		}
-		hasAllReports = hasAllReports && (exists || voter.Node() == r.id.Node())
+		// If all other voters have reported, one of them led or acknowledged the entry.
+		hasAllReports = hasAllReports && (exists || voter.Node() == r.id.Node() || slices.Contains(state.absentNodes, voter.Node()))
 	}
 	return r.mayHaveUnknownVoters() || !hasAllReports && r.membership.HasMajority(func(voter wire.ReplicaID) bool {
 		report, exists := state.reports[voter]
