@@ -23,7 +23,7 @@
   An unmodified binary did not lose the race in 12 runs with a SIGTERM to the paused leader. That the original run had this cause is therefore an inference.
 - **Test:** `TestTransferElectsNoReplicaThatLostEntries` in internal/replication/multiraft/core. All 12 seeds fail without the fix.
 
-## A suspicion that remains
+## A suspicion that did not hold
 
 A second reader of the transfer guard noted that a stale heartbeat or append could set the restarted follower's `catchUpIndex` below the lost entry, which would let `canAcceptTransfer` pass.
-The test drops every message of the leader but the transfer, so it does not cover that. Nobody has tried to reproduce or fix it.
+The test drops every message of the leader but the transfer, so it does not cover that ([K77](K77-guards-without-a-test.md)).

@@ -26,16 +26,19 @@ func TestSnapshotThatCommitsWaitForPassesTheRecipientsRepairs(t *testing.T) {
 		c.stopNode(followers[1])
 		c.startNode(followers[0])
 
-		// Beside foreground I/O, one repair that does not end blocks all others.
+		// Beside foreground I/O, a full batch of repairs that do not end blocks all others.
+		const repairBatchSize = 8
 		scheduler, ctx := followers[0].server.scheduler, t.Context()
-		go func() {
-			testutil.RequireNoError(t, scheduler.Run(ctx, iosched.Repair, 1, func() error {
-				for scheduler.RecordForeground(); wait.Sleep(ctx, 10*time.Millisecond) == nil; {
-					scheduler.RecordForeground()
-				}
-				return nil
-			}))
-		}()
+		for range repairBatchSize {
+			go func() {
+				testutil.RequireNoError(t, scheduler.Run(ctx, iosched.Repair, 1, func() error {
+					for scheduler.RecordForeground(); wait.Sleep(ctx, 10*time.Millisecond) == nil; {
+						scheduler.RecordForeground()
+					}
+					return nil
+				}))
+			}()
+		}
 		c.commit(newPut(lowerUser, newKey(1), []byte("committed with the lagging voter")))
 	})
 }

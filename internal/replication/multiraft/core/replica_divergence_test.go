@@ -116,6 +116,50 @@ func TestTransferElectsNoReplicaThatLostEntries(t *testing.T) {
 	})
 }
 
+// The heartbeats from before the lost entry name a commit index that the restarted replica still has.
+func TestStaleHeartbeatDoesNotLetAReplicaThatLostEntriesAcceptATransfer(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3)
+		leader, followers := s.findLeader()
+		successor, stale := followers[0], followers[1]
+		var delayed []Message
+		s.dropsMessage = func(m *Message) bool {
+			if m.Kind == KindRaft && m.Type == raftpb.MsgHeartbeat && wire.ReplicaID(m.To) == successor.id {
+				delayed = append(delayed, *m)
+			}
+			return false
+		}
+		s.commitCommand(time.Second)
+		successor.deliver(func(r *Replica) { r.verifyLeader() })
+		s.runFor(time.Second)
+		s.dropsMessage = nil
+		s.isolateNode(stale)
+		recordCount, term := successor.store.SyncedCount, leader.replica.raftStatus.Term
+		s.commitCommand(time.Second)
+		successor.crash()
+		s.runFor(time.Second)
+		s.dropsMessage = func(m *Message) bool { return m.getSender() == leader.id }
+		successor.damageTail(recordCount)
+		successor.boot()
+		clear(s.isCut)
+		s.runFor(100 * time.Millisecond)
+		if len(delayed) == 0 {
+			s.fail("the leader sent no heartbeat")
+		}
+		// With a current stamp, only the replica's own state can refuse the transfer.
+		transfer := Message{Kind: KindRaft, Group: s.group, Message: raftpb.Message{Type: raftpb.MsgTimeoutNow, From: uint64(leader.id), To: uint64(successor.id), Term: term}}
+		leader.receiveStamp(successor.id.Node(), successor.getLink(leader.id.Node()).Outgoing)
+		transfer.Stamp = leader.getLink(successor.id.Node()).Outgoing
+		for _, m := range append(delayed, transfer) {
+			successor.receivePayload(leader.id.Node(), AppendMessage(nil, &m))
+		}
+		s.runFor(10 * time.Millisecond)
+		if status := successor.replica.raftStatus; status.Term != term || status.Commit >= leader.replica.raftStatus.Commit {
+			s.fail("term = %d and commit index = %d, expected no campaign after term %d with a shorter log", status.Term, status.Commit, term)
+		}
+	})
+}
+
 func TestMajorityResumesAfterTornWrite(t *testing.T) {
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
 		s := newSimulation(t, seed, 3, 3)
