@@ -24,6 +24,7 @@ func TestSnapshotThatCommitsWaitForPassesTheRecipientsRepairs(t *testing.T) {
 			return firstSegment > lastSegment
 		})
 		c.stopNode(followers[1])
+		time.Sleep(5 * time.Second) // The leader notices the loss of its majority.
 		c.startNode(followers[0])
 
 		// Beside foreground I/O, a full batch of repairs that do not end blocks all others.
