@@ -39,7 +39,7 @@ Without quotas the difference is within the noise of 6%. A default quota costs a
 
 ## Limits
 
-- Creating a counter scans the user in `Apply`, which holds up the partition for 38 to 39 ms for each 100,000 records (`BenchmarkCreateUsageCounter`, with the index in memory). It happens once.
+- Creating a counter scanned the user in `Apply`, which held up the partition for 38 to 39 ms for each 100,000 records, until [K31](K31-usage-counter-in-apply.md).
 - A counter is never removed.
 - With lifecycle rules or versioning, a usage request still lists the user, because a due version counts until its expiry is committed.
 

@@ -185,3 +185,23 @@ func (c *cluster) expectUsageOfListing(userID string) {
 		c.t.Errorf("usage = %+v, but the listing has %+v", actual, expected)
 	}
 }
+
+func TestFirstQuotaOfALargeUserIsCountedInSeveralCommits(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		const batchCount, batchSize = 42, 100 // These need three steps.
+		for batchIndex := range batchCount {
+			operations := make([]client.BatchOperation, batchSize)
+			for index := range operations {
+				operations[index] = client.BatchOperation{Type: client.BatchPut, Key: fmt.Sprint(batchIndex, "-", index)}
+			}
+			testutil.RequireValue(c.admin.RunBatch(c.t.Context(), affectedUserID, client.BatchRequest{Operations: operations}))
+		}
+		testutil.RequireNoError(c.t, c.admin.SetQuota(c.t.Context(), affectedUserID, client.Quota{Objects: new(int64(batchCount*batchSize + 2))}))
+		time.Sleep(time.Second)
+		checkCommits := c.watchCounter("shredstore_storage_applied_commands_total", 4, c.listMachines(wire.RoleStorage)[0])
+		c.expectPut(affectedUserID, "last", 1, "")
+		time.Sleep(time.Second)
+		testutil.RequireNoError(c.t, checkCommits())
+		c.expectPut(affectedUserID, "excess", 1, "QuotaExceeded")
+	})
+}

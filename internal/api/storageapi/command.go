@@ -101,6 +101,7 @@ const (
 	commitExpiryFlag
 	commitQuotaFlag
 	commitRepairFlag
+	commitCountsInStepsFlag
 	// commitFlagLimit exceeds every valid set of flags.
 	commitFlagLimit
 )
@@ -123,6 +124,9 @@ func (c *Commit) encodeFlags() (flags byte) {
 	}
 	if c.IsRepair {
 		flags |= commitRepairFlag
+	}
+	if c.CountsInSteps {
+		flags |= commitCountsInStepsFlag
 	}
 	return flags
 }
@@ -252,6 +256,7 @@ func (c *Command) decode(decoder *wire.Decoder) error {
 func (c *Command) decodeCommit(decoder *wire.Decoder, flags byte) {
 	const minConditionBytes, minUploadBytes = 3, 2
 	c.IgnoreConfig, c.IsInternal, c.IsRepair = flags&commitIgnoreConfigFlag != 0, flags&commitInternalFlag != 0, flags&commitRepairFlag != 0
+	c.CountsInSteps = flags&commitCountsInStepsFlag != 0
 	if flags&commitDeadlineFlag != 0 {
 		c.Deadline = int64(decoder.Uvarint())
 	}

@@ -51,7 +51,8 @@
 //	split    = 0x80 child:u32 generation:u32 key[16] [0x01]  (from cluster version 5: the child records this entry)
 //	batch    = version:u8(1 or 2) partition:u32 session:u64 sequence:u64 seen_index:u64 [time:u64] command*
 //	command  = kind:u8 user[16] body
-//	  kind 1, commit:       flags:u8(1 ignore config, 2 internal, 4 deadline, 8 expiry, 16 quota, 32 repair) [deadline:uvarint]
+//	  kind 1, commit:       flags:u8(1 ignore config, 2 internal, 4 deadline, 8 expiry, 16 quota, 32 repair,
+//	                                 64 counts in steps) [deadline:uvarint]
 //	                        [is_expiry:u8 checks_defaults:u8 defaults_generation:uvarint] [max_bytes:uvarint max_objects:uvarint]
 //	                        config_revision:uvarint new_config:bytes
 //	                        list(condition) list(upload) list(mutation)

@@ -84,9 +84,10 @@ const (
 	StatusAwaitingRestore
 	// StatusDefaultsDiffer stands for ErrDefaultsDiffer.
 	StatusDefaultsDiffer
-	// StatusQuotaExceeded and StatusSizesUnknown stand for the errors with those names.
+	// StatusQuotaExceeded, StatusSizesUnknown and StatusCountIncomplete stand for the errors with those names.
 	StatusQuotaExceeded
 	StatusSizesUnknown
+	StatusCountIncomplete
 )
 
 // AppendPartition encodes the start of a request.

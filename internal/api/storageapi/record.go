@@ -174,6 +174,9 @@ type Commit struct {
 	// Quota, unless zero, refuses the commit with ErrQuotaExceeded or ErrSizesUnknown, and makes the partition keep
 	// a counter of the user's Usage from now on. It needs wire.ClusterVersion5.
 	Quota Quota
+	// CountsInSteps makes a commit with a Quota add a bounded number of records to a counter that is absent or incomplete,
+	// and fail with ErrCountIncomplete if more remain. It needs wire.ClusterVersion6.
+	CountsInSteps bool
 	// NewConfig replaces the user's config unless it is empty.
 	NewConfig  []byte
 	Conditions []Condition

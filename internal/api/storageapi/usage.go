@@ -16,6 +16,8 @@ var (
 	ErrQuotaExceeded = errors.New("the commit exceeds the user's quota")
 	// ErrSizesUnknown means that Usage.UnsizedCount is not zero. OperationSetSize resolves it.
 	ErrSizesUnknown = errors.New("the user has records without a content size")
+	// ErrCountIncomplete means that another commit with Commit.CountsInSteps must continue the user's counter.
+	ErrCountIncomplete = errors.New("the user's usage counter is incomplete")
 )
 
 // ContentSize is what a record adds to its user's Usage. The zero value is that of an earlier release's record.

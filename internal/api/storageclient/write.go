@@ -114,6 +114,8 @@ func convertStatus(status storageapi.Status) error {
 		return storageapi.ErrQuotaExceeded
 	case storageapi.StatusSizesUnknown:
 		return storageapi.ErrSizesUnknown
+	case storageapi.StatusCountIncomplete:
+		return storageapi.ErrCountIncomplete
 	case storageapi.StatusNotFound:
 		return wire.ErrNotFound
 	case storageapi.StatusTooManyUploads:

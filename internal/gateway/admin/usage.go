@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
-	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/gateway/listing"
 	"github.com/harbornote/shredstore/internal/gateway/objects"
@@ -49,7 +48,7 @@ func readCounters(r *userdata.Request, usage *adminapi.Usage) error {
 	}
 	if !counted.HasCounter && counted.GetChargedCount()+counted.DeleteMarkerCount >= minCountedRecords {
 		// After a failure, the next request sums the records again.
-		_, _ = r.Storage.Commit(r.Context, &storageapi.Commit{User: r.KeyHandle.StorageID(), IgnoreConfig: true, IsInternal: true, Quota: storageapi.CountingQuota})
+		_ = r.CompleteUsageCounter()
 	}
 	quota, err := r.LoadQuota()
 	*usage = adminapi.Usage{

@@ -2,6 +2,7 @@ package userdata
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -47,8 +48,28 @@ func (r *Request) LoadQuota() (quota storageapi.Quota, _ error) {
 func (r *Request) addQuota() (err error) {
 	if commit := &r.Transaction.Commit; !commit.IsDeletion && commit.HasPut() {
 		commit.Quota, err = r.LoadQuota()
+		commit.CountsInSteps = commit.Quota != (storageapi.Quota{}) && r.GetClusterVersion() >= wire.ClusterVersion6
 	}
 	return err
+}
+
+// CompleteUsageCounter makes the partition count all of the user's records. Each commit counts only a few, so that the
+// other users' commits can pass between them.
+func (r *Request) CompleteUsageCounter() error {
+	for {
+		_, err := r.Storage.Commit(r.Context, &storageapi.Commit{
+			User: r.KeyHandle.StorageID(), IgnoreConfig: true, IsInternal: true,
+			Quota: storageapi.CountingQuota, CountsInSteps: r.GetClusterVersion() >= wire.ClusterVersion6,
+		})
+		switch {
+		case errors.Is(err, storageapi.ErrCountIncomplete):
+			progress.Report(r.Context)
+		case errors.Is(err, storageapi.ErrSizesUnknown):
+			return nil // The counter has them as unsized.
+		default:
+			return err
+		}
+	}
 }
 
 // ErrQuotaExceeded matches each refusal by a quota.

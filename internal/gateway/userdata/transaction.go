@@ -150,6 +150,8 @@ func (r *Request) prepareNextAttempt(refusal error) error {
 	case isConfigChange:
 		_, err := r.DecryptConfig(changed.Current)
 		return err
+	case errors.Is(refusal, storageapi.ErrCountIncomplete):
+		return r.CompleteUsageCounter()
 	case errors.Is(refusal, storageapi.ErrSizesUnknown):
 		return r.storeMissingSizes()
 	case errors.Is(refusal, storageapi.ErrQuotaExceeded):

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -17,10 +19,35 @@ func (e *Entry) GetUsage(key []byte) storageapi.Usage {
 	return storageapi.GetRecordUsage(key, e.Attributes.ContentSize, &e.Expiry)
 }
 
-func decodeUsageCounter(entry *Entry) (storageapi.Usage, error) {
+// UsageCounter is the content of the entry at usageCounterKey.
+type UsageCounter struct {
+	storageapi.Usage
+	// lastKey, unless it is empty, is the key after which Usage lacks the user's records.
+	lastKey []byte
+}
+
+// IsComplete reports whether the counter has all records of its user.
+func (c *UsageCounter) IsComplete() bool { return len(c.lastKey) == 0 }
+
+func decodeUsageCounter(entry *Entry) (UsageCounter, error) {
 	decoder := wire.NewDecoder(entry.Inline)
-	usage := storageapi.DecodeUsage(decoder)
-	return usage, finishDecoding(decoder, "usage counter")
+	counter := UsageCounter{Usage: storageapi.DecodeUsage(decoder)}
+	counter.lastKey = bytes.Clone(decoder.Next(decoder.Remaining()))
+	return counter, finishDecoding(decoder, "usage counter")
+}
+
+// readUsageCounter requires that user has a counter.
+func (t Transaction) readUsageCounter(user wire.StorageID) (UsageCounter, error) {
+	entry, err := t.GetEntry(KindHold, user, usageCounterKey)
+	if err != nil {
+		return UsageCounter{}, err
+	}
+	return decodeUsageCounter(&entry)
+}
+
+func (t Transaction) putUsageCounter(user wire.StorageID, revision uint64, counter *UsageCounter) {
+	t.partition.users[user] |= userCountedBit
+	t.PutEntry(KindHold, user, usageCounterKey, &Entry{Revision: revision, Inline: append(counter.Append(nil), counter.lastKey...)})
 }
 
 // sumUsageAndClose returns the usage of the records of the cursor.
@@ -32,28 +59,34 @@ func (c *cursor) sumUsageAndClose() (usage storageapi.Usage, _ error) {
 	return usage, err
 }
 
-// OpenUsageCounter returns the counter of user. If there is none, it creates one from all of the user's index entries.
-func (t Transaction) OpenUsageCounter(user wire.StorageID, revision uint64) (storageapi.Usage, error) {
+// OpenUsageCounter returns the counter of user. If that is absent or incomplete, it first adds up to maxRecordCount of
+// the user's records to it. Tombstones do not count, because the replicas drop them at different times.
+func (t Transaction) OpenUsageCounter(user wire.StorageID, revision uint64, maxRecordCount int) (counter UsageCounter, err error) {
 	if t.GetUser(user).hasUsageCounter() {
-		entry, err := t.GetEntry(KindHold, user, usageCounterKey)
-		if err != nil {
-			return storageapi.Usage{}, err
+		if counter, err = t.readUsageCounter(user); err != nil || counter.IsComplete() {
+			return counter, err
 		}
-		return decodeUsageCounter(&entry)
 	}
-	cursor, err := t.partition.openCursor(&storageapi.Scan{User: user})
+	cursor, err := t.partition.openCursor(&storageapi.Scan{User: user, After: counter.lastKey})
 	if err != nil {
-		return storageapi.Usage{}, err
+		return counter, err
 	}
-	usage, err := cursor.sumUsageAndClose()
+	counter.lastKey = nil
+	recordCount := 0
+	err = cursor.visitAndClose(func(item *Item) bool {
+		counter.Replace(storageapi.Usage{}, item.GetUsage(item.Key))
+		if recordCount++; recordCount == maxRecordCount {
+			counter.lastKey = bytes.Clone(item.Key)
+		}
+		return counter.IsComplete()
+	})
 	if err == nil {
-		t.partition.users[user] |= userCountedBit
-		t.PutEntry(KindHold, user, usageCounterKey, &Entry{Revision: revision, Inline: usage.Append(nil)})
+		t.putUsageCounter(user, revision, &counter)
 	}
-	return usage, err
+	return counter, err
 }
 
-// PutCounted is Put for an entry that may change the usage. It updates the user's counter, if there is one.
+// PutCounted is Put for an entry that may change the usage. It updates the user's counter, if there is one that has reached key.
 func (t Transaction) PutCounted(user wire.StorageID, key []byte, entry *Entry) error {
 	if t.GetUser(user).hasUsageCounter() {
 		replaced, err := t.Get(user, key)
@@ -61,28 +94,30 @@ func (t Transaction) PutCounted(user wire.StorageID, key []byte, entry *Entry) e
 			return err
 		}
 		if removed, added := replaced.GetUsage(key), entry.GetUsage(key); removed != added {
-			usage, err := t.OpenUsageCounter(user, entry.Revision)
+			counter, err := t.readUsageCounter(user)
 			if err != nil {
 				return err
 			}
-			usage.Replace(removed, added)
-			t.PutEntry(KindHold, user, usageCounterKey, &Entry{Revision: entry.Revision, Inline: usage.Append(nil)})
+			if counter.IsComplete() || bytes.Compare(key, counter.lastKey) <= 0 {
+				counter.Replace(removed, added)
+				t.putUsageCounter(user, entry.Revision, &counter)
+			}
 		}
 	}
 	t.Put(user, key, entry)
 	return nil
 }
 
-// GetUsage reads the counter of user, or else sums the user's index entries. It fails with wire.ErrErased if the user is fenced.
+// GetUsage reads the complete counter of user, or else sums the user's index entries. It fails with wire.ErrErased if the user is fenced.
 func (p *Partition) GetUsage(user wire.StorageID) (result storageapi.UsageResult, err error) {
-	counter, configRevision, err := p.GetEntry(KindHold, user, usageCounterKey)
+	entry, configRevision, err := p.GetEntry(KindHold, user, usageCounterKey)
 	if err != nil {
 		return result, err
 	}
-	if counter.Revision != 0 {
-		result.HasCounter, result.ConfigRevision = true, configRevision
-		result.Usage, err = decodeUsageCounter(&counter)
-		return result, err
+	if entry.Revision != 0 {
+		if counter, err := decodeUsageCounter(&entry); err != nil || counter.IsComplete() {
+			return storageapi.UsageResult{Usage: counter.Usage, HasCounter: true, ConfigRevision: configRevision}, err
+		}
 	}
 	page, cursor, err := p.startScan(&storageapi.Scan{User: user})
 	if err == nil {

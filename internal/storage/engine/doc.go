@@ -33,7 +33,8 @@
 //     write follows that date.
 //   - "n": 0x00. The revision is that of the user's last deletion whose name this replica no longer has.
 //   - "u": the usage counter. It has a uvarint each for the objects, their bytes, noncurrent versions, their bytes,
-//     delete markers, open uploads, the bytes of parts, and records without a size.
+//     delete markers, open uploads, the bytes of parts, and records without a size. From cluster version 6, an
+//     incomplete counter ends with the last key that it covers.
 //   - "w": backup_id. The revision is that of the user's first write during a restore of lost partitions.
 //
 // The values have these parts:

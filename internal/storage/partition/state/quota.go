@@ -2,18 +2,31 @@ package state
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/storage/engine"
 )
 
+// countingStepRecords bounds the records that a commit with storageapi.Commit.CountsInSteps counts. It decides the
+// result of a log entry, so it must never change.
+const countingStepRecords = 2048
+
 // checkQuota decides command.Quota, and changes no record.
 func (a *Applier) checkQuota(command *storageapi.Command, revision uint64) (storageapi.Status, error) {
 	if command.Quota == (storageapi.Quota{}) {
 		return storageapi.StatusOK, nil
 	}
-	before, err := a.transaction.OpenUsageCounter(command.User, revision)
+	maxRecordCount := math.MaxInt
+	if command.CountsInSteps {
+		maxRecordCount = countingStepRecords
+	}
+	counter, err := a.transaction.OpenUsageCounter(command.User, revision, maxRecordCount)
+	if err == nil && !counter.IsComplete() {
+		return storageapi.StatusCountIncomplete, nil
+	}
+	before := counter.Usage
 	if err != nil || before.UnsizedCount > 0 {
 		return storageapi.StatusSizesUnknown, err
 	}
