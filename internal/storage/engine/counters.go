@@ -60,7 +60,7 @@ func (c *cursor) sumUsageAndClose() (usage storageapi.Usage, _ error) {
 }
 
 // OpenUsageCounter returns the counter of user. If that is absent or incomplete, it first adds up to maxRecordCount of
-// the user's records to it. Tombstones do not count, because the replicas drop them at different times.
+// the user's records to it, or all if that is zero. Tombstones do not count, because the replicas drop them at different times.
 func (t Transaction) OpenUsageCounter(user wire.StorageID, revision uint64, maxRecordCount int) (counter UsageCounter, err error) {
 	if t.GetUser(user).hasUsageCounter() {
 		if counter, err = t.readUsageCounter(user); err != nil || counter.IsComplete() {

@@ -16,15 +16,19 @@ import (
 // A page ends with the current user after referencePageRecords records, or referencePageBlobs blobs whose chunks it looks up.
 const referencePageRecords, referencePageBlobs = 128 << 10, 4 << 10
 
-func (r *replica) serveListReferencedVolumes(request *wire.Decoder, reply []byte) ([]byte, error) {
-	var first wire.StorageID
+func decodeReferenceRequest(request *wire.Decoder) (first wire.StorageID, isCandidate map[blobapi.VolumeID]bool) {
 	request.Fill(first[:])
-	isCandidate := map[blobapi.VolumeID]bool{}
+	isCandidate = map[blobapi.VolumeID]bool{}
 	if request.Remaining() > 0 {
 		for _, volume := range storageapi.DecodeVolumes(request) {
 			isCandidate[volume] = true
 		}
 	}
+	return first, isCandidate
+}
+
+func (r *replica) serveListReferencedVolumes(request *wire.Decoder, reply []byte) ([]byte, error) {
+	first, isCandidate := decodeReferenceRequest(request)
 	if request.Finish() != nil {
 		return nil, request.Err()
 	}

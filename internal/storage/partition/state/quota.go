@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -18,7 +17,7 @@ func (a *Applier) checkQuota(command *storageapi.Command, revision uint64) (stor
 	if command.Quota == (storageapi.Quota{}) {
 		return storageapi.StatusOK, nil
 	}
-	maxRecordCount := math.MaxInt
+	maxRecordCount := 0
 	if command.CountsInSteps {
 		maxRecordCount = countingStepRecords
 	}
