@@ -34,4 +34,4 @@ A cursor is not authenticated, and a forged mark near 2⁶⁴ would end the feed
 
 - One request names its users on one core of the key leader. At 200,000 writes a second, more users change than one worker gets, so its passes grow longer until enough changes coalesce. That was not run.
 - Each pass is one commit in every partition, for each worker.
-- With more than 13 unavailable partitions that are not adjacent, the cursor joins ranges under their older mark. The pass then repeats those, and may not end until partitions return.
+- With more than 13 unavailable partitions that are not adjacent, the cursor joins ranges under their older mark. Each pass then repeats those; see [K29](K29-changed-users-at-scale.md).

@@ -103,4 +103,6 @@ type Config struct {
 	instrumentNode func(*node)
 	// omitsMirrors is for tests without storage nodes.
 	omitsMirrors bool
+	// minIndexedUserCount, unless zero, replaces defaultMinIndexedUserCount. Only tests set it.
+	minIndexedUserCount uint64
 }

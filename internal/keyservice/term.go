@@ -73,6 +73,7 @@ func (t *term) Start() bool {
 	}
 	t.mirrors.start()
 	t.logic.Go(t.maintainAuthority)
+	t.logic.Go(t.maintainUserIndex)
 	go t.maintainAuthorityFile()
 	t.logic.Go(func() { t.retryUntilDone("scan fences", t.scanFences) })
 	return t.mirrorComparison.waitUntilOriginVerified()

@@ -1,6 +1,7 @@
 package keyservice
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -8,10 +9,34 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
 // userIndexTimeout is how long a call waits for the user index. The leader continues to extend it afterwards.
 const userIndexTimeout = 5 * time.Second
+
+const (
+	// From defaultMinIndexedUserCount users on, the leader builds the user index unasked. A smaller one takes less than userIndexTimeout.
+	defaultMinIndexedUserCount = 200_000
+	// It checks for new users after each userIndexIdleInterval, and pauses for userIndexStepInterval between two steps.
+	userIndexIdleInterval, userIndexStepInterval = 5 * time.Second, 200 * time.Millisecond
+)
+
+// maintainUserIndex keeps the index of a large cluster nearly complete, so that no request waits long for it.
+func (t *term) maintainUserIndex() {
+	for delay := userIndexIdleInterval; wait.Sleep(t.ctx, delay) == nil; {
+		delay = userIndexIdleInterval
+		view := t.state.View()
+		isLarge := view.UserCount >= cmp.Or(t.minIndexedUserCount, defaultMinIndexedUserCount)
+		if !isLarge || view.Version < wire.ClusterVersion6 || view.IndexedChunkCount == view.ListingChunkCount || t.logic.CheckHistory() != nil {
+			continue
+		}
+		// One step covers many chunks. After an error, the next attempt or a request repeats it.
+		if t.proposeIndexSteps(view.IndexedChunkCount+1) == nil && t.state.View().IndexedChunkCount < view.ListingChunkCount {
+			delay = userIndexStepInterval
+		}
+	}
+}
 
 // findUserIDs answers keyclient.Client.FindUserIDs.
 func (c leaderCall) findUserIDs(storageIDs keyapi.StorageIDs) ([]string, error) {

@@ -12,6 +12,8 @@ import (
 
 const (
 	cursorFormatVersion = 1
+	// joinedFormatVersion is that of a cursor whose segments were joined. Its passProgress precedes them.
+	joinedFormatVersion = 2
 	// maxSegmentCount keeps a cursor within 1 KiB.
 	maxSegmentCount = 28
 )
@@ -27,6 +29,26 @@ type segment struct {
 // cursor holds segments that ascend and together cover all users. It has one segment
 // between two passes, and more during a pass or while partitions are unavailable.
 type cursor []segment
+
+// passProgress says which users a pass has left behind, whatever their marks. Joining segments lowers marks, so without
+// it a pass would repeat those users for as long as many partitions are unavailable.
+type passProgress struct {
+	// mark is that of the pass, or zero if the segments suffice.
+	mark uint64
+	// passed starts at the first storage ID.
+	passed wire.Range
+}
+
+// selectRemaining returns the part of users that the pass has not left behind.
+func (p passProgress) selectRemaining(users wire.Range) (_ wire.Range, exists bool) {
+	if p.mark == 0 {
+		return users, true
+	}
+	if gaps := users.ListGaps([]wire.Range{p.passed}); len(gaps) > 0 {
+		return gaps[0], true
+	}
+	return wire.Range{}, false
+}
 
 func (c cursor) getHighestMark() (highest uint64) {
 	for _, current := range c {
@@ -67,8 +89,11 @@ func (c cursor) joinSegments(maxCount int) cursor {
 }
 
 // formatCursor adds a checksum, because a truncated or mistyped cursor could otherwise skip changes.
-func formatCursor(c cursor) string {
+func formatCursor(c cursor, progress passProgress) string {
 	encoded := []byte{cursorFormatVersion}
+	if progress.mark != 0 && len(c) >= maxSegmentCount {
+		encoded = append(wire.AppendUvarint([]byte{joinedFormatVersion}, progress.mark), progress.passed.End[:]...)
+	}
 	for _, current := range slices.Clone(c).joinSegments(maxSegmentCount) {
 		if encoded = wire.AppendUvarint(encoded, current.mark); current.users.HasEnd() {
 			encoded = append(encoded, current.users.End[:]...)
@@ -78,15 +103,20 @@ func formatCursor(c cursor) string {
 }
 
 // parseCursor is the inverse of formatCursor.
-func parseCursor(text string) (parsed cursor, _ error) {
+func parseCursor(text string) (parsed cursor, progress passProgress, _ error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(encoded) <= crc32.Size {
-		return nil, errInvalidCursor
+		return nil, progress, errInvalidCursor
 	}
 	body, checksum := encoded[:len(encoded)-crc32.Size], wire.NewDecoder(encoded[len(encoded)-crc32.Size:]).Uint32()
 	decoder := wire.NewDecoder(body)
-	if checksum != crc32.ChecksumIEEE(body) || decoder.Byte() != cursorFormatVersion {
-		return nil, errInvalidCursor
+	version := decoder.Byte()
+	if checksum != crc32.ChecksumIEEE(body) || version != cursorFormatVersion && version != joinedFormatVersion {
+		return nil, progress, errInvalidCursor
+	}
+	if version == joinedFormatVersion {
+		progress.mark = decoder.Uvarint()
+		decoder.Fill(progress.passed.End[:])
 	}
 	for start := (wire.StorageID{}); len(parsed) < maxSegmentCount; {
 		next := segment{users: wire.Range{Start: start}, mark: decoder.Uvarint()}
@@ -94,12 +124,12 @@ func parseCursor(text string) (parsed cursor, _ error) {
 			break
 		}
 		if decoder.Remaining() == 0 {
-			return append(parsed, next), nil
+			return append(parsed, next), progress, nil
 		}
 		if decoder.Fill(next.users.End[:]); next.users.End.Compare(start) <= 0 {
 			break
 		}
 		parsed, start = append(parsed, next), next.users.End
 	}
-	return nil, errInvalidCursor
+	return nil, progress, errInvalidCursor
 }

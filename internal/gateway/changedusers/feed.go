@@ -8,12 +8,12 @@
 //  2. A partition finds the users with an entry after the previous mark in its change index. For a mark that is older
 //     than two minutes, it reads its whole index.
 //  3. The key leader turns the storage IDs into user IDs with the user index, which maps each to that user's
-//     encrypted entry in the listing. An erasure request deletes the mapping. The key service builds that index at
-//     the first request in a cluster, and extends it when a request needs newer users. A request gets 503 if that
-//     takes over 5 s.
+//     encrypted entry in the listing. An erasure request deletes the mapping. The key service builds that index in
+//     the background once the cluster is large, and extends it when a request needs newer users. A request gets 503
+//     if that takes over 5 s.
 //  4. A cursor holds a mark for each of up to 28 ranges of storage IDs, and no user ID. A partition without a
 //     majority keeps its old mark, and delays each page by 3 s. With more than 13 such partitions, ranges are joined,
-//     which may delay the other users too.
+//     so each pass repeats some users.
 package changedusers
 
 import (
@@ -75,7 +75,7 @@ func (f *Feed) ReadPage(ctx context.Context, cursorText string, maxWait time.Dur
 	if cursorText == "" {
 		return f.startFeed(ctx)
 	}
-	position, err := parseCursor(cursorText)
+	position, progress, err := parseCursor(cursorText)
 	if err != nil {
 		return adminapi.ChangedUsersPage{}, err
 	}
@@ -84,11 +84,11 @@ func (f *Feed) ReadPage(ctx context.Context, cursorText string, maxWait time.Dur
 		return adminapi.ChangedUsersPage{}, err
 	}
 	for {
-		reader := pageReader{Feed: f, position: position}
+		reader := pageReader{Feed: f, position: position, progress: progress}
 		if err := reader.readUsers(ctx); err != nil {
 			return adminapi.ChangedUsersPage{}, err
 		}
-		page := adminapi.ChangedUsersPage{Users: []string{}, Cursor: formatCursor(reader.position), HasMore: reader.hasMore}
+		page := adminapi.ChangedUsersPage{Users: []string{}, Cursor: formatCursor(reader.position, reader.progress), HasMore: reader.hasMore}
 		if len(reader.users) > 0 {
 			userIDs, err := f.FindUserIDs(ctx, reader.users)
 			if err != nil {
@@ -104,7 +104,7 @@ func (f *Feed) ReadPage(ctx context.Context, cursorText string, maxWait time.Dur
 				return adminapi.ChangedUsersPage{}, err
 			}
 		}
-		position = reader.position
+		position, progress = reader.position, reader.progress
 	}
 }
 
@@ -138,7 +138,7 @@ func (f *Feed) startFeed(ctx context.Context) (adminapi.ChangedUsersPage, error)
 		}
 		highest = getHighestMark(scans)
 	}
-	return adminapi.ChangedUsersPage{Users: []string{}, Cursor: formatCursor(cursor{{mark: mark}})}, nil
+	return adminapi.ChangedUsersPage{Users: []string{}, Cursor: formatCursor(cursor{{mark: mark}}, passProgress{})}, nil
 }
 
 func (f *Feed) chooseMark(highest uint64) uint64 {
@@ -193,6 +193,7 @@ func (f *Feed) runScans(ctx context.Context, scans []partitionScan, newMark uint
 type pageReader struct {
 	*Feed
 	position cursor
+	progress passProgress
 	users    []wire.StorageID
 	hasMore  bool
 }
@@ -204,8 +205,13 @@ func (r *pageReader) readUsers(ctx context.Context) error {
 		return err
 	}
 	// The probes show that a partition has passMark, so a forged cursor cannot raise the marks of the cluster.
-	passMark, highest := r.position.getHighestMark(), getHighestMark(available)
-	pending := slices.DeleteFunc(slices.Clone(available), func(scan partitionScan) bool { return scan.mark == passMark })
+	passMark, highest := max(r.position.getHighestMark(), r.progress.mark), getHighestMark(available)
+	var pending []partitionScan
+	for _, scan := range available {
+		if remaining, exists := r.progress.selectRemaining(scan.users); exists && scan.mark != passMark {
+			pending = append(pending, partitionScan{segment: segment{remaining, scan.mark}})
+		}
+	}
 	switch {
 	case passMark > highest:
 		return fmt.Errorf("the partitions that have the cursor's last mark are %w", wire.ErrUnavailable)
@@ -252,6 +258,7 @@ func (r *pageReader) continuePass(ctx context.Context, pending []partitionScan, 
 			scan.page.Truncate(maxPageUserCount - len(r.users))
 			r.users = append(r.users, scan.page.Users...)
 			r.position = r.position.replaceSegment(segment{scan.page.Scanned, passMark})
+			r.progress = passProgress{mark: passMark, passed: wire.Range{End: scan.page.Scanned.End}}
 			if scan.page.Scanned != scan.users || len(r.users) == maxPageUserCount {
 				r.hasMore = true
 				return nil

@@ -156,6 +156,33 @@ func TestUnavailablePartitionDelaysOnlyItsUsers(t *testing.T) {
 	}
 }
 
+func TestPassesContinueWhileManyScatteredPartitionsAreUnavailable(t *testing.T) {
+	const usersPerPartition = 300 // The users that a pass repeats fill more than a page.
+	feed, storage := newFakeFeed(100, time.Now)
+	cursorText := testutil.RequireValue(feed.ReadPage(t.Context(), "", 0)).Cursor
+	for round := range 3 {
+		undelivered := map[string]bool{}
+		for index, p := range storage.partitions {
+			p.isDown = index%2 == 1
+			for number := 0; number < usersPerPartition && !p.isDown; number++ {
+				user := p.users.Start
+				binary.BigEndian.PutUint16(user[len(user)-2:], uint16(1+round*usersPerPartition+number))
+				storage.position++
+				p.changes[user], undelivered[string(user[:])] = storage.position, true
+			}
+		}
+		for pageCount := 0; len(undelivered) > 0; pageCount++ {
+			page := testutil.RequireValue(feed.ReadPage(t.Context(), cursorText, 0))
+			if cursorText = page.Cursor; pageCount > 20 || len(cursorText) > 1024 {
+				t.Fatalf("round %d: %d users are undelivered after %d pages, and the cursor has %d bytes", round, len(undelivered), pageCount, len(cursorText))
+			}
+			for _, userID := range page.Users {
+				delete(undelivered, userID)
+			}
+		}
+	}
+}
+
 func TestWaitingReaderStartsFivePassesASecond(t *testing.T) {
 	virtualtime.RunInProcess(t, func(t *testing.T) {
 		feed, storage := newFakeFeed(1, time.Now)
@@ -176,10 +203,12 @@ func TestForgedCursorChangesNoMark(t *testing.T) {
 	valid := testutil.RequireValue(feed.ReadPage(t.Context(), "", 0)).Cursor
 	marks := maps.Clone(storage.partitions[0].marks)
 	storage.partitions[1].isDown = true
-	forged := formatCursor(testutil.RequireValue(parseCursor(valid)).replaceSegment(segment{storage.partitions[1].users, math.MaxUint64}))
+	parsed, none, err := parseCursor(valid)
+	testutil.RequireNoError(t, err)
+	forged := formatCursor(parsed.replaceSegment(segment{storage.partitions[1].users, math.MaxUint64}), none)
 	for text, expected := range map[string]error{
-		forged: wire.ErrUnavailable, formatCursor(cursor{{mark: math.MaxUint64}}): model.ErrCursorExpired,
-		valid[:len(valid)-2]: errInvalidCursor, "!": errInvalidCursor, formatCursor(cursor{{}}): errInvalidCursor,
+		forged: wire.ErrUnavailable, formatCursor(cursor{{mark: math.MaxUint64}}, none): model.ErrCursorExpired,
+		valid[:len(valid)-2]: errInvalidCursor, "!": errInvalidCursor, formatCursor(cursor{{}}, none): errInvalidCursor,
 	} {
 		if _, err := feed.ReadPage(t.Context(), text, 0); !errors.Is(err, expected) || !maps.Equal(marks, storage.partitions[0].marks) {
 			t.Errorf("cursor %q got %v and left the marks %v, expected %v and %v", text, err, storage.partitions[0].marks, expected, marks)

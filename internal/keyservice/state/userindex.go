@@ -7,7 +7,7 @@ import (
 )
 
 // The user index maps the storage ID of each live user to the user's entry in the listing. It covers the first
-// Control.IndexedChunkCount chunks of the listing, and stays empty until a gateway needs it.
+// Control.IndexedChunkCount chunks of the listing, and stays empty until a gateway needs it or the cluster is large.
 const userIndexPrefix = 0x74 // Key: storage ID. Value: the position in the listing, as a uvarint.
 
 // IndexedUser is an entry of the user index.

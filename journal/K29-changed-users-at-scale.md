@@ -1,0 +1,13 @@
+# K29: the feed of changed users at a large scale
+
+**Found by** calculation, in [the feed's design](changed-users.md).
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| With 40 million users, the first request would get 503 for about 9 minutes. | Only a request built the user index. | From 200,000 users on, the key leader extends it by itself, by at most about 20,000 users a second. | `TestLargeClusterBuildsItsUserIndexUnasked` |
+| With 50 scattered unavailable partitions, a worker got the same users again and again, and never the others. | A cursor has 28 ranges. Joining them lowered their marks, so the pass took them for unfinished. | Such a cursor also holds the pass's mark and the storage ID that it has reached. | `TestPassesContinueWhileManyScatteredPartitionsAreUnavailable` |
+
+**Cost.** A large cluster without workers now stores about 21 bytes a user in the key service. That was not run at full size. After an upgrade, a request can still get 503 until the index has caught up.
+A gateway of 0.6.0 refuses a cursor of the new form, which exists only while that many partitions are unavailable.
+
+**Not changed.** One worker gets about 70,000 users a second. If more change, its passes grow longer until enough changes coalesce, and it misses none. Dividing the feed among workers would be a new interface.
