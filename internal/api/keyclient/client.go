@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
-	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/transport"
@@ -41,8 +40,7 @@ func New(endpoint *transport.Endpoint) *Client {
 	c := &Client{leader: transport.NewLeaderClient(endpoint), credentials: endpoint.GetCredentials(), startedAt: endpoint.GetClock().ReadBootTime()}
 	c.endpoint, c.clock = endpoint, endpoint.GetClock()
 	c.changes = transport.ForwardRequestIdentity(c.leader)
-	lacksMajority := func() bool { return endpoint.GetMonitor().LacksMajority(wire.RoleKey) }
-	c.leasedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeysUnderLease), lacksMajority)
-	c.confirmedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeys), lacksMajority)
+	c.leasedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeysUnderLease))
+	c.confirmedLookups = newLookupQueue(c.newLookupSender(keyapi.MethodLookupKeys))
 	return c
 }

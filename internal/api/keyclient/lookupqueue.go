@@ -54,10 +54,6 @@ type batchSender func(ctx context.Context, batch []*lookup, isHedge bool) error
 type lookupQueue struct {
 	sendBatch batchSender
 	admission *admission.Queue
-	// lacksMajority reports that the connections to at least half of the key nodes have failed.
-	lacksMajority func() bool
-	// hasTimedOut means that no batch has been answered since a lookup timed out. isProbing means that probeLeader runs.
-	hasTimedOut, isProbing atomic.Bool
 	// pendingCount is the number of calls of lookupKey.
 	pendingCount atomic.Int32
 	// inFlight holds one element for each batch that is being sent.
@@ -72,38 +68,16 @@ type lookupQueue struct {
 	timing        lookupTiming
 }
 
-func newLookupQueue(sendBatch batchSender, lacksMajority func() bool) *lookupQueue {
-	q := &lookupQueue{
-		sendBatch: sendBatch, lacksMajority: lacksMajority,
-		inFlight: make(chan struct{}, maxInFlightBatchCount), batchFilled: make(chan struct{}, 1),
-	}
+func newLookupQueue(sendBatch batchSender) *lookupQueue {
+	q := &lookupQueue{sendBatch: sendBatch, inFlight: make(chan struct{}, maxInFlightBatchCount), batchFilled: make(chan struct{}, 1)}
 	q.admission = admission.NewQueue(admission.Config{
 		MinWindow: minLookupWindow, IsContended: func() bool { return q.pendingCount.Load() > maxUncontendedLookupCount },
 	})
 	return q
 }
 
-// lookupKey fails at once during a known outage. A load balancer takes a gateway with waiting requests
-// for a busy one, and sends its cached users to gateways that lack their keys.
-func (q *lookupQueue) lookupKey(ctx context.Context, userID string) (KeyInfo, error) {
-	if !q.hasTimedOut.Load() || !q.lacksMajority() {
-		return q.awaitLookup(ctx, userID)
-	}
-	if !q.isProbing.Swap(true) {
-		go q.probeLeader(userID)
-	}
-	return KeyInfo{}, errLeaderSilent
-}
-
-// probeLeader ends the outage if this gateway reaches a leader, although it reaches few of its followers.
-func (q *lookupQueue) probeLeader(userID string) {
-	defer q.isProbing.Store(false)
-	info, _ := q.awaitLookup(context.Background(), userID)
-	info.Key.Destroy()
-}
-
-// awaitLookup adds userID to the next batch and waits for its result.
-func (q *lookupQueue) awaitLookup(ctx context.Context, userID string) (_ KeyInfo, err error) {
+// lookupKey adds userID to the next batch and waits for its result.
+func (q *lookupQueue) lookupKey(ctx context.Context, userID string) (_ KeyInfo, err error) {
 	q.pendingCount.Add(1)
 	defer q.pendingCount.Add(-1)
 	ticket, err := q.admission.Admit(ctx, nil, 1)
@@ -126,7 +100,6 @@ func (q *lookupQueue) awaitLookup(ctx context.Context, userID string) (_ KeyInfo
 			if remaining := time.Until(q.getTiming().getDeadline(startedAt)); remaining > 0 {
 				timer.Reset(remaining)
 			} else {
-				q.hasTimedOut.Store(true)
 				request.deliverResult(KeyInfo{}, errLeaderSilent)
 			}
 		}
@@ -220,7 +193,6 @@ func (q *lookupQueue) attemptBatch(batch []*lookup) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		q.timing.recordAnswer(sentAt)
-		q.hasTimedOut.Store(false)
 	} else if ctx.Err() == nil {
 		for _, request := range batch {
 			request.deliverResult(KeyInfo{}, err)

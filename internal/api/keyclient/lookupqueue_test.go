@@ -29,7 +29,7 @@ func TestStalledLeaderGetsBoundedBatchesAndEveryLookupItsOwnResult(t *testing.T)
 				request.deliverResult(KeyInfo{Position: keyapi.FeedPosition(index)}, err)
 			}
 			return nil
-		}, func() bool { return false })
+		})
 		var callers sync.WaitGroup
 		for index := range 2 * maxInFlightBatchCount * maxLookupBatchCount {
 			callers.Go(func() {
@@ -50,7 +50,6 @@ func TestStalledLeaderGetsBoundedBatchesAndEveryLookupItsOwnResult(t *testing.T)
 type delayedLeader struct {
 	delay, hedgeDelay atomic.Int64
 	hedgeCount        atomic.Int64
-	lacksMajority     atomic.Bool
 }
 
 func (l *delayedLeader) setDelays(delay, hedgeDelay time.Duration) {
@@ -77,7 +76,7 @@ func (l *delayedLeader) sendBatch(ctx context.Context, batch []*lookup, isHedge 
 func runWithLeader(t *testing.T, test func(t *testing.T, leader *delayedLeader, lookUpKey func() (time.Duration, error))) {
 	virtualtime.RunInProcess(t, func(t *testing.T) {
 		var leader delayedLeader
-		queue := newLookupQueue(leader.sendBatch, leader.lacksMajority.Load)
+		queue := newLookupQueue(leader.sendBatch)
 		test(t, &leader, func() (time.Duration, error) {
 			startedAt := time.Now()
 			_, err := queue.lookupKey(t.Context(), "halina")
@@ -96,27 +95,6 @@ func TestLookupFailsWithinASecondWithoutALeader(t *testing.T) {
 			if duration, err := lookUpKey(); duration >= time.Second || !errors.Is(err, wire.ErrUnavailable) {
 				t.Fatalf("error = %v after %s, expected %v within 1 s", err, duration, wire.ErrUnavailable)
 			}
-		}
-	})
-}
-
-// LOAD-22
-func TestLookupFailsAtOnceWhileAKeyMajorityIsKnownToBeMissing(t *testing.T) {
-	runWithLeader(t, func(t *testing.T, leader *delayedLeader, lookUpKey func() (time.Duration, error)) {
-		leader.setDelays(time.Hour, time.Hour)
-		leader.lacksMajority.Store(true)
-		for index := range 10 {
-			if duration, err := lookUpKey(); duration == 0 != (index > 0) || !errors.Is(err, wire.ErrUnavailable) {
-				t.Fatalf("lookup %d: error = %v after %s, expected %v, and a wait only in the first", index, err, duration, wire.ErrUnavailable)
-			}
-			time.Sleep(time.Second)
-		}
-		// The gateway now reaches a leader, but still few of its followers.
-		leader.setDelays(0, 0)
-		_, _ = lookUpKey()
-		time.Sleep(minHedgeDelay)
-		if _, err := lookUpKey(); err != nil {
-			t.Errorf("lookup with a leader: %v", err)
 		}
 	})
 }
@@ -169,7 +147,7 @@ func TestDescheduledGatewayRefusesNoLookupOfAClosedLoop(t *testing.T) {
 				request.deliverResult(KeyInfo{}, nil)
 			}
 			return nil
-		}, func() bool { return false })
+		})
 		var connections sync.WaitGroup
 		for range connectionCount {
 			connections.Go(func() {

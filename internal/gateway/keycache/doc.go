@@ -23,8 +23,7 @@
 //
 // Concurrent lookups share a request to the key leader, sent every 2 to 4 ms depending on the round trip. A request
 // that is four round trips late is sent again, for at most one in 20. Lookups fail once the leader has answered none
-// for 900 ms, or for three round trips if that is longer. Further ones fail at once while half of the key nodes are
-// unreachable. A key reply carries the feed position at which it was read.
+// for 900 ms, or for three round trips if that is longer. A key reply carries the feed position at which it was read.
 // The gateway remembers at least the last 32,768 revocations. It discards a reply whose user is among them, and
 // repeats a lookup whose position is older than they are.
 //

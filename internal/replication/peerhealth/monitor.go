@@ -179,13 +179,6 @@ func (m *Monitor) GetTypicalRoundTripTime(role wire.Role) time.Duration {
 	return 0
 }
 
-// LacksMajority reports whether the connections to at least half of the probed nodes of role have failed.
-func (m *Monitor) LacksMajority(role wire.Role) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.groups[role] != nil && m.groups[role].lacksMajority
-}
-
 // ArePeersDelayed reports whether a typical peer currently answers later than any supported distance explains,
 // or the answer of some peer has stalled recently, as with packet loss.
 func (m *Monitor) ArePeersDelayed() bool {
