@@ -8,11 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/simdisk"
 	"github.com/harbornote/shredstore/internal/sys/simnet"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
+	"github.com/harbornote/shredstore/test/harness"
 )
 
 const (
@@ -275,6 +279,25 @@ func simulateImpairedGatewayIn(t *testing.T, layout layout, inject func(*cluster
 
 func TestGatewayWithoutStorageIsRemoved(t *testing.T) {
 	simulateImpairedGateway(t, degradeLinksToRole(wire.RoleStorage, simnet.Link{IsCut: true}))
+}
+
+func TestKnownIssueRequestInACutOffGatewayFailsLate(t *testing.T) {
+	const maxDuration = 5 * time.Second
+	simulate(t, layout{keyNodeCount: 3, partitionCount: 1}, func(c *cluster) {
+		c.load.StopLoad()
+		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), "halina"))
+		options := c.newS3Client(0).Options()
+		options.Retryer = aws.NopRetryer{}
+		s3Client := harness.S3Client{Client: s3.New(options)}
+		time.Sleep(calmDuration)
+		c.cutLinks([]*machine{c.findFirstGateway()}, c.listMachines(wire.RoleStorage))
+		startedAt := time.Now()
+		if _, err := s3Client.Get(c.t.Context(), "halina", "note"); harness.GetErrorCode(err) != "ServiceUnavailable" {
+			c.t.Fatalf("error = %v, expected ServiceUnavailable", err)
+		}
+		duration := time.Since(startedAt)
+		testutil.ExpectKnownIssue(c.t, "K61", duration > maxDuration, "the request failed after %s, expected at most %s", duration, maxDuration)
+	})
 }
 
 func TestGatewayWithoutKeyNodesIsRemoved(t *testing.T) {

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,4 +16,17 @@ func TestKnownIssueOverloadBehindASlowLinkIsRefusedLate(t *testing.T) {
 	model.runLoad(10*time.Second, offeredRate, capacity)
 	_, refused := model.runLoad(expectedDelay, 2*capacity, capacity)
 	testutil.ExpectKnownIssue(t, "K62", refused == 0, "expected a refusal within %s at twice the capacity behind a link of %s", expectedDelay, latency)
+}
+
+// The flood's connections hold 40 ms of work, which is too little to close the window.
+func TestKnownIssueFloodWithinTheTargetLatencyDelaysOtherOwners(t *testing.T) {
+	const capacity, floodConnectionCount, maxLatency = 10, 400, 20 * time.Millisecond
+	model := newLoadModel(1, 0)
+	ordinary := model.clients[0]
+	flood := &modelClient{queue: ordinary.queue, weight: 100, ownerCost: new(atomic.Int32), connectionCount: floodConnectionCount}
+	model.clients = append(model.clients, flood)
+	model.runLoad(10*time.Second, 101, capacity)
+	index := slices.IndexFunc(model.active, func(request modelRequest) bool { return request.client == ordinary })
+	latency := model.elapsed - model.active[index].sentAt
+	testutil.ExpectKnownIssue(t, "K64", latency > maxLatency, "a request of another owner has waited for %s, expected at most %s", latency, maxLatency)
 }
