@@ -59,6 +59,7 @@ type BatchResult struct {
 	ContentType string            `json:"content_type,omitempty"`
 	Metadata    map[string]string `json:"metadata,omitempty"`
 	// Error is "NoSuchKey" for a get of an absent object, and "EntityTooLarge" for that of one above 64 KiB.
+	// It is "QuotaExceeded" in the repetition of a batch that deletes, if the quota had no room to store the body.
 	Error string `json:"error,omitempty"`
 }
 

@@ -20,6 +20,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/harbornote/shredstore/client"
 	"github.com/harbornote/shredstore/internal/api/sigv4"
@@ -266,6 +267,8 @@ func testRenameObject(t *bucketTest) {
 	}
 	t.requireErrorCode(rename(s3.RenameObjectInput{Key: new(source)}), "InvalidRequest")
 	t.requireErrorCode(rename(s3.RenameObjectInput{Key: target, RenameSource: new("existing?versionId=null")}), "InvalidArgument")
+	copySource := s3.WithAPIOptions(smithyhttp.AddHeaderValue("x-amz-copy-source", *t.bucket+"/existing"))
+	t.requireErrorCode(getError(t.gateways[1].RenameObject(ctx, &s3.RenameObjectInput{Bucket: t.bucket, Key: target, RenameSource: new("existing")}, copySource)), "InvalidRequest")
 	t.requireTexts("keys after the refusals", t.listKeys(), source, "existing")
 
 	input := s3.RenameObjectInput{Key: target, ClientToken: new("token"), SourceIfMatch: written.ETag, DestinationIfNoneMatch: new("*")}

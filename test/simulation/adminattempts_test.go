@@ -91,6 +91,17 @@ func TestAppliedRequestIsNeverRefused(t *testing.T) {
 	})
 }
 
+func TestEveryAttemptOfAQuotaFindsItsUserErased(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		testutil.RequireValue(c.admin.RequestErasures(c.t.Context(), affectedUserID))
+		time.Sleep(5 * time.Second)
+		sendQuota := c.signAdminRequest(http.MethodPost, "quotas/"+affectedUserID, `{"bytes": 1000}`)
+		if first, second := sendQuota(), sendQuota(); first != http.StatusGone || second != http.StatusGone {
+			c.t.Errorf("the attempts got %d and %d, expected 410", first, second)
+		}
+	})
+}
+
 func TestAbandonedQuotaUndoesNoLaterOne(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
 		const expectedBytes = 5_000_000

@@ -69,7 +69,7 @@ func (h *handlers) storeOutcomes(handle adminHandler) adminHandler {
 		stored := convertRefusal(err)
 		if err == nil {
 			return status, response, convertErrorAfterChange(h.KeyService.CommitOutcome(ctx, nil))
-		} else if stored == nil {
+		} else if stored == nil || errors.Is(err, wire.ErrErased) && !request.IsRepeated { // Every later attempt finds the user erased too.
 			return 0, nil, err
 		}
 		commitErr := h.KeyService.CommitOutcome(ctx, stored)

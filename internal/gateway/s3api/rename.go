@@ -36,6 +36,8 @@ func (x *exchange) renameObject() (err error) {
 	switch {
 	case x.HTTP.ContentLength != 0:
 		return model.ErrInvalidRequest.WithMessage("RenameObject must not have a body.")
+	case x.GetHeader(model.CopySourceHeader) != "":
+		return model.ErrInvalidRequest.WithMessage("RenameObject must not have the header %s.", model.CopySourceHeader)
 	case rename.Source == rename.Key:
 		return model.ErrInvalidRequest.WithMessage("%s names the key of the request, expected another one.", renameSourceHeader)
 	}

@@ -1,6 +1,7 @@
 package userdata
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,28 +13,34 @@ import (
 
 func TestRefusedWritesSharePacedExpiryPasses(t *testing.T) {
 	virtualtime.RunInProcess(t, func(t *testing.T) {
+		const writeCount = 32
 		var pacer expiryPacer
-		var passCount, successCount atomic.Int64
-		refuseWrites := func(user wire.StorageID, expectedPassCount, expectedSuccessCount int64) {
+		refuseWrites := func(user wire.StorageID, passDuration time.Duration, expectedPassCount, expectedSuccessCount int64) {
 			t.Helper()
+			var passCount, successCount atomic.Int64
 			var writes sync.WaitGroup
-			for range 32 {
+			for range writeCount {
 				writes.Go(func() {
-					if pacer.runPass(t.Context(), user, func() error { passCount.Add(1); time.Sleep(time.Second); return nil }) {
+					hasSucceeded, err := pacer.runPass(t.Context(), user, func() error { passCount.Add(1); time.Sleep(passDuration); return nil })
+					if hasSucceeded {
 						successCount.Add(1)
+					} else if !errors.Is(err, errExpiryPending) {
+						t.Errorf("a write without a pass got %v, expected errExpiryPending", err)
 					}
 				})
+				time.Sleep(time.Microsecond)
 			}
 			writes.Wait()
-			if passes, successes := passCount.Swap(0), successCount.Swap(0); passes != expectedPassCount || successes != expectedSuccessCount {
+			if passes, successes := passCount.Load(), successCount.Load(); passes != expectedPassCount || successes != expectedSuccessCount {
 				t.Errorf("%d passes served %d writes, expected %d and %d", passes, successes, expectedPassCount, expectedSuccessCount)
 			}
 		}
-		refuseWrites(wire.StorageID{1}, 1, 32)
-		refuseWrites(wire.StorageID{1}, 0, 0)
-		refuseWrites(wire.StorageID{2}, 1, 32)
-		time.Sleep(expiryPauseFactor * time.Second)
-		refuseWrites(wire.StorageID{1}, 1, 32)
+		// The first write starts a pass, and the others share the next. Two passes of a second exceed the credit.
+		refuseWrites(wire.StorageID{1}, time.Second, 2, writeCount)
+		refuseWrites(wire.StorageID{1}, time.Second, 0, 0)
+		refuseWrites(wire.StorageID{2}, time.Second, 2, writeCount)
+		time.Sleep(15 * time.Second) // The rest of the first user's pause is short enough to wait for.
+		refuseWrites(wire.StorageID{1}, time.Second, 1, writeCount)
 		time.Sleep(time.Minute)
 	})
 }

@@ -103,10 +103,13 @@ func (r *Request) CheckQuotaBeforeUpload(key envelope.RecordKey, sizeBytes int64
 	if quota, err = r.LoadQuota(); err != nil {
 		return err
 	}
-	if r.exceedsQuota(quota, key, sizeBytes) && (!r.expireForQuota() || r.exceedsQuota(quota, key, sizeBytes)) {
-		return newQuotaError(quota)
+	if !r.exceedsQuota(quota, key, sizeBytes) {
+		return nil
 	}
-	return nil
+	if hasExpired, err := r.expireForQuota(); err != nil || hasExpired && !r.exceedsQuota(quota, key, sizeBytes) {
+		return err
+	}
+	return newQuotaError(quota)
 }
 
 // exceedsQuota reports whether quota would have refused the write at one instant during the call. After an error
@@ -141,9 +144,11 @@ func (r *Request) MayHaveDueRecords() (bool, error) {
 }
 
 // expireForQuota reports whether it may have freed a part of the quota. A partition counts a record until its expiry is committed.
-func (r *Request) expireForQuota() bool {
-	mayHaveDue, _ := r.MayHaveDueRecords() // After an error the refusal stands.
-	return mayHaveDue && r.expiryPacer.runPass(r.Context, r.KeyHandle.StorageID(), func() error { return r.ExpireDueEntries(r) })
+func (r *Request) expireForQuota() (hasExpired bool, _ error) {
+	if mayHaveDue, _ := r.MayHaveDueRecords(); !mayHaveDue { // After an error the refusal stands.
+		return false, nil
+	}
+	return r.expiryPacer.runPass(r.Context, r.KeyHandle.StorageID(), func() error { return r.ExpireDueEntries(r) })
 }
 
 // LoadUsage returns the user's usage at one instant. It counts the versions that are due and not yet deleted.

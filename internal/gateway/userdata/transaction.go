@@ -116,7 +116,11 @@ func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 		if errors.Is(err, storageapi.ErrQuotaExceeded) && !hasExpired {
 			if err := r.step.RequireBlocking(); err != nil {
 				return err
-			} else if hasExpired = r.expireForQuota(); hasExpired {
+			}
+			var expiryErr error
+			if hasExpired, expiryErr = r.expireForQuota(); expiryErr != nil {
+				return expiryErr
+			} else if hasExpired {
 				continue
 			}
 		}
