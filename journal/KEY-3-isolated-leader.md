@@ -28,3 +28,8 @@
 - **Fix:** a gateway asks another follower than last time, if another has redirected it. Six runs of 70 s then had at most three stalls each, all in the first 21 s.
 - **Test:** `TestRepeatedTakeoverAsksAnotherFollowerIfOneAnswers`.
 - **Cost:** none. Those first stalls remain, and can recur every 5 minutes.
+
+## With the peer health monitor
+
+The monitor has replaced the takeover, and a verdict lasts as long as a gateway complains. In a simulation of 6 minutes, two gateways each lacked another storage node. Of 1,785 writes, one took 1 s, at the start, and no other over 100 ms.
+`TestReplicaThatBothGatewaysReachTakesOver` covers the first 12 s. By reading, a key leader that resigns no longer hands over to a voter that a caller cannot reach, so that node does not lead again every 5 minutes.

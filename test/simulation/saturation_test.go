@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/simdisk"
+	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
@@ -140,6 +141,16 @@ func TestFaultyKeyLeaderHandsOverDespiteBackoff(t *testing.T) {
 		if time.Sleep(3 * reactionTime); c.findKeyLeader() == leader {
 			c.t.Errorf("%s leads the key service although all its links have been delayed for %s", leader, 3*reactionTime)
 		}
+	})
+}
+
+func TestKnownIssueKeyLeaderThatOnlyGatewaysFindFaultyKeepsItsBackoff(t *testing.T) {
+	simulate(t, grayLayout, func(c *cluster) {
+		c.load.StopLoad()
+		leader := c.requireFewKeyLeaderMoves(2, 10*time.Second, 0, degradeLinksToRole(wire.RoleGateway, newDelayedLink(80*time.Millisecond)))
+		degradeLinksToRole(wire.RoleGateway, newDelayedLink(400*time.Millisecond))(c, leader)
+		time.Sleep(3 * reactionTime)
+		testutil.ExpectKnownRace(c.t, "K60", c.findKeyLeader() == leader, "%s leads although the gateways have found it delayed for %s", leader, 3*reactionTime)
 	})
 }
 

@@ -30,3 +30,15 @@ func TestKnownIssueFloodWithinTheTargetLatencyDelaysOtherOwners(t *testing.T) {
 	latency := model.elapsed - model.active[index].sentAt
 	testutil.ExpectKnownIssue(t, "K64", latency > maxLatency, "a request of another owner has waited for %s, expected at most %s", latency, maxLatency)
 }
+
+// Even at maxRefusalDelay, so many connections are refused more often than once in responsesPerRefusal responses.
+func TestKnownIssueRefusalsOfManyConnectionsStarveASlowGateway(t *testing.T) {
+	const slowEventsPerStep, measuredSteps = 30, 10_000
+	clients := &clientGroup{rate: slowEventsPerStep, idleCount: 8192}
+	gateway := newModelGateway(clients)
+	gateway.eventsPerStep = slowEventsPerStep
+	gateway.runSteps(5_000)
+	gateway.runSteps(measuredSteps)
+	servedPercent := 100 * len(clients.latencySteps) / (measuredSteps * slowEventsPerStep / eventsPerCompletion)
+	testutil.ExpectKnownIssue(t, "K57", servedPercent < 90, "served %d%% of the capacity at twice that load, expected at least 90%%", servedPercent)
+}
