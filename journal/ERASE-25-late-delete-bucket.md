@@ -40,7 +40,10 @@ An independent tester of request ordering found them. The first two were regress
   record now keeps the unlimited time for that access key. Test: `TestClientWithAFastClockDoesNotUndoItsCancellation`.
   Cost: that record, and one more lookup if a conflicting record exists. Other hosts with the key get 503 for that user's erasure or release until that time, unless they copy the header.
 - **Remains:** such a client's delayed hold, cancellation or change of a setting or node can still undo its later request. Releases and erasures get no second record, since
-  one fast host could then block the holds and cancellations of a plain HTTP client that shares its key. It was not tried for settings and nodes.
+  one fast host could then block the holds and cancellations of a plain HTTP client that shares its key.
+- **Settings and nodes,** including a bucket's, later got such a time too, from cluster version 6 in the controller. It names no access key, and binds only an attempt whose signature is over 10 s from the cluster time, so it blocks no accurate clock.
+  A delayed attempt therefore still passes if it arrives within 10 s of its own signing time. Test: `TestClientWithAFastClockDoesNotUndoItsSetting`.
+  Cost: after a change by a fast client, other clients with wrong clocks get 503 for that setting until their clocks have reached its signature, unless they copy the header.
 
 ## Log positions
 
@@ -55,6 +58,8 @@ The records of the last change now hold its position too, and `Apply` refuses a 
 
 A position older than the retained records needs no refusal, because no signature is valid for that long. `hold release` gives up a confirmation after an hour for the same reason.
 A rebuilt controller has lost its records, and refuses every position from before the rebuild.
+
+Requiring a position for releases, cancellations and policies was rejected: it would refuse every request that follows the manual with plain HTTP, and the Go client of 0.5.0.
 
 **Remains:** requests without a position, and so all of S3. The proof above holds for them. `TestKnownIssueDelayedReleaseUndoesALaterHold` in test/simulation is expected to fail: it delays the release of a hold from a client whose clock is ahead.
 **Tests:** test/schedules/position_test.go.

@@ -26,6 +26,8 @@ type commandRequest struct {
 	// FirstPosition is the log position of index 0, which each rebuild raises. It and Seen need wire.ClusterVersion5.
 	FirstPosition uint64            `json:"first_position,omitempty"`
 	Seen          wire.SeenPosition `json:"seen,omitzero"`
+	// KeepsFutureSignature applies wire.RequestTime.AddFutureSignature to the Settings. It needs wire.ClusterVersion6.
+	KeepsFutureSignature bool `json:"keeps_future_signature,omitempty"`
 }
 
 // requestOutcome is what the state keeps of a request that was applied or refused.
@@ -92,9 +94,11 @@ func (o requestOutcomes) withOutcome(request *commandRequest, logIndex uint64, o
 		next[request.ContentID] = requestOutcome{ExpiresAtMillis: max(content.ExpiresAtMillis, outcome.ExpiresAtMillis), Latest: content.Latest}
 	}
 	for _, name := range appliedSettings {
-		next[name] = requestOutcome{
-			ExpiresAtMillis: outcome.ExpiresAtMillis, Latest: o[name].Latest.AddRequest(request.Time, request.getTimeMillis()), Position: request.getPosition(logIndex),
+		latest := o[name].Latest.AddRequest(request.Time, request.getTimeMillis())
+		if request.KeepsFutureSignature {
+			latest = latest.AddFutureSignature(request.Time, request.getTimeMillis())
 		}
+		next[name] = requestOutcome{ExpiresAtMillis: outcome.ExpiresAtMillis, Latest: latest, Position: request.getPosition(logIndex)}
 	}
 	return next
 }
@@ -157,6 +161,7 @@ func (l *leader) describeRequest(ctx context.Context, settings ...string) *comma
 	if l.getClusterVersion() >= wire.ClusterVersion5 {
 		request.FirstPosition, request.Seen = max(l.config.KeyIncarnation, 1)*positionsPerKeyIncarnation, identity.SeenPosition
 	}
+	request.KeepsFutureSignature = l.getClusterVersion() >= wire.ClusterVersion6
 	if identity.HasContentID() {
 		request.ContentID = identity.ContentID.String()
 	}

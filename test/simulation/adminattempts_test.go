@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -98,6 +99,23 @@ func TestEveryAttemptOfAQuotaFindsItsUserErased(t *testing.T) {
 		sendQuota := c.signAdminRequest(http.MethodPost, "quotas/"+affectedUserID, `{"bytes": 1000}`)
 		if first, second := sendQuota(), sendQuota(); first != http.StatusGone || second != http.StatusGone {
 			c.t.Errorf("the attempts got %d and %d, expected 410", first, second)
+		}
+	})
+}
+
+func TestClientWithAFastClockDoesNotUndoItsSetting(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		const clockLead = 30 * time.Second
+		for path, member := range map[string]string{"quotas/" + affectedUserID: "bytes", "policy": "repair_delay_seconds"} {
+			signChange := func(value int, lead time.Duration) func() int {
+				return c.signPost(0, client.PathPrefix+path, fmt.Sprintf(`{%q: %d}`, member, value), time.Now().Add(lead))
+			}
+			sendDelayed := signChange(100, clockLead)
+			time.Sleep(2 * time.Second)
+			later, delayed, accurate := signChange(200, clockLead)(), sendDelayed(), signChange(300, 0)()
+			if later != http.StatusOK || delayed != http.StatusServiceUnavailable || accurate != http.StatusOK {
+				c.t.Errorf("%s: the later change got %d, the delayed one %d, and one with an accurate clock %d, expected 200, 503 and 200", path, later, delayed, accurate)
+			}
 		}
 	})
 }

@@ -10,6 +10,9 @@ import (
 // further ahead precedes a backward step of the clocks, and orders nothing.
 const maxRequestTimeLead = 5 * time.Second
 
+// accurateClockTolerance is how far the signature of a client with an accurate clock may be from the cluster time.
+const accurateClockTolerance = 10 * time.Second
+
 // ErrOutOfOrder refuses an attempt that may have been abandoned. A client that still waits repeats it.
 // errors.Is recognizes it across an RPC.
 var ErrOutOfOrder = fmt.Errorf("a later change came first, or the client's clock is behind; nothing was changed, so sign and send the request again: %w", ErrStale)
@@ -40,6 +43,8 @@ type RequestTime struct {
 	ReceivedAtMillis int64 `json:"received_at_millis,omitempty"`
 	// SignedAtMillis is a whole second by the client's clock. Only it shows a delay before the gateway.
 	SignedAtMillis int64 `json:"signed_at_millis,omitempty"`
+	// FutureSignedAtMillis, in a result of AddFutureSignature, is the latest signature of a client whose clock was ahead.
+	FutureSignedAtMillis int64 `json:"future_signed_at_millis,omitempty"`
 }
 
 func (t RequestTime) isAhead(nowMillis int64) bool {
@@ -48,8 +53,13 @@ func (t RequestTime) isAhead(nowMillis int64) bool {
 
 // CheckOrder fails with ErrOutOfOrder if t precedes latest, which is a result of AddRequest.
 func (t RequestTime) CheckOrder(latest RequestTime, nowMillis int64) error {
-	if !latest.isAhead(nowMillis) && (t.ReceivedAtMillis < latest.ReceivedAtMillis || t.SignedAtMillis < latest.SignedAtMillis) {
-		return &OutOfOrderError{MinSigningTime: time.UnixMilli(latest.SignedAtMillis).Unix()}
+	minSignedAtMillis := latest.SignedAtMillis
+	// A clock that is ahead must not delay the clients with accurate ones.
+	if lead := time.Duration(t.SignedAtMillis-nowMillis) * time.Millisecond; lead.Abs() > accurateClockTolerance {
+		minSignedAtMillis = max(minSignedAtMillis, latest.FutureSignedAtMillis)
+	}
+	if !latest.isAhead(nowMillis) && (t.ReceivedAtMillis < latest.ReceivedAtMillis || t.SignedAtMillis < minSignedAtMillis) {
+		return &OutOfOrderError{MinSigningTime: time.UnixMilli(minSignedAtMillis).Unix()}
 	}
 	return nil
 }
@@ -62,5 +72,15 @@ func (t RequestTime) AddRequest(applied RequestTime, nowMillis int64) RequestTim
 	}
 	receivedAtMillis := min(applied.ReceivedAtMillis, nowMillis)
 	signedAtMillis := min(applied.SignedAtMillis, time.UnixMilli(receivedAtMillis).Truncate(time.Second).UnixMilli())
-	return RequestTime{ReceivedAtMillis: max(t.ReceivedAtMillis, receivedAtMillis), SignedAtMillis: max(t.SignedAtMillis, signedAtMillis)}
+	t.ReceivedAtMillis, t.SignedAtMillis = max(t.ReceivedAtMillis, receivedAtMillis), max(t.SignedAtMillis, signedAtMillis)
+	return t
+}
+
+// AddFutureSignature follows AddRequest, and keeps the signing time that it has limited. A client whose clock is ahead
+// could otherwise undo the request with a delayed earlier one.
+func (t RequestTime) AddFutureSignature(applied RequestTime, nowMillis int64) RequestTime {
+	if applied.SignedAtMillis > nowMillis+accurateClockTolerance.Milliseconds() {
+		t.FutureSignedAtMillis = max(t.FutureSignedAtMillis, time.UnixMilli(applied.SignedAtMillis).Truncate(time.Second).UnixMilli())
+	}
+	return t
 }

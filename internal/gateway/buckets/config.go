@@ -69,7 +69,8 @@ func applySettingChange(c *userdata.BucketConfig, change model.SettingChange, no
 	if c.SettingTimes == nil {
 		c.SettingTimes = map[string]wire.RequestTime{}
 	}
-	next := latest.AddRequest(requestTime, now.Add(-clockOffset).UnixMilli())
+	clusterMillis := now.Add(-clockOffset).UnixMilli()
+	next := latest.AddRequest(requestTime, clusterMillis).AddFutureSignature(requestTime, clusterMillis)
 	if next.ReceivedAtMillis == latest.ReceivedAtMillis && change.SeenPosition.HasPosition {
 		next.ReceivedAtMillis++ // Each such change needs a position of its own.
 	}
