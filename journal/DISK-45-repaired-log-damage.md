@@ -37,6 +37,11 @@ damaged replicas would start each other's scrubs without end. A Raft entry that 
 
 **Test.** `TestUnreadLogDamageOnEveryNodeDiscardsNoStore` in test/simulation, and `repair_test.go` in internal/replication/multiraft. The tester's script discarded 3 of 3 stores before, and read every note afterwards.
 
-**Cost.** One RPC and one kind of record, from cluster version 6. Nothing changes for an intact log. With a gap on one node and another voter down, a partition waits as after a [torn write](DISK-6-damaged-last-batch.md); before, it had no majority until that voter returned.
+**Cost.** One RPC and one kind of record, from cluster version 6. An intact log gets one small record more around each election. With a gap on one node and another voter down, a partition waits for that voter, as it did before.
 
 **Limit.** A node still sets its store aside if the manifest is damaged, if a segment is missing, truncated or answers EIO, if the gap held a group's only state record, or if no replica has an entry that its own index lacks. A key node rejoins after any gap.
+
+**Two faults of that fix,** found by an independent tester of it.
+
+- An idle partition's last entry is not stored as committed. If an election followed the gap, nothing tied that entry to the next, on any replica, and the stores were discarded after all. A record around an election now names the term of the preceding entry (`TestGapBeforeAnElectionNeedsNoPeer`).
+- A replica whose last entry was in the gap treated it as a torn write, and voted for a shorter log after 10 minutes. A gap proves that the batch was synced, so that wait no longer ends by itself (`TestWaitForTheOnlyCopyOfAnEntryInAGapHasNoTimeout`).

@@ -47,6 +47,7 @@ stops that.
 
 **Fix.** The node prevents that state. It records whether a directory holds chunks, and refuses a disk that is mounted over them, unless that is a current copy. That also stops a late mount from hiding the only copies of acknowledged chunks.
 The record now names paths in the data directory relative to it. A disk inside a data directory that has moved is thus missed at the first start, where its empty mount point took uploads.
+It also has the sequence at which a disk arrived, so the directory that it was copied from is refused without the controller's watermark.
 
 **Test.** `TestMountOverAUsedDirectoryIsRefused` and `TestMovedDataDirectoryRemembersTheDiskInsideIt` in internal/storage/blob, and the long matrix.
 

@@ -100,6 +100,9 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h.log = log
+	for _, stored := range h.logs {
+		stored.ToleratesGaps = config.StoresValues
+	}
 	if h.hasGap {
 		h.config.Logger.Warn("the log has unreadable batches; each replica fetches its missing entries from its peers before it starts")
 		h.logs.JoinFragments()
@@ -256,6 +259,7 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
+	log.ToleratesGaps = h.config.StoresValues
 	if err := h.prepareDamagedLog(log, config); err != nil {
 		return nil, err
 	}

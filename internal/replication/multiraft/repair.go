@@ -40,9 +40,10 @@ type entryRequest struct {
 	Query     raftlog.EntryQuery `json:"query"`
 }
 
-// entryResponse is encoded as restartPoint in JSON, the number of entries, and raftlog.AppendEntries.
+// entryResponse is encoded as restartPoint in JSON, previousTerm, the number of entries, and raftlog.AppendEntries.
 type entryResponse struct {
 	restartPoint *raftlog.RestartPoint
+	previousTerm uint64
 	entries      []raftpb.Entry
 	err          error
 }
@@ -156,6 +157,7 @@ func (h *Host) fetchEntries(ctx context.Context, request entryRequest) (response
 	if err := json.Unmarshal(decoder.Bytes(), &response.restartPoint); err != nil {
 		return response, err
 	}
+	response.previousTerm = decoder.Uvarint()
 	response.entries, err = raftlog.DecodeEntries(decoder, request.Query.LastIndex+1-decoder.Uvarint())
 	return response, errors.Join(err, decoder.Finish())
 }
@@ -169,7 +171,7 @@ func (h *Host) applyResponses(log *raftlog.Log, responses []entryResponse) bool 
 	}
 	for _, response := range responses {
 		if len(response.entries) > 0 {
-			log.PrependEntries(response.entries)
+			log.PrependEntries(response.entries, response.previousTerm)
 			h.config.Logger.Info("replaced unreadable entries", "group", log.Group, "first_index", response.entries[0].Index, "entry_count", len(response.entries))
 			return true
 		}
@@ -191,11 +193,12 @@ func (h *Host) handleEntryQuery(_ context.Context, _ transport.Peer, payload []b
 	}
 	var slots []raftlog.EntrySlot
 	var restartPoint *raftlog.RestartPoint
+	var previousTerm uint64
 	var isSynced bool
 	if !h.inspectLog(request.Group, func(log *raftlog.Log) {
 		if log.Replica == request.Recipient {
-			slots, restartPoint = log.FindEntries(request.Query, core.FetchBytes), log.GetRestartPoint()
-			isSynced = log.IsSynced(log.LastSequence)
+			slots, previousTerm = log.FindEntries(request.Query, core.FetchBytes)
+			restartPoint, isSynced = log.GetRestartPoint(), log.IsSynced(log.LastSequence)
 		}
 	}) {
 		return nil, errStopped
@@ -216,7 +219,8 @@ func (h *Host) handleEntryQuery(_ context.Context, _ transport.Peer, payload []b
 		}
 	}
 	encoded, err := json.Marshal(restartPoint)
-	return raftlog.AppendEntries(wire.AppendUvarint(wire.AppendBytes(nil, encoded), uint64(len(entries))), entries), err
+	reply := wire.AppendUvarint(wire.AppendUvarint(wire.AppendBytes(nil, encoded), previousTerm), uint64(len(entries)))
+	return raftlog.AppendEntries(reply, entries), err
 }
 
 // inspectLog passes inspect the log of a group, if the host has one. It reports false if the group has stopped meanwhile.

@@ -202,6 +202,70 @@ func TestRepairWaitsForTheOnlyCopyAndSurvivesACrash(t *testing.T) {
 	})
 }
 
+// The last entry of an idle group is not stored as committed, and the next one has another term.
+func TestGapBeforeAnElectionNeedsNoPeer(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := newDamagedCluster(t, false, func(*testCluster, *testNode) {})
+		c.writeOtherGroup(100)
+		leader, others := c.waitForLeader(c.nodes...)
+		leader.getGroup().TransferLeadership(others[0].replica.Node())
+		time.Sleep(time.Second)
+		for _, node := range c.nodes {
+			closeNode(c.testCluster, node)
+		}
+		for _, node := range c.nodes {
+			c.eraseCommands(node, 100)
+			if c.reopenHost(node); !c.startGroups(node) {
+				t.Fatalf("replica %s waits for a peer, although it has every entry", node.replica)
+			}
+		}
+		c.commitCommands(1, c.nodes...)
+		c.waitForHistory(c.nodes[0], testGroup, c.history)
+	})
+}
+
+// writeOtherGroup commits a command, and then another, to a new group.
+func (c *damagedCluster) writeOtherGroup(number int) {
+	otherGroup := wire.PartitionID(1).Group()
+	c.createGroup(otherGroup)
+	for _, command := range [][]byte{formatRepairedCommand(number), []byte("later")} {
+		testutil.WaitUntil(c.t, testTimeout, "the other group commits", func() bool {
+			return slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+				_, err := node.host.GetGroup(otherGroup).ProposeAndWait(c.t.Context(), command)
+				return err == nil
+			})
+		})
+		time.Sleep(time.Second)
+	}
+}
+
+// Unlike a torn write, the gap shows that the batch was synced.
+func TestWaitForTheOnlyCopyOfAnEntryInAGapHasNoTimeout(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := newDamagedCluster(t, false, func(*testCluster, *testNode) {})
+		holder, others := c.waitForLeader(c.nodes...)
+		damaged, lagging := others[0], others[1]
+		c.crashNode(lagging)
+		testutil.RequireValue(holder.getGroup().ProposeAndWait(t.Context(), formatRepairedCommand(100)))
+		c.history = holder.machines[testGroup].GetHistory()
+		time.Sleep(time.Second)
+		c.crashNode(damaged)
+		c.crashNode(holder)
+		c.eraseCommands(damaged, 100)
+		for range 2 { // The second start follows the retirement of the gap.
+			c.restartNodes(others...)
+			time.Sleep(11 * time.Minute)
+			if lagging.getGroup().GetStatus().Leader != 0 {
+				t.Fatal("a leader was elected without the only copy of an entry")
+			}
+			c.crashNode(damaged)
+			c.crashNode(lagging)
+		}
+		c.restartNodes(c.nodes...)
+		c.expectHistory()
+	})
+}
+
 func TestHostFailsIfNoReplicaHasAnEntry(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		c := newDamagedCluster(t, false, closeNode)

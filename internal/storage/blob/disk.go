@@ -42,9 +42,10 @@ type disk struct {
 	cancel context.CancelCauseFunc
 
 	// identityMutex orders the writes of the identity file, which holds identity and storedRanges.
-	identityMutex sync.Mutex
-	identity      atomic.Pointer[identity]
-	storedRanges  atomic.Pointer[[]syncedRange]
+	identityMutex  sync.Mutex
+	identity       atomic.Pointer[identity]
+	storedRanges   atomic.Pointer[[]syncedRange]
+	sequenceAtOpen uint64
 	// nextID is the ID that is being written to the identity file.
 	nextID       atomic.Uint64
 	registration atomic.Pointer[registration]
@@ -120,6 +121,7 @@ func (d *disk) loadDirectory() (err error) {
 		return err
 	}
 	d.identity.Store(&found)
+	d.sequenceAtOpen = found.sequence
 	d.nextID.Store(uint64(found.id))
 	d.scrubCursor.Store(&found.scrub)
 	// The last process may have been killed between an append and the growth of the sequence.

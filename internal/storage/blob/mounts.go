@@ -89,6 +89,8 @@ type knownMount struct {
 	IsShared bool `json:"shared,omitempty"`
 	// UsedPath is the directory without symbolic links, or empty if it holds no chunk.
 	UsedPath string `json:"used_path,omitempty"`
+	// MinSequence exceeds the disk's sequence at its arrival on this mount, and so that of the directory that it was copied from.
+	MinSequence uint64 `json:"min_sequence,omitempty"`
 }
 
 // convertPaths applies convert to each path of mounts, with the form of the data directory that the path may start with.
@@ -170,6 +172,11 @@ func (d *disk) storeMountPoint() error {
 	mounts.writeMutex.Lock()
 	defer mounts.writeMutex.Unlock()
 	current := knownMount{Point: d.mountPoint, Disk: d.identity.Load().id, IsShared: d.holdsMountsFile()}
+	if known := mounts.getAll()[d.directory]; known.Point == current.Point && known.Disk == current.Disk {
+		current.MinSequence = known.MinSequence
+	} else {
+		current.MinSequence = d.sequenceAtOpen + 1
+	}
 	if d.isUsed.Load() {
 		current.UsedPath = d.resolvedPath
 	}
@@ -207,7 +214,7 @@ func (d *disk) checkIsMounted() error {
 	if refusal == nil {
 		return nil
 	}
-	if found, err := d.readIdentity(); err != nil || found.id == known.Disk {
+	if found, err := d.readIdentity(); err != nil || found.id == known.Disk && found.sequence >= known.MinSequence {
 		return err
 	}
 	return refusal

@@ -65,7 +65,7 @@ func openMountedDisk(t *testing.T, dataDirectory, directory, mountPoint string, 
 	})
 	testutil.RequireNoError(t, store.loadKnownMounts())
 	d := &disk{store: store, filesystem: &detachableFS{FS: store.config.Filesystem}, directory: directory, resolvedPath: directory, mountPoint: mountPoint}
-	d.identity.Store(&identity{id: id, revision: 1})
+	d.identity.Store(&identity{id: id, revision: 1, sequence: 1})
 	testutil.RequireNoError(t, errors.Join(d.filesystem.MkdirAll(directory, 0o700), d.createIdentity(*d.identity.Load())))
 	return d
 }
@@ -101,4 +101,13 @@ func TestMovedDataDirectoryRemembersTheDiskInsideIt(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(before, after))
 	testutil.RequireError(t, openMountedDisk(t, after, after+"/blobs", after, 2).checkIsMounted(), wire.ErrConflict)
 	testutil.RequireNoError(t, openMountedDisk(t, after, after+"/blobs", after+"/blobs", 1).checkIsMounted())
+}
+
+// The disk was copied from the directory below its mount point, which has the sequence at which the disk arrived.
+func TestOriginalOfACopyIsRefusedBelowAMissingMount(t *testing.T) {
+	dataDirectory := resolveLinks(t.TempDir())
+	copied := openMountedDisk(t, dataDirectory, "/srv/disk/blobs", "/srv/disk", 1)
+	copied.sequenceAtOpen = copied.identity.Load().sequence
+	testutil.RequireNoError(t, copied.storeMountPoint())
+	testutil.RequireError(t, openMountedDisk(t, dataDirectory, "/srv/disk/blobs", "/srv", 1).checkIsMounted(), wire.ErrConflict)
 }

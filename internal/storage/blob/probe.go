@@ -181,6 +181,7 @@ func (d *disk) serve() error {
 	}
 	if !errors.Is(context.Cause(d.ctx), errDiskReplaced) {
 		d.probe() // It stores the scrub's position.
+		d.trackUse()
 	}
 	return context.Cause(d.ctx)
 }

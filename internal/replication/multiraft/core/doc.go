@@ -87,7 +87,8 @@
 // A storage node's replay skips unreadable batches. Before each replica starts, it truncates its log past the gap if
 // its state machine has flushed those entries. Otherwise it fetches them from the stored logs of its peers, which need
 // not run (raftlog/repair.go). If none has them, it waits for a snapshot from a peer whose log is not behind its own.
-// It then votes as after an unreadable last batch. The host fails with ErrCorrupt if the gap held a group's only state
+// It then votes as after an unreadable last batch. If no entry of its group follows the gap, that wait has no timeout,
+// and only "node remove --force" gives up a voter. The host fails with ErrCorrupt if the gap held a group's only state
 // record, if every peer has answered for 30 s without help, and below cluster version 6. A key node rejoins instead.
 //
 // # Groups that start from existing data

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine"
 )
 
 const (
@@ -250,10 +251,15 @@ func (r *Replica) mayHideCommittedEntries(position raftlog.EntryID) bool {
 	if !r.log.MayLackEntries || state.hasTailTimedOut {
 		return false
 	}
+	machine, isObserved := r.machine.(statemachine.ObservedMachine)
+	// Without a timeout, only the removal of a lost node ends the wait for it.
+	isGivenUp := func(node wire.NodeID) bool { return r.log.HasGapAtEnd && isObserved && machine.IsNodeRemoved(node) }
 	hasAllReports := true
 	for _, voter := range r.membership.Voters {
 		report, exists := state.reports[voter]
-		if position.IsBehind(report.last) {
+		if isGivenUp(voter.Node()) {
+			continue
+		} else if position.IsBehind(report.last) {
 			return true
 		}
 		// If all other voters have reported, one of them led or acknowledged the entry.
@@ -276,6 +282,11 @@ func (r *Replica) tickRecovery() {
 		return
 	}
 	switch state := r.recovery; {
+	case r.log.HasGapAtEnd:
+		if state.elapsedTicks == longerLogTimeoutTicks {
+			r.logger.Logger.Warn("the log may lack acknowledged entries, so the replica votes only after it has compared logs with the other voters; " +
+				"start their nodes, or give up a lost one with `node remove --force`")
+		}
 	case state.elapsedTicks == longerLogTimeoutTicks:
 		r.logger.Logger.Warn("the log's last batch was torn or damaged, so the replica votes only after it has compared logs with the other voters",
 			"timeout", damagedTailTimeout)

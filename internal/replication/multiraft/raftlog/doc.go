@@ -8,9 +8,11 @@
 //
 //   - Kind 1, entries: first index and count (uvarint); for each entry its term (8), type (1), length (4) and data.
 //     It replaces the entries from the first index onward. With a count of 0, a first index of 2 says that the
-//     replica has not caught up since an unreadable batch, 1 that it has, and 3 that it stopped cleanly. With bit 63
+//     replica has not caught up since an unreadable batch, 1 that it has, 3 that it stopped cleanly, and 4
+//     that the batch had been synced. With bit 63
 //     set, it names the first entry of a truncated term: 48 bits of index, and above them the distance from the term
-//     of the base.
+//     of the base. Before any other record, bit 63 marks the term of the entry that precedes that record's entries,
+//     or of the last entry if it has none.
 //   - Kind 2, state: replica ID, base term, base index, vote floor term, vote floor index (uvarint); membership at
 //     the base; restoring (1); removed (1). It truncates the entries up to the base.
 //   - Kind 3, reset: as kind 2. It discards all entries.

@@ -53,14 +53,20 @@ type Log struct {
 	// MayLackEntries means that a damaged batch may have held entries that the replica
 	// acknowledged, and that it has not caught up with a leader since.
 	MayLackEntries bool
+	// HasGapAtEnd qualifies MayLackEntries: the batch was no torn write, and no intact entry of the group follows it.
+	HasGapAtEnd bool
 	// IsClosed means that the last record is that of a clean stop, so none was lost in a crash.
 	IsClosed bool
 	// TruncatedTermStarts holds the first entries of the latest truncated terms, in order.
 	TruncatedTermStarts []EntryID
-	// replayedStartTerm is the value of the latest record with tailStartTerm.
+	// replayedStartTerm is the value of the previous record if that has tailStartTerm, and otherwise zero.
 	replayedStartTerm uint64
+	// ToleratesGaps means that a replay of the shared log continues after a gap, and so needs writePreviousTerm.
+	ToleratesGaps bool
 	// damage is nil unless the replay has skipped synced batches, and the replica has not started since.
 	damage *replayDamage
+	// previousTerm is that of the entry before FirstIndex while damage is set, or zero if it is unknown.
+	previousTerm uint64
 	// lastCopiedIndex is the last entry that only a recordCopies holds, or zero.
 	lastCopiedIndex uint64
 	// LastSequence is the batch that holds the group's newest record.
@@ -166,6 +172,9 @@ func (l *Log) WriteState(kind RecordKind, state State) {
 	staysClosed := l.IsClosed && kind == RecordState && !l.MayLackEntries
 	written := Record{Kind: kind, state: state}
 	address, length := l.WriteRecord(&written)
+	if l.HasGapAtEnd {
+		l.WriteTailStatus(tailGap)
+	}
 	if l.MayLackEntries {
 		l.WriteTailStatus(TailDamaged) // The segment of the damaged batch may now be retired.
 	}
@@ -185,10 +194,16 @@ func (l *Log) WriteTailStatus(tail TailStatus) {
 
 // WriteRecord appends written, with the group and the hard state, but does not index it.
 func (l *Log) WriteRecord(written *Record) (address wal.Address, length int) {
-	written.group, written.hardState = l.Group, l.HardState
+	l.writePreviousTerm(written)
 	if written.Kind == RecordEntries && len(written.Entries) > 0 {
 		l.lastCopiedIndex = min(l.lastCopiedIndex, written.Entries[0].Index-1)
 	}
+	written.hardState = l.HardState
+	return l.storeRecord(written)
+}
+
+func (l *Log) storeRecord(written *Record) (address wal.Address, length int) {
+	written.group = l.Group
 	buffer := recordBufferPool.Get().(*[]byte)
 	defer recordBufferPool.Put(buffer)
 	*buffer = appendRecord((*buffer)[:0], written)
@@ -200,21 +215,23 @@ func (l *Log) indexRecord(indexed *Record, address wal.Address, length int) {
 	l.HardState = indexed.hardState
 	l.IsClosed = indexed.tail == TailClosed
 	if indexed.tail != TailUnchanged && indexed.tail < tailStartIndex {
-		l.MayLackEntries = indexed.tail == TailDamaged
+		l.MayLackEntries = indexed.tail == TailDamaged || indexed.tail == tailGap
+		l.HasGapAtEnd = indexed.tail == tailGap || l.HasGapAtEnd && l.MayLackEntries
 	}
+	l.indexPreviousTerm(indexed)
 	l.indexTermStarts(indexed)
 	if indexed.Kind == RecordEntries {
 		l.indexEntries(indexed.Entries, address, length)
 	} else {
 		l.State, l.StateSegment = indexed.state, address.Segment
 		if indexed.Kind == RecordReset {
-			l.damage, l.lastCopiedIndex = nil, 0
+			l.damage, l.previousTerm, l.lastCopiedIndex = nil, 0, 0
 		}
 		if indexed.Kind == RecordReset || l.Base.Index >= l.GetLastIndex() || len(l.Slots) == 0 {
 			l.FirstIndex, l.Slots, l.changes = l.Base.Index+1, nil, nil
 		} else if l.Base.Index >= l.FirstIndex {
 			l.Slots = slices.Clone(l.Slots[l.Base.Index+1-l.FirstIndex:])
-			l.FirstIndex = l.Base.Index + 1
+			l.FirstIndex, l.previousTerm = l.Base.Index+1, 0
 			l.changes = slices.DeleteFunc(l.changes, func(change Membership) bool { return change.Index < l.FirstIndex })
 		}
 	}

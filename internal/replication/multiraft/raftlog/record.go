@@ -58,7 +58,10 @@ const (
 	TailComplete
 	TailDamaged
 	TailClosed
+	// tailGap stores Log.HasGapAtEnd. TailDamaged follows it, for releases before 0.7.0.
+	tailGap
 	// These flags mark the two consecutive records that hold an element of Log.TruncatedTermStarts.
+	// The first also occurs alone; see writePreviousTerm.
 	tailStartTerm  TailStatus = 1 << 63
 	tailStartIndex TailStatus = 1 << 62
 )

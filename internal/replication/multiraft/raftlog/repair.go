@@ -14,7 +14,8 @@ import (
 // entries of any replica's fragment that provably precede it:
 //
 //   - The fragment also has the successor, or its entry has the successor's term (Raft's log matching).
-//   - Or the entry is committed in both logs.
+//   - The entry has the term that writePreviousTerm has stored with the successor.
+//   - Or that index is committed, and the entry is committed too or has the current term.
 
 // replayDamage belongs to a log whose Slots may start after its base.
 type replayDamage struct {
@@ -22,6 +23,8 @@ type replayDamage struct {
 	fragments []*Log
 	// lastIndex bounds the entries of an empty Log.Slots.
 	lastIndex uint64
+	// lastTerm is that of the last entry while Log.Slots is empty, or zero if no record has named it since the gap.
+	lastTerm uint64
 }
 
 // EntryQuery asks for the entries that precede those of a damaged log.
@@ -31,7 +34,11 @@ type EntryQuery struct {
 	LastIndex  uint64 `json:"last_index"`
 	// SuccessorTerm is the term of the entry after LastIndex, or zero if there is none.
 	SuccessorTerm uint64 `json:"successor_term"`
-	CommitIndex   uint64 `json:"commit_index"`
+	// LastTerm is that of the entry at LastIndex, or zero if it is unknown.
+	LastTerm uint64 `json:"last_term"`
+	// CommitIndex and Term are those of the hard state.
+	CommitIndex uint64 `json:"commit_index"`
+	Term        uint64 `json:"term"`
 }
 
 // RestartPoint is a committed entry of a complete log, from which a damaged one can continue after a snapshot.
@@ -41,21 +48,49 @@ type RestartPoint struct {
 	Last       EntryID    `json:"last"`
 }
 
+// writePreviousTerm precedes a record whose own terms do not identify the entry before it, as around an election.
+// Without it, a gap before that record would leave open whether the earlier entries were replaced.
+func (l *Log) writePreviousTerm(next *Record) {
+	index, term := l.GetLastIndex(), l.HardState.Term
+	if len(next.Entries) > 0 {
+		index, term = next.Entries[0].Index-1, next.Entries[0].Term
+	}
+	if !l.ToleratesGaps || next.Kind == RecordReset || next.Kind == recordCopies || next.tail == TailDamaged || next.tail == tailGap || next.tail >= tailStartIndex ||
+		index < l.FirstIndex || index > l.GetLastIndex() || l.GetSlot(index).term == term {
+		return
+	}
+	// A crash may keep this record without the next.
+	hardState := l.HardState
+	hardState.Commit = min(hardState.Commit, index)
+	l.storeRecord(&Record{Kind: RecordEntries, hardState: hardState, tail: tailStartTerm | TailStatus(l.GetSlot(index).term)})
+}
+
+// indexPreviousTerm must run before indexTermStarts.
+func (l *Log) indexPreviousTerm(indexed *Record) {
+	switch {
+	case l.damage == nil || indexed.tail >= tailStartIndex:
+	case len(indexed.Entries) == 0:
+		l.damage.lastTerm = cmp.Or(l.replayedStartTerm, l.damage.lastTerm)
+	case len(l.Slots) == 0 || indexed.Entries[0].Index <= l.FirstIndex:
+		l.previousTerm = l.replayedStartTerm
+	}
+}
+
 // ObserveGap ends the current fragment of every group.
 func (s Set) ObserveGap() {
 	for _, log := range s {
 		log.endFragment()
-		log.FirstIndex = log.Base.Index + 1
+		log.FirstIndex, log.replayedStartTerm, log.damage.lastTerm = log.Base.Index+1, 0, 0
 	}
 }
 
 func (l *Log) endFragment() {
 	l.damage = cmp.Or(l.damage, &replayDamage{})
 	if len(l.Slots) > 0 {
-		l.damage.fragments = append(l.damage.fragments, &Log{HardState: l.HardState, FirstIndex: l.FirstIndex, Slots: l.Slots, changes: l.changes})
+		l.damage.fragments = append(l.damage.fragments, &Log{HardState: l.HardState, FirstIndex: l.FirstIndex, Slots: l.Slots, changes: l.changes, previousTerm: l.previousTerm})
 		l.damage.lastIndex = l.GetLastIndex()
 	}
-	l.Slots, l.changes = nil, nil
+	l.Slots, l.changes, l.previousTerm = nil, nil, 0
 }
 
 // JoinFragments follows a replay with a gap. It repairs each log as far as its own fragments allow.
@@ -66,10 +101,11 @@ func (s Set) JoinFragments() {
 			continue
 		}
 		log.damage, log.MayLackEntries = cmp.Or(log.damage, &replayDamage{}), true
+		log.HasGapAtEnd = log.HasGapAtEnd || len(log.Slots) == 0
 		commitIndex := log.HardState.Commit
 		// Only the leader of a later term replaces an entry.
 		if last := log.getLastFragment(); len(log.Slots) == 0 && last != nil && last.GetLastIndex() > log.Base.Index &&
-			(commitIndex <= last.HardState.Commit || last.GetLastPosition().Term == log.HardState.Term) {
+			(commitIndex <= last.HardState.Commit || last.GetLastPosition().Term == cmp.Or(log.damage.lastTerm, log.HardState.Term)) {
 			log.prependFragment(last, last.GetLastIndex())
 		}
 		log.RaiseCommitIndex(commitIndex)
@@ -123,7 +159,7 @@ func (l *Log) TruncateAppliedGap(durableIndex uint64, assignedReplicas []wire.Re
 
 // FinishRepair requires that the log does not lack entries.
 func (l *Log) FinishRepair() {
-	l.damage = nil
+	l.damage, l.previousTerm = nil, 0
 	l.PublishOldestSegment()
 }
 
@@ -137,7 +173,7 @@ func (l *Log) estimateLastPosition() EntryID {
 
 // NewEntryQuery requires LacksEntries. The query ends at the next fragment, which may continue the answer.
 func (l *Log) NewEntryQuery() EntryQuery {
-	query := EntryQuery{FirstIndex: l.Base.Index + 1, LastIndex: l.FirstIndex - 1, CommitIndex: l.HardState.Commit}
+	query := EntryQuery{FirstIndex: l.Base.Index + 1, LastIndex: l.FirstIndex - 1, LastTerm: l.previousTerm, CommitIndex: l.HardState.Commit, Term: l.HardState.Term}
 	if len(l.Slots) > 0 {
 		query.SuccessorTerm = l.Slots[0].term
 	}
@@ -159,7 +195,18 @@ func (l *Log) canAnswer(query EntryQuery) bool {
 		return true
 	}
 	term := l.GetSlot(index).term
-	return term == query.SuccessorTerm || index <= min(query.CommitIndex, l.HardState.Commit) && term <= cmp.Or(query.SuccessorTerm, term)
+	if query.LastTerm != 0 || term == query.SuccessorTerm {
+		return term == cmp.Or(query.LastTerm, term)
+	}
+	return index <= query.CommitIndex && (index <= l.HardState.Commit || term == query.Term) && term <= cmp.Or(query.SuccessorTerm, term)
+}
+
+// getTermBefore returns the term of the entry before the one at index in Slots, or zero if it is unknown.
+func (l *Log) getTermBefore(index uint64) uint64 {
+	if index == l.FirstIndex {
+		return l.previousTerm
+	}
+	return l.GetSlot(index - 1).term
 }
 
 func (l *Log) findFragment(predicate func(*Log) bool) *Log {
@@ -177,24 +224,24 @@ func (l *Log) FindCommittedFragment(index uint64) *Log {
 }
 
 // FindEntries returns the last of the entries that query asks for, within maxBytes unless there is only one.
-func (l *Log) FindEntries(query EntryQuery, maxBytes uint64) []EntrySlot {
+// previousTerm is that of the entry before them, or zero if it is unknown.
+func (l *Log) FindEntries(query EntryQuery, maxBytes uint64) (slots []EntrySlot, previousTerm uint64) {
 	source := l
 	if !l.canAnswer(query) {
 		if source = l.findFragment(func(fragment *Log) bool { return fragment.canAnswer(query) }); source == nil {
-			return nil
+			return nil, 0
 		}
 	}
-	var slots []EntrySlot
 	var totalBytes uint64
 	for index := query.LastIndex; index >= max(query.FirstIndex, source.FirstIndex, 1); index-- {
 		slot := source.GetSlot(index)
 		if totalBytes += EntryOverheadBytes + uint64(slot.Location.Length); len(slots) > 0 && totalBytes > maxBytes {
 			break
 		}
-		slots = append(slots, *slot)
+		slots, previousTerm = append(slots, *slot), source.getTermBefore(index)
 	}
 	slices.Reverse(slots)
-	return slots
+	return slots, previousTerm
 }
 
 func (l *Log) prependOwnEntries() {
@@ -212,6 +259,7 @@ func (l *Log) prependOwnEntries() {
 func (l *Log) prependFragment(fragment *Log, lastIndex uint64) {
 	wasEmpty := len(l.Slots) == 0
 	l.FirstIndex = max(fragment.FirstIndex, l.Base.Index+1)
+	l.previousTerm = fragment.getTermBefore(l.FirstIndex)
 	slots, changes := fragment.copyRange(l.FirstIndex, lastIndex)
 	l.Slots, l.changes = append(slots, l.Slots...), append(changes, l.changes...)
 	// The replica may have acknowledged the uncommitted entries of its last fragment.
@@ -228,12 +276,12 @@ func (l *Log) copyRange(firstIndex, lastIndex uint64) ([]EntrySlot, []Membership
 }
 
 // PrependEntries stores a peer's answer to the current result of NewEntryQuery. The entries are readable after a sync.
-func (l *Log) PrependEntries(entries []raftpb.Entry) {
+func (l *Log) PrependEntries(entries []raftpb.Entry, previousTerm uint64) {
 	last := entries[len(entries)-1]
 	l.raiseTerm(last.Term)
 	address, length := l.WriteRecord(&Record{Kind: recordCopies, Entries: entries})
 	l.lastCopiedIndex = max(l.lastCopiedIndex, last.Index)
-	copies := &Log{FirstIndex: entries[0].Index, Slots: AppendSlots(nil, entries, address, length), changes: appendChanges(nil, entries)}
+	copies := &Log{FirstIndex: entries[0].Index, Slots: AppendSlots(nil, entries, address, length), changes: appendChanges(nil, entries), previousTerm: previousTerm}
 	l.prependFragment(copies, last.Index)
 	l.prependOwnEntries()
 }

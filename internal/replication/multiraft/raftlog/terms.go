@@ -46,6 +46,8 @@ func (l *Log) ListTermStarts(lastIndex uint64) []EntryID {
 
 // indexTermStarts must run before indexed changes the log's state and entries.
 func (l *Log) indexTermStarts(indexed *Record) {
+	startTerm := l.replayedStartTerm
+	l.replayedStartTerm = 0
 	switch {
 	case indexed.Kind == RecordState:
 		l.TruncatedTermStarts = l.ListTermStarts(indexed.state.Base.Index)
@@ -53,8 +55,8 @@ func (l *Log) indexTermStarts(indexed *Record) {
 		l.TruncatedTermStarts = nil // The next replica may have another history.
 	case indexed.tail >= tailStartTerm:
 		l.replayedStartTerm = uint64(indexed.tail - tailStartTerm)
-	case indexed.tail >= tailStartIndex && l.replayedStartTerm != 0:
-		l.TruncatedTermStarts = MergeTermStarts(l.TruncatedTermStarts, EntryID{Term: l.replayedStartTerm, Index: uint64(indexed.tail - tailStartIndex)})
+	case indexed.tail >= tailStartIndex && startTerm != 0:
+		l.TruncatedTermStarts = MergeTermStarts(l.TruncatedTermStarts, EntryID{Term: startTerm, Index: uint64(indexed.tail - tailStartIndex)})
 	}
 }
 
