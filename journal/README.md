@@ -203,6 +203,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [DISK-23: a replaced disk was not used if its directory was nested](DISK-23-nested-blob-directory.md)
 - [DISK-24: compaction dropped values after an hour of read errors](DISK-24-long-read-outage.md)
 - [DISK-25: a blob replica loaded what a failed sync had left in the page cache](DISK-25-failed-sync-in-page-cache.md)
+- [DISK-26: a torn write beside a stopped voter cost 10 minutes without a leader](DISK-26-torn-write-beside-a-stopped-voter.md)
 - [DISK-27: a node that accepted no connection stopped the repair of every partition](DISK-27-unreachable-destination.md)
 - [DISK-28: `safe-to-stop` counted a replica that had just reported damage](DISK-28-damaged-replica-is-current.md)
 - [DISK-29: a drain counted dead and full nodes among those that remain](DISK-29-drain-beside-dead-or-full-nodes.md)
@@ -306,7 +307,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [KEY-37: one wrong clock in a bare majority decided the time](KEY-37-wrong-clock-in-bare-majority.md)
 - [KEY-38: a wrong agreed time outlasts the correction of a clock](KEY-38-wrong-time-outlasts-correction.md)
 - [KEY-39: append-only credentials made the leader rewrite its archive](KEY-39-append-only-archive.md)
-- [KEY-40: A revoked storage token passes the comparison with the mirrors (partly fixed)](KEY-40-revoked-storage-token.md)
+- [KEY-40: A revoked storage token passes the comparison with the mirrors (fixed)](KEY-40-revoked-storage-token.md)
 - [KEY-41, KEY-42 and KEY-43: rolled-back key nodes erased a held user, deleted newer mirrors, and accepted a revoked key](KEY-41-copies-of-one-history.md)
 - [KEY-44: recovery commands failed at random on a TPM's character device](KEY-44-tpm-character-device.md)
 - [KEY-45: a copy on a new file system passed for the repository](KEY-45-copy-on-new-file-system.md)
@@ -425,6 +426,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-89: `migrate` could not copy an object with long tags](OBJECT-89-long-tags-in-a-migration.md)
 - [OBJECT-90: an interrupted change of the rules stopped expiry](OBJECT-90-interrupted-rule-change.md)
 - [OBJECT-91: minio-go could not read lifecycle rules](OBJECT-91-minio-lifecycle.md)
+- [OBJECT-100: a batch that only read kept `migrate --sync` from replacing objects](OBJECT-100-token-makes-migration-additive.md)
+- [OBJECT-101: `migrate` could not copy a multipart object whose name has a control character](OBJECT-101-migrate-multipart-control-character.md)
+- [OBJECT-102: the client reported a delivered change as never sent](OBJECT-102-hidden-attempt-on-reused-connection.md)
+- [OBJECT-103: a quota refused a write that fit, just after another refusal](OBJECT-103-quota-refusal-in-expiry-pause.md)
+- [OBJECT-104: two inexact answers to a quota and a rename](OBJECT-104-repeated-quota-of-erased-user.md)
 - [OBJECT-110: a lagging `Date` header got a repeated DeleteBucket refused](OBJECT-110-lagging-date-header.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
@@ -515,8 +521,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-92: a second `partition recover` stopped the restore points for 10 minutes](RESTORE-92-second-recovery.md)
 - [RESTORE-93: the backup after `partition recover` dropped the intact copy of a damaged record](RESTORE-93-damaged-record-in-new-lineage.md)
 - [RESTORE-94: a rollback left a damaged record unreadable](RESTORE-94-rollback-leaves-damaged-record.md)
-- [RESTORE-95: a restore succeeded although a version that a hold keeps stayed damaged](RESTORE-95-damaged-retained-record.md)
+- [RESTORE-95: no restore repaired a version that a hold keeps](RESTORE-95-damaged-retained-record.md)
 - [RESTORE-100: a prune deleted a video that the newest restore point needed](RESTORE-100-prune-deletes-blob-of-rebase.md)
+- [RESTORE-101: with a long period of restore points, `latest` chose a partial backup](RESTORE-101-latest-with-a-long-period.md)
+- [RESTORE-102: one rolled-back replica undid a finished restore](RESTORE-102-rollback-undoes-a-restore.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)
@@ -540,14 +548,16 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [STATUS-24: the verdict stayed critical after a damaged record was restored](STATUS-24-critical-after-repair.md)
 - [K1: one rolled-back key node could stop the key service](K1-rolled-back-controller-replica.md)
 - [K2: a diverged replica that stayed away for 16 terms was overwritten](K2-diverged-replica-after-many-terms.md)
-- [K4: a node exits if a write of Pebble's manifest fails](K4-exit-at-failed-manifest-write.md)
-- [K8: large copies fail at a gateway that is far from the storage nodes](K8-large-copy-at-a-distant-gateway.md)
+- [K4: a node exited if a full disk refused a write of Pebble's manifest](K4-exit-at-failed-manifest-write.md)
+- [K8: large copies failed at a gateway that was far from the storage nodes](K8-large-copy-at-a-distant-gateway.md)
+- [K9: a snapshot on which commits waited was written as repair I/O](K9-urgent-snapshot-as-repair.md)
 - [K18: a drill accepted a copy of the repository from before the first mirrors](K18-drill-before-first-mirrors.md)
 - [K20, K21 and K11: three recorded cases of recoveries and replacements](K20-K21-K11-review.md)
 - [K22: a recovery changed the last receipts, and lost the last access keys and tokens](K22-last-receipts-and-credentials.md)
 - [K23: killed key nodes exhausted the objects of an emulated TPM](K23-leaked-tpm-objects.md)
-- [K31: a large user's first quota holds up the partition](K31-usage-counter-in-apply.md)
-- [K32: one user's unreadable objects stop every run of `migrate`](K32-one-user-stops-migration.md)
+- [K29: the feed of changed users at a large scale](K29-changed-users-at-scale.md)
+- [K31: a large user's first quota held up the partition](K31-usage-counter-in-apply.md)
+- [K32: one user's unreadable objects stopped every run of `migrate`](K32-one-user-stops-migration.md)
 - [K34: the continuous backup was off by default in some clusters, and needed a first backup](K34-continuous-backup-by-default.md)
 - [K35: restore points stopped with the key archive](K35-restore-points-wait-for-the-key-archive.md)
 - [K36: new writes expired by a default rule that a lost rule had replaced](K36-default-rule-after-a-restore.md)
@@ -555,12 +565,16 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [K42: three limits of the repository client](K42-repository-faults.md)
 - [K44: overwritten chunks were not deleted for 15 minutes after a storage node had failed](K44-pin-of-stopped-leader.md)
 - [K45: a rollback to a time in an idle period was refused after a controller failover](K45-idle-period-after-failover.md)
-- [K49: the verdict is healthy although one zone has a key majority](K49-healthy-with-key-majority-in-one-zone.md)
+- [K48: gateways without keys stayed ready](K48-ready-without-keys.md)
+- [K49: the verdict was healthy although one zone had a key majority](K49-healthy-with-key-majority-in-one-zone.md)
 - [K50: a restore during an upgrade from 0.5.0 undid later writes](K50-restore-during-an-upgrade.md)
-- [K51: a stop approval ends before its node has stopped](K51-stop-approval-ends-early.md)
+- [K51: a stop approval ended before its node had stopped](K51-stop-approval-ends-early.md)
 - [K54: bases that restart, and work that grew with the number of erasures](K54-work-that-grows-with-the-cluster.md)
-- [K56, K62 and K64: three open faults of admission control](K56-K62-K64-admission.md)
+- [K56, K62 and K64: needless and late refusals](K56-K62-K64-admission.md)
+- [K57 and K63: saturated processes, and refusals during an erasure wave](K57-K63-saturation.md)
+- [K60 and K61: what single gray faults still cost](K60-K61-gray-faults.md)
 - [K67: an overload of equal users had a p99 of 200 to 305 ms in one run of twelve](K67-wait-in-an-overload.md)
 - [K68, K70: packet loss was detected late, and its verdict ended early](K68-handover-under-packet-loss.md)
 - [K69: requests paid a slow node's round trip after it had handed over](K69-request-at-a-former-leader.md)
 - [K72: a test process ran again after a crash of the race detector](K72-retry-after-detector-crash.md)
+- [K77: some guards had no test that failed without them](K77-guards-without-a-test.md)

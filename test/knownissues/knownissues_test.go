@@ -54,7 +54,7 @@ func readCases() (cases []knownCase) {
 func listGoCaseIDs(t *testing.T) (ids []string) {
 	for _, root := range []string{"../../internal", "../../test"} {
 		testutil.RequireNoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Name() == "knownissues_test.go" {
+			if err == nil && strings.HasSuffix(entry.Name(), "_test.go") {
 				for _, match := range goCasePattern.FindAllSubmatch(testutil.RequireValue(os.ReadFile(path)), -1) {
 					ids = append(ids, string(match[1]))
 				}
