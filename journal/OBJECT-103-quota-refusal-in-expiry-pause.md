@@ -4,5 +4,6 @@
 - **Cause:** [OBJECT-73](OBJECT-73-quota-refuses-writes-that-fit.md) paces the passes that expire a refused user's due versions. During the pause, the refusal stood unchecked.
 - **Fix:** a 403 needs a pass that began after the partition's refusal. A user may postpone 20 s of pauses. Beyond that, a write waits up to 2 s for the next pass and shares it, or gets 503 `SlowDown`.
 - **Wrong guess:** without that credit, the tester's second write got 503, because the first pass had built the listing and so earned a long pause.
-- **Test:** `TestRefusedWritesSharePacedExpiryPasses` in internal/gateway/userdata.
+- **The same mistake,** found by an independent tester of the fix: the refusal also stood if the pass failed, as while the storage nodes paused. That is a 503 now, unless a record is damaged.
+- **Tests:** `TestRefusedWritesSharePacedExpiryPasses` and `TestFailedExpiryPassConfirmsNoRefusal` in internal/gateway/userdata.
 - **Cost:** a full user with lifecycle rules who keeps writing gets refusals up to 2 s later, or 503 between the 403s if a pass takes over about 100 ms.

@@ -32,48 +32,51 @@ type expiryPacer struct {
 
 type expiryPass struct {
 	sequence uint64
-	// hasSucceeded and pauseEnd, which includes the pauses of earlier passes, are valid once done is closed.
-	done         chan struct{}
-	hasSucceeded bool
-	pauseEnd     time.Time
+	// hasFailed and pauseEnd, which includes the pauses of earlier passes, are valid once done is closed.
+	done      chan struct{}
+	hasFailed bool
+	pauseEnd  time.Time
 }
 
-// runPass reports whether a pass for user that began during the call has succeeded. An earlier one may have missed what
-// is due now. It fails with errExpiryPending if the next pass is too far off.
-func (p *expiryPacer) runPass(ctx context.Context, user wire.StorageID, expire func() error) (hasSucceeded bool, _ error) {
+// runPass returns nil once a pass for user that began during the call has succeeded. An earlier one may have missed what
+// is due now. It fails with errExpiryPending if the next pass is too far off, or if that of another call has failed.
+func (p *expiryPacer) runPass(ctx context.Context, user wire.StorageID, expire func() error) error {
 	for callSequence := p.sequence.Add(1); ; {
 		next := &expiryPass{sequence: p.sequence.Add(1), done: make(chan struct{})}
 		stored, exists := p.passes.LoadOrStore(user, next)
 		if !exists {
-			return p.executePass(user, next, 0, expire), nil
+			return p.executePass(user, next, 0, expire)
 		}
 		previous := stored.(*expiryPass)
 		select {
 		case <-previous.done:
 		case <-ctx.Done():
-			return false, ctx.Err()
+			return ctx.Err()
 		}
-		if previous.sequence > callSequence {
-			return previous.hasSucceeded, nil
+		if isCurrent := previous.sequence > callSequence; isCurrent && previous.hasFailed {
+			return errExpiryPending
+		} else if isCurrent {
+			return nil
 		}
 		if delay := time.Until(previous.pauseEnd) - expiryPauseCredit; delay > maxExpiryPauseWait {
-			return false, errExpiryPending
+			return errExpiryPending
 		} else if err := wait.Sleep(ctx, max(delay, 0)); err != nil {
-			return false, err
+			return err
 		}
 		next.sequence = p.sequence.Add(1)
 		if p.passes.CompareAndSwap(user, previous, next) {
-			return p.executePass(user, next, max(time.Until(previous.pauseEnd), 0), expire), nil
+			return p.executePass(user, next, max(time.Until(previous.pauseEnd), 0), expire)
 		}
 	}
 }
 
-func (p *expiryPacer) executePass(user wire.StorageID, pass *expiryPass, remainingPause time.Duration, expire func() error) bool {
+func (p *expiryPacer) executePass(user wire.StorageID, pass *expiryPass, remainingPause time.Duration, expire func() error) error {
 	startedAt := time.Now()
-	pass.hasSucceeded = expire() == nil
+	err := expire()
+	pass.hasFailed = err != nil
 	pause := remainingPause + expiryPauseFactor*time.Since(startedAt)
 	pass.pauseEnd = time.Now().Add(pause)
 	close(pass.done)
 	time.AfterFunc(pause, func() { p.passes.CompareAndDelete(user, pass) })
-	return pass.hasSucceeded
+	return err
 }

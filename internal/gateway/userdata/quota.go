@@ -145,10 +145,16 @@ func (r *Request) MayHaveDueRecords() (bool, error) {
 
 // expireForQuota reports whether it may have freed a part of the quota. A partition counts a record until its expiry is committed.
 func (r *Request) expireForQuota() (hasExpired bool, _ error) {
-	if mayHaveDue, _ := r.MayHaveDueRecords(); !mayHaveDue { // After an error the refusal stands.
-		return false, nil
+	if mayHaveDue, err := r.MayHaveDueRecords(); !mayHaveDue {
+		return false, err
 	}
-	return r.expiryPacer.runPass(r.Context, r.KeyHandle.StorageID(), func() error { return r.ExpireDueEntries(r) })
+	return true, r.expiryPacer.runPass(r.Context, r.KeyHandle.StorageID(), func() error {
+		// No retry gets past a damaged record, so the partition's count decides.
+		if err := r.ExpireDueEntries(r); !errors.Is(err, wire.ErrCorrupt) {
+			return err
+		}
+		return nil
+	})
 }
 
 // LoadUsage returns the user's usage at one instant. It counts the versions that are due and not yet deleted.
