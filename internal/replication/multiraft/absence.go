@@ -2,10 +2,10 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -19,11 +19,12 @@ import (
 )
 
 // An unreadable last batch may have committed entries together with a voter that is now down. A marker file in the log's
-// directory proves that it has not: the host creates it only once a later batch follows all that the node's messages
-// have caused, and durably removes it before it delivers another. See GroupConfig.AbsentNodes.
+// directory proves that it has not; the section "Absent voters" of package core has the argument.
 
 const (
 	absenceMarkerPrefix = "ABSENT-"
+	// absenceMarkerFormat holds the node, and the sequence of a batch that follows all records that its messages have caused.
+	absenceMarkerFormat = absenceMarkerPrefix + "%d-%d"
 	// absenceDelay spares a brief outage the marker, whose removal delays the node's return by one sync.
 	absenceDelay = 2 * time.Second
 )
@@ -33,8 +34,8 @@ type absence struct {
 	// returned is closed at the node's first message.
 	returned   chan struct{}
 	returnOnce sync.Once
-	// isMarked means that the marker may exist. It is guarded by Host.mutex.
-	isMarked bool
+	// markerName is empty unless the marker may exist. Only trackAbsence changes it, under Host.mutex.
+	markerName string
 
 	mutex sync.Mutex
 	held  []core.Message
@@ -51,52 +52,54 @@ func (a *absence) hasEnded() bool {
 	}
 }
 
-func (h *Host) getAbsenceMarkerPath(node wire.NodeID) string {
-	return h.config.FS.PathJoin(h.config.Directory, absenceMarkerPrefix+strconv.FormatUint(uint64(node), 10))
-}
-
-// loadAbsenceMarkers keeps the markers only while a replica needs them. They say nothing about a gap.
-func (h *Host) loadAbsenceMarkers() error {
+// loadAbsenceMarkers removes each marker that no replica needs, or whose batches the replay has not read intact. That
+// precedes the first new batch, which may reuse a lost sequence. It returns the names of the others.
+func (h *Host) loadAbsenceMarkers() (map[wire.NodeID]string, error) {
 	names, err := h.config.FS.List(h.config.Directory)
 	isNeeded := !h.hasGap && slices.ContainsFunc(slices.Collect(maps.Values(h.logs)), mayLackEntries)
+	markers := map[wire.NodeID]string{}
 	for _, name := range names {
-		digits, isMarker := strings.CutPrefix(name, absenceMarkerPrefix)
-		if node, parseErr := strconv.ParseUint(digits, 10, 64); isMarker && parseErr == nil && isNeeded {
-			h.absentAtOpen = append(h.absentAtOpen, wire.NodeID(node))
-		} else if isMarker && parseErr == nil {
-			err = errors.Join(err, h.removeAbsenceMarker(wire.NodeID(node)))
+		if !strings.HasPrefix(name, absenceMarkerPrefix) {
+			continue
+		}
+		var node, sequence uint64
+		_, parseErr := fmt.Sscanf(name, absenceMarkerFormat, &node, &sequence)
+		if parseErr == nil && isNeeded && sequence <= h.log.GetPositionAtOpen().Sequence && markers[wire.NodeID(node)] == "" {
+			markers[wire.NodeID(node)] = name
+		} else {
+			err = errors.Join(err, h.removeAbsenceMarker(name))
 		}
 	}
-	return err
+	return markers, err
 }
 
 func mayLackEntries(log *raftlog.Log) bool { return log.MayLackEntries && !log.IsRemoved }
 
-func (h *Host) removeAbsenceMarker(node wire.NodeID) error {
-	if err := h.config.FS.Remove(h.getAbsenceMarkerPath(node)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (h *Host) removeAbsenceMarker(name string) error {
+	if err := h.config.FS.Remove(h.config.FS.PathJoin(h.config.Directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return durable.SyncDirectory(h.config.FS, h.config.Directory)
 }
 
-// updateAbsence follows a change of the node's reachability. isMarked means that its marker exists.
-func (h *Host) updateAbsence(node wire.NodeID, isReachable, isMarked bool) {
+// updateAbsence follows a change of the node's reachability. markerName is empty unless its marker exists.
+func (h *Host) updateAbsence(node wire.NodeID, isReachable bool, markerName string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if current := h.absences[node]; current != nil && isReachable {
 		current.end()
 	} else if current == nil && !isReachable && !h.isStopping {
-		created := &absence{returned: make(chan struct{}), isMarked: isMarked}
+		created := &absence{returned: make(chan struct{}), markerName: markerName}
 		h.absences[node] = created
-		h.background.Go(func() { h.trackAbsence(node, created, isMarked) })
+		h.background.Go(func() { h.trackAbsence(node, created) })
 	}
 }
 
-func (h *Host) trackAbsence(node wire.NodeID, a *absence, isMarked bool) {
-	for !isMarked && !a.hasEnded() && h.ctx.Err() == nil {
+func (h *Host) trackAbsence(node wire.NodeID, a *absence) {
+	for a.markerName == "" && !a.hasEnded() && h.ctx.Err() == nil {
 		select {
 		case <-time.After(absenceDelay):
-			isMarked = h.markAbsence(node, a)
+			h.markAbsence(node, a)
 		case <-a.returned:
 		case <-h.ctx.Done():
 		}
@@ -106,8 +109,8 @@ func (h *Host) trackAbsence(node wire.NodeID, a *absence, isMarked bool) {
 	case <-h.ctx.Done():
 		return
 	}
-	if isMarked {
-		if err := h.removeAbsenceMarker(node); err != nil {
+	if a.markerName != "" {
+		if err := h.removeAbsenceMarker(a.markerName); err != nil {
 			h.fail(err)
 			return
 		}
@@ -118,13 +121,13 @@ func (h *Host) trackAbsence(node wire.NodeID, a *absence, isMarked bool) {
 		h.deliverMessageLocked(&a.held[index])
 	}
 	h.mutex.Unlock()
-	h.updateAbsence(node, h.detector.IsReachable(node), false)
+	h.updateAbsence(node, h.detector.IsReachable(node), "")
 }
 
-// markAbsence reports whether the marker may exist.
-func (h *Host) markAbsence(node wire.NodeID, a *absence) bool {
+// markAbsence creates the marker unless the node has returned, or a condition is not met yet.
+func (h *Host) markAbsence(node wire.NodeID, a *absence) {
 	if h.config.Endpoint.GetClusterVersion() < wire.ClusterVersion6 {
-		return false
+		return
 	}
 	// A marker must not vouch for an earlier unreadable batch. The second pass follows the writes of the first.
 	isSettled := true
@@ -133,24 +136,24 @@ func (h *Host) markAbsence(node wire.NodeID, a *absence) bool {
 			isSettled = h.inspectLog(id, func(log *raftlog.Log) { isSettled = isSettled && !mayLackEntries(log) }) && isSettled
 		}
 	}
-	if !isSettled || h.isUnused() || h.log.Sync() != nil || h.log.Sync() != nil {
-		return false
+	if !isSettled || h.isUnused() || h.log.Sync() != nil {
+		return
 	}
 	h.mutex.Lock()
-	isMarked := !a.hasEnded()
-	a.isMarked = isMarked
-	h.mutex.Unlock()
-	if !isMarked {
-		return false
+	if !a.hasEnded() {
+		a.markerName = fmt.Sprintf(absenceMarkerFormat, uint64(node), h.GetPosition().Sequence)
 	}
-	file, err := h.config.FS.Create(h.getAbsenceMarkerPath(node), vfs.WriteCategoryUnspecified)
+	h.mutex.Unlock()
+	if a.markerName == "" {
+		return
+	}
+	file, err := h.config.FS.Create(h.config.FS.PathJoin(h.config.Directory, a.markerName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(file.Sync(), file.Close(), durable.SyncDirectory(h.config.FS, h.config.Directory))
 	}
 	if err != nil {
 		h.config.Logger.Warn("storing that a peer is absent failed", "peer", node.String(), "error", err)
 	}
-	return true
 }
 
 // deliverMessage reports whether the recipient of m runs, and otherwise returns the replica that runs in its place, if any.
@@ -167,7 +170,7 @@ func (h *Host) deliverMessage(sender wire.NodeID, m *core.Message) (isDelivered 
 	if a != nil {
 		a.end()
 	}
-	if a == nil || !a.isMarked {
+	if a == nil || a.markerName == "" {
 		group.enqueueMessage(m)
 		return true, group.replicaID
 	}

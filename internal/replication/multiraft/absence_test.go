@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -97,5 +98,34 @@ func TestDamagedTailStillWaitsForAVoterThatHadReturned(t *testing.T) {
 		}
 		c.commitCommands(1, c.nodes...)
 		c.waitForHistory(lagging, testGroup, expected)
+	})
+}
+
+// The damage covers the entry's batch and all later ones, so the replay finds no gap.
+func TestMarkerDoesNotCoverTheBatchesBeforeIt(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := newClusterWithAbsenceMarkers(t)
+		holder, others := c.waitForLeader(c.nodes...)
+		damaged, lagging := others[0], others[1]
+		c.crashNode(lagging)
+		testutil.RequireValue(holder.getGroup().ProposeAndWait(t.Context(), []byte("acknowledged")))
+		c.crashNode(holder)
+		time.Sleep(15 * time.Second)
+		c.crashNode(damaged)
+		file := testutil.RequireValue(damaged.disk.OpenReadWrite(damaged.config.Directory+"/0000000001.wal", vfs.WriteCategoryUnspecified))
+		content := testutil.RequireValue(io.ReadAll(file))
+		offset := bytes.Index(content, []byte("acknowledged"))
+		_, err := file.WriteAt(make([]byte, len(content)-offset), int64(offset))
+		testutil.RequireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+		for range 2 {
+			c.openHost(damaged)
+			c.openHost(lagging)
+			time.Sleep(time.Minute)
+			if lagging.getGroup().GetStatus().Leader != 0 {
+				t.Fatal("a leader was elected without the only other copy of an entry")
+			}
+			c.crashNode(damaged)
+			c.crashNode(lagging)
+		}
 	})
 }

@@ -107,8 +107,9 @@ func Open(config Config) (*Host, error) {
 		h.config.Logger.Warn("the log has unreadable batches; each replica fetches its missing entries from its peers before it starts")
 		h.logs.JoinFragments()
 	}
+	var markers map[wire.NodeID]string
 	if err = h.logs.FinishReplay(log); err == nil {
-		err = h.loadAbsenceMarkers()
+		markers, err = h.loadAbsenceMarkers()
 	}
 	if err == nil && config.Metrics != nil {
 		err = config.Metrics.Register(h.metrics)
@@ -117,8 +118,9 @@ func Open(config Config) (*Host, error) {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", config.Directory, err), log.Close())
 	}
 	h.ctx, h.cancel = context.WithCancel(h.failure)
-	for _, node := range h.absentAtOpen {
-		h.updateAbsence(node, false, true)
+	for node, name := range markers {
+		h.absentAtOpen = append(h.absentAtOpen, node)
+		h.updateAbsence(node, false, name)
 	}
 	h.registerHandlers()
 	go h.run(h.ctx)

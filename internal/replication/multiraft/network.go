@@ -133,7 +133,7 @@ func (h *Host) handleStamp(request transport.Request, isPing bool) {
 func (h *Host) observePeerChange(node wire.NodeID) {
 	isReachable := h.detector.IsReachable(node)
 	h.config.Logger.Info("raft peer changed", "peer", node.String(), "is_reachable", isReachable)
-	h.updateAbsence(node, isReachable, false)
+	h.updateAbsence(node, isReachable, "")
 	task := func(r *core.Replica) { r.ObservePeerChange(node) }
 	h.visitGroups(func(group *Group) { group.enqueueTask(task) })
 }

@@ -15,7 +15,7 @@
 //   - NNNNNNNNNN.wal: a segment, 64 MiB at most by default. Numbers are never reused. Each boot starts a new one.
 //   - NNNNNNNNNN.free: a freed segment that waits to be overwritten.
 //   - LOCK: held by the process that has the log open.
-//   - ABSENT-NODE_ID: an empty file of package multiraft.
+//   - ABSENT-NODE-SEQUENCE: an empty file of package multiraft.
 //
 // The manifest consists of "SHM1", log ID (8 bytes), boot count (8), first unretired segment (4), last segment (4),
 // sequence of the first batch to replay (8), checksum (4).

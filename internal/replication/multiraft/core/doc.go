@@ -82,6 +82,21 @@
 // committed entries, and no term repeats. A storage node keeps a diverged replica as a returned replica and takes a
 // snapshot; a key node rejoins.
 //
+// # Absent voters
+//
+// A host marks a node as absent with a file that names the sequence S of a synced batch. These rules make the marker
+// a proof that no lost batch holds a record which a message of that node has caused:
+//
+//  1. Every message that the host has delivered from the node was processed, and its records were synced, up to S.
+//  2. The host delivers no further message of the node until it has durably removed the marker.
+//  3. A start accepts the marker only if its replay has read every batch up to S intact, and found no gap. It removes
+//     any other marker before it writes a batch.
+//  4. No marker is created while a replica may lack entries from an earlier start.
+//
+// An entry in a lost batch therefore came from another leader, or this replica led and counted only other followers.
+// Either way a voter other than the absent one has it, and the replica still waits for all of those. A disk that goes
+// back in time together with its marker is a rollback, to which the checks above apply unchanged.
+//
 // # Gaps in the log
 //
 // A storage node's replay skips unreadable batches. Before each replica starts, it truncates its log past the gap if
