@@ -155,3 +155,21 @@ func TestConcurrentAttemptsOfABatchGetOneOutcome(t *testing.T) {
 		}
 	})
 }
+
+func TestQuotaRefusesNoDeletingBatchWhilePassesPause(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		ctx := c.t.Context()
+		c.setExpirationYear(affectedUserID, futureYear)
+		c.expectPut(affectedUserID, "note", 30_000, "")
+		testutil.RequireNoError(c.t, c.admin.SetQuota(ctx, affectedUserID, client.Quota{Bytes: new(int64(30_000))}))
+		// Slow passes use up the credit for their pauses.
+		c.degradeLinks(c.listMachines(wire.RoleGateway), c.listMachines(wire.RoleStorage), newDelayedLink(150*time.Millisecond))
+		for index := range 8 {
+			deletion := []string{`, {"type": "delete", "key": "other"}`, ""}[index%2]
+			batch := fmt.Sprintf(`{"idempotency_token": "%d", "operations": [{"type": "get", "key": "note"}%s]}`, index, deletion)
+			if status := c.signPost(0, "/halina?batch=", batch, time.Now())(); status != http.StatusOK {
+				c.t.Errorf("batch %d got %d, expected 200", index, status)
+			}
+		}
+	})
+}

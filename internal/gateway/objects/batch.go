@@ -2,7 +2,6 @@ package objects
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 
@@ -54,7 +53,7 @@ func (s *Service) RunBatch(ctx context.Context, input model.BatchInput) error {
 			return b.runReads()
 		}
 		err := r.Transact(b.keys[writeIndex].Object, b.planCommit)
-		if errors.Is(err, userdata.ErrQuotaExceeded) && !b.hasOperation(model.BatchPut, model.BatchRename) {
+		if userdata.MayExceedQuota(err) && !b.hasOperation(model.BatchPut, model.BatchRename) {
 			b.omitsStoredBodies = true // No quota refuses a deletion.
 			err = r.Transact(b.keys[writeIndex].Object, b.planCommit)
 		}
@@ -65,7 +64,7 @@ func (s *Service) RunBatch(ctx context.Context, input model.BatchInput) error {
 // runReads stores no token if the quota has no room for it, so a repetition then reads again.
 func (b *batch) runReads() error {
 	if b.input.Token != "" && b.input.MayStoreReads {
-		if err := b.request.TransactToken(b.tokenKey, b.planReads); !errors.Is(err, userdata.ErrQuotaExceeded) {
+		if err := b.request.TransactToken(b.tokenKey, b.planReads); !userdata.MayExceedQuota(err) {
 			return err
 		}
 	}

@@ -75,6 +75,14 @@ func (r *Request) CompleteUsageCounter() error {
 // ErrQuotaExceeded matches each refusal by a quota.
 var ErrQuotaExceeded = model.NewError(http.StatusForbidden, "QuotaExceeded", "The user's quota has no room for this.")
 
+// errQuotaUnconfirmed accompanies the error that has kept a request from confirming a refusal by its quota.
+var errQuotaUnconfirmed = errors.New("the write may exceed the user's quota")
+
+// MayExceedQuota reports whether the partition has refused a commit for its quota, even if due versions may have caused that.
+func MayExceedQuota(err error) bool {
+	return errors.Is(err, ErrQuotaExceeded) || errors.Is(err, errQuotaUnconfirmed)
+}
+
 func newQuotaError(quota storageapi.Quota) error {
 	switch {
 	case quota.ObjectCount == 0:

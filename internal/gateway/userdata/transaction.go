@@ -119,7 +119,7 @@ func (r *Request) attemptCommit(plan func(*Transaction) error) error {
 			}
 			var expiryErr error
 			if hasExpired, expiryErr = r.expireForQuota(); expiryErr != nil {
-				return expiryErr
+				return fmt.Errorf("%w: %w", errQuotaUnconfirmed, expiryErr)
 			} else if hasExpired {
 				continue
 			}
