@@ -432,6 +432,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [OBJECT-103: a quota refused a write that fit, just after another refusal](OBJECT-103-quota-refusal-in-expiry-pause.md)
 - [OBJECT-104: two inexact answers to a quota and a rename](OBJECT-104-repeated-quota-of-erased-user.md)
 - [OBJECT-110: a lagging `Date` header got a repeated DeleteBucket refused](OBJECT-110-lagging-date-header.md)
+- [OBJECT-111: a new version got the second of a deleted future date](OBJECT-111-deleted-future-date-at-the-bound.md)
 - [RESTORE-1: a restore undid requests that were acknowledged while it ran](RESTORE-1-concurrent-requests.md)
 - [RESTORE-2: upload records counted as the object](RESTORE-2-upload-records.md)
 - [RESTORE-3: one storage node's clock changed what a restore did](RESTORE-3-storage-clock.md)

@@ -15,8 +15,8 @@ type WriteAttributes struct {
 	// EarlierDates holds the dates from ModifiedMillis on that deleted versions of the key may have had. It is zero
 	// unless the version was restored, or written after a backward step of the clocks.
 	EarlierDates DateRange
-	// ReplacedMillis, only in a Mutation, is a future date that the object had in an encrypted summary. The object's
-	// next version gets a later one.
+	// ReplacedMillis, only in a Mutation, follows a future date that the object had in an encrypted summary. The
+	// object's next version gets no earlier one.
 	ReplacedMillis int64
 	// ContentSize lets a partition count a user's usage. The length of the ciphertext shows about as much.
 	ContentSize ContentSize

@@ -297,8 +297,9 @@ func (b *batch) planDeletion(key envelope.RecordKey, name string) (model.BatchRe
 		return b.planVersion(&marker)
 	}
 	t.DeleteRecord(key)
-	if deleted := b.copyPrevious(key); hasEncryptedFutureDate(&deleted, r.GetWriteTime(), r.GetClusterVersion()) {
-		t.Commit.Mutations[len(t.Commit.Mutations)-1].Attributes.ReplacedMillis = deleted.ModifiedMillis
+	deleted := b.copyPrevious(key)
+	if dateMillis := chooseSuccessorMillis(&deleted, r.GetWriteTime(), r.GetClusterVersion()); dateMillis != 0 {
+		t.Commit.Mutations[len(t.Commit.Mutations)-1].Attributes.ReplacedMillis = dateMillis
 	}
 	return model.BatchResult{}, nil
 }

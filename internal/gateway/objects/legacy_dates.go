@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/storageapi"
@@ -12,20 +13,21 @@ import (
 // zero unless the write has read it. A partition dates a write after a future date of its key, but it cannot see the
 // encrypted date of a version that was written below wire.ClusterVersion5. The gateway chooses the date in that case.
 func chooseModifiedMillis(previous *userdata.Record, now time.Time, clusterVersion wire.ClusterVersion) int64 {
-	if !hasEncryptedFutureDate(previous, now, clusterVersion) {
-		return storageapi.CommitTime
-	}
-	return previous.ModifiedMillis + time.Second.Milliseconds()
+	return cmp.Or(chooseSuccessorMillis(previous, now, clusterVersion), storageapi.CommitTime)
 }
 
 // keepDeletedDate tells the partition an encrypted future date of deleted, the version that transaction removes.
 func keepDeletedDate(transaction *userdata.Transaction, deleted *userdata.Record, now time.Time, clusterVersion wire.ClusterVersion) {
-	if hasEncryptedFutureDate(deleted, now, clusterVersion) {
-		transaction.Commit.Mutations[0].Attributes.ReplacedMillis = deleted.ModifiedMillis
+	if dateMillis := chooseSuccessorMillis(deleted, now, clusterVersion); dateMillis != 0 {
+		transaction.Commit.Mutations[0].Attributes.ReplacedMillis = dateMillis
 	}
 }
 
-// hasEncryptedFutureDate reports whether version has a date after now that partitions could follow but cannot read.
-func hasEncryptedFutureDate(version *userdata.Record, now time.Time, clusterVersion wire.ClusterVersion) bool {
-	return clusterVersion >= wire.ClusterVersion5 && version.Attributes.ModifiedMillis == 0 && version.ModifiedMillis > now.UnixMilli()
+// chooseSuccessorMillis returns the earliest date of the successor of version, or zero unless version has a date after
+// now that partitions could follow but cannot read. It adds the second, which a partition omits at the bound of its dates.
+func chooseSuccessorMillis(version *userdata.Record, now time.Time, clusterVersion wire.ClusterVersion) int64 {
+	if clusterVersion < wire.ClusterVersion5 || version.Attributes.ModifiedMillis != 0 || version.ModifiedMillis <= now.UnixMilli() {
+		return 0
+	}
+	return version.ModifiedMillis + time.Second.Milliseconds()
 }

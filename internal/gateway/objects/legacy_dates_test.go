@@ -30,3 +30,14 @@ func TestWriteFollowsTheEncryptedFutureDateOfTheVersionThatItRead(t *testing.T) 
 		}
 	}
 }
+
+func TestDeletionReportsALaterSecondThanTheEncryptedFutureDate(t *testing.T) {
+	var transaction userdata.Transaction
+	transaction.Commit.Mutations = make([]storageapi.Mutation, 1)
+	var deleted userdata.Record
+	deleted.ModifiedMillis = 1_600_050
+	keepDeletedDate(&transaction, &deleted, time.UnixMilli(1_000_000), wire.ClusterVersion5)
+	if actual := transaction.Commit.Mutations[0].Attributes.ReplacedMillis; actual/1000 <= deleted.ModifiedMillis/1000 {
+		t.Errorf("ReplacedMillis = %d, expected a later second than that of %d", actual, deleted.ModifiedMillis)
+	}
+}
