@@ -12,6 +12,8 @@
 
 We also missed that the wait had kept restore points off a mounted copy of the repository. In `TestRecoveryPointHoldsAfterACopyOfTheRepositoryWasMounted`, the original returned during a round, whose restore point then extended one that only the copy had. A round now looks for the previous restore point again just before it writes.
 
-**Test.** `TestRestorePointsContinueWithoutTheKeyArchive`. The full size was not run again.
+An independent tester of the fix then ran a rollback on such a copy. It exited with 0, and its undo point vanished with the copy. A rollback therefore still needs a restore point that has reached the archive.
+
+**Test.** `TestRestorePointsContinueWithoutTheKeyArchive`, `TestRollbackOnACopyOfTheRepositoryChangesNothing`. The full size was not run again.
 
 **Cost.** If such a restore point is damaged, users who signed up after it can get a lost span too.

@@ -50,7 +50,9 @@ func (r *jobRun) beginRollback(ctx context.Context, source *Manifest) error {
 // users, whom OmitIrreversible then leaves. Storage nodes of release 0.6.0 would not.
 func (r *jobRun) acceptsUndoPoint(point *Manifest, isOverdue bool) bool {
 	ranges := r.job.listSelectedRanges()
-	if !point.isLagging(ranges) {
+	if point.mayLackKeys() { // The key archive also fails while a copy of the repository is mounted, with which point would vanish.
+		return false
+	} else if !point.isLagging(ranges) {
 		return true
 	}
 	return isOverdue && r.Cluster.GetClusterVersion() >= wire.ClusterVersion6 &&

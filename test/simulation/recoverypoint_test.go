@@ -127,6 +127,20 @@ func TestRecoveryPointHoldsAfterACopyOfTheRepositoryWasMounted(t *testing.T) {
 	})
 }
 
+func TestRollbackOnACopyOfTheRepositoryChangesNothing(t *testing.T) {
+	simulateContinuousBackup(t, func(u *archivedUsers, path string) {
+		sourceID, mountOriginal := u.waitForRestorePoint(), u.mountCopy(path)
+		testutil.RequireValue(u.admin.CreateUsers(u.t.Context(), "unarchived"))
+		u.writePhotos("0")
+		job, err := u.admin.RunBackupJob(u.t.Context(), client.BackupRequest{Operation: client.BackupRestore, BackupID: sourceID, All: true, Rollback: true}, nil)
+		if err == nil || job.Result.UndoID != "" {
+			u.t.Errorf("rollback = %+v, %v, expected a failure without an undo point", job, err)
+		}
+		mountOriginal()
+		u.requireContents("after the refused rollback", u.contents)
+	})
+}
+
 func TestBackupThatBeganOnACopyOfTheRepositoryIsIntactOrFails(t *testing.T) {
 	simulateContinuousBackup(t, func(u *archivedUsers, path string) {
 		ctx := u.t.Context()
