@@ -360,3 +360,19 @@ func TestBlobOfABaseWithoutAManifestSurvivesAPrune(t *testing.T) {
 	m.setItem(saved.Kind, photo, saved.Record)
 	m.checkBackup(m.addPoint())
 }
+
+func TestRollupKeepsTheCopyOfARecordThatWasDamagedAfterItsDelta(t *testing.T) {
+	m := newPointModel(t, 1, 1)
+	photo, note := recordName{m.users[0], formatKey(1, 0)}, recordName{m.users[0], formatKey(2, 0)}
+	m.createBase()
+	m.putRecord(photo, 10, 1)
+	for m.addPoint(); len(m.dueRollups) == 0; m.addPoint() {
+		m.putRecord(note, 10)
+	}
+	m.damagedRecords[photo], m.damagedRecords[note] = true, true
+	m.writeRollups()
+	m.putRecord(recordName{m.users[0], formatKey(3, 0)}, 10)
+	m.addPoint()
+	m.prunePoints(1)
+	m.checkBackup(m.points[0])
+}

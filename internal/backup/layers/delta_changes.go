@@ -40,6 +40,10 @@ type changeSet struct {
 	omittedUsers        map[wire.StorageID]bool
 	deferred            []deferredUser
 	deferredObjectCount int64
+	// copies reads the chain from the first damaged record of a rollup on. copiedItems are its records at copiedAddress.
+	copies        *itemCursor
+	copiedAddress ObjectAddress
+	copiedItems   []item
 }
 
 // changedRange is a view of the changes of users after sinceIndex.
@@ -83,6 +87,11 @@ func (s *changeSet) visitRanges(visit func(changes export.View, users wire.Range
 
 func (s *changeSet) writeLayer(ctx context.Context) (*delta, error) {
 	s.divideRange()
+	defer func() {
+		if s.copies != nil {
+			s.copies.close()
+		}
+	}()
 	if err := s.copyBlobs(ctx); err != nil {
 		return nil, err
 	}
@@ -99,6 +108,11 @@ func (s *changeSet) writeLayer(ctx context.Context) (*delta, error) {
 		}
 		return changes.VisitItems(ctx, users, isSelected, func(source *export.Item, isDamaged bool) error {
 			next := s.convertItem(source, isDamaged)
+			if isDamaged && s.isRollup {
+				if err := s.reuseIntactCopy(ctx, &next); err != nil {
+					return err
+				}
+			}
 			if next.isLost {
 				if s.recordOmission(source); s.isRetry(source.User, source.Record.Revision, sinceIndex) {
 					return nil
@@ -124,6 +138,30 @@ func (s *changeSet) writeLayer(ctx context.Context) (*delta, error) {
 	}
 	added.Layer = Layer{Records: records.segments, Catalog: catalog.segments}
 	return added, err
+}
+
+// reuseIntactCopy replaces lost with the chain's copy of the same revision, if a delta that the rollup replaces has one.
+func (s *changeSet) reuseIntactCopy(ctx context.Context, lost *item) error {
+	address := lost.getAddress()
+	if s.copies == nil {
+		s.copies = newItemCursor(s.reader.mergeRecords(ctx, s.chain.buildIndex(), wire.Range{Start: lost.User, End: s.chain.entry.Range.End}))
+	}
+	if address != s.copiedAddress {
+		s.copiedAddress, s.copiedItems = address, nil
+		err := s.copies.visitSpan(address, address, func(stored *item) error {
+			s.copiedItems = append(s.copiedItems, *stored)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, stored := range s.copiedItems {
+		if !stored.isLost && stored.Record.Revision == lost.Record.Revision && slices.Equal(stored.Record.Key, lost.Record.Key) {
+			*lost = stored
+		}
+	}
+	return nil
 }
 
 func (s *changeSet) convertItem(source *export.Item, isDamaged bool) item {
