@@ -142,7 +142,7 @@ func startRun(t *testing.T, executable string, seed uint64, steps []step) *run {
 	r.gateways = []harness.S3Client{r.newS3Client(0, r.adminKey), r.newS3Client(1, r.adminKey)}
 	r.runCLI(0, "policy --backup-interval 0 --repair-delay 5s --yes")
 	if supportsCommand(executable, "policy --continuous-backup") { // It would add backups that the model lacks, so only its own steps enable it.
-		r.runCLI(0, "policy --continuous-backup 0")
+		r.stopInitialRounds()
 	}
 	// From 01:00, only the step that passes days reaches a midnight.
 	r.clock.AdvanceTime(time.Until(roundUpToMidnight(time.Now()).Add(time.Hour)))

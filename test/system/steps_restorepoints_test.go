@@ -38,6 +38,23 @@ var restorePointSteps = []step{
 		}},
 }
 
+// stopInitialRounds turns the continuous backup off once no round is running. One that outlasted the change would
+// copy the first photos, which a later backup then has even if the cluster has lost them.
+func (r *run) stopInitialRounds() {
+	const defaultPeriod, maxRoundDuration = 15 * time.Second, 30 * time.Second
+	r.runCLI(0, "policy --continuous-backup 1h")
+	changedAt := time.Now()
+	harness.WaitUntil(r.t, "the last round has ended", func() error {
+		status := parseJSON[client.ClusterStatus](r, r.tryCLI("status --json").Stdout).Backup.Continuous
+		// No round can have begun between a recent one and the change.
+		if status != nil && status.Error == "" && changedAt.Sub(status.RecoveryPoint) < defaultPeriod || time.Since(changedAt) > maxRoundDuration {
+			return nil
+		}
+		return fmt.Errorf("continuous backup = %+v", status)
+	})
+	r.runCLI(0, "policy --continuous-backup 0")
+}
+
 // createRestorePoint returns one that has some requests more than a new backup.
 func (r *run) createRestorePoint() backup {
 	r.createBackup("backup create", r.isBlobUnlocated)
