@@ -15,6 +15,7 @@ or another partition's flood on the same disk. At full size a queue has only 36 
 - A window grows while over a quarter of its requests take under 45 ms, up to 250 ms of work. A pause raises the mean latency, but only a queue raises the lower quartile.
 - An empty queue whose requests are mostly that quick has no backlog, however often the resource pauses.
 - A window is at least 4, and at least 16 while one user floods another partition. Until an overload it also holds the queue's usual rate.
+- In a flooded queue, the other users may wait 500 ms instead of 80, since only a pause makes them wait.
 - The allowed wait doubles after a drain, where it rose by 30 ms.
 - The demand during a trial no longer includes what waited before it.
 
@@ -33,7 +34,7 @@ Each process was stopped on its own, for 100 to 300 ms at a time. Whether the la
 
 **Cost.** A resource with pauses may hold 250 ms of work. At twice the capacity, the model's throughput and p99 are about as before: over 36 runs, the worst p99 rose from 259 to 380 ms.
 
-**Tests.** `TestOverloadEndsDespitePausesOfHalfOfTheTime`, `TestSmallQueuesWithRandomArrivalsAndPausesRefuseAlmostNothing` and `TestFloodCausesNoRefusalInOtherQueuesOfItsDisk`.
+**Tests.** `TestOverloadEndsDespitePausesOfHalfOfTheTime`, `TestSmallQueuesWithRandomArrivalsAndPausesRefuseAlmostNothing`, `TestPauseDuringAFloodCausesNoRefusalOfOthers` and `TestFloodCausesNoRefusalInOtherQueuesOfItsDisk`.
 
 | Wrong guess | Evidence |
 |---|---|

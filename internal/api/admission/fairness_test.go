@@ -75,6 +75,20 @@ func TestFloodCausesNoRefusalInOtherQueuesOfItsDisk(t *testing.T) {
 	}
 }
 
+// The others wait only for the next completion, so refusing them in a pause would shed none of the excess.
+func TestPauseDuringAFloodCausesNoRefusalOfOthers(t *testing.T) {
+	const capacity = 1
+	model := newLoadModel(1, 0)
+	ordinary := model.clients[0]
+	model.clients = append(model.clients, &modelClient{queue: ordinary.queue, weight: 49, ownerCost: new(atomic.Int32)})
+	if model.runLoad(6*time.Second, 2*capacity, capacity); !model.isOverloaded() {
+		t.Fatal("isOverloaded = false at twice the capacity")
+	}
+	if model.runCycles(10*time.Second, 2*capacity, pauseCycle{150 * time.Millisecond, 980 * time.Millisecond, capacity}); ordinary.refusedCount > 0 {
+		t.Errorf("refused %d requests of other owners, expected none", ordinary.refusedCount)
+	}
+}
+
 // In a pause, the owner with most requests reaches its share before the queue is full.
 func TestOverloadEndsForAPopularOwnerDespitePauses(t *testing.T) {
 	const offeredRate = 50

@@ -336,6 +336,9 @@ func (q *Queue) refuseOverdueLocked(now time.Duration) {
 			timeout = 0
 		case q.holdsRetryLoopLocked(list):
 			timeout = MaxAllowedWait + sampleInterval/2
+		case list == &q.ordinary && list.maxCost > 0 && q.floodedAt.isRecent(q.createdAt.Add(now)):
+			// These requests precede the flood, so only a pause of the resource makes them wait.
+			timeout = MaxAllowedWait + sampleInterval/2
 		case list.maxCost > 0:
 			timeout = q.shedder.allowedWait + sampleInterval/2 // maxCost normally suffices.
 		}
