@@ -526,6 +526,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [RESTORE-100: a prune deleted a video that the newest restore point needed](RESTORE-100-prune-deletes-blob-of-rebase.md)
 - [RESTORE-101: with a long period of restore points, `latest` chose a partial backup](RESTORE-101-latest-with-a-long-period.md)
 - [RESTORE-102: one rolled-back replica undid a finished restore](RESTORE-102-rollback-undoes-a-restore.md)
+- [RESTORE-103: a rollup dropped the only intact copy of a record](RESTORE-103-rollup-drops-intact-copy.md)
 - [STATUS-1: `status` and `safe-to-stop` counted a replica that was cut off from its peers](STATUS-1-isolated-replica.md)
 - [STATUS-2: `safe-to-stop` counted an unreachable blob node, a hung blob disk and a stopping gateway](STATUS-2-unverified-disks-and-gateways.md)
 - [STATUS-3: one stopped key node silenced the alert for a stolen erase key](STATUS-3-erasure-rate-alert.md)

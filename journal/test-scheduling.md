@@ -67,3 +67,21 @@ linters about 2,500. So 12 minutes would need less work, not a better order.
   The test now fills them again, and passed those 30 runs. Before, 1 of 14 had not ended after 50 s, where the others took 36.
 
 None of these runs was green, and the last two did not have the machine to themselves, so the time on 32 idle cores is unknown. The runner passed five packages on two cores.
+
+## Eight cores
+
+CI now has 8 cores and 90 minutes. Two partial runs shared such a machine with other work, at a load average of 100 to 180.
+
+- **The reservations left most cores idle.** `test/faults` reserved 2.5 cores for each test and used 0.7, so its 38 clusters took 30 minutes, three at a time. `test/backup` reserved 0.75 and used 0.2. Most reservations of real clusters are now a third to a half smaller. No test's limits, timing, workload or seed changed.
+- **The simulation's race run left CI,** for `make simulate-race`. It needs 6,050 CPU seconds, or 4.4 minutes on 32 cores. An independent reader judged that less strict: a race that only a whole cluster shows no longer fails CI.
+- **A package may wait and run for 80 minutes,** instead of 60.
+- **A skip for a missing program, mount or loop device now fails CI.** Skips for a shallow clone, huge pages, an immutable flag or a second filesystem remain, as do the long cases.
+
+Under that load, `test/faults` passed. Four other tests failed once:
+
+| Test | Cause |
+|---|---|
+| `TestWriteFollowsTheFutureDateOfADeletedLegacyVersion` | The product: [OBJECT-111](OBJECT-111-deleted-future-date-at-the-bound.md) |
+| `TestClusterMatchesModel/seed=57` | The test: the cluster's first round outlasted its `policy --continuous-backup 0`. It now waits for that round. |
+| `TestHAProxyReturnsBucketsGradually` | The health checks of both gateways timed out after 540 ms, so both were in their slow start. Unchanged. |
+| `TestRestoreOfLostRecordsAdoptsSurvivingChunks` | The restore read 2.2 times the notes' bytes, against a limit of 2. A slow node handed over meanwhile, so tasks were probably repeated. Unchanged. |
