@@ -23,6 +23,8 @@ type user struct {
 	id string
 	// existed is false for an ID that only erasure requests have named.
 	existed, isErased, isHeld, wasCancelled bool
+	// releaseCount counts the ends of the user's holds.
+	releaseCount int
 	// cancelledKeyIDs have had a request cancelled.
 	cancelledKeyIDs []string
 	// requests holds the waiting erasure requests by access key ID.
@@ -85,6 +87,8 @@ type backup struct {
 	incarnationNumber int
 	// historyNumber is that of the model when the backup was made.
 	historyNumber int
+	// releaseCounts holds the user.releaseCount then, by user ID.
+	releaseCounts map[string]int
 	// gaps says, by user ID, whether the backup lacks a record or a write. isAmbiguous means that it depends
 	// on unreclaimed versions whether it has the previous copy of some user.
 	gaps        map[string]outcome
@@ -275,6 +279,10 @@ func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expecte
 	}
 	created := backup{incarnationNumber: m.incarnation.number, buckets: map[string]*bucket{}, blobs: map[int]bool{}, omissions: map[string]outcome{}}
 	created.historyNumber, created.gaps = m.historyNumber, map[string]outcome{}
+	created.releaseCounts = map[string]int{}
+	for _, u := range m.users {
+		created.releaseCounts[u.id] = u.releaseCount
+	}
 	isOmitted := func(v version) bool {
 		return (isUnreadable(v) || isUnavailable(v)) && !previous.blobs[v.getBlobNumber()]
 	}
@@ -286,7 +294,7 @@ func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expecte
 		}
 		expected, created.gaps[u.id] = max(expected, deferral), u.getOmissionOutcome(isOmitted)
 		if deferral == mustFail && previousGaps == mustSucceed {
-			created.buckets[u.id] = previous.getBucket(u).clone()
+			created.buckets[u.id], created.releaseCounts[u.id] = previous.getBucket(u).clone(), previous.releaseCounts[u.id]
 			for _, v := range created.buckets[u.id].listBlobs() {
 				created.blobs[v.getBlobNumber()] = true
 			}
@@ -387,9 +395,9 @@ func (m *model) restoreHeldVersions(u *user, source backup, versions []version) 
 		case source.historyNumber != m.historyNumber:
 			u.heldVersions = append(u.heldVersions, v)
 		case source.incarnationNumber == m.incarnation.number:
-		case filled.id != "" && source.id > filled.id && !wasFilled && !m.incarnation.hasMerged:
+		case source.releaseCounts[u.id] == u.releaseCount, filled.id != "" && source.id > filled.id && !wasFilled && !m.incarnation.hasMerged:
 			u.heldVersions = append(u.heldVersions, v)
-		default: // Only positions in logs tell whether the partition has had those writes.
+		default: // Its hold was released, and only positions in logs tell whether the partition has had the writes of source.
 			u.unreclaimed = append(u.unreclaimed, v)
 		}
 	}

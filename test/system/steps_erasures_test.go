@@ -217,7 +217,7 @@ func releaseHold(r *run) {
 		r.t.Fatal("a hold that was signed before the release succeeded after it")
 	}
 	sendCopy()
-	u.isHeld = false
+	u.isHeld, u.releaseCount = false, u.releaseCount+1
 	r.eventCounts["hold_released"]++
 }
 
