@@ -17,3 +17,17 @@ scripts/measure-request-cost.sh --workload app --rate 80000 --warmup 9s --durati
 
 The fixes cost about 2% of CPU against the two quiet runs. Runs of 30 s say nothing about the p99 over ten minutes, and the script turns the continuous backup off.
 Not measured: HAProxy's new counters, and the read of all erased users after an election without a voter ([DISK-41](DISK-41-lost-hold.md)).
+
+## The later fixes
+
+c7334c54 against 0.6.0, in the same way:
+
+| Measure | 0.6.0 | With the fixes |
+|---|---|---|
+| Write p99, ms | 59†; 20; 17 | 37†; **70; 188** |
+| CPU for each request, µs | 241†; 230; 226 | 240†; 231; 238 |
+| Of that in key nodes, µs | 25†; 25; 24 | **33†; 31; 33** |
+
+The key nodes use a third more CPU, and the p99 was worse in both quiet pairs. In a second comparison, 0b0fb93a had 25†, 23 and 30 µs in key nodes, the last in a run in which every role needed 15 to 30% more, and a p99 of 180†, 16 and 23 ms.
+The next commit is the probable cause: it [builds the user index](K29-changed-users-at-scale.md) in the background, which takes about 50 s for a million users and so overlaps these runs. That was not isolated.
+For 40 million users it takes over half an hour, so it would overlap [the run at full size](full-size-plan-0.7.0.md).

@@ -57,9 +57,9 @@ if ! has_programs promtool; then
   rm -r "$package_directory"
 fi
 
-if ! has_programs chromium s3fs; then
+if ! has_programs chromium s3fs mkfs.btrfs; then
   "${run_as_root[@]}" apt-get update
-  "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends chromium s3fs
+  "${run_as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends chromium s3fs btrfs-progs
 fi
 
 # Debian installs it in /usr/sbin, which only root has on PATH. Its default configuration has no listener.
