@@ -85,3 +85,8 @@ Under that load, `test/faults` passed. Four other tests failed once:
 | `TestClusterMatchesModel/seed=57` | The test: the cluster's first round outlasted its `policy --continuous-backup 0`. It now waits for that round. |
 | `TestHAProxyReturnsBucketsGradually` | The health checks of both gateways timed out after 540 ms, so both were in their slow start. Unchanged. |
 | `TestRestoreOfLostRecordsAdoptsSurvivingChunks` | The restore read 2.2 times the notes' bytes, against a limit of 2. A slow node handed over meanwhile, so tasks were probably repeated. Unchanged. |
+
+Alone on that machine, with a partly warm build cache, `.ci/run` took 50 minutes and 18,300 CPU seconds on c7334c54. Two of 267 packages failed:
+
+- **`TestDeletionFreesSpaceOnBtrfs` had been skipped wherever `mkfs.btrfs` was missing.** CI now installs it, and the test passes.
+- **`TestWaitForTheOnlyCopyOfAnEntryInAGapHasNoTimeout` waited in vain for a replica to start,** in 16 of 400 runs. The test was wrong. If the replica has stored that the erased entry is committed, it rightly waits for a repair instead. The test now accepts that state, still requires that no leader is elected, and passed 500 runs.

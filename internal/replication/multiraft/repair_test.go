@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/replication/multiraft/raftlog"
 	"github.com/harbornote/shredstore/internal/replication/multiraft/statemachine/machinetest"
 	"github.com/harbornote/shredstore/internal/replication/wal"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
@@ -248,12 +249,21 @@ func TestWaitForTheOnlyCopyOfAnEntryInAGapHasNoTimeout(t *testing.T) {
 		c.crashNode(lagging)
 		testutil.RequireValue(holder.getGroup().ProposeAndWait(t.Context(), formatRepairedCommand(100)))
 		c.history = holder.machines[testGroup].GetHistory()
+		var entryIndex uint64
+		holder.host.inspectLog(testGroup, func(log *raftlog.Log) { entryIndex = log.GetLastIndex() })
 		time.Sleep(time.Second)
 		c.crashNode(damaged)
 		c.crashNode(holder)
 		c.eraseCommands(damaged, 100)
 		for range 2 { // The second start follows the retirement of the gap.
-			c.restartNodes(others...)
+			c.restartNodes(lagging)
+			c.reopenHost(damaged)
+			// If the replica has stored that the entry is committed, it does not even start.
+			testutil.WaitUntil(t, testTimeout, "the damaged replica runs, or waits for a committed entry", func() bool {
+				isSettled := c.startGroups(damaged)
+				damaged.host.inspectLog(testGroup, func(log *raftlog.Log) { isSettled = isSettled || log.HardState.Commit >= entryIndex })
+				return isSettled
+			})
 			time.Sleep(11 * time.Minute)
 			if lagging.getGroup().GetStatus().Leader != 0 {
 				t.Fatal("a leader was elected without the only copy of an entry")
