@@ -89,4 +89,4 @@ Under that load, `test/faults` passed. Four other tests failed once:
 Alone on that machine, with a partly warm build cache, `.ci/run` took 50 minutes and 18,300 CPU seconds on c7334c54. Two of 267 packages failed:
 
 - **`TestDeletionFreesSpaceOnBtrfs` had been skipped wherever `mkfs.btrfs` was missing.** CI now installs it, and the test passes.
-- **`TestWaitForTheOnlyCopyOfAnEntryInAGapHasNoTimeout` waited in vain for a replica to start,** in 16 of 400 runs. The test was wrong. If the replica has stored that the erased entry is committed, it rightly waits for a repair instead. The test now accepts that state, still requires that no leader is elected, and passed 500 runs.
+- **`TestWaitForTheOnlyCopyOfAnEntryInAGapHasNoTimeout` waited in vain for a replica to start,** in 16 of 400 runs. The test was wrong. If the replica has stored that the erased entry is committed, it rightly waits for a repair instead. The test now requires exactly that state then, and still that no leader is elected. A first version accepted too much, as an independent reader found.

@@ -259,12 +259,13 @@ func TestWaitForTheOnlyCopyOfAnEntryInAGapHasNoTimeout(t *testing.T) {
 			c.restartNodes(lagging)
 			c.reopenHost(damaged)
 			// If the replica has stored that the entry is committed, it does not even start.
-			testutil.WaitUntil(t, testTimeout, "the damaged replica runs, or waits for a committed entry", func() bool {
-				isSettled := c.startGroups(damaged)
-				damaged.host.inspectLog(testGroup, func(log *raftlog.Log) { isSettled = isSettled || log.HardState.Commit >= entryIndex })
-				return isSettled
-			})
+			var isCommitStored bool
+			damaged.host.inspectLog(testGroup, func(log *raftlog.Log) { isCommitStored = log.HardState.Commit >= entryIndex })
+			testutil.WaitUntil(t, testTimeout, "the damaged replica runs", func() bool { return c.startGroups(damaged) || isCommitStored })
 			time.Sleep(11 * time.Minute)
+			if isRunning := c.startGroups(damaged); isRunning == isCommitStored || damaged.host.Err() != nil {
+				t.Fatalf("isRunning = %t and Err() = %v with isCommitStored = %t", isRunning, damaged.host.Err(), isCommitStored)
+			}
 			if lagging.getGroup().GetStatus().Leader != 0 {
 				t.Fatal("a leader was elected without the only copy of an entry")
 			}
