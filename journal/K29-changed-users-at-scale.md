@@ -7,7 +7,17 @@
 | With 40 million users, the first request would get 503 for about 9 minutes. | Only a request built the user index. | From 200,000 users on, the key leader extends it by itself, by at most about 20,000 users a second. | `TestLargeClusterBuildsItsUserIndexUnasked` |
 | With 50 scattered unavailable partitions, a worker got the same users again and again, and never the others. | A cursor has 28 ranges. Joining them lowered their marks, so the pass took them for unfinished. | Such a cursor also holds the pass's mark and the storage ID that it has reached. | `TestPassesContinueWhileManyScatteredPartitionsAreUnavailable` |
 
-**Cost.** A large cluster without workers now stores about 21 bytes a user in the key service. That was not run at full size. After an upgrade, a request can still get 503 until the index has caught up.
+**Cost.** A cluster without workers now stores about 21 bytes a user in the key service. That was not run at full size. After an upgrade, a request can still get 503 until the index has caught up.
 A gateway of 0.6.0 refuses a cursor of the new form, which exists only while that many partitions are unavailable.
 
 **Not changed.** One worker gets about 70,000 users a second. If more change, its passes grow longer until enough changes coalesce, and it misses none. Dividing the feed among workers would be a new interface.
+
+## The background build cost a quarter more CPU
+
+**Found by** [the comparison with 0.6.0](cost-of-the-fixes-0.7.0.md). **Cause:** the leader recovered each storage ID from the listing, by unwrapping the user's key and its nodes and
+decrypting her entry, and each replica asked Pebble whether she was erased. In profiles that took about 7 µs a user on the leader and 2.4 µs on each replica.
+
+**Fix.** From cluster version 6 on, `CreateUsers` carries the storage IDs, which the leader has at hand, so no backlog forms. `Control.IndexedSuffixStart` is where those creations began.
+It changes once, so that a creation does not rewrite the control record. `TestCreationIndexesItsUsers` and `TestIndexStepsCoverOnlyCreationsWithoutEntries` cover it.
+
+An upgraded cluster still indexes its earlier users in the background, once and at that cost.

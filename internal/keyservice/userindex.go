@@ -18,21 +18,21 @@ const userIndexTimeout = 5 * time.Second
 const (
 	// From defaultMinIndexedUserCount users on, the leader builds the user index unasked. A smaller one takes less than userIndexTimeout.
 	defaultMinIndexedUserCount = 200_000
-	// It checks for new users after each userIndexIdleInterval, and pauses for userIndexStepInterval between two steps.
+	// It checks for unindexed users after each userIndexIdleInterval, and pauses for userIndexStepInterval between two steps.
 	userIndexIdleInterval, userIndexStepInterval = 5 * time.Second, 200 * time.Millisecond
 )
 
-// maintainUserIndex keeps the index of a large cluster nearly complete, so that no request waits long for it.
+// maintainUserIndex indexes the users that a large cluster created below wire.ClusterVersion6, so that no request waits long for them.
 func (t *term) maintainUserIndex() {
 	for delay := userIndexIdleInterval; wait.Sleep(t.ctx, delay) == nil; {
 		delay = userIndexIdleInterval
 		view := t.state.View()
 		isLarge := view.UserCount >= cmp.Or(t.minIndexedUserCount, defaultMinIndexedUserCount)
-		if !isLarge || view.Version < wire.ClusterVersion6 || view.IndexedChunkCount == view.ListingChunkCount || t.logic.CheckHistory() != nil {
+		if !isLarge || view.Version < wire.ClusterVersion6 || view.CountIndexedChunks() == view.ListingChunkCount || t.logic.CheckHistory() != nil {
 			continue
 		}
 		// One step covers many chunks. After an error, the next attempt or a request repeats it.
-		if t.proposeIndexSteps(view.IndexedChunkCount+1) == nil && t.state.View().IndexedChunkCount < view.ListingChunkCount {
+		if t.proposeIndexSteps(view.CountIndexedChunks()+1) == nil {
 			delay = userIndexStepInterval
 		}
 	}
@@ -50,7 +50,7 @@ func (c leaderCall) findUserIDs(storageIDs keyapi.StorageIDs) ([]string, error) 
 	view := c.state.View()
 	userIDs, err := c.unlocked.FindUserIDs(storageIDs)
 	isComplete := len(storageIDs) > 0 && len(userIDs) == len(storageIDs)
-	if err != nil || isComplete || view.IndexedChunkCount == view.ListingChunkCount {
+	if err != nil || isComplete || view.CountIndexedChunks() == view.ListingChunkCount {
 		return userIDs, err
 	}
 	if err := c.waitForUserIndex(view.ListingChunkCount); err != nil {
@@ -63,14 +63,14 @@ func (c leaderCall) findUserIDs(storageIDs keyapi.StorageIDs) ([]string, error) 
 func (c leaderCall) waitForUserIndex(chunkCount uint64) error {
 	timeout := time.NewTimer(userIndexTimeout)
 	defer timeout.Stop()
-	for c.state.View().IndexedChunkCount < chunkCount {
+	for c.state.View().CountIndexedChunks() < chunkCount {
 		select {
 		case result := <-c.extendUserIndex(chunkCount):
 			if result.Err != nil {
 				return result.Err
 			}
 		case <-timeout.C:
-			percentage := 100 * c.state.View().IndexedChunkCount / chunkCount
+			percentage := 100 * c.state.View().CountIndexedChunks() / chunkCount
 			return fmt.Errorf("the user index is %d%% built, and until it is complete the feed is %w", percentage, wire.ErrUnavailable)
 		case <-c.ctx.Done():
 			return c.ctx.Err()
@@ -98,7 +98,7 @@ func (t *term) proposeIndexSteps(chunkCount uint64) error {
 	if version := t.state.View().Version; version < wire.ClusterVersion5 {
 		return fmt.Errorf("the key service is at cluster version %d, so the user index is %w", version, wire.ErrUnavailable)
 	}
-	for t.state.View().IndexedChunkCount < chunkCount {
+	for t.state.View().CountIndexedChunks() < chunkCount {
 		step, err := t.unlocked.BuildIndexStep()
 		if err != nil || step == nil {
 			return err

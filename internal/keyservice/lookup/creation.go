@@ -44,15 +44,36 @@ func (u *Unlocked) BuildCreation(userIDs []string, subjects []wire.Subject, now 
 			candidates = append(candidates, subject)
 		}
 	}
+	storageIDs := make([]wire.StorageID, len(subjects))
 	update, err := u.keyring.BuildObservedInsert(candidates, func(subject wire.Subject, key keymem.UserKey) {
 		index := creation.firstIndexes[subject]
-		creation.listingEntries[index] = encodeListingEntry(subject, key, userIDs[index])
+		creation.listingEntries[index], storageIDs[index] = encodeListingEntry(subject, key, userIDs[index]), key.StorageID()
 	}, predecessors...)
 	if err == nil && len(update.Users) > 0 {
 		entries := slices.DeleteFunc(slices.Clone(creation.listingEntries), func(entry []byte) bool { return entry == nil })
 		creation.Command = &state.CreateUsers{Update: update, ListingChunks: encodeListingChunks(entries, now)}
+		if u.state.View().Version >= wire.ClusterVersion6 {
+			creation.Command.IndexEntries = creation.buildIndexEntries(storageIDs)
+		}
 	}
 	return creation, err
+}
+
+// buildIndexEntries returns state.CreateUsers.IndexEntries. storageIDs is indexed like c.listingEntries.
+func (c *Creation) buildIndexEntries(storageIDs []wire.StorageID) []state.IndexedUser {
+	positions, entryCount := make([]uint64, len(c.listingEntries)), uint64(0)
+	for index, entry := range c.listingEntries {
+		if entry != nil {
+			positions[index] = entryCount
+			entryCount++
+		}
+	}
+	entries := make([]state.IndexedUser, 0, entryCount)
+	for _, user := range c.Command.Update.Users {
+		index := c.firstIndexes[user.Subject]
+		entries = append(entries, state.IndexedUser{StorageID: storageIDs[index], ListingPosition: positions[index]})
+	}
+	return entries
 }
 
 // ListStates returns the outcome for each user, given the value of the applied

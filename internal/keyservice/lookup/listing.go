@@ -8,13 +8,14 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/keyservice/state"
 )
 
 // The user listing is a sequence of chunks: a creation time, then entries. An
 // entry is a prefix of the subject and the user ID encrypted under the user's
 // own key, so that it is erased with that key.
 const (
-	listingChunkEntryCount = 256
+	listingChunkEntryCount = state.ListingChunkEntryCount
 	listingSubjectBytes    = 6
 	// maxListingScanCount bounds the entries, live or not, that one page reads.
 	maxListingScanCount = 4 * keyapi.MaxBatchUserCount

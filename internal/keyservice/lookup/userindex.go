@@ -14,13 +14,13 @@ const maxIndexStepEntries = 4096
 
 // BuildIndexStep returns the command that extends the user index, or nil if that covers the whole listing.
 func (u *Unlocked) BuildIndexStep() (*state.IndexUsers, error) {
-	view := u.state.View()
-	if view.IndexedChunkCount == view.ListingChunkCount {
+	firstChunk, endChunk := u.state.View().GetUnindexedChunks()
+	if firstChunk == endChunk {
 		return nil, nil
 	}
-	step := &state.IndexUsers{FirstChunk: view.IndexedChunkCount, EndChunk: view.IndexedChunkCount}
+	step := &state.IndexUsers{FirstChunk: firstChunk, EndChunk: firstChunk}
 	var users []keyapi.ListedUser
-	for entryCount := 0; entryCount < maxIndexStepEntries && step.EndChunk < view.ListingChunkCount; step.EndChunk++ {
+	for entryCount := 0; entryCount < maxIndexStepEntries && step.EndChunk < endChunk; step.EndChunk++ {
 		entries, createdAt, err := u.readListingChunk(step.EndChunk)
 		for index := 0; index < len(entries) && err == nil; index++ {
 			if users, err = u.appendListedUser(users[:0], entries[index], step.EndChunk, createdAt); len(users) > 0 {

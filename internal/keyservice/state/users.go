@@ -7,12 +7,18 @@ import (
 	"github.com/harbornote/shredstore/internal/crypto/keytree"
 )
 
+// ListingChunkEntryCount is the number of positions in one chunk of the listing.
+const ListingChunkEntryCount = 256
+
 // CreateUsers inserts user keys. Its value is the []wire.Subject that it left
 // out because their erasure is scheduled, or started after the leader built the update.
 type CreateUsers struct {
 	Update *keytree.Update
 	// ListingChunks hold the encrypted IDs of the users. They are stored as they are.
 	ListingChunks [][]byte
+	// IndexEntries is empty, or has the entry of each of Update.Users, with a position
+	// relative to the first of ListingChunks. It needs wire.ClusterVersion6.
+	IndexEntries []IndexedUser
 }
 
 func (c *CreateUsers) appendTo(buffer []byte) []byte {
@@ -20,7 +26,10 @@ func (c *CreateUsers) appendTo(buffer []byte) []byte {
 	for _, chunk := range c.ListingChunks {
 		buffer = wire.AppendBytes(buffer, chunk)
 	}
-	return c.Update.AppendTo(buffer)
+	if buffer = c.Update.AppendTo(buffer); len(c.IndexEntries) == 0 {
+		return buffer
+	}
+	return appendIndexedUsers(buffer, c.IndexEntries)
 }
 
 func (c *CreateUsers) decodeFrom(decoder *wire.Decoder) (err error) {
@@ -28,17 +37,26 @@ func (c *CreateUsers) decodeFrom(decoder *wire.Decoder) (err error) {
 	for index := range c.ListingChunks {
 		c.ListingChunks[index] = decoder.Bytes()
 	}
-	c.Update, err = keytree.DecodeUpdate(decoder)
-	return err
+	if c.Update, err = keytree.DecodeUpdate(decoder); err != nil || decoder.Remaining() == 0 {
+		return err
+	}
+	c.IndexEntries = decodeIndexedUsers(decoder)
+	return decoder.Err()
 }
 
 func (c *CreateUsers) apply(tx *transaction) (_ any, err error) {
 	if c.Update.IsRotation() {
 		return nil, fmt.Errorf("user creation replaces the root: %w", wire.ErrInvalid)
 	}
+	isIndexed := len(c.IndexEntries) > 0
+	if isIndexed && len(c.IndexEntries) != len(c.Update.Users) {
+		return nil, fmt.Errorf("user creation has %d index entries for %d users: %w", len(c.IndexEntries), len(c.Update.Users), wire.ErrInvalid)
+	}
+	tx.reserveRecords(len(c.IndexEntries) + len(c.ListingChunks))
+	firstPosition := tx.next.ListingChunkCount * ListingChunkEntryCount
 	var erased []wire.Subject
 	remaining := c.Update.Users[:0]
-	for _, user := range c.Update.Users {
+	for index, user := range c.Update.Users {
 		switch isBlocked, err := tx.isCreationBlocked(user.Subject); {
 		case err != nil:
 			return nil, err
@@ -46,6 +64,9 @@ func (c *CreateUsers) apply(tx *transaction) (_ any, err error) {
 			erased = append(erased, user.Subject)
 		default:
 			remaining = append(remaining, user)
+			if isIndexed {
+				tx.addIndexedUser(c.IndexEntries[index].StorageID, firstPosition+c.IndexEntries[index].ListingPosition)
+			}
 		}
 	}
 	c.Update.Users = remaining
@@ -53,6 +74,7 @@ func (c *CreateUsers) apply(tx *transaction) (_ any, err error) {
 		return nil, err
 	}
 	tx.next.UserCount += uint64(len(remaining))
+	tx.updateIndexedSuffix(isIndexed)
 	for _, chunk := range c.ListingChunks {
 		tx.setRecord(encodeIndexKey(listingPrefix, tx.next.ListingChunkCount), chunk)
 		tx.next.ListingChunkCount++

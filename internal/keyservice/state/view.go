@@ -53,8 +53,11 @@ type Control struct {
 	Version wire.ClusterVersion `json:"version,omitempty"`
 	// UpgradeChunkCount is View.ListingChunkCount when Version reached wire.ClusterVersion5, or nil. It is never modified in place.
 	UpgradeChunkCount *uint64 `json:"upgrade_chunk_count,omitempty"`
-	// IndexedChunkCount is the number of listing chunks that the user index covers. It needs wire.ClusterVersion5.
+	// IndexedChunkCount is the start of View.GetUnindexedChunks. It needs wire.ClusterVersion5.
 	IndexedChunkCount uint64 `json:"indexed_chunk_count,omitempty"`
+	// IndexedSuffixStart is the listing chunk from which every CreateUsers has indexed its own users, or nil.
+	// It needs wire.ClusterVersion6, and is never modified in place.
+	IndexedSuffixStart *uint64 `json:"indexed_suffix_start,omitempty"`
 	// Incarnation is 1 after genesis and increases with each recovery.
 	Incarnation uint64           `json:"incarnation"`
 	Epoch       uint64           `json:"epoch"`
