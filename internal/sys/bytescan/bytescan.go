@@ -13,40 +13,47 @@ const (
 	highBits  = 0x8080808080808080
 )
 
-// matchBelow is zero unless a byte of word is below limit, which is at most 0x80.
-func matchBelow(word, limit uint64) uint64 { return (word - lowBits*limit) &^ word & highBits }
+// matchBelow has no bit of highBits unless a byte of word is below limit, which is at most 0x80.
+func matchBelow(word, limit uint64) uint64 { return (word - lowBits*limit) &^ word }
 
-// matchByte is zero unless a byte of word equals character.
+// matchByte has no bit of highBits unless a byte of word equals character.
 func matchByte(word, character uint64) uint64 { return matchBelow(word^lowBits*character, 1) }
 
-// readWord returns the bytes of text from offset on. At the end of text, it repeats earlier bytes.
-func readWord(text []byte, offset int) uint64 {
+// readLastWord returns the last bytes of text. It fills the word of a short text with a letter, which no class has.
+func readLastWord(text []byte) uint64 {
 	if len(text) >= wordBytes {
-		return binary.LittleEndian.Uint64(text[min(offset, len(text)-wordBytes):])
+		return binary.LittleEndian.Uint64(text[len(text)-wordBytes:])
 	}
-	word := lowBits * uint64(text[0])
+	word := uint64(lowBits * 'a')
 	for _, character := range text {
 		word = word<<8 | uint64(character)
 	}
 	return word
 }
 
+func matchControl(word uint64) uint64 { return matchBelow(word, ' ') | matchByte(word, 0x7f) }
+
+// matchMarkup tests two characters at once: < and > differ in one bit, and so do " and &.
+func matchMarkup(word uint64) uint64 {
+	return matchBelow(word, ' ') | matchByte(word|lowBits*('<'^'>'), '>') | matchByte(word|lowBits*('"'^'&'), '&')
+}
+
 // HasControl reports whether text has a byte below 0x20, or the byte 0x7f.
 func HasControl(text string) bool {
-	var matches uint64
-	for offset := 0; offset < len(text); offset += wordBytes {
-		word := readWord(wipe.AliasBytes(text), offset)
-		matches |= matchBelow(word, ' ') | matchByte(word, 0x7f)
+	rest := wipe.AliasBytes(text)
+	matches := matchControl(readLastWord(rest))
+	for ; len(rest) > wordBytes; rest = rest[wordBytes:] {
+		matches |= matchControl(binary.LittleEndian.Uint64(rest))
 	}
-	return matches != 0
+	return matches&highBits != 0
 }
 
 // HasMarkup reports whether text has a byte below 0x20, or one of < > & ".
 func HasMarkup(text string) bool {
-	var matches uint64
-	for offset := 0; offset < len(text); offset += wordBytes {
-		word := readWord(wipe.AliasBytes(text), offset)
-		matches |= matchBelow(word, ' ') | matchByte(word, '<') | matchByte(word, '>') | matchByte(word, '&') | matchByte(word, '"')
+	rest := wipe.AliasBytes(text)
+	matches := matchMarkup(readLastWord(rest))
+	for ; len(rest) > wordBytes; rest = rest[wordBytes:] {
+		matches |= matchMarkup(binary.LittleEndian.Uint64(rest))
 	}
-	return matches != 0
+	return matches&highBits != 0
 }

@@ -25,3 +25,10 @@ func TestEachByteIsClassifiedAtEachOffset(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkHasMarkup(b *testing.B) {
+	etag := strings.Repeat("0123456789abcdef", 2)
+	for b.Loop() {
+		HasMarkup(etag)
+	}
+}
