@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/crypto/envelope"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
+	"github.com/harbornote/shredstore/internal/sys/prefetch"
 	"github.com/harbornote/shredstore/internal/sys/wipe"
 )
 
@@ -55,6 +56,11 @@ func (a arena) appendEntry(entry *Entry) arena {
 	binary.LittleEndian.PutUint64(header[dueAtOffset:], uint64(entry.DueAt))
 	copy(header[orderOffset:], entry.Order[:])
 	return a
+}
+
+func (a arena) prefetchEntry(at address) {
+	const typicalEntryBytes = 128
+	prefetch.LoadPrefix(&a[at], typicalEntryBytes)
 }
 
 func (a arena) getNameLength(at address) int {

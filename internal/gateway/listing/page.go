@@ -114,10 +114,16 @@ func (w *window) collectPage(query *Query, page *Page) {
 	}
 }
 
+// prefetchDistance is how many entries collectRun requests ahead. Overwrites scatter them over the arena.
+const prefetchDistance = 12
+
 // collectRun adds entries to page up to the first common prefix, and returns the
 // cursor after that prefix, or nil if the page is complete.
 func (w *window) collectRun(query *Query, start Cursor, page *Page) *Cursor {
 	for index := w.findCursor(start); index < len(w.byName); index++ {
+		if index+prefetchDistance < len(w.byName) {
+			w.arena.prefetchEntry(w.byName[index+prefetchDistance])
+		}
 		at := w.byName[index]
 		name := w.arena.getName(at)
 		if !strings.HasPrefix(name, query.Prefix) {
