@@ -158,7 +158,15 @@ func (d *Decoder) Count(minElementBytes int) int {
 }
 
 // Bytes decodes the output of AppendBytes.
-func (d *Decoder) Bytes() []byte { return d.Next(d.Count(1)) }
+func (d *Decoder) Bytes() []byte {
+	// Most fields have a length of one byte, and then need no further call.
+	if rest := d.input[d.offset:]; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		d.offset += end
+		return rest[1:end:end]
+	}
+	return d.Next(d.Count(1))
+}
 
 // Text decodes the output of AppendString.
 func (d *Decoder) Text() string { return string(d.Bytes()) }
