@@ -261,7 +261,7 @@ func (x *exchange) releaseResources() {
 func (x *exchange) writeError(err error) {
 	failure := model.ClassifyError(err)
 	clear(x.response.Body)
-	x.response.Body, x.response.ContentLength = x.response.Body[:0], 0
+	x.response.Body, x.response.BorrowedBody, x.response.ContentLength = x.response.Body[:0], nil, 0
 	if failure == model.ErrInternal {
 		x.handler.logFailure(x.operationName, strings.Clone(x.requestID), err)
 	}

@@ -133,8 +133,12 @@ func appendHTTPTime(buffer []byte, value time.Time) []byte {
 	return buffer
 }
 
-// sendContent reads a small range into the response, and streams a large one.
+// sendContent lends the response a range that is in memory, reads another small one into it, and streams a large one.
 func (x *exchange) sendContent(content model.Content, selected byteRange) error {
+	if buffered, isBuffered := content.(model.BufferedContent); isBuffered {
+		x.response.BorrowedBody = buffered.GetBytes()[selected.offset : selected.offset+selected.length]
+		return nil
+	}
 	reader, err := x.openContent(content, selected)
 	if err != nil {
 		return err

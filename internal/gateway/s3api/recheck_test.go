@@ -48,8 +48,9 @@ func TestCredentialsThatExpireDuringARequestGrantOnlyItsUpload(t *testing.T) {
 		return server.sendCall(t, session.signCall(method, target, body, nil))
 	}
 	send("PUT", "/user/photo", padding).expectStatus(t, 200, "")
+	send("PUT", "/user/note", "text").expectStatus(t, 200, "")
 	for _, sent := range [][3]string{
-		{"GET", "/user/photo"}, {"HEAD", "/user/photo"}, {"GET", "/user/absent"}, {"GET", "/user?list-type=2"}, {"GET", "/user?changes="},
+		{"GET", "/user/note"}, {"GET", "/user/photo"}, {"HEAD", "/user/photo"}, {"GET", "/user/absent"}, {"GET", "/user?list-type=2"}, {"GET", "/user?changes="},
 		{"DELETE", "/user/photo", padding[:60<<10]},
 		{"POST", "/user?delete", "<Delete><Object><Key>photo</Key></Object></Delete>" + padding},
 		{"POST", "/user?batch=", `{"operations": [{"type": "get", "key": "photo"}]}`},

@@ -10,7 +10,7 @@ import (
 func (x *exchange) recordOutcome(err error) {
 	x.Stages.EndStage(stages.Gateway)
 	x.handler.metrics.observeRequest(x.operationName, x.response.Status, x.Stages.GetElapsed())
-	receivedBytes, sentBytes := max(x.HTTP.ContentLength, 0), int64(len(x.response.Body))
+	receivedBytes, sentBytes := max(x.HTTP.ContentLength, 0), int64(len(x.response.Body)+len(x.response.BorrowedBody))
 	if x.response.Stream != nil {
 		sentBytes += x.response.ContentLength
 	}

@@ -35,7 +35,7 @@ func (c *inlineContent) OpenRange(_ context.Context, offset, length int64) (io.R
 	return c, nil
 }
 
-func (*inlineContent) MarkBuffered() {}
+func (c *inlineContent) GetBytes() []byte { return c.body }
 
 func (c *inlineContent) Close() error { return nil }
 

@@ -101,6 +101,8 @@ type Response struct {
 	Headers []sigv4.Field
 	// Body is a reused buffer to append to with wipe.Append. It is zeroed once sent.
 	Body []byte
+	// BorrowedBody, unless nil, replaces Body. The server does not zero it, so it usually belongs to Request.Arena.
+	BorrowedBody []byte
 	// Stream, if set, replaces Body. It is always closed.
 	Stream Stream
 	// ContentLength is the length of Stream, or that reported for a HEAD request.

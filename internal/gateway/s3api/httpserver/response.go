@@ -71,7 +71,11 @@ type responseOptions struct {
 
 // writeResponse sends response and closes its stream.
 func writeResponse(client io.Writer, response *Response, options responseOptions) error {
-	body, stream, length := response.Body, response.Stream, int64(len(response.Body))
+	body, stream := response.Body, response.Stream
+	if response.BorrowedBody != nil {
+		body = response.BorrowedBody
+	}
+	length := int64(len(body))
 	if stream != nil {
 		defer stream.Close()
 	}

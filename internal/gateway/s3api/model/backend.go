@@ -157,7 +157,8 @@ type Content interface {
 // BufferedContent is a Content whose bytes are in memory, so that reading them never waits.
 type BufferedContent interface {
 	Content
-	MarkBuffered()
+	// GetBytes returns the whole content, of at most MaxSmallBodyBytes. It belongs to the arena of GetObject.
+	GetBytes() []byte
 }
 
 // Interrupter ends a transfer that may be blocked on a client.

@@ -54,6 +54,11 @@ func (c Content) OpenRange(_ context.Context, offset, length int64) (io.ReadClos
 	return io.NopCloser(bytes.NewReader(c[offset : offset+length])), nil
 }
 
+// bufferedContent implements model.BufferedContent.
+type bufferedContent struct{ Content }
+
+func (c bufferedContent) GetBytes() []byte { return c.Content }
+
 // NewBackend returns an empty Backend.
 func NewBackend() *Backend {
 	return &Backend{objects: map[string]object{}, uploads: map[string]upload{}}
@@ -154,6 +159,8 @@ func (b *Backend) GetObject(_ context.Context, ref model.ObjectRef, _ *wipe.Aren
 	stored, found := b.objects[ref.Key]
 	if !found {
 		return stored.info, nil, model.ErrNoSuchKey
+	} else if len(stored.content) <= model.MaxSmallBodyBytes {
+		return stored.info, bufferedContent{stored.content}, nil
 	}
 	return stored.info, stored.content, nil
 }
