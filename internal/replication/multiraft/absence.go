@@ -73,7 +73,10 @@ func (h *Host) loadAbsenceMarkers() (map[wire.NodeID]string, error) {
 	return markers, err
 }
 
-func mayLackEntries(log *raftlog.Log) bool { return log.MayLackEntries && !log.IsRemoved }
+// mayLackEntries includes the entries that a partition's leader has applied before their sync.
+func mayLackEntries(log *raftlog.Log) bool {
+	return !log.IsRemoved && (log.MayLackEntries || log.FollowsCrash && core.IsPartition(log.Group))
+}
 
 func (h *Host) removeAbsenceMarker(name string) error {
 	if err := h.config.FS.Remove(h.config.FS.PathJoin(h.config.Directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -129,7 +132,7 @@ func (h *Host) markAbsence(node wire.NodeID, a *absence) {
 	if h.config.Endpoint.GetClusterVersion() < wire.ClusterVersion6 {
 		return
 	}
-	// A marker must not vouch for an earlier unreadable batch. The second pass follows the writes of the first.
+	// A marker must not vouch for an earlier unreadable or unsynced batch. The second pass follows the writes of the first.
 	isSettled := true
 	for id := range h.ListStoredGroups() {
 		for range 2 {

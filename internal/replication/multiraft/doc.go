@@ -11,13 +11,14 @@
 //
 // # Write path
 //
-//  1. Group.Propose queues the command. While the group's previous batch waits for its sync, new commands accumulate
+//  1. Group.Propose queues the command. Until the group's previous batch is synced or applied, new commands accumulate
 //     into the next one, up to 256 KiB.
 //  2. The leader sends the batch to its followers and appends it to its own log at the same time.
 //  3. The log's writer commits the records of all groups with one write and one fdatasync. It spaces writes by 20 ns
 //     for each entry or KiB per second, or by 0.2 ms for each group beyond 16 that appended in the last 50 ms. The
 //     spacing is at most 3 ms, and a lightly loaded node does not wait.
-//  4. The leader applies the entries and calls each proposal's callback. A partition's followers learn the commit
+//  4. The leader applies the committed entries and calls each proposal's callback. A partition's leader does not wait
+//     for its own sync if its followers are faster (package core). A partition's followers learn the commit
 //     index from the next append, or from a heartbeat after 250 ms without one. A write therefore costs one append
 //     and one response for each follower.
 //
@@ -26,6 +27,7 @@
 //   - One entry: 16 MiB. Beyond it: ErrInvalid.
 //   - Queued proposals: 32 MiB. Beyond it: ErrOverloaded.
 //   - Appended, unapplied proposals: 16 MiB. Beyond it: Proposals stay queued.
+//   - Queued bytes of the log, of all groups: 256 MiB. Beyond it: Entries are applied only after their sync.
 //   - Queued reads: 65,536. Beyond it: ErrOverloaded.
 //   - Unacknowledged entries for one follower: 4 MiB. Beyond it: The leader waits for that follower.
 //

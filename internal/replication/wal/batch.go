@@ -143,6 +143,8 @@ type batchQueue struct {
 	alignmentBytes int
 	batches        []*batch
 	spareBatches   []*batch
+	// writing is the batch that the writer has taken, or nil.
+	writing *batch
 	// segment and sequence belong to the newest batch.
 	segment  SegmentID
 	sequence uint64

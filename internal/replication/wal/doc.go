@@ -5,6 +5,8 @@
 // replayed, and finally freed. Between the last two steps it serves as the
 // store for the values that its records contain. Package raftlog specifies the records.
 //
+// A record is readable from its append on. Until its batch is synced, it is read from memory.
+//
 // # Format
 //
 // Integers are big-endian, and checksums are CRC-32C.

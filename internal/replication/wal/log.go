@@ -61,6 +61,8 @@ type Log struct {
 	segments       *segmentSet
 	positionAtOpen Position
 	syncedSequence atomic.Uint64
+	// syncedEnd is the result of packAddress for the end of the last batch that this boot has synced.
+	syncedEnd atomic.Uint64
 	// batchInterval holds a time.Duration.
 	batchInterval atomic.Int64
 	wakeWriter    chan struct{}
@@ -69,7 +71,7 @@ type Log struct {
 
 	mutex sync.Mutex
 	queue batchQueue
-	// err is the first failure or ErrClosed. Later appends are discarded.
+	// err is the first failure or ErrClosed. Later appends are never written.
 	err error
 }
 
@@ -134,14 +136,14 @@ func (l *Log) Close() error {
 	return l.directoryLock.Close()
 }
 
-// Append copies record into the next batch without blocking. The record is
-// durable and readable once GetPosition().Sequence reaches sequence; notify, if
+// Append copies record into the next batch without blocking. The record is readable at once,
+// and durable once GetPosition().Sequence reaches sequence; notify, if
 // not nil, is then called and must not block. A crash preserves a prefix of the
 // records. The caller bounds the bytes that wait for a sync.
 func (l *Log) Append(record []byte, notify func()) (address Address, sequence uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.err != nil {
+	if errors.Is(l.err, ErrClosed) {
 		// No batch will ever have this sequence.
 		return Address{Segment: l.queue.segment}, l.queue.sequence + 1
 	}
@@ -258,6 +260,9 @@ func (l *Log) Read(location Location) ([]byte, error) {
 // race with Free: it returns the segment's own bytes or ErrSegmentFreed. A file
 // that is too short yields wire.ErrCorrupt.
 func (l *Log) ReadAt(id SegmentID, offset int64, buffer []byte) error {
+	if buffer = l.copyUnsynced(id, offset, buffer); len(buffer) == 0 {
+		return nil
+	}
 	return l.segments.readAt(id, offset, buffer)
 }
 

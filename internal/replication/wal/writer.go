@@ -107,7 +107,8 @@ func (w *segmentWriter) takeBatch(written *batch, isIdle bool) (next *batch, isC
 		queue.spareBatches = nil
 		queue.reserve(0)
 	}
-	return queue.pop(), isClosed
+	queue.writing = queue.pop()
+	return queue.writing, isClosed
 }
 
 func (w *segmentWriter) writeBatch(next *batch) error {
@@ -126,6 +127,7 @@ func (w *segmentWriter) writeBatch(next *batch) error {
 	}
 	endOffset := int64(next.start.Offset) + int64(len(data))
 	w.log.segments.extend(w.segment, endOffset)
+	w.log.syncedEnd.Store(packAddress(w.segment, endOffset))
 	w.log.syncedSequence.Store(next.sequence)
 	for _, notify := range next.notifications {
 		notify()

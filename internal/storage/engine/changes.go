@@ -137,6 +137,10 @@ func (e *Engine) ingestPacedTable(pacer *iosched.Pacer, fill func(*tableWriter) 
 // ingestWrittenTable requires ingestMutex. It records the changes after an error too,
 // because they may have taken effect.
 func (e *Engine) ingestWrittenTable(table *tableWriter) error {
+	// A leader applies entries before its log has synced them. The index must never be ahead of the log.
+	if err := e.config.Log.WaitForSync(); err != nil {
+		return err
+	}
 	e.zoneMaps.addTable(table)
 	err := e.database.Ingest(context.Background(), []string{table.path})
 	last := e.nextIngestion.Load()

@@ -83,6 +83,8 @@ func (l *memoryLog) Free(id wal.SegmentID) error {
 	return nil
 }
 
+func (*memoryLog) WaitForSync() error { return nil }
+
 func (l *memoryLog) SetRecycleLimit(int64) error { return nil }
 
 // fixture is an engine with one partition.

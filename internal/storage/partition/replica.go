@@ -114,6 +114,12 @@ func (r *replica) applyBatches(entries []multiraft.Entry) error {
 	return nil
 }
 
+// CanApplyBeforeSync implements statemachine.EarlyApplier. A split waits for the disk, so on a stalled one it
+// would block the worker that must hand over the leadership.
+func (r *replica) CanApplyBeforeSync(data []byte) bool {
+	return !isSplitEntry(multiraft.Entry{Data: data})
+}
+
 func (r *replica) GetDurableIndex() uint64 { return r.partition.GetDurableIndex() }
 
 func (r *replica) RequestFlush() { r.server.engine.RequestFlush() }

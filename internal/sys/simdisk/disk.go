@@ -28,6 +28,8 @@ const (
 // Condition is the state of a disk. The zero value is healthy.
 type Condition struct {
 	SyncDelay time.Duration
+	// WritesResumeAt and SyncsResumeAt block the calls that begin before them.
+	WritesResumeAt, SyncsResumeAt time.Time
 	// BytesPerSecond, unless it is zero, makes each sync wait until the disk has had time for all earlier writes.
 	BytesPerSecond int64
 	// WriteError, unless it is nil, fails every write and sync.

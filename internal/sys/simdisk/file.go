@@ -68,6 +68,7 @@ func (f *file) Read(buffer []byte) (int, error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
+	time.Sleep(time.Until(f.process.disk.getCondition().WritesResumeAt))
 	err = f.process.runLocked(func() error {
 		if err := f.process.disk.condition.WriteError; err != nil {
 			return &fs.PathError{Op: "write", Path: f.Name(), Err: err}
@@ -103,6 +104,7 @@ func (f *file) Sync() error {
 		return nil
 	})
 	time.Sleep(time.Until(busyUntil))
+	time.Sleep(time.Until(disk.getCondition().SyncsResumeAt))
 	time.Sleep(minSyncDuration + rand.N(minSyncDuration))
 	for !f.process.isKilled.Load() && time.Since(startedAt) < disk.getCondition().SyncDelay {
 		time.Sleep(min(conditionPollInterval, disk.getCondition().SyncDelay-time.Since(startedAt)))

@@ -50,8 +50,8 @@ type Proposal struct {
 	// Context reaches Apply on this node as Entry.Context.
 	Context any
 	// Done, if not nil, is called exactly once, possibly before Propose returns,
-	// and must not block. A nil error means that a majority synced the entry and
-	// this replica applied it. After wire.ErrUnavailable the outcome is unknown.
+	// and must not block. A nil error means that a majority synced the entry, perhaps
+	// without this replica, and that this replica applied it. After wire.ErrUnavailable the outcome is unknown.
 	// After *wire.NotLeaderError, wire.ErrOverloaded or wire.ErrInvalid the
 	// entry will never be applied.
 	Done func(result any, err error)

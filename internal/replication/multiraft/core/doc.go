@@ -3,6 +3,18 @@
 // reaches the outside only through Environment, raftlog.Store and the state machine. Lint enforces
 // this, and the tests run it in a seeded simulation. Package multiraft drives it in production.
 //
+// # Entries that the leader has not synced
+//
+// A partition's leader applies a committed entry without waiting for its own log (statemachine.EarlyApplier). It tells
+// etcd/raft that the entry is stable once it is appended. These rules keep that safe:
+//
+//  1. The leader's own acknowledgment, like every vote and response to an append, still waits for the sync. So a
+//     committed entry is durable on a majority, and a leader that crashes is a voter that lags.
+//  2. The log serves unsynced records from memory, also after a failed write.
+//  3. The state machine waits for the log before it makes anything durable, and fails if the log has failed. Its durable
+//     index is therefore never outside the log, and no durable value has an unsynced location.
+//  4. A leader's first entry, membership changes and splits wait for their sync, and so do the entries after them.
+//
 // # Restarts and old disks
 //
 // Raft assumes that a disk never goes back in time. Three checks enforce that.
@@ -91,10 +103,12 @@
 //  2. The host delivers no further message of the node until it has durably removed the marker.
 //  3. A start accepts the marker only if its replay has read every batch up to S intact, and found no gap. It removes
 //     any other marker before it writes a batch.
-//  4. No marker is created while a replica may lack entries from an earlier start.
+//  4. No marker is created while a replica may lack entries from an earlier start. A partition's replica may after any crash.
 //
 // An entry in a lost batch therefore came from another leader, or this replica led and counted only other followers.
-// Either way a voter other than the absent one has it, and the replica still waits for all of those. A disk that goes
+// Either way a voter other than the absent one has it, and the replica still waits for all of those. The exception is a
+// partition's leader that has applied the entry, and lost it in a crash. A replica reports that it may be such a leader
+// unless its own markers rule that out, and its peers then ignore theirs. A disk that goes
 // back in time together with its marker is a rollback, to which the checks above apply unchanged.
 //
 // # Gaps in the log

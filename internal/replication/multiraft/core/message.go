@@ -55,6 +55,8 @@ const (
 	flagRequestsTakeover = flagAsksReadiness
 	// flagMayLackEntries, on a probe or report, is the sender's raftlog.Log.MayLackEntries.
 	flagMayLackEntries = flagNeedsSnapshot
+	// flagMayLackAppliedEntries, on a probe or report, is the sender's Replica.mayLackAppliedEntries.
+	flagMayLackAppliedEntries = flagReject
 	// flagUnverified, on a probe or report, says that the sender has not verified its log.
 	flagUnverified = flagMembershipSynced
 	// FlagReplaced says, on kindAbsent, that the node runs another generation of the sender.

@@ -74,6 +74,8 @@ type Replica struct {
 	membership raftlog.Membership
 	// membershipSequence is the batch of the log that stores membership's commit.
 	membershipSequence uint64
+	// barrierSequence is the last batch with an entry that must be synced before it is applied.
+	barrierSequence uint64
 	// restoreSinceIndex is the applied index on which an accepted snapshot builds.
 	restoreSinceIndex uint64
 	// leadership is what the state machine has last observed.

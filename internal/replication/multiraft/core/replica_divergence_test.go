@@ -32,6 +32,7 @@ func (s *simulation) commitOnBareMajority(commandCount int) (leader *simulatedNo
 	for range commandCount {
 		s.commitCommand(time.Second)
 	}
+	leader.syncStore() // A flush waits for the log.
 	leader.machine.RequestFlush()
 	for _, node := range s.nodes {
 		node.crash()

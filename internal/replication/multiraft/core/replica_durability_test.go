@@ -62,6 +62,7 @@ func TestIncrementalSnapshotRetainsUnflushedEntries(t *testing.T) {
 	durableIndex := max(r.machine.GetDurableIndex(), r.log.Base.Index)
 	// The first call makes the state machine flush.
 	for _, expected := range []uint64{durableIndex, appliedIndex} {
+		followers[0].syncStore() // A flush waits for the log.
 		r.ReleaseSegments(RetentionLimits{Soft: limit, Hard: limit})
 		if r.log.Base.Index != expected {
 			t.Fatalf("base index = %d, expected %d", r.log.Base.Index, expected)

@@ -216,6 +216,7 @@ func (r *Replica) newReport(kind MessageKind) Message {
 	}
 	report.SetFlag(flagCanLead, r.canLead())
 	report.SetFlag(flagMayLackEntries, r.log.MayLackEntries)
+	report.SetFlag(flagMayLackAppliedEntries, r.mayLackAppliedEntries())
 	report.SetFlag(flagUnverified, !r.isLogVerified())
 	return report
 }

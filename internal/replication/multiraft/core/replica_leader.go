@@ -40,6 +40,8 @@ type leadingState struct {
 	// replicatedIndex is the last index that every reachable member has.
 	replicatedIndex uint64
 	lagging         []wire.ReplicaID
+	// syncedIndex is the last index that the leader has acknowledged to itself.
+	syncedIndex uint64
 	// oldestSyncTicks is how long the batch oldestSyncSequence has been pending.
 	oldestSyncSequence uint64
 	oldestSyncTicks    int
@@ -115,6 +117,7 @@ func (r *Replica) refreshFollowers() {
 	lagging := make([]wire.ReplicaID, 0, 8)
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == uint64(r.id) {
+			state.syncedIndex = progress.Match
 			return
 		}
 		follower := r.findFollower(wire.ReplicaID(id))
@@ -185,7 +188,8 @@ func (r *Replica) checkSyncTimeout() {
 	if state.oldestSyncTicks++; state.oldestSyncTicks >= syncTimeoutTicks {
 		r.transferLeadership(func(follower *followerState) bool {
 			// A follower that is about as slow would hand leadership straight back.
-			return follower.match > r.appliedIndex && state.oldestSyncTicks >= min(fasterDiskRatio*follower.acknowledgmentTicks, maxVoteSyncTicks)
+			return follower.match > min(r.appliedIndex, state.syncedIndex) &&
+				state.oldestSyncTicks >= min(fasterDiskRatio*follower.acknowledgmentTicks, maxVoteSyncTicks)
 		})
 	}
 }

@@ -88,6 +88,7 @@ func (r *Replica) persist(m *raftpb.Message) {
 		pending.lastIndex = m.Entries[len(m.Entries)-1].Index
 		r.cache.appendTail(m.Entries)
 		r.prefetchEntries(m.Entries)
+		pending.responses = r.allowEarlyApply(m)
 	}
 	r.deferUntilSynced(pending)
 }

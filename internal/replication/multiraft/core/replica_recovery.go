@@ -83,6 +83,8 @@ type peerReport struct {
 	// mayLackEntries is also set for a replica that its node has replaced.
 	mayLackEntries bool
 	isUnverified   bool
+	// mayLackAppliedEntries is flagMayLackAppliedEntries.
+	mayLackAppliedEntries bool
 }
 
 func (s *recoveryState) recordReport(m *Message) {
@@ -98,12 +100,12 @@ func (s *recoveryState) recordReport(m *Message) {
 		s.committed = committed
 	}
 	report := peerReport{expiryTick: s.elapsedTicks + longerLogTimeoutTicks, mayLackEntries: m.Kind == kindAbsent || m.HasFlag(flagMayLackEntries)}
-	report.isUnverified = m.HasFlag(flagUnverified)
+	report.isUnverified, report.mayLackAppliedEntries = m.HasFlag(flagUnverified), m.HasFlag(flagMayLackAppliedEntries)
 	if m.HasFlag(flagCanLead) {
 		report.last = m.getLogPosition()
 	}
 	if previous, exists := s.reports[m.getSender()]; exists && previous.last == report.last && !m.HasFlag(FlagFirstProbe) {
-		previous.isUnverified = report.isUnverified
+		previous.isUnverified, previous.mayLackAppliedEntries = report.isUnverified, report.mayLackAppliedEntries
 		report = previous
 	}
 	s.reports[m.getSender()] = report
@@ -254,7 +256,10 @@ func (r *Replica) mayHideCommittedEntries(position raftlog.EntryID) bool {
 	machine, isObserved := r.machine.(statemachine.ObservedMachine)
 	// Without a timeout, only the removal of a lost node ends the wait for it.
 	isGivenUp := func(node wire.NodeID) bool { return r.log.HasGapAtEnd && isObserved && machine.IsNodeRemoved(node) }
-	hasAllReports := true
+	hasAllReports, absentNodes := true, state.absentNodes
+	if slices.ContainsFunc(r.membership.Voters, func(voter wire.ReplicaID) bool { return state.reports[voter].mayLackAppliedEntries }) {
+		absentNodes = nil // That voter may have led, and then an absent one may have the only other copy.
+	}
 	for _, voter := range r.membership.Voters {
 		report, exists := state.reports[voter]
 		if isGivenUp(voter.Node()) {
@@ -263,7 +268,7 @@ func (r *Replica) mayHideCommittedEntries(position raftlog.EntryID) bool {
 			return true
 		}
 		// If all other voters have reported, one of them led or acknowledged the entry.
-		hasAllReports = hasAllReports && (exists || voter.Node() == r.id.Node() || slices.Contains(state.absentNodes, voter.Node()))
+		hasAllReports = hasAllReports && (exists || voter.Node() == r.id.Node() || slices.Contains(absentNodes, voter.Node()))
 	}
 	return r.mayHaveUnknownVoters() || !hasAllReports && r.membership.HasMajority(func(voter wire.ReplicaID) bool {
 		report, exists := state.reports[voter]
@@ -302,7 +307,7 @@ func (r *Replica) checkRecovery() {
 	if r.recovery != nil && r.isLogVerified() && r.getLeader() != 0 && !r.needsRestore() && (r.leading != nil || r.recovery.catchUpIndex > 0) &&
 		r.appliedIndex >= r.recovery.catchUpIndex && !r.log.GetPosition(r.appliedIndex).IsBehind(r.recovery.committed) &&
 		r.log.GetPosition(r.appliedIndex).Term == r.raftStatus.Term {
-		r.recovery = nil
+		r.recovery, r.log.FollowsCrash = nil, false
 		if r.log.MayLackEntries {
 			r.log.WriteTailStatus(raftlog.TailComplete)
 		}

@@ -75,14 +75,14 @@ func (r *Replica) isServing() bool {
 // is elected but cannot serve yet.
 func (r *Replica) isAwaitingFirstCommit() bool { return r.leading != nil && !r.isServing() }
 
-// CanAcceptProposals reports whether Propose may be called. While the previous batch is not synced, proposals
+// CanAcceptProposals reports whether Propose may be called. While the previous batch is neither synced nor applied, proposals
 // accumulate into the next one, which divides the cost of messages and records among them.
 func (r *Replica) CanAcceptProposals(hasFullBatch bool) bool {
 	if r.leading == nil {
 		return true
 	}
 	// Only pendingSyncs has a timeout, so no other record may delay proposals on a hung disk.
-	isSyncing := len(r.pendingSyncs) > 0 && !r.log.IsSynced(r.log.LastSequence)
+	isSyncing := len(r.pendingSyncs) > 0 && !r.log.IsSynced(r.log.LastSequence) && r.appliedIndex < r.log.GetLastIndex()
 	return r.isServing() && r.raftStatus.LeadTransferee == 0 && r.requests.proposedBytes < maxProposedBytes && (hasFullBatch || !isSyncing)
 }
 

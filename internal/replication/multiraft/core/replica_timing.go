@@ -6,7 +6,7 @@ import "time"
 type ProposalTiming struct {
 	// QueuedAt is the Environment.GetUptime at which the driver accepted the proposal.
 	QueuedAt time.Duration
-	// Sync is the wait for this replica's log, first for earlier entries and then for the proposal's own.
+	// Sync is the wait for this replica's log, first for earlier entries and then for the proposal's own, up to the commit.
 	// Raft is the rest of the wait for the commit, and Apply the time of the batch in the state machine.
 	Raft, Sync, Apply time.Duration
 

@@ -34,14 +34,18 @@ type simulatedNode struct {
 	failure     error
 	pausedUntil time.Duration
 	syncDelay   time.Duration
-	isSuspected map[wire.NodeID]bool
-	isRestoring bool
-	links       map[wire.NodeID]Link
-	instanceID  uint64
+	// stalledUntil delays every sync.
+	stalledUntil time.Duration
+	isSuspected  map[wire.NodeID]bool
+	isRestoring  bool
+	links        map[wire.NodeID]Link
+	instanceID   uint64
 	// grantedVote is the last vote that left the node.
 	grantedVote raftpb.HardState
 	// silentVoters is GroupConfig.SilentVoters of the next start.
 	silentVoters []wire.ReplicaID
+	// absentNodes is GroupConfig.AbsentNodes of the next start.
+	absentNodes []wire.NodeID
 }
 
 func (n *simulatedNode) replaceDisk() {
@@ -54,7 +58,7 @@ func (n *simulatedNode) boot() {
 	store := n.store
 	store.RequestSync = func() {
 		count := len(store.Records)
-		n.simulation.scheduleAfter(n.simulation.syncDelay+n.syncDelay+n.simulation.drawDelay(), func() {
+		n.simulation.scheduleAfter(max(n.stalledUntil-n.simulation.now, 0)+n.simulation.syncDelay+n.syncDelay+n.simulation.drawDelay(), func() {
 			store.SyncedCount = max(store.SyncedCount, count)
 			n.deliver(func(*Replica) {})
 		})
@@ -83,6 +87,9 @@ func (n *simulatedNode) boot() {
 func (n *simulatedNode) startReplica(initialVoters []wire.ReplicaID) {
 	config := GroupConfig{ID: n.simulation.group, Replica: n.id, InitialVoters: initialVoters, StateMachine: n.machine, SilentVoters: n.silentVoters}
 	config.AssignedReplicas = slices.Concat(n.simulation.target.Voters, n.simulation.membership.Voters)
+	if config.AbsentNodes = n.absentNodes; IsPartition(config.ID) {
+		n.machine.RunAfterSync = func(flush func()) { n.runAfterSync(n.store, len(n.store.Records), flush) }
+	}
 	if n.simulation.hasObservers {
 		config.StateMachine = &observedMachine{HistoryMachine: n.machine, simulation: n.simulation}
 	}
@@ -92,6 +99,17 @@ func (n *simulatedNode) startReplica(initialVoters []wire.ReplicaID) {
 	n.simulation.requireNoError(err)
 	n.isRestoring = false
 	n.deliver(func(*Replica) {})
+}
+
+// runAfterSync calls run once recordCount records of store are durable, unless the node crashes first.
+func (n *simulatedNode) runAfterSync(store *raftlogtest.Store, recordCount int, run func()) {
+	switch {
+	case n.store != store:
+	case store.SyncedCount >= recordCount:
+		run()
+	default:
+		n.simulation.scheduleAfter(5*time.Millisecond, func() { n.runAfterSync(store, recordCount, run) })
+	}
 }
 
 func (n *simulatedNode) removeReplica() {

@@ -25,6 +25,7 @@ var recordBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 type Store interface {
 	Append(record []byte, notify func()) (wal.Address, uint64)
 	GetPosition() wal.Position
+	GetQueuedBytes() int
 	ReadAt(id wal.SegmentID, offset int64, buffer []byte) error
 }
 
@@ -57,6 +58,8 @@ type Log struct {
 	HasGapAtEnd bool
 	// IsClosed means that the last record is that of a clean stop, so none was lost in a crash.
 	IsClosed bool
+	// FollowsCrash means that the replay did not end with IsClosed, and that the replica has not caught up with a leader since.
+	FollowsCrash bool
 	// TruncatedTermStarts holds the first entries of the latest truncated terms, in order.
 	TruncatedTermStarts []EntryID
 	// replayedStartTerm is the value of the previous record if that has tailStartTerm, and otherwise zero.
@@ -110,7 +113,7 @@ func (s Set) FinishReplay(store Store) error {
 			return fmt.Errorf("group %d has entries %d to %d, base %d and commit index %d: %w",
 				log.Group, log.FirstIndex, log.GetLastIndex(), log.Base.Index, log.HardState.Commit, wire.ErrCorrupt)
 		}
-		log.Store = store
+		log.Store, log.FollowsCrash = store, !log.IsClosed && !log.IsEmpty()
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/harbornote/shredstore/internal/replication/wal"
 )
 
-// Entry is a committed log entry that is also synced on this node.
+// Entry is a committed log entry that is also synced on this node, unless an EarlyApplier has waived that.
 type Entry struct {
 	Index uint64
 	Term  uint64
@@ -130,6 +130,13 @@ type Prefetcher interface {
 	// PrefetchEntry receives the data of an entry when it is appended to the log, so it may
 	// never commit. It must not block or retain data.
 	PrefetchEntry(data []byte)
+}
+
+// EarlyApplier is an optional extension of a partition's StateMachine, with which a leader need not wait for its own log.
+type EarlyApplier interface {
+	// CanApplyBeforeSync reports whether the entry may be applied once other replicas have committed it. Its Location is
+	// readable at once. The state machine must make no effect of it durable before wal.Log.WaitForSync has succeeded.
+	CanApplyBeforeSync(data []byte) bool
 }
 
 // PromotionGate is an optional extension of StateMachine.

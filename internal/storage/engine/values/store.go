@@ -275,6 +275,7 @@ type Log interface {
 	StartRead(id wal.SegmentID, offset int64, length int)
 	OpenSegment(id wal.SegmentID) (vfs.File, error)
 	ListSegments() []wal.Segment
+	WaitForSync() error
 	Free(id wal.SegmentID) error
 	SetRecycleLimit(sizeBytes int64) error
 }

@@ -2,7 +2,6 @@
 package raftlogtest
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/harbornote/shredstore/internal/replication/wal"
@@ -44,14 +43,19 @@ func (s *Store) GetPosition() wal.Position {
 	return wal.Position{Sequence: uint64(s.SyncedCount)}
 }
 
-// ReadAt fails for a freed segment and for an unsynced record.
+// GetQueuedBytes returns the size of the unsynced records.
+func (s *Store) GetQueuedBytes() (sizeBytes int) {
+	for _, record := range s.Records[s.SyncedCount:] {
+		sizeBytes += len(record)
+	}
+	return sizeBytes
+}
+
+// ReadAt fails for a freed segment.
 func (s *Store) ReadAt(id wal.SegmentID, offset int64, buffer []byte) error {
 	index := int(id-1)*RecordsPerSegment + int(offset/recordStride)
 	if id < s.FirstSegment {
 		return wal.ErrSegmentFreed
-	}
-	if index >= s.SyncedCount {
-		return errors.New("read of an unsynced record")
 	}
 	copy(buffer, s.Records[index][offset%recordStride:])
 	return nil

@@ -2,6 +2,7 @@
 package machinetest
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -33,6 +34,8 @@ type HistoryMachine struct {
 	// ReadAt, if not nil, lets Apply check each Entry.Location.
 	ReadAt                  func(id wal.SegmentID, offset int64, buffer []byte) error
 	IsNotReady, IsWarmingUp atomic.Bool
+	// RunAfterSync, if not nil, runs flush once the log's present records are durable. It enables CanApplyBeforeSync.
+	RunAfterSync func(flush func())
 
 	mutex        sync.Mutex
 	history      []AppliedEntry
@@ -81,11 +84,24 @@ func (m *HistoryMachine) GetDurableIndex() uint64 {
 	return ToIndex(m.DurableCount)
 }
 
-// RequestFlush makes the whole history durable at once.
+// CanApplyBeforeSync implements statemachine.EarlyApplier. Commands that end with 7 stand for splits.
+func (m *HistoryMachine) CanApplyBeforeSync(data []byte) bool {
+	return m.RunAfterSync != nil && !bytes.HasSuffix(data, []byte("7"))
+}
+
+// RequestFlush makes the whole history durable: at once, or with RunAfterSync.
 func (m *HistoryMachine) RequestFlush() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.DurableCount = len(m.history)
+	count := len(m.GetHistory())
+	flush := func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.DurableCount = max(m.DurableCount, min(count, len(m.history)))
+	}
+	if m.RunAfterSync == nil {
+		flush()
+	} else {
+		m.RunAfterSync(flush)
+	}
 }
 
 // DiscardUnflushed simulates a crash.
