@@ -30,8 +30,8 @@
 //   - Pause, CPU starvation (pause, starve). The node's socket reads and writes wait. Its timers and its disk keep
 //     running.
 //   - Wrong clock (clock.SetWallOffset). It steps one machine's wall clock. Certificates use the true time.
-//   - Slow, hung or failing disk (setSyncDelay, hangSyncs, disk.UpdateCondition). Syncs wait, also for a limited
-//     bandwidth, or writes and syncs return an error.
+//   - Slow, hung or failing disk (setSyncDelay, hangSyncs, stallDisk, disk.UpdateCondition). Syncs wait, also for a limited
+//     bandwidth, or writes wait too, or writes and syncs return an error.
 //   - SIGTERM, SIGKILL (stop, kill). Unsynced writes survive.
 //   - Power loss (losePower). All unsynced pages and new files are lost, or a random choice of them. Peers get no
 //     reset.

@@ -131,7 +131,8 @@ func TestTraceTellsTheSlowDiskOfALeaderFromSlowLinks(t *testing.T) {
 		c.requireLongestStage("raft")
 		c.endFaults()
 
-		// The followers commit without the leader, so only a write that waits for the previous sync is slow.
+		// Two followers would commit without the leader.
+		c.cutLinks([]*machine{leader}, c.listOthers(wire.RoleStorage, leader)[:1])
 		leader.setSyncDelay(200 * time.Millisecond)
 		startedAt := time.Now()
 		for range 4 {

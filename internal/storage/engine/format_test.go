@@ -45,7 +45,7 @@ func TestDamagedIndexIsReportedAsCorruption(t *testing.T) {
 		"overwritten table": {"*.sst", overwrite}, "missing table": {"*.sst", os.Remove}, "missing manifest": {"MANIFEST-*", os.Remove},
 	} {
 		t.Run(name, func(t *testing.T) {
-			config := Config{Directory: t.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}
+			config := Config{Directory: t.TempDir(), FS: vfs.Default, Log: newMemoryLog(), Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}
 			engine, err := Open(config)
 			testutil.RequireNoError(t, err)
 			testutil.RequireNoError(t, engine.OpenPartition(1).Bootstrap(placement.Descriptor{}))
