@@ -165,6 +165,12 @@ func (g *Group) TransferLeadership(node wire.NodeID) {
 	g.enqueueTask(func(r *core.Replica) { r.TransferLeadershipTo(node) })
 }
 
+// TransferLeadershipWhenReady is TransferLeadership for a change that is not urgent. A transfer blocks proposals until the
+// voter has synced every entry. So while that lacks one, the attempt waits up to 250 ms for its next acknowledgment.
+func (g *Group) TransferLeadershipWhenReady(node wire.NodeID) {
+	g.enqueueTask(func(r *core.Replica) { r.TransferLeadershipWhenReady(node) })
+}
+
 // Resign makes the replica avoid leadership for duration: no leader hands over to it, and it
 // campaigns only if no other voter has won for 3 s. If it leads, it makes one attempt to hand over.
 // It keeps leading while every other voter lags or has resigned, so a fault that all

@@ -92,7 +92,7 @@ func (s *replicaSet) reconcile(current *placement.Map) error {
 			r.group.SetTarget(r.Target, nil)
 		}
 		if successor := s.selectSuccessor(r, status, own, catchingUp, now); successor != s.self && transferCount < maxTransfersPerPass {
-			r.group.TransferLeadership(successor)
+			r.group.TransferLeadershipWhenReady(successor)
 			r.leadingSince = now
 			transferCount++
 		}

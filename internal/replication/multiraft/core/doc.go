@@ -13,7 +13,8 @@
 //  2. The log serves unsynced records from memory, also after a failed write.
 //  3. The state machine waits for the log before it makes anything durable, and fails if the log has failed. Its durable
 //     index is therefore never outside the log, and no durable value has an unsynced location.
-//  4. A leader's first entry, membership changes and splits wait for their sync, and so do the entries after them.
+//  4. Membership changes and splits wait for their sync, and so do the entries after them. No entry is applied before
+//     the replica's start is synced, so the next start knows that it follows a crash.
 //
 // # Restarts and old disks
 //

@@ -74,7 +74,7 @@ type Replica struct {
 	membership raftlog.Membership
 	// membershipSequence is the batch of the log that stores membership's commit.
 	membershipSequence uint64
-	// barrierSequence is the last batch with an entry that must be synced before it is applied.
+	// barrierSequence must be synced before any later entry is applied. It holds the replica's start, or an entry that needs its sync.
 	barrierSequence uint64
 	// restoreSinceIndex is the applied index on which an accepted snapshot builds.
 	restoreSinceIndex uint64
@@ -130,6 +130,7 @@ func NewReplica(config GroupConfig, log *raftlog.Log, environment Environment, l
 	if log.IsClosed {
 		log.WriteTailStatus(raftlog.TailUnchanged)
 	}
+	r.barrierSequence = log.LastSequence
 	return r, r.RunGuarded(r.startRaft)
 }
 

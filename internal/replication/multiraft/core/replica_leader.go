@@ -86,6 +86,9 @@ type followerState struct {
 	lastAppend            struct{ previousIndex, commitIndex uint64 }
 	allowsRedundantAppend bool
 
+	// transferTicks is how long the follower's next acknowledgment still starts a transfer.
+	transferTicks int
+
 	isSendingSnapshot  bool
 	snapshotDelayTicks int
 	snapshotFailures   int
@@ -166,6 +169,7 @@ func (r *Replica) tickLeader() {
 	r.refreshFollowers()
 	for _, follower := range state.followers {
 		follower.snapshotDelayTicks = max(follower.snapshotDelayTicks-1, 0)
+		follower.transferTicks = max(follower.transferTicks-1, 0)
 		r.tickHeartbeat(follower)
 	}
 	r.checkSyncTimeout()
@@ -200,9 +204,13 @@ func (r *Replica) receiveFromFollower(m *Message) {
 		return
 	}
 	follower.isConfirmed, follower.silentTicks = true, 0
-	if m.Type == raftpb.MsgAppResp && !m.Reject {
+	if m.Type == raftpb.MsgAppResp && !m.Reject && m.Index > follower.match {
 		// A heartbeat to the follower's next start may precede refreshFollowers, and must name this index.
-		follower.match = max(follower.match, m.Index)
+		follower.match = m.Index
+		if follower.transferTicks > 0 {
+			follower.transferTicks = 0
+			r.TransferLeadershipTo(follower.id.Node())
+		}
 	}
 	if m.Type == raftpb.MsgHeartbeatResp {
 		follower.commitIndex, follower.retainIndex = m.Commit, m.retainIndex
@@ -263,4 +271,15 @@ func (r *Replica) FinishFetch(entries []raftpb.Entry) {
 // TransferLeadershipTo makes one attempt to hand over to the voter on node, if that is caught up and has not resigned.
 func (r *Replica) TransferLeadershipTo(node wire.NodeID) {
 	r.transferLeadership(func(follower *followerState) bool { return follower.id.Node() == node })
+}
+
+// TransferLeadershipWhenReady implements multiraft.Group.TransferLeadershipWhenReady.
+func (r *Replica) TransferLeadershipWhenReady(node wire.NodeID) {
+	r.transferLeadership(func(follower *followerState) bool {
+		if follower.id.Node() == node && follower.match < r.log.GetLastIndex() {
+			follower.transferTicks = lagTicks
+			return false
+		}
+		return follower.id.Node() == node
+	})
 }

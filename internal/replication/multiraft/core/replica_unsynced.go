@@ -18,14 +18,15 @@ const maxQueuedLogBytes = 256 << 20
 // It returns the responses that must still wait for the sync. Those include the leader's own acknowledgment.
 func (r *Replica) allowEarlyApply(m *raftpb.Message) (deferred []raftpb.Message) {
 	applier, isEarlyApplier := r.machine.(statemachine.EarlyApplier)
-	if !isEarlyApplier || !r.isServing() || slices.ContainsFunc(m.Entries, func(entry raftpb.Entry) bool {
+	if !isEarlyApplier || slices.ContainsFunc(m.Entries, func(entry raftpb.Entry) bool {
 		return entry.Type != raftpb.EntryNormal || !applier.CanApplyBeforeSync(entry.Data)
 	}) {
 		r.barrierSequence = r.log.LastSequence
 		return m.Responses
 	}
 	last := len(m.Responses) - 1
-	if m.Responses[last].Type != raftpb.MsgStorageAppendResp || !r.log.IsSynced(r.barrierSequence) || r.log.Store.GetQueuedBytes() > maxQueuedLogBytes {
+	if r.leading == nil || m.Responses[last].Type != raftpb.MsgStorageAppendResp ||
+		!r.log.IsSynced(r.barrierSequence) || r.log.Store.GetQueuedBytes() > maxQueuedLogBytes {
 		return m.Responses
 	}
 	r.step(m.Responses[last])
@@ -38,5 +39,5 @@ func (r *Replica) mayLackAppliedEntries() bool {
 	mayHaveCommitted := func(voter wire.ReplicaID) bool {
 		return voter != r.id && !slices.Contains(r.recovery.absentNodes, voter.Node())
 	}
-	return IsPartition(r.log.Group) && r.recovery != nil && r.recovery.followsCrash && r.getLatestMembership().HasMajority(mayHaveCommitted)
+	return IsPartition(r.log.Group) && r.recovery != nil && r.log.FollowsCrash && r.getLatestMembership().HasMajority(mayHaveCommitted)
 }

@@ -33,6 +33,7 @@ func (s *simulation) startStalls() {
 			return
 		}
 		node.stalledUntil = s.now + duration
+		s.drawNode().deliver(func(r *Replica) { r.TransferLeadershipWhenReady(node.id.Node()) })
 		s.scheduleAfter(s.drawDuration(duration+1), func() {
 			if s.hasFaults && s.drawPercent(30) {
 				node.crash()
@@ -134,4 +135,46 @@ func TestAbsentVoterIsAwaitedIfTheLeaderMayHaveLostAnAppliedEntry(t *testing.T) 
 		}
 		s.commitCommand(10 * time.Second)
 	})
+}
+
+// In an idle group, the leader cannot tell that the successor's log has stalled.
+func TestTransferToAStalledFollowerDelaysNoWrite(t *testing.T) {
+	const timeout = 30 * time.Millisecond
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		s := newSimulation(t, seed, 3, 3, usePartition)
+		leader, followers := s.findLeader()
+		successor, isIdle := followers[0], seed%2 == 0
+		successor.stalledUntil = s.now + 200*time.Millisecond
+		if !isIdle {
+			s.tryCommit(leader, "note", timeout)
+		}
+		leader.deliver(func(r *Replica) { r.TransferLeadershipWhenReady(successor.id.Node()) })
+		s.runFor(timeout)
+		if isIdle {
+			leader = successor
+		}
+		if !s.tryCommit(leader, "note", timeout) {
+			s.fail("a write waits for the successor's log")
+		}
+		s.runUntil("the successor leads", time.Second, func() bool { return successor.status.IsLeader })
+	})
+}
+
+// Otherwise a crash would leave a log that ends with a clean stop, although it lacks acknowledged entries.
+func TestLeaderServesOnlyAfterItsStartIsSynced(t *testing.T) {
+	s := newSimulation(t, 1, 3, 3, usePartition)
+	leader, followers := s.findLeader()
+	restarted := followers[0]
+	restarted.replica.RecordCleanStop()
+	restarted.syncStore()
+	restarted.crash()
+	restarted.stalledUntil = s.now + 900*time.Millisecond
+	restarted.boot()
+	s.runUntil("the restarted replica is elected", 500*time.Millisecond, func() bool {
+		leader.deliver(func(r *Replica) { r.TransferLeadershipTo(restarted.id.Node()) })
+		return restarted.replica.leading != nil
+	})
+	if s.runFor(100 * time.Millisecond); restarted.status.IsLeader {
+		s.fail("the replica serves before its first sync")
+	}
 }
