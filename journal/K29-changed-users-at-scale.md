@@ -20,4 +20,17 @@ decrypting her entry, and each replica asked Pebble whether she was erased. In p
 **Fix.** From cluster version 6 on, `CreateUsers` carries the storage IDs, which the leader has at hand, so no backlog forms. `Control.IndexedSuffixStart` is where those creations began.
 It changes once, so that a creation does not rewrite the control record. `TestCreationIndexesItsUsers` and `TestIndexStepsCoverOnlyCreationsWithoutEntries` cover it.
 
+The table sums five key nodes, in three alternating runs on a machine with a load average of 10 to 170. Each run created a million users, and then had 500 uniform writes and 556 erasures a second for 9 + 30 s.
+
+| Build | CPU in the 30 s, s | MB written to files and sockets in them | CPU since the start, s |
+|---|---|---|---|
+| No index | 24.3; 18.6†; 17.4† | 450; 827†; 825† | 85; 83; 85 |
+| Background build, unfinished at the end | 30.6; 20.6; 32.3 | 503; 480; 501 | 103; 88; 106 |
+| In `CreateUsers` | 23.5; 14.2; 18.5 | 437; 396; 412 | 105; 88; 88 |
+
+† Each node flushed about 100 MB, the rest of the creations, within the 30 s. In the other runs that flush came earlier.
+
+So a part of the cost has moved into the creation. The build wrote under 3 MB/s, and the profiles show no compaction, so **it does not explain a write p99 of 188 ms**, which that machine could not measure.
+The flush is another suspect: five nodes write 500 MB to one disk at once, at a time that depends on the length of their log.
+
 An upgraded cluster still indexes its earlier users in the background, once and at that cost.

@@ -29,5 +29,5 @@ c7334c54 against 0.6.0, in the same way:
 | Of that in key nodes, µs | 25†; 25; 24 | **33†; 31; 33** |
 
 The key nodes use a third more CPU, and the p99 was worse in both quiet pairs. In a second comparison, 0b0fb93a had 25†, 23 and 30 µs in key nodes, the last in a run in which every role needed 15 to 30% more, and a p99 of 180†, 16 and 23 ms.
-The next commit is the probable cause: it [builds the user index](K29-changed-users-at-scale.md) in the background, which takes about 50 s for a million users and so overlaps these runs. That was not isolated.
-For 40 million users it takes over half an hour, so it would overlap [the run at full size](full-size-plan-0.7.0.md).
+The next commit is the probable cause: it [builds the user index](K29-changed-users-at-scale.md) in the background, which takes about 50 s for a million users and so overlaps these runs.
+[That entry](K29-changed-users-at-scale.md#the-background-build-cost-a-quarter-more-cpu) has since confirmed the CPU time and removed the build for new users. It did not explain the p99.

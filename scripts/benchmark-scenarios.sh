@@ -24,6 +24,7 @@ shared_users=(--user-prefix bench-scenarios --users "${USER_COUNT:-1000000}")
 half_load=(--rate $((peak_rate / 2)))
 high_load=(--rate $((peak_rate * 7 / 10)))
 closed_loop=(--concurrency 3072)
+read_user_count=20000
 no_wave=(--erasure-rate 0)
 large_objects=(--size 2MiB --concurrency 32 --duration 10s --read-back 200 "${no_wave[@]}")
 
@@ -201,6 +202,51 @@ scenario_disk_use() {
 	measure "${high_load[@]}" --users 100000 --preload 10 --distribution uniform --overwrite-fraction 1 "${no_wave[@]}"
 	kill "$sampler_pid"
 	echo "  MB on storage-1, every 10 s: $(xargs <"$directory/disk-use-samples.txt")"
+}
+
+# read_erasures PREFIX sends single GET erasures/USER on 64 connections, and prints the rate of each status.
+read_erasures() {
+	local process_count=8 process_index repetition urls pids=() endpoints
+	local share=$((read_user_count / process_count))
+	mapfile -t endpoints < <(query_nodes 'select(.role == "gateway") | .s3_url')
+	for ((process_index = 0; process_index < process_count; process_index++)); do
+		urls=()
+		for ((repetition = 0; repetition < 1000; repetition++)); do
+			urls+=("${endpoints[process_index % ${#endpoints[@]}]}/_shredstore/v1/erasures/$1-[$((process_index * share + 1))-$((process_index * share + share))]")
+		done
+		timeout "$duration_seconds" curl --no-progress-meter --parallel --parallel-immediate --parallel-max 8 --aws-sigv4 "aws:amz:$AWS_REGION:s3" \
+			--user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --header "x-amz-content-sha256: UNSIGNED-PAYLOAD" \
+			--write-out '%{stderr}%{http_code} %{time_total}\n' "${urls[@]}" >/dev/null 2>"$directory/reads-$process_index.txt" &
+		pids+=($!)
+	done
+	wait "${pids[@]}" || true # timeout ends each process.
+	sort --key 2n "$directory"/reads-*.txt | awk -v name="$1" -v seconds="$duration_seconds" '
+		NF == 2 { latency[$1, ++count[$1]] = $2 * 1000 }
+		END {
+			for (status in count) printf "%s: status %s, %.0f/s, p50 %.1f, p99 %.1f ms\n", name, status, count[status] / seconds,
+				latency[status, int(count[status] * 0.5) + 1], latency[status, int(count[status] * 0.99) + 1]
+		}'
+}
+
+# erase_read_users erases in random order, so that consecutive reads share no checkpoint.
+erase_read_users() {
+	seq --format "bench-$scenario-%.0f" "$read_user_count" | shuf >"$directory/users.txt"
+	"$binary" user create --file "$directory/users.txt" >/dev/null 2>&1
+	time_command "erase --file --wait" "$binary" erase --file "$directory/users.txt" --wait --yes
+}
+
+read_receipts() { read_erasures "bench-$scenario"; }
+
+scenario_single_receipts() {
+	erase_read_users
+	read_receipts
+	read_erasures bench-never-erased
+}
+
+# Uniform users make most writes look up a key.
+scenario_receipt_flood() {
+	erase_read_users
+	measure_event read_receipts --rate $((peak_rate / 5)) --distribution uniform
 }
 
 scenario_purge() {

@@ -49,7 +49,7 @@ func (t *term) newArchiveSource() archive.Source {
 	}
 }
 
-// confirmLeadership fails if a later leader may have written archive files before the call.
+// confirmLeadership fails if a later leader may have committed a command or written archive files before the call.
 func (t *term) confirmLeadership(ctx context.Context) error {
 	if _, err := t.group.ReadIndexAndWait(ctx); err != nil || !t.logic.IsCurrent() {
 		return fmt.Errorf("term %d may have ended: %w", t.logic.Number, cmp.Or(err, wire.ErrUnavailable))

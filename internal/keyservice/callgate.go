@@ -15,21 +15,21 @@ const (
 	// request erasures and that wait for receipts.
 	maxErasureCallCount = 4096
 	maxReceiptCallCount = 32768
-	callAlignment       = 20 * time.Millisecond
+	// erasureCallAlignment lets concurrent erasure requests share a log sync on every member.
+	erasureCallAlignment = 20 * time.Millisecond
 )
 
-// gateCalls refuses calls beyond maxActiveCount. It starts overlapping calls together,
-// so that they share a ReadIndex round or a log sync on every member. A call that is
-// alone starts at once.
-func gateCalls(maxActiveCount int64, handle transport.Handler) transport.Handler {
+// gateCalls refuses calls beyond maxActiveCount. Unless alignment is 0, it starts overlapping calls
+// together at a multiple of it, which limits each connection to one call per alignment.
+func gateCalls(maxActiveCount int64, alignment time.Duration, handle transport.Handler) transport.Handler {
 	var activeCount atomic.Int64
 	createdAt := time.Now()
 	return func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
 		defer activeCount.Add(-1)
 		if count := activeCount.Add(1); count > maxActiveCount {
 			return nil, fmt.Errorf("concurrent calls at limit %d: %w", maxActiveCount, wire.ErrOverloaded)
-		} else if count > 1 {
-			waitForEvent(ctx, callAlignment-time.Since(createdAt)%callAlignment, nil)
+		} else if count > 1 && alignment > 0 {
+			waitForEvent(ctx, alignment-time.Since(createdAt)%alignment, nil)
 		}
 		return handle(ctx, peer, payload)
 	}

@@ -11,7 +11,7 @@ import (
 func TestCallBeyondTheLimitIsRefused(t *testing.T) {
 	var gated transport.Handler
 	depth := 0
-	gated = gateCalls(2, func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
+	gated = gateCalls(2, 0, func(ctx context.Context, peer transport.Peer, payload []byte) ([]byte, error) {
 		depth++
 		return gated(ctx, peer, payload)
 	})

@@ -25,6 +25,7 @@ func newReceiptSlots() chan struct{} {
 type observedErasure struct {
 	keyapi.Erasure
 	userID    string
+	subject   wire.Subject
 	salt      receipt.Hash
 	tombstone state.Tombstone
 }
@@ -67,6 +68,8 @@ func (c leaderCall) getCompressedErasures(payload []byte) ([]byte, error) {
 	return keyapi.CompressReply(*reply), nil
 }
 
+// waitForErasures is linearizable under a leader lease. A complete erasure is permanent, so no later leader
+// contradicts it. Any other state is read again after a majority has confirmed the term.
 func (c leaderCall) waitForErasures(payload []byte) ([]observedErasure, error) {
 	decoder := wire.NewDecoder(payload)
 	deadline := time.Now().Add(time.Duration(min(decoder.Uvarint(), uint64(keyapi.MaxReceiptWait))))
@@ -74,22 +77,31 @@ func (c leaderCall) waitForErasures(payload []byte) ([]observedErasure, error) {
 	if err != nil {
 		return nil, err
 	}
-	return mapUntilError(userIDs, func(userID string) (observedErasure, error) { return c.waitForErasure(userID, deadline) })
+	isConfirmed := false
+	return mapUntilError(userIDs, func(userID string) (observedErasure, error) {
+		observed := observedErasure{userID: userID}
+		observed.subject, observed.salt = c.unlocked.DeriveSubject(userID)
+		err := c.waitForErasure(&observed, deadline)
+		if !isConfirmed && (err != nil || observed.State != keyapi.ErasureComplete) {
+			if err = c.confirmLeadership(c.ctx); err == nil {
+				isConfirmed, err = true, c.waitForErasure(&observed, deadline)
+			}
+		}
+		return observed, err
+	})
 }
 
-// waitForErasure returns the erasure of userID once it awaits no receipt, or at deadline.
-func (c leaderCall) waitForErasure(userID string, deadline time.Time) (observed observedErasure, err error) {
-	subject, salt := c.unlocked.DeriveSubject(userID)
-	observed.userID, observed.salt = userID, salt
+// waitForErasure updates observed until its erasure awaits no receipt, or until deadline.
+func (c leaderCall) waitForErasure(observed *observedErasure, deadline time.Time) (err error) {
 	c.machine.receiptsIssued.waitUntil(c.ctx, time.Until(deadline), func() bool {
-		if existed, isUnremoved := c.state.FindUnremoved(subject); isUnremoved {
+		if existed, isUnremoved := c.state.FindUnremoved(observed.subject); isUnremoved {
 			observed.Erasure = keyapi.Erasure{State: keyapi.ErasurePending, Existed: existed}
 			return false
 		}
-		observed.Erasure, observed.tombstone, err = c.describeErasure(subject)
+		observed.Erasure, observed.tombstone, err = c.describeErasure(observed.subject)
 		return !observed.State.AwaitsReceipt()
 	})
-	return observed, err
+	return err
 }
 
 // appendWithReceipts encodes erasures, each complete one with its receipt.

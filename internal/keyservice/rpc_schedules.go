@@ -26,8 +26,8 @@ func (n *node) registerScheduleHandlers() {
 	exchange := &referenceExchange{keys: map[keymem.EphemeralPublicKey]*keymem.EphemeralKey{}}
 	transport.HandleJSON(n.Endpoint, keyapi.MethodOpenExchange, gateways, onLeader(n, withRootUnderLease, exchange.openExchange))
 	submitErasures := onLeader(n, withRootUnderLease, leaderCall.submitErasures)
-	n.Endpoint.Handle(keyapi.MethodSubmitErasures, gateways, gateCalls(maxErasureCallCount, transport.AdaptJSON(submitErasures)))
-	n.Endpoint.Handle(keyapi.SealedMethods[keyapi.MethodSubmitErasures], gateways, gateCalls(maxErasureCallCount, adaptSealed(exchange, submitErasures)))
+	n.Endpoint.Handle(keyapi.MethodSubmitErasures, gateways, gateCalls(maxErasureCallCount, erasureCallAlignment, transport.AdaptJSON(submitErasures)))
+	n.Endpoint.Handle(keyapi.SealedMethods[keyapi.MethodSubmitErasures], gateways, gateCalls(maxErasureCallCount, erasureCallAlignment, adaptSealed(exchange, submitErasures)))
 	handleWithReferences(n, exchange, keyapi.MethodCancelErasures, func(c leaderCall, cancellation keyapi.Cancellation) (keyapi.SchedulePage, error) {
 		return c.logic.CancelErasures(c.ctx, cancellation)
 	})
