@@ -6,23 +6,30 @@
 
 **Cause.** Only a restored config could carry the grace period of 7 days, and the backup had none of that bucket.
 
-**Fix.** From cluster version 6 the controller records the end of the grace period with each re-created partition. Gateways apply no default rule to its users before then. Splits and recoveries keep that time.
+**First fix.** From cluster version 6 the controller records the end of the grace period with each re-created partition. Gateways apply no default rule to its users before then. Splits and recoveries keep that time.
 
 **Test.** `TestWriteAfterARestoreOutlivesTheDefaultRuleThatItsLostRuleHadReplaced`. The model test has the rule.
 
 **Cost.** Default rules expire nothing in those partitions for 7 days, also for new users.
 
-**Still open.** After the 7 days the backup's rules apply, unless someone sets the lost ones again. The cluster cannot know that a rule was changed in a lost partition. Ending the period only at `discard --missing` would not help: if the disks are gone for good, the operator runs that at once, and until then [a returning replica undoes the expiries](merged-expiry.md). With the continuous backup, only the rule changes of the last minute are at stake. A recovery of the key service forgets the time, so later writes then get no grace period.
+## After the 7 days
 
-**Further options.** A bucket whose rule was replaced after the backup and one whose rule was not leave the same surviving state. The first must keep its objects, and the second must expire them. So a fix must either give up one of those, or store each change outside the partition before it is acknowledged.
+The backup's rules then applied, and destroyed objects that the lost rules had kept. A bucket whose rule was replaced after the backup and one whose rule was not leave the same surviving state. So a fix must give up one of those, or store each change outside the partition before it is acknowledged.
+
+**Fix.** After the commit of a bucket's rules, the gateway raises the user's watermark in the key service to their generation, and answers once the key archive has it. Before a restored or recovered partition serves a user, its leader compares the two. An older config gets `LostGeneration`, and a new generation that voids the stored hints. No rule applies to that bucket until a client sets its rules, or a merge brings the lost ones back. A user without a config gets one without ciphertext.
 
 | Option | Outcome |
 |---|---|
-| A restored rule expires nothing until it is set again | Tried, by extending a restored config's grace period to 100 years. The case below then passes. But rules that nobody has changed stop too, so no restored trash folder is emptied, and `TestVersionOfAMajorityGetsAGracePeriodFromARebuiltController` fails. It does not help a bucket whose first rules were lost. |
-| The controller records each relaxed rule, and gateways suspend an older one after a loss | Not built. Its table must be bounded, and it is lost with the key nodes, which is the disaster that most often needs a restore. |
-| The key service records it with the user | Not built, and the only complete one. It changes the key database's format, and a change of rules would then need a key majority and the key archive, which no request of a cached user does. |
-| A relaxed rule is acknowledged only once a restore point has it | Not built. The request would wait for a round, or start one for the whole cluster, and fail with the repository. |
+| The key service records the generation | Chosen. |
+| It records the rules too | Not built. That would restore them, but a config has up to 1,000 rules, and a merge needs its stamps, which exist only in the partition. |
+| It records the generation before the commit | A refused or failed request would make each later restore suspend valid rules. |
+| Gateways compare at each key lookup | Cached keys outlive the loss, and storage expires by stored hints without a gateway. |
+| A restored rule expires nothing until it is set again | Tried, with a grace period of 100 years. Unchanged rules stop too, and it does not help a bucket whose first rules were lost. |
+| The controller records each relaxed rule | Its table must be bounded, and it is lost with the key nodes. |
+| A change is acknowledged only once a restore point has it | An older backup would still apply the old rule. |
 
-A lost removal of a tag, or a lost rename out of the trash, has the same effect, and none of these covers those.
+**Test.** `TestReplacedRuleOfABackupExpiresNothing`, `TestReplacedRuleOfASurvivingReplicaExpiresNothing` and `TestMergeEndsTheSuspensionOfLostRules`. The model test has the rule. The tests of the grace period and of undone expiries now lose a change that the key service has no record of, with their assertions unchanged.
 
-**Expected failure.** `TestKnownIssueReplacedRuleOfABackupExpiresANewObject` in test/simulation shows what remains.
+**Cost.** A change of a bucket's rules needs a key majority and the key archive, and waits for both. The key database has a record of about 26 bytes for each user who has changed rules, which an erasure leaves. A lost rule that was stricter than the backup's suspends expiry too. There is a new key command, storage command and part of a config, all at cluster version 6.
+
+**Limits.** A change from before cluster version 6 has only the 7 days. A lost removal of a tag, rename out of the trash or change of versioning is a lost write like any other. No command lists the suspended buckets.

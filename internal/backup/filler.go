@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/storageclient"
@@ -80,6 +81,9 @@ func (w *Worker) fillPartition(ctx context.Context, files *taskRepository, task 
 				return err
 			}
 			return f.changeFill(ctx, storageapi.CommandFinishFill, storageapi.RecoveryState{Revision: f.fill.Revision, Report: f.fill.Report})
+		}
+		if f.task.watermarks, err = target.FetchWatermarks(ctx, task.Range); err != nil {
+			return err
 		}
 		if err := f.beginFill(ctx); err != nil {
 			return err
@@ -263,6 +267,7 @@ func (f *filler) restoreRange(ctx context.Context, files *taskRepository, task T
 			continue
 		}
 		selected := index.Range.Intersect(users)
+		task.setReleases(&index)
 		err := reader.RestoreEachUser(ctx, index, selected, f.worker.newImporter(task, selected), func(restored layers.RestoreResult) {
 			f.addCompleted(restored.Range, new(describeRestore(restored, reader)), restored.LostSpans, isSweep)
 		})
@@ -305,6 +310,13 @@ func (f *filler) commitCompleted(ctx context.Context) (err error) {
 	f.completed, f.lostSpans = nil, nil
 	f.mutex.Unlock()
 	if err != nil || len(change.Done) == 0 {
+		return err
+	}
+	// The partition does not know these lost spans yet.
+	lacksConfig := func(watermark keyapi.UserWatermark) bool {
+		return change.LostSpans.Overlaps(storageapi.NewConfigSpan(watermark.User))
+	}
+	if err := f.target.SuspendOutdatedRules(slices.DeleteFunc(f.task.watermarks.SelectUsers(change.Done...), lacksConfig)); err != nil {
 		return err
 	}
 	if err := f.changeFill(ctx, storageapi.CommandMarkFilled, change); err != nil {

@@ -125,12 +125,16 @@ type Task struct {
 	// excludedNode, unless zero, must not run the task.
 	excludedNode wire.NodeID
 	// The worker sets these for its imports, as in export.ImportOptions.
-	fillRevision  storageapi.Revision
-	includeUser   func(wire.StorageID) bool
-	startedAt     time.Time
-	skipsRetained bool
-	locateBlobs   func() storageclient.BlobLocations
-	target        export.Target
+	fillRevision     storageapi.Revision
+	includeUser      func(wire.StorageID) bool
+	startedAt        time.Time
+	skipsRetained    bool
+	isReleased       func(wire.StorageID) bool
+	mayPredateBackup bool
+	locateBlobs      func() storageclient.BlobLocations
+	target           export.Target
+	// watermarks are those of Range when the task began.
+	watermarks export.Watermarks
 	// lostSpans are those of target when a restore of served users began.
 	lostSpans          storageapi.SpanSet
 	reportIncomplete   func(storageapi.ObjectAddress)
@@ -272,6 +276,9 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 	err := w.config.Exporter.UseRestoreTarget(ctx, task.Partition, func(ctx context.Context, target export.Target) (err error) {
 		// A new leader may not have applied the entry at StartIndex yet.
 		fill, err := target.GetFill(ctx)
+		if err == nil && !task.DryRun {
+			task.watermarks, err = target.FetchWatermarks(ctx, task.Range)
+		}
 		if err != nil {
 			return err
 		}
@@ -306,6 +313,8 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 		} else {
 			result, err = w.executeChainTask(ctx, files, task)
 		}
+		// The import may have added a config that a damaged backup had lost.
+		err = cmp.Or(err, target.SuspendOutdatedRules(task.watermarks))
 		result.IncompleteRanges = append(result.IncompleteRanges, listSpanUsers(incomplete)...)
 		if w.config.Storage.StoresStamps() { // An earlier controller would refuse these fields in the job's result.
 			result.AddedVersionCount, result.AddedVersions = added.AddedVersionCount, added.AddedVersions
@@ -352,10 +361,19 @@ func (w *Worker) restoreEntry(ctx context.Context, reader *layers.Reader, task T
 	if task.target != nil && task.Lineage.HistoryID == index.Lineage.HistoryID && task.Lineage != index.Lineage {
 		task.skipsRetained = index.IsCoveredBy(task.target.GetCoverage())
 	}
-	if task.IsRollback {
+	if task.setReleases(&index); task.IsRollback {
 		return w.rollBackUsers(ctx, reader, task, entry, index)
 	}
 	return reader.RestoreIndex(ctx, index, task.TimeLimit, w.newImporter(task, entry.Range))
+}
+
+// setReleases makes the imports of t skip the records that index has of a hold that was released later.
+func (t *Task) setReleases(index *layers.Index) {
+	watermarks := t.watermarks
+	t.mayPredateBackup = index.JobID != t.BackupID
+	t.isReleased = func(user wire.StorageID) bool {
+		return watermarks.GetWatermark(user).IsReleasedSince(index.GetMaxPosition(user))
+	}
 }
 
 // listUnselected returns the users whom RepairedUsers excludes.
@@ -404,7 +422,8 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 		Overwrite: task.Overwrite, RemovesObjects: task.IsRollback, DryRun: task.DryRun, BackupTime: task.BackupTime, HasUnsweptUsers: task.HasUnsweptUsers,
 		FillRevision: task.fillRevision, IncludeUser: task.includeUser, StartTime: task.startedAt,
 		Target: task.target, StartIndex: task.StartIndex, LocateBlobs: task.locateBlobs, LostSpans: task.lostSpans, ReportIncomplete: task.reportIncomplete,
-		SkipsRetained: task.skipsRetained, FindDeletion: task.findDeletion, ReportAddedVersion: task.reportAddedVersion,
+		SkipsRetained: task.skipsRetained, IsReleased: task.isReleased, MayPredateBackup: task.mayPredateBackup,
+		FindDeletion: task.findDeletion, ReportAddedVersion: task.reportAddedVersion,
 	})
 	// A leader accepts no commits from other storage nodes. That stops an import
 	// on a node that was paused while another node finished the task.

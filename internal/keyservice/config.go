@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harbornote/shredstore/internal/api/placement"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/pki"
 	"github.com/harbornote/shredstore/internal/replication/multiraft"
@@ -24,6 +25,8 @@ type Storage interface {
 	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
 	// ReleaseHolds is SetHolds without isHeld, and also deletes the versions that the holds kept.
 	ReleaseHolds(ctx context.Context, users []wire.StorageID, sequence uint64) []error
+	// GetSeenPosition returns the latest position that the partition of user has reported.
+	GetSeenPosition(user wire.StorageID) storageapi.PartitionPosition
 	// ListFences returns the first fenced users in users, and what is still to be listed.
 	ListFences(ctx context.Context, users wire.Range) (fenced []wire.StorageID, remaining []wire.Range, err error)
 	// ListPartitions returns the known partitions in the order of their ranges.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -37,4 +38,8 @@ func (s *fakeStorage) isHeld(user wire.StorageID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.holds[user].isHeld
+}
+
+func (*fakeStorage) GetSeenPosition(wire.StorageID) storageapi.PartitionPosition {
+	return storageapi.PartitionPosition{Index: 1}
 }

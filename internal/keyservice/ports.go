@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
@@ -89,6 +90,10 @@ func (n network) CommitFences(ctx context.Context, batch pending.FenceBatch) err
 		return fmt.Errorf("partition %d: %w", batch.Partition, err)
 	}
 	return nil
+}
+
+func (n network) GetSeenPosition(user wire.StorageID) storageapi.PartitionPosition {
+	return n.Storage.GetSeenPosition(user)
 }
 
 func (n network) SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error {

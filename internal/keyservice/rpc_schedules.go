@@ -38,6 +38,9 @@ func (n *node) registerScheduleHandlers() {
 	handleJSON(n, keyapi.MethodAbortClosure, gateways, func(c leaderCall, abandoned keyapi.AbandonedClosure) (struct{}, error) {
 		return struct{}{}, c.logic.AbortClosure(c.ctx, abandoned)
 	})
+	handleJSON(n, keyapi.MethodRaiseRuleGeneration, gateways, func(c leaderCall, minimum keyapi.UserWatermark) (struct{}, error) {
+		return struct{}{}, c.logic.RaiseRuleGeneration(c.ctx, minimum)
+	})
 	handleJSON(n, keyapi.MethodFindOutcome, gateways, func(c leaderCall, identity wire.RequestIdentity) (bool, error) {
 		return c.logic.FindRecentOutcome(c.ctx, identity)
 	})

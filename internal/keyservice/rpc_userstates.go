@@ -45,6 +45,8 @@ func (l *userStateLister) getCurrentStates(scan func() (keyapi.UserStatePage, er
 func (c leaderCall) listUserStates(query keyapi.UserStateQuery) (keyapi.UserStatePage, error) {
 	if query.ListsAllFences {
 		return c.listAllFences(query.Users)
+	} else if query.ListsWatermarks {
+		return c.listWatermarks(query.Users)
 	}
 	lister, listHolds := &c.pendingUserStates, c.listPendingHolds
 	if query.IncludesConfirmedHolds {
@@ -73,6 +75,14 @@ func (c leaderCall) listUserStates(query keyapi.UserStateQuery) (keyapi.UserStat
 func (c leaderCall) listAllFences(users wire.Range) (page keyapi.UserStatePage, err error) {
 	if page.Fenced, err = c.state.ListErased(users, maxListedUserCount+1); len(page.Fenced) > maxListedUserCount {
 		page.Fenced, page.Next = page.Fenced[:maxListedUserCount], page.Fenced[maxListedUserCount]
+	}
+	return page, err
+}
+
+func (c leaderCall) listWatermarks(users wire.Range) (page keyapi.UserStatePage, err error) {
+	const limit = keyapi.MaxBatchUserCount
+	if page.Watermarks, err = c.state.ListWatermarks(users, limit+1); len(page.Watermarks) > limit {
+		page.Watermarks, page.Next = page.Watermarks[:limit], page.Watermarks[limit].User
 	}
 	return page, err
 }

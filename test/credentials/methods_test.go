@@ -94,7 +94,7 @@ var methodGroups = []methodGroup{
 		keyapi.MethodCancelErasures, keyapi.MethodGetErasureStates, keyapi.MethodGetCompressedErasures, keyapi.MethodChangeHolds,
 		keyapi.MethodGetSchedules, keyapi.MethodListSchedules, keyapi.MethodUpdateErasurePolicy, keyapi.MethodGetSalts, keyapi.MethodAbortClosure,
 		keyapi.MethodListCheckpoints, keyapi.MethodReadLog, keyapi.MethodGetPublication, keyapi.MethodListEvents, keyapi.MethodFindOutcome, keyapi.MethodCommitOutcome,
-		keyapi.MethodOpenExchange,
+		keyapi.MethodOpenExchange, keyapi.MethodRaiseRuleGeneration,
 	}, maps.Values(keyapi.SealedMethods))},
 	{"access keys and tokens", wire.RoleKey, wire.RoleGateway, []wire.Method{
 		keyapi.MethodCreateAccessKey, keyapi.MethodListAccessKeys, keyapi.MethodRevokeAccessKey, keyapi.MethodCreateToken,

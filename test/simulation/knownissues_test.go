@@ -67,31 +67,3 @@ func TestKnownIssueDelayedReleaseUndoesALaterHold(t *testing.T) {
 		testutil.ExpectKnownIssue(c.t, "ERASE-25", !c.isAffectedUserHeld(), "the delayed release got %d", status)
 	})
 }
-
-func TestKnownIssueReplacedRuleOfABackupExpiresANewObject(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		c.setExpirationYear(affectedUserID, pastYear)
-		backupID := c.createQuietBackup()
-		c.setExpirationYear(affectedUserID, futureYear)
-		c.loseAndRestorePartitions(backupID)
-		c.putNotes(affectedUserID, "thesis")
-		if c.isObjectMissing("thesis") {
-			c.t.Fatal("the object expired within the grace period")
-		}
-		c.passGracePeriod(affectedUserID)
-		testutil.ExpectKnownIssue(c.t, "K36", c.isObjectMissing("thesis"), "expected the object to outlast the rule that its user had replaced")
-	})
-}
-
-func TestKnownIssueRestoreOfALostPartitionRevivesAReleasedVersion(t *testing.T) {
-	simulateWithUser(t, func(c *cluster) {
-		backupID := c.releaseHoldAfterBackup()
-		c.holdAffectedUser()
-		if count := c.countHeldVersions(); count != 0 {
-			c.t.Fatalf("the new hold keeps %d versions before the restore, expected 0", count)
-		}
-		c.loseAndRestorePartitions(backupID)
-		count := c.countHeldVersions()
-		testutil.ExpectKnownIssue(c.t, "RESTORE-85", count == 1, "the new hold keeps %d versions, expected 0", count)
-	})
-}

@@ -73,7 +73,7 @@ func (c *cluster) checkLateReturn(isVersioned, isRuleInBackup bool) {
 	}
 	time.Sleep(time.Second) // The follower syncs its log meanwhile.
 	nodes[0].kill()
-	c.setExpirationYear(userID, futureYear)
+	c.postponeExpirationUnrecorded(userID)
 	forEach(nodes[1:], (*machine).losePower)
 	c.restoreOnEmptyDirectories(backupID)
 	expectedBodies := map[string][]byte{"old": renamedPhoto, "new": renamedPhoto, "note": []byte("text")}
@@ -112,19 +112,14 @@ func (c *cluster) checkLateReturn(isVersioned, isRuleInBackup bool) {
 func TestVersionOfAMajorityGetsAGracePeriodFromARebuiltController(t *testing.T) {
 	const userID, name = "halina", "thesis"
 	simulate(t, laggingLayout, func(c *cluster) {
-		ctx, keyNodes := c.t.Context(), c.listMachines(wire.RoleKey)
+		ctx := c.t.Context()
 		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
 		c.setExpirationDate(userID, firstMidnight)
 		backupID := c.createQuietBackup()
 		testutil.RequireNoError(c.t, c.newS3Client(0).Put(ctx, userID, name, []byte("text")))
 		c.loseAndRestorePartitions(backupID)
 		time.Sleep(2 * time.Second) // A recovery may lose the changes of the last 0.5 s.
-		forEach(keyNodes, (*machine).wipeDataDirectory)
-		for _, m := range keyNodes {
-			c.recoverKeyNode(m)
-		}
-		forEach(keyNodes, (*machine).start)
-		c.waitForRepair()
+		c.recoverKeyServiceFromArchive()
 		time.Sleep(time.Until(firstMidnight))
 		for _, m := range c.listMachines(wire.RoleStorage)[:2] {
 			c.remountDataDirectory(m)

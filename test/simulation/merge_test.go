@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -61,12 +62,40 @@ func (c *cluster) setExpirationYear(userID string, year int) {
 }
 
 func (c *cluster) setExpirationDate(userID string, date time.Time) {
-	testutil.RequireValue(c.newS3Client(0).PutBucketLifecycleConfiguration(c.t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+	testutil.RequireNoError(c.t, c.putExpirationDate(c.t.Context(), userID, date))
+}
+
+// postponeExpirationUnrecorded sets a rule for futureYear of which the key service has no record, as of any rule
+// from before cluster version 6. The request is not acknowledged, but takes effect.
+func (c *cluster) postponeExpirationUnrecorded(userID string) {
+	s3Client, gateways, keyNodes := c.newS3Client(0), c.listMachines(wire.RoleGateway), c.listMachines(wire.RoleKey)
+	testutil.RequireValue(s3Client.GetBucketVersioning(c.t.Context(), &s3.GetBucketVersioningInput{Bucket: &userID})) // The gateway caches the key.
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
+	c.cutLinks(gateways, keyNodes)
+	if c.putExpirationDate(ctx, userID, time.Date(futureYear, time.January, 1, 0, 0, 0, 0, time.UTC)) == nil {
+		c.t.Fatal("the rule was acknowledged without the key service")
+	}
+	forEach(gateways, (*machine).kill) // Their connections would deliver the call later.
+	c.network.Heal()
+	forEach(gateways, (*machine).start)
+	c.waitUntil("the rule is in force", func() error {
+		stored, err := c.newS3Client(0).GetBucketLifecycleConfiguration(c.t.Context(), &s3.GetBucketLifecycleConfigurationInput{Bucket: &userID})
+		if err == nil && stored.Rules[0].Expiration.Date.Year() != futureYear {
+			return fmt.Errorf("expiration date = %v, expected one in %d", stored.Rules[0].Expiration.Date, futureYear)
+		}
+		return err
+	})
+}
+
+func (c *cluster) putExpirationDate(ctx context.Context, userID string, date time.Time) error {
+	_, err := c.newS3Client(0).PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: &userID, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
 			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("")},
 			Expiration: &types.LifecycleExpiration{Date: &date},
 		}}},
-	}))
+	})
+	return err
 }
 
 // The simulation begins in 2000, so a rule for pastYear is due at once, and one for futureYear never is.
@@ -79,7 +108,7 @@ func TestMergedVersionOutlivesARuleThatItsReplicaHadReplaced(t *testing.T) {
 		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
 		c.setExpirationYear(userID, pastYear)
 		backupID := c.createQuietBackup()
-		c.setExpirationYear(userID, futureYear)
+		c.postponeExpirationUnrecorded(userID)
 		testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, []byte("text")))
 		c.loseAndRestorePartitions(backupID)
 		testutil.RequireValue(s3Client.PutBucketTagging(ctx, &s3.PutBucketTaggingInput{
@@ -176,7 +205,7 @@ func (c *cluster) checkMergeOfALaggingReplica(backupID, userID, name string, run
 	runBeforeLag()
 	time.Sleep(time.Second) // The follower syncs its log meanwhile.
 	nodes[0].kill()
-	c.setExpirationYear(userID, futureYear)
+	c.postponeExpirationUnrecorded(userID)
 	forEach(nodes[1:], (*machine).losePower)
 	c.restoreOnEmptyDirectories(backupID)
 	runAfterRestore()
@@ -259,7 +288,7 @@ func TestVersionOfAMajorityOutlivesARuleThatALaterLostIncarnationHadReplaced(t *
 				}
 				c.loseAndRestorePartitions(backupID)
 				renameDirectories(".unmounted", ".first")
-				c.setExpirationYear(userID, futureYear)
+				c.postponeExpirationUnrecorded(userID)
 				c.loseAndRestorePartitions(backupID)
 				renameDirectories(".unmounted", ".second")
 				if !isRuleInBackup {
@@ -321,7 +350,7 @@ func TestWriteAfterARestoreOutlivesTheRuleOfTheBackup(t *testing.T) {
 		testutil.RequireValue(c.admin.CreateUsers(ctx, userID))
 		c.setExpirationYear(userID, pastYear)
 		backupID := c.createQuietBackup()
-		c.setExpirationYear(userID, futureYear)
+		c.postponeExpirationUnrecorded(userID)
 		c.loseAndRestorePartitions(backupID)
 		testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, []byte("text")))
 		time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.

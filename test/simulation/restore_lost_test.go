@@ -17,7 +17,7 @@ func TestWriteAfterARestoreOutlivesTheDefaultRuleThatItsLostRuleHadReplaced(t *t
 		testutil.RequireValue(c.admin.SetBucketDefaults(ctx, fmt.Appendf(nil,
 			`{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": %q}, "Expiration": {"Date": "%d-01-01T00:00:00Z"}}]}`, name, pastYear)))
 		backupID := c.createQuietBackup()
-		c.setExpirationYear(userID, futureYear)
+		c.postponeExpirationUnrecorded(userID)
 		c.loseAndRestorePartitions(backupID)
 		testutil.RequireNoError(c.t, s3Client.Put(ctx, userID, name, []byte("text")))
 		time.Sleep(40 * time.Second) // The leader frees what is due meanwhile.

@@ -26,6 +26,8 @@ const (
 
 // version is an object version or a delete marker.
 type version struct {
+	// isReleased marks a version in user.unreclaimed that a release has deleted, so that no later hold may have it.
+	isReleased    bool
 	key, id, etag string
 	// content is the argument of generateBody, and is empty for a delete marker.
 	content string
@@ -97,10 +99,19 @@ type bucket struct {
 	// before which no version expires.
 	hasRuleHistory bool
 	graceEnd       time.Time
+	// generation numbers the changes of the rule or the versioning state, which generationSettings has.
+	generation         int
+	generationSettings settings
+	// areRulesLost means that the user's last rule was lost, so that not even the default applies.
+	areRulesLost bool
 	// objects holds the versions of each key, oldest first.
 	objects map[string][]version
 	// heldVersions were replaced, deleted or expired during the user's hold.
 	heldVersions []version
+	// holdNumber is the user.releaseCount of the hold that has kept heldVersions.
+	holdNumber int
+	// mayHaveDueVersions means that heldVersions can include versions whose expiry no request has committed.
+	mayHaveDueVersions bool
 	// changeCounts counts the requests and restores that have changed each key.
 	changeCounts map[string]int
 }
@@ -122,6 +133,15 @@ func (b *bucket) clone() *bucket {
 func (b *bucket) copySettings(source *bucket) {
 	b.settings, b.hasSettings = source.settings, true
 	b.hasRuleHistory, b.graceEnd = source.hasRuleHistory, getLaterTime(b.graceEnd, source.graceEnd)
+	b.generation, b.generationSettings, b.areRulesLost = source.generation, source.generationSettings, source.areRulesLost
+}
+
+// suspendOutdatedRules follows a restore or a merge of settings. ruleGeneration is that of the user.
+func (b *bucket) suspendOutdatedRules(ruleGeneration int) {
+	if b.generation < ruleGeneration {
+		b.rule, b.generation, b.generationSettings = rule{}, ruleGeneration, settings{versioning: b.versioning}
+		b.areRulesLost, b.hasRuleHistory = true, true
+	}
 }
 
 func (b *bucket) listKeys() []string { return slices.Sorted(maps.Keys(b.objects)) }

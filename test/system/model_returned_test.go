@@ -31,8 +31,6 @@ type incarnation struct {
 	number int
 	// source is zero in the first one, and after `partition recover`.
 	source backup
-	// hasMerged means that `partition returned recover` has added the writes of other incarnations.
-	hasMerged bool
 }
 
 // unmountedBucket is a bucket on data directories that were replaced.
@@ -86,7 +84,7 @@ func (m *model) isRecoveryPredictable() bool {
 		currentRule := m.getEffectiveSettings(u.bucket).rule
 		hasOtherRule := currentRule != u.unmounted.effectiveRule && (currentRule != rule{} || len(u.changedKeys)+len(u.rewrittenKeys) > 0)
 		hasSettingsConflict := u.changedKeys[settingsKey] && u.hasReturnedChange(settingsKey)
-		return hasOtherRule && (hasSettingsConflict || u.versioning+u.unmounted.versioning != "") ||
+		return u.areRulesLost && hasSettingsConflict || hasOtherRule && (hasSettingsConflict || u.versioning+u.unmounted.versioning != "") ||
 			len(u.unmounted.listUnreadableBlobs()) > 0 ||
 			slices.ContainsFunc(objectKeys, func(key string) bool {
 				return u.needsVersionMerge(key) && (currentRule != rule{} || u.hasAmbiguousVersions(key))
@@ -186,11 +184,16 @@ func (m *model) recoverReturnedRecords() (expected outcome) {
 			u.changeCounts[key]++
 			if key == settingsKey {
 				u.copySettings(returned.bucket)
+				u.suspendOutdatedRules(u.ruleGeneration)
 			} else if !hasSameVersions(versions, u.objects[key]) {
 				u.storeRecoveredVersions(key, versions, m.now)
 			}
 		}
-		u.heldVersions = append(u.heldVersions, returned.heldVersions...)
+		if returned.holdNumber != u.releaseCount {
+			u.releaseVersions(returned.clone())
+		} else {
+			u.heldVersions = append(u.heldVersions, returned.heldVersions...)
+		}
 	}
 	return expected
 }

@@ -25,6 +25,8 @@ type user struct {
 	existed, isErased, isHeld, wasCancelled bool
 	// releaseCount counts the ends of the user's holds.
 	releaseCount int
+	// lastGeneration is the highest bucket.generation so far, and ruleGeneration the one after the last request that set the rule.
+	lastGeneration, ruleGeneration int
 	// cancelledKeyIDs have had a request cancelled.
 	cancelledKeyIDs []string
 	// requests holds the waiting erasure requests by access key ID.
@@ -87,8 +89,6 @@ type backup struct {
 	incarnationNumber int
 	// historyNumber is that of the model when the backup was made.
 	historyNumber int
-	// releaseCounts holds the user.releaseCount then, by user ID.
-	releaseCounts map[string]int
 	// gaps says, by user ID, whether the backup lacks a record or a write. isAmbiguous means that it depends
 	// on unreclaimed versions whether it has the previous copy of some user.
 	gaps        map[string]outcome
@@ -154,7 +154,11 @@ func (m *model) listUsers(isSelected func(*user) bool) []*user {
 }
 
 func (m *model) getEffectiveSettings(b *bucket) settings {
-	return settings{b.versioning, cmp.Or(b.corsOrigin, m.defaults.corsOrigin), cmp.Or(b.rule, m.defaults.rule)}
+	effective := settings{b.versioning, cmp.Or(b.corsOrigin, m.defaults.corsOrigin), cmp.Or(b.rule, m.defaults.rule)}
+	if b.areRulesLost {
+		effective.rule = rule{}
+	}
+	return effective
 }
 
 // advanceTime starts the erasures that are due at now, and expires versions.
@@ -186,6 +190,7 @@ func (m *model) advanceTime(now time.Time) {
 				u.unreclaimed = append(u.unreclaimed, *expired)
 			}
 		}
+		u.mayHaveDueVersions = u.mayHaveDueVersions || !u.isServed() && len(u.heldVersions) > len(unexpired.heldVersions)
 		if !u.isHeld {
 			u.unreclaimed, u.heldVersions = append(u.unreclaimed, u.heldVersions...), nil
 		}
@@ -230,7 +235,7 @@ func (m *model) changeBlobStates(from, to blobState) {
 
 // beginHistory follows a recovery of the key service. Only the stored times keep the grace period of the default rule.
 func (m *model) beginHistory() {
-	for _, u := range m.listUsers(func(u *user) bool { return u.rule == rule{} && m.defaults.rule != rule{} }) {
+	for _, u := range m.listUsers(func(u *user) bool { return u.rule == rule{} && !u.areRulesLost && m.defaults.rule != rule{} }) {
 		for _, v := range u.listVersions() {
 			v.earliestExpiry = getLaterTime(v.earliestExpiry, m.defaultRuleGraceEnd)
 		}
@@ -279,10 +284,6 @@ func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expecte
 	}
 	created := backup{incarnationNumber: m.incarnation.number, buckets: map[string]*bucket{}, blobs: map[int]bool{}, omissions: map[string]outcome{}}
 	created.historyNumber, created.gaps = m.historyNumber, map[string]outcome{}
-	created.releaseCounts = map[string]int{}
-	for _, u := range m.users {
-		created.releaseCounts[u.id] = u.releaseCount
-	}
 	isOmitted := func(v version) bool {
 		return (isUnreadable(v) || isUnavailable(v)) && !previous.blobs[v.getBlobNumber()]
 	}
@@ -294,7 +295,7 @@ func (m *model) buildBackup(isUnavailable func(version) bool) (_ backup, expecte
 		}
 		expected, created.gaps[u.id] = max(expected, deferral), u.getOmissionOutcome(isOmitted)
 		if deferral == mustFail && previousGaps == mustSucceed {
-			created.buckets[u.id], created.releaseCounts[u.id] = previous.getBucket(u).clone(), previous.releaseCounts[u.id]
+			created.buckets[u.id] = previous.getBucket(u).clone()
 			for _, v := range created.buckets[u.id].listBlobs() {
 				created.blobs[v.getBlobNumber()] = true
 			}
@@ -351,10 +352,21 @@ func (m *model) readBackup(u *user, saved *bucket) *bucket {
 	if restored.hasRuleHistory {
 		restored.graceEnd = m.now.Add(restoreGracePeriod)
 	}
-	if !u.isHeld {
-		u.unreclaimed, restored.heldVersions = append(u.unreclaimed, restored.heldVersions...), nil
+	restored.suspendOutdatedRules(u.ruleGeneration)
+	if saved.holdNumber != u.releaseCount || !u.isHeld {
+		u.releaseVersions(restored)
 	}
+	restored.holdNumber = u.releaseCount
 	return restored
+}
+
+// releaseVersions empties the heldVersions of b.
+func (u *user) releaseVersions(b *bucket) {
+	for _, v := range b.heldVersions {
+		v.isReleased = !b.mayHaveDueVersions
+		u.unreclaimed = append(u.unreclaimed, v)
+	}
+	b.heldVersions, b.mayHaveDueVersions = nil, false
 }
 
 // restoreBucket applies the table in docs/operations/backups.md to u, whose partition is intact.
@@ -376,29 +388,12 @@ func (m *model) restoreBucket(u *user, source backup, options restoreOptions) {
 	}
 	if options.prefix != "" {
 		u.unreclaimed = append(u.unreclaimed, restored.heldVersions...)
-	} else if !options.isLostOnly {
-		m.restoreHeldVersions(u, source, restored.heldVersions)
+	} else if isOfPartition := source.historyNumber == m.historyNumber && source.incarnationNumber == m.incarnation.number; !options.isLostOnly && !isOfPartition {
+		u.heldVersions = append(u.heldVersions, restored.heldVersions...)
 	}
 	for _, v := range b.listUnreadableBlobs() {
 		if source.blobs[v.getBlobNumber()] {
 			v.blob = blobIntact
-		}
-	}
-}
-
-// restoreHeldVersions adds versions, which a hold has kept in source, unless the partition has had every write of source.
-func (m *model) restoreHeldVersions(u *user, source backup, versions []version) {
-	filled := m.incarnation.source
-	for _, v := range versions {
-		wasFilled := slices.ContainsFunc(filled.getBucket(u).heldVersions, func(other version) bool { return other.writeNumber == v.writeNumber })
-		switch {
-		case source.historyNumber != m.historyNumber:
-			u.heldVersions = append(u.heldVersions, v)
-		case source.incarnationNumber == m.incarnation.number:
-		case source.releaseCounts[u.id] == u.releaseCount, filled.id != "" && source.id > filled.id && !wasFilled && !m.incarnation.hasMerged:
-			u.heldVersions = append(u.heldVersions, v)
-		default: // Its hold was released, and only positions in logs tell whether the partition has had the writes of source.
-			u.unreclaimed = append(u.unreclaimed, v)
 		}
 	}
 }

@@ -282,7 +282,7 @@ func returnDataDirectories(r *run) {
 func recoverReturnedReplicas(r *run) {
 	result := r.tryCLI("partition returned recover --yes")
 	r.requireOutcome("partition returned recover", result, r.recoverReturnedRecords())
-	r.areReturnedRecordsRecovered, r.incarnation.hasMerged = true, true
+	r.areReturnedRecordsRecovered = true
 	exported := parseJSON[struct {
 		RecordCount int `json:"record_count"`
 	}](r, r.runCLI(0, "partition returned export --json --output", filepath.Join(r.t.TempDir(), "export")))

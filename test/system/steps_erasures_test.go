@@ -176,8 +176,9 @@ func cancelAllRequests(r *run) {
 	r.cancelRequests(u, r.adminKey.id, r.supportKey.id)
 }
 
-func setHold(r *run) {
-	u := chooseOne(r, r.users...)
+func setHold(r *run) { r.holdUser(chooseOne(r, r.users...)) }
+
+func (r *run) holdUser(u *user) {
 	r.runCLI(getExitCode(!u.isLive()), "hold set", u.id)
 	if u.isLive() && !u.isHeld {
 		u.isHeld = true
@@ -218,6 +219,8 @@ func releaseHold(r *run) {
 	}
 	sendCopy()
 	u.isHeld, u.releaseCount = false, u.releaseCount+1
+	u.holdNumber = u.releaseCount
+	u.releaseVersions(u.bucket)
 	r.eventCounts["hold_released"]++
 }
 
@@ -259,7 +262,7 @@ func (r *run) compareHoldExport(u *user) {
 		isExported := func(v version) bool { return v.key == entry.Key && bytes.Equal(body, generateBody(v.content)) }
 		if index := slices.IndexFunc(required, func(v version) bool { return isExported(v) && !isUnreadable(v) }); index >= 0 {
 			required = slices.Delete(required, index, index+1)
-		} else if !slices.ContainsFunc(u.unreclaimed, isExported) {
+		} else if !slices.ContainsFunc(u.unreclaimed, func(v version) bool { return isExported(v) && !v.isReleased }) {
 			r.t.Fatalf("hold export of %s has %s %.12q, expected only %v:\n%s", u.id, entry.Key, body, u.listExportedVersions(), listing)
 		}
 	}

@@ -275,7 +275,15 @@ func (r *run) changeSettings(u *user, request s3Request) {
 	r.logf("%s: %+v", u.id, u.settings)
 	r.sendRequest(request)
 	u.hasSettings, u.hasRuleHistory = true, u.hasRuleHistory || u.versioning != "" || u.rule != rule{}
+	if (settings{versioning: u.versioning, rule: u.rule}) != u.generationSettings {
+		u.startGeneration()
+	}
 	u.recordChange(settingsKey)
+}
+
+func (u *user) startGeneration() {
+	u.lastGeneration++
+	u.generation, u.generationSettings = u.lastGeneration, settings{versioning: u.versioning, rule: u.rule}
 }
 
 func setVersioning(r *run) {
@@ -349,6 +357,11 @@ func (r *run) putLifecycleRules(u *user, documents []jsonObject) {
 		input := &s3.PutBucketLifecycleConfigurationInput{Bucket: &u.id, LifecycleConfiguration: configuration}
 		return getError(gateway.PutBucketLifecycleConfiguration(ctx, input))
 	})
+	if u.areRulesLost {
+		u.areRulesLost = false
+		u.startGeneration()
+	}
+	u.ruleGeneration = u.generation
 }
 
 // setDefaults returns once every gateway has the defaults. Their sweep races with the next steps.

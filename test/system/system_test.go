@@ -103,6 +103,12 @@ func TestClusterMatchesModel(t *testing.T) {
 			r.script = keyServiceScript
 			r.runSteps(len(r.script))
 		})
+		t.Run("lost-changes", func(t *testing.T) {
+			t.Parallel()
+			r := startRun(t, executable, 1, append(slices.Clip(steps), lostChangesStep))
+			r.script = []string{lostChangesStep.name, "lose all records", "restore lost records", "compare holds", "restore all users"}
+			r.runSteps(len(r.script))
+		})
 		t.Run("expiry", func(t *testing.T) {
 			t.Parallel()
 			r := startRun(t, executable, 1, append(slices.Clip(steps), trashStep))

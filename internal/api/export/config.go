@@ -8,7 +8,7 @@ import (
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
-// The tags of the parts that precede the ciphertext. None starts a ciphertext, because its Meta is longer than three bytes.
+// The tags of the parts that precede the ciphertext. None starts a ciphertext, because its Meta is longer than four bytes.
 const (
 	// migrationProgressTag precedes a MigrationProgress.
 	migrationProgressTag = 1
@@ -16,6 +16,8 @@ const (
 	needsPassTag = 2
 	// graceEndTag precedes ConfigValue.GraceEnd, which comes second.
 	graceEndTag = 3
+	// lostGenerationTag precedes ConfigValue.LostGeneration, which comes third.
+	lostGenerationTag = 4
 )
 
 // MigrationProgress is the part of a config that changes without its settings. It is stored
@@ -38,6 +40,34 @@ type ConfigValue struct {
 	// GraceEnd, unless zero, is the Unix time before which no rule expires a version of the bucket. A restore or a merge sets it
 	// if a lost or missing replica may have replaced the rules. It needs wire.ClusterVersion5.
 	GraceEnd int64
+	// LostGeneration, unless zero, is that of acknowledged lifecycle rules which were lost with the partition. No
+	// rule, not even a default, then applies to the bucket until a client sets its rules. It needs wire.ClusterVersion6.
+	LostGeneration int64
+}
+
+// HasSettings is false for an absent config, and for one that SuspendOutdatedRules has created.
+func (v ConfigValue) HasSettings() bool {
+	_, ciphertext, err := storageapi.SplitConfig(v.Settings)
+	return err != nil || len(ciphertext) > 0
+}
+
+// LacksRules reports whether SuspendOutdatedRules would change v.
+func (v ConfigValue) LacksRules(generation int64) bool {
+	history, _, err := storageapi.SplitConfig(v.Settings)
+	return err == nil && history.GetGeneration() < generation
+}
+
+// SuspendOutdatedRules sets LostGeneration if the rules of v precede generation. It then adds a later
+// generation, which voids the stored expiry hints, and which the lost rules do not have if they return.
+func (v *ConfigValue) SuspendOutdatedRules(generation int64) {
+	if !v.LacksRules(generation) {
+		return
+	}
+	history, ciphertext, _ := storageapi.SplitConfig(v.Settings)
+	if len(history) == 0 {
+		history = storageapi.RuleHistory{0}
+	}
+	v.Settings, v.LostGeneration = storageapi.JoinConfig(append(history, generation+1), ciphertext), generation
 }
 
 // GetGeneration returns the generation of the bucket's lifecycle rules, or zero if Settings is malformed.
@@ -59,11 +89,15 @@ func IsPassNeeded(value []byte) bool {
 func ParseConfigValue(value []byte) (parsed ConfigValue) {
 	history, remainder, err := storageapi.SplitConfig(value)
 	ciphertext, needsPass := bytes.CutPrefix(remainder, []byte{needsPassTag})
-	if graceEnd, hasGraceEnd := bytes.CutPrefix(ciphertext, []byte{graceEndTag}); hasGraceEnd && err == nil {
-		decoder := wire.NewDecoder(graceEnd)
-		parsed.GraceEnd = int64(decoder.Uvarint())
-		ciphertext, err = graceEnd[decoder.Offset():], decoder.Err()
+	cutNumber := func(tag byte) (number int64) {
+		if encoded, hasTag := bytes.CutPrefix(ciphertext, []byte{tag}); hasTag && err == nil {
+			decoder := wire.NewDecoder(encoded)
+			number = int64(decoder.Uvarint())
+			ciphertext, err = encoded[decoder.Offset():], decoder.Err()
+		}
+		return number
 	}
+	parsed.GraceEnd, parsed.LostGeneration = cutNumber(graceEndTag), cutNumber(lostGenerationTag)
 	if progress, hasProgress := bytes.CutPrefix(ciphertext, []byte{migrationProgressTag}); hasProgress && err == nil {
 		decoder := wire.NewDecoder(progress)
 		decoder.Uvarint() // Release 0.5.0 stored a revision here.
@@ -85,6 +119,9 @@ func (v ConfigValue) Encode() []byte {
 	}
 	if v.GraceEnd != 0 {
 		prefix = wire.AppendUvarint(append(prefix, graceEndTag), uint64(v.GraceEnd))
+	}
+	if v.LostGeneration != 0 {
+		prefix = wire.AppendUvarint(append(prefix, lostGenerationTag), uint64(v.LostGeneration))
 	}
 	if v.Progress != (MigrationProgress{}) {
 		prefix = wire.AppendBytes(wire.AppendBool(append(prefix, migrationProgressTag, 0), v.Progress.IsEnded), []byte(v.Progress.Run))

@@ -40,6 +40,10 @@ type ImportOptions struct {
 	// SkipsRetained means that the source is an earlier state of the partition, in any incarnation. A retained record that the
 	// partition lacks was then deleted after the release of its hold, and must not return under a later one.
 	SkipsRetained bool
+	// IsReleased, unless nil, reports whether a release of the user's hold has followed the source's copy of that user.
+	IsReleased func(wire.StorageID) bool
+	// MayPredateBackup means that an earlier backup may have made that copy, so a version can have become due after the release.
+	MayPredateBackup bool
 	// BackupTime is when the source was copied, or earlier. What had expired by then stays expired.
 	BackupTime time.Time
 	// StartTime is when the restore began: the time of the call by default.
@@ -138,8 +142,12 @@ func (im *importer) addSummary(counted ImportSummary) {
 	im.summary.Add(counted)
 }
 
+func (im *importer) isReleased(user wire.StorageID) bool {
+	return im.options.IsReleased != nil && im.options.IsReleased(user)
+}
+
 func (im *importer) importItem(ctx context.Context, item *Item) error {
-	if im.options.SkipsRetained && item.Kind == KindRecord && storageapi.IsRetainedKey(item.Record.Key) {
+	if item.Kind == KindRecord && storageapi.IsRetainedKey(item.Record.Key) && (im.options.SkipsRetained || im.isReleased(item.User)) {
 		return ctx.Err()
 	}
 	if item.Record.Deleted && im.options.RemovesObjects {
@@ -188,7 +196,7 @@ func (im *importer) commitFences(ctx context.Context) error {
 	return nil
 }
 
-// commitConfig restores a config only if the user has none, because it was lost.
+// commitConfig restores a config only if the user has no settings, because they were lost.
 func (im *importer) commitConfig(ctx context.Context, item *Item) error {
 	if im.options.DryRun {
 		return nil
@@ -202,6 +210,14 @@ func (im *importer) commitConfig(ctx context.Context, item *Item) error {
 		commit.Mutations, commit.IsInternal = []storageapi.Mutation{storageapi.NewConfigStamp(stamps)}, true
 	}
 	err = im.commit(ctx, commit)
+	if changed, exists := errors.AsType[*storageapi.ConfigChangedError](err); exists {
+		if current, restored := ParseConfigValue(changed.Current.Value), ParseConfigValue(value); current.LostGeneration != 0 && !current.HasSettings() && restored.HasSettings() {
+			restored.SuspendOutdatedRules(current.LostGeneration)
+			restored.NeedsPass = restored.LostGeneration == 0 // The versions that were written meanwhile have no hints.
+			commit.ConfigRevision, commit.NewConfig = changed.Current.Revision, restored.Encode()
+			err = im.commit(ctx, commit)
+		}
+	}
 	if _, exists := errors.AsType[*storageapi.ConfigChangedError](err); exists || errors.Is(err, wire.ErrErased) {
 		return nil
 	}

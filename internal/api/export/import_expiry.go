@@ -132,7 +132,7 @@ func (im *importer) restoreExpiry(ctx context.Context, user wire.StorageID, reco
 // retainExpiredRecord stores a record that had expired, but was not yet freed, as a retained one.
 // A hold would have kept it. Storage deletes it again if the user is not held.
 func (im *importer) retainExpiredRecord(ctx context.Context, user wire.StorageID, record *storageapi.Record) error {
-	if im.options.DryRun || im.options.SkipsRetained || record.Expiry.HasNoValue {
+	if im.options.DryRun || im.options.SkipsRetained || record.Expiry.HasNoValue || im.isReleased(user) && !im.options.MayPredateBackup {
 		return nil
 	}
 	retained := newImportedObject(user, nil)

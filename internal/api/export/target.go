@@ -36,6 +36,10 @@ type Target interface {
 	GetCoverage() storageapi.Coverage
 	// GetConfigStamps returns the stamps of the config of user, unless a later config has replaced the one at revision.
 	GetConfigStamps(user wire.StorageID, revision storageapi.Revision) (storageapi.Stamps, error)
+	// FetchWatermarks returns those of users from the key service, or none if the partition has never lost a write.
+	FetchWatermarks(ctx context.Context, users wire.Range) (Watermarks, error)
+	// SuspendOutdatedRules applies ConfigValue.SuspendOutdatedRules to the config of each user of watermarks.
+	SuspendOutdatedRules(watermarks Watermarks) error
 	IsHeld(user wire.StorageID) bool
 	// GetRetainedKey returns the key under which a hold keeps record.
 	GetRetainedKey(record *storageapi.Record) []byte

@@ -55,6 +55,8 @@ const (
 	MethodFindUserIDs
 	// MethodListUserStates needs wire.ClusterVersion6.
 	MethodListUserStates
+	// MethodRaiseRuleGeneration needs wire.ClusterVersion6.
+	MethodRaiseRuleGeneration
 
 	// PeerMethodBase is the first method number of RPCs between key nodes.
 	PeerMethodBase = wire.KeyMethodBase + 128

@@ -17,6 +17,8 @@ type UserStateQuery struct {
 	IncludesConfirmedHolds bool `json:"includes_confirmed_holds,omitempty"`
 	// ListsAllFences lists every erased user of the range instead, and no hold.
 	ListsAllFences bool `json:"lists_all_fences,omitempty"`
+	// ListsWatermarks lists only UserStatePage.Watermarks instead.
+	ListsWatermarks bool `json:"lists_watermarks,omitempty"`
 }
 
 // UserStatePage answers a UserStateQuery for the users below Next.
@@ -24,6 +26,8 @@ type UserStatePage struct {
 	Fenced   StorageIDs `json:"fenced"`
 	Held     StorageIDs `json:"held"`
 	Released StorageIDs `json:"released"`
+	// Watermarks are sorted by their users.
+	Watermarks []UserWatermark `json:"watermarks,omitempty"`
 	// Sequence is as in HeldPage.
 	Sequence uint64 `json:"sequence"`
 	// Next is zero on the last page, and otherwise the start of the next query's range.

@@ -57,7 +57,8 @@ func (k CommandKind) getPermittedRoles() wire.Role {
 		return wire.RoleKey
 	}
 	switch k {
-	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill, CommandRecordDeletions, CommandRemoveLostSpans, CommandAddCoverage:
+	case CommandBeginFill, CommandResetUser, CommandMarkFilled, CommandFinishFill, CommandRecordDeletions, CommandRemoveLostSpans, CommandAddCoverage,
+		CommandSuspendOutdatedRules:
 		return 0 // The leader proposes these itself.
 	case CommandFence, CommandSetHold, CommandReleaseHold, CommandReportOrphan:
 		return wire.RoleKey
@@ -96,5 +97,6 @@ func (k CommandKind) hasUpload() bool {
 }
 
 func (k CommandKind) hasArgument() bool {
-	return (k >= CommandOpenUpload && k <= CommandFinishMigration) || k.liftsGuard() || k == CommandSetDefaultsGeneration || k == CommandAddFeedMark
+	return (k >= CommandOpenUpload && k <= CommandFinishMigration) || k.liftsGuard() || k == CommandSetDefaultsGeneration || k == CommandAddFeedMark ||
+		k == CommandSuspendOutdatedRules
 }

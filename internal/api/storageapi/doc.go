@@ -14,7 +14,8 @@
 //	attributes     = flags:u8(1 date, 2 stamps, 4 earlier dates, 8 replaced date, 16 size)
 //	                 [modified_at:uvarint] [stamps] [earlier_dates:date_range] [replaced_at:uvarint] [size:uvarint]
 //	date_range     = first:uvarint last:uvarint             (Unix seconds, inclusive)
-//	config         = [0x00 list(generation:uvarint)] [0x02] [0x03 grace_end:uvarint] [0x01 unused:uvarint is_ended:u8 run:bytes] ciphertext
+//	config         = [0x00 list(generation:uvarint)] [0x02] [0x03 grace_end:uvarint] [0x04 lost_generation:uvarint]
+//	                 [0x01 unused:uvarint is_ended:u8 run:bytes] ciphertext
 //
 // Attributes need cluster version 5, and the enclosing format announces them by a flag. In an item of a backup, that
 // flag is 0x80 in the type, and the attributes follow the revision.
@@ -44,6 +45,8 @@
 //     (version 5).
 //   - 0x03: the merged rules came from a single replica, so no version of the bucket expires before the Unix time
 //     grace_end (version 5).
+//   - 0x04: the rules of lost_generation were lost, so no rule applies to the bucket (version 6). The ciphertext
+//     is empty if the partition has no settings of the bucket.
 //
 // # Raft entry
 //
@@ -70,6 +73,7 @@
 //	  kinds 39 and 40, remove lost spans, add the coverage of the sources: fill
 //	  kind 64, raise the generation of the default lifecycle rules: generation:uvarint
 //	  kind 65, add a feed mark: number:uvarint
+//	  kind 66, suspend the lifecycle rules before a generation (version 6): generation:uvarint
 //	condition = key:bytes revision:uvarint is_prefix:u8
 //	upload    = 0x00 upload_id[16] list(volume:u64) | handle:uvarint list(list(replica_id:u64))
 //	mutation  = operation:u8(+ 0x80 with attributes) key:bytes [attributes] expiry list(blob reference)

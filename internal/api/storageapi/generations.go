@@ -14,6 +14,10 @@ import (
 // with StatusDefaultsDiffer if that is higher already. Its User only selects the partition. It needs wire.ClusterVersion5.
 const CommandSetDefaultsGeneration CommandKind = 64
 
+// CommandSuspendOutdatedRules suspends the lifecycle rules of a user whose config precedes the generation Argument.
+// It needs wire.ClusterVersion6.
+const CommandSuspendOutdatedRules CommandKind = 66
+
 // ErrDefaultsDiffer means that a command names another generation of the default rules than its partition has.
 var ErrDefaultsDiffer = fmt.Errorf("the partition has another generation of the default lifecycle rules: %w", wire.ErrConflict)
 

@@ -1,6 +1,7 @@
 package storageapi
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -68,6 +69,11 @@ type UserConfig struct {
 type PartitionPosition struct {
 	Incarnation uint64
 	Index       uint64
+}
+
+// Compare orders two positions of one user whose Incarnation fields are orders.
+func (p PartitionPosition) Compare(other PartitionPosition) int {
+	return cmp.Or(cmp.Compare(p.Incarnation, other.Incarnation), cmp.Compare(p.Index, other.Index))
 }
 
 // Operation is the effect of a Mutation.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
@@ -45,6 +46,13 @@ func (c *Client) ReleaseHolds(ctx context.Context, users []wire.StorageID, seque
 	}
 	_ = deletions.Wait() // errs has the errors.
 	return errs
+}
+
+// GetSeenPosition returns the latest position that the partition of user has reported to c. Its Incarnation is an order.
+func (c *Client) GetSeenPosition(user wire.StorageID) storageapi.PartitionPosition {
+	position := c.getUserRoute(user).getSeenPosition()
+	position.Incarnation = placement.GetIncarnationOrder(position.Incarnation)
+	return position
 }
 
 // deleteRetainedRecords deletes nothing while user is held.

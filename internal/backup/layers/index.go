@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -77,6 +79,15 @@ type CopyPosition struct {
 	Coverage storageapi.Coverage `json:"coverage,omitempty"`
 	// Dates is that of the partition. Releases up to 0.5.0 wrote none.
 	Dates storageapi.DateHistory `json:"dates,omitzero"`
+}
+
+// GetMaxPosition returns a position that the copy of user does not follow.
+func (x *Index) GetMaxPosition(user wire.StorageID) storageapi.PartitionPosition {
+	bound := storageapi.PartitionPosition{Incarnation: placement.GetIncarnationOrder(x.Lineage.Incarnation), Index: math.MaxUint64}
+	if index := slices.IndexFunc(x.Positions, func(position CopyPosition) bool { return position.Range.Contains(user) }); index >= 0 {
+		bound.Index = x.Positions[index].LogIndex
+	}
+	return bound
 }
 
 func newCopyPosition(view export.View, users wire.Range) CopyPosition {

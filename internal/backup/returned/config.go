@@ -35,6 +35,7 @@ func (m *Merge) mergeConfig(ctx context.Context, item *object) error {
 	switch {
 	case replacesSettings:
 		merged = returned
+		merged.SuspendOutdatedRules(m.watermarks.GetWatermark(user).RuleGeneration)
 		merged.NeedsPass = hasOtherRules || current.NeedsPass || returned.NeedsPass
 		merged.GraceEnd = max(current.GraceEnd, returned.GraceEnd)
 		if hasOtherRules && m.mayLackNewerRules() {
@@ -79,8 +80,10 @@ func (m *Merge) fetchConfig(ctx context.Context, user wire.StorageID) (config st
 
 // compareSettings returns nil if the returned settings replace those of stored.
 func (m *Merge) compareSettings(item *object, stored storageapi.UserConfig, areIdentical bool) error {
-	order, isAbsent := m.getOrder(item.address.User), len(stored.Value) == 0
+	order, isAbsent := m.getOrder(item.address.User), !export.ParseConfigValue(stored.Value).HasSettings()
 	switch {
+	case !export.ParseConfigValue(item.records[0].Value).HasSettings():
+		return errNothingNew
 	case areIdentical && m.StartIndex != 0 && storageapi.GetEntryIndex(stored.Revision) > m.StartIndex:
 		return errRecovered
 	case areIdentical, order == orderSuperseded:

@@ -76,6 +76,7 @@ type Merge struct {
 	startTime, chunkDeadline         time.Time
 	storedCoverage, returnedCoverage storageapi.Coverage
 	orders                           []rangeOrder
+	watermarks                       export.Watermarks
 
 	mutex   sync.Mutex
 	summary Summary
@@ -102,6 +103,9 @@ func (m *Merge) Run(ctx context.Context, items export.Source) (Summary, error) {
 	_, err := m.Storage.FetchDefaultRuleHistory(ctx, time.Now())
 	if err == nil {
 		now, err = m.Storage.GetClusterInterval()
+	}
+	if err == nil {
+		m.watermarks, err = m.Target.FetchWatermarks(ctx, m.Users)
 	}
 	if err != nil {
 		return Summary{}, err

@@ -11,8 +11,9 @@ import (
 func (m *Merge) mergeRetained(ctx context.Context, returned *object) error {
 	record, address := &returned.records[0], returned.address
 	isCovered := m.getOrder(address.User) == orderByStamps && m.storedCoverage.SelectAddress(address).Covers(record.Attributes.Stamps.Write)
+	isReleased := m.watermarks.GetWatermark(address.User).IsReleasedSince(storageapi.PartitionPosition{Incarnation: m.Replica.IncarnationOrder, Index: m.Replica.LastIndex})
 	// The partition would delete the record of a user who is not held.
-	if record.Deleted || isCovered || !m.Target.IsHeld(address.User) {
+	if record.Deleted || isCovered || isReleased || !m.Target.IsHeld(address.User) {
 		return errNothingNew
 	}
 	return m.addRetained(ctx, address, record)

@@ -3,6 +3,7 @@ package buckets
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"reflect"
 	"time"
 
@@ -20,7 +21,11 @@ func (s *Service) GetBucketConfig(ctx context.Context, bucket string) (model.Buc
 	if err != nil {
 		return model.BucketConfig{}, err
 	}
-	return s.AddDefaults(config.BucketConfig), nil
+	effective := s.AddDefaults(config.BucketConfig)
+	if config.AreRulesLost() {
+		effective.Lifecycle = nil
+	}
+	return effective, nil
 }
 
 // UpdateBucketConfig implements model.BucketBackend.
@@ -37,17 +42,37 @@ func (s *Service) UpdateBucketConfig(ctx context.Context, bucket string, change 
 		if lifecycle.ChangesExpiry(current.BucketConfig, next) {
 			lifecycle.ExpireBeforeRuleChange(r)
 		}
-		return r.TransactConfig(storageapi.Commit{}, func(config *userdata.BucketConfig) error {
-			previous := config.BucketConfig
-			if err := applySettingChange(config, change, s.Clock.Now(), clockOffset); err != nil {
-				return err
+		setsRules := change.Setting == model.LifecycleSetting
+		var generation int64
+		err = r.TransactConfig(storageapi.Commit{}, func(config *userdata.BucketConfig) error {
+			previous, endsSuspension := config.BucketConfig, setsRules && config.AreRulesLost()
+			if endsSuspension {
+				config.EndRuleSuspension()
 			}
-			if lifecycle.ChangesExpiry(previous, config.BucketConfig) {
-				return lifecycle.StartBucketGeneration(r, config, previous)
+			err := applySettingChange(config, change, s.Clock.Now(), clockOffset)
+			if err == nil && (endsSuspension || lifecycle.ChangesExpiry(previous, config.BucketConfig)) {
+				err = lifecycle.StartBucketGeneration(r, config, previous)
 			}
-			return nil
+			generation = config.RuleHistory.GetGeneration()
+			return err
 		})
+		if err != nil || !setsRules {
+			return err
+		}
+		return recordRuleGeneration(r, generation)
 	})
+}
+
+// recordRuleGeneration keeps a restore from applying the rules before generation, even if the partition is lost.
+// It follows an unchanged setting too, because the request may be the retry of one that failed here.
+func recordRuleGeneration(r *userdata.Request, generation int64) error {
+	if generation == 0 || r.GetClusterVersion() < wire.ClusterVersion6 {
+		return nil
+	}
+	if err := r.KeyService.RaiseRuleGeneration(r.Context, r.KeyHandle.StorageID(), generation); err != nil {
+		return fmt.Errorf("the lifecycle rules are in force, but the key service has not confirmed their generation: %w", err)
+	}
+	return nil
 }
 
 // applySettingChange records the time of change even if the setting keeps its value, since an earlier attempt may still

@@ -28,7 +28,7 @@ func (x *exchange) deleteBucketLifecycle() error {
 // replaceLifecycle applies the rules even if they are unchanged, because the request
 // may be the retry of one that stopped after storing them.
 func (x *exchange) replaceLifecycle(status int, rules []model.LifecycleRule) error {
-	if err := x.updateBucketConfig("lifecycle", status, func(config *model.BucketConfig) { config.Lifecycle = rules }); err != nil {
+	if err := x.updateBucketConfig(model.LifecycleSetting, status, func(config *model.BucketConfig) { config.Lifecycle = rules }); err != nil {
 		return err
 	}
 	return x.applyLifecycle()

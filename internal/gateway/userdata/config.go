@@ -73,9 +73,14 @@ func DecodeConfig(userKey keymem.UserKey, stored storageapi.UserConfig, config *
 	// The decryption works in place, so it gets a copy in the buffer that is zeroed.
 	history, ciphertext, splitErr := storageapi.SplitConfig(stored.Value[:copy(stored.Value, config.stored.Settings)])
 	config.RuleHistory = history
-	plaintext, err := envelope.DecryptConfig(userKey, ciphertext)
-	if splitErr != nil || err != nil || json.Unmarshal(plaintext, config) != nil {
-		return fmt.Errorf("open bucket config at revision %d: %w", stored.Revision, wire.ErrCorrupt)
+	if config.stored.HasSettings() || !config.AreRulesLost() {
+		plaintext, err := envelope.DecryptConfig(userKey, ciphertext)
+		if splitErr != nil || err != nil || json.Unmarshal(plaintext, config) != nil {
+			return fmt.Errorf("open bucket config at revision %d: %w", stored.Revision, wire.ErrCorrupt)
+		}
+	}
+	if config.AreRulesLost() {
+		config.Lifecycle = nil
 	}
 	if config.stored.NeedsPass && !config.IsApplyingRules {
 		config.IsApplyingRules, config.isRuleChangeUnencrypted = true, true
@@ -135,7 +140,7 @@ func (r *Request) CommitConfig(config *BucketConfig, commit storageapi.Commit) e
 
 // addEncryptedConfig makes commit replace the settings and the migration's progress with those of config.
 func (r *Request) addEncryptedConfig(commit *storageapi.Commit, config BucketConfig) error {
-	value := export.ConfigValue{Progress: config.getMigrationProgress(), GraceEnd: config.stored.GraceEnd}
+	value := export.ConfigValue{Progress: config.getMigrationProgress(), GraceEnd: config.stored.GraceEnd, LostGeneration: config.stored.LostGeneration}
 	value.NeedsPass = config.IsApplyingRules && r.GetClusterVersion() >= wire.ClusterVersion6
 	config.MigrationRun = ""
 	return r.KeyHandle.UseKey(func(userKey keymem.UserKey) error {
@@ -162,3 +167,9 @@ func (c *BucketConfig) EndRuleChange() {
 func (c *BucketConfig) GetRuleHistory() legacy.History {
 	return legacy.History{Generations: c.RuleHistory, Replaced: c.ReplacedSettings, FrozenCount: c.FrozenGenerationCount}
 }
+
+// AreRulesLost reports whether export.ConfigValue.LostGeneration is set. Lifecycle is then empty.
+func (c *BucketConfig) AreRulesLost() bool { return c.stored.LostGeneration != 0 }
+
+// EndRuleSuspension clears export.ConfigValue.LostGeneration. The caller must start a generation.
+func (c *BucketConfig) EndRuleSuspension() { c.stored.LostGeneration = 0 }

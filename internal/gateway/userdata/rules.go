@@ -28,6 +28,7 @@ type bucketRules struct {
 	history     legacy.History
 	graceEnd    int64
 	quota       adminapi.Quota
+	areLost     bool
 }
 
 // ExpiryRules are the rules in effect for one bucket.
@@ -73,6 +74,10 @@ func (r *Request) LoadExpiryRules() (ExpiryRules, error) {
 		ConfigRevision: own.bucketFlags.ConfigRevision, AreApplied: !isApplying,
 		Legacy: legacy.State{Bucket: own.history, Defaults: defaults.History, DefaultRules: defaults.Lifecycle, IsApplyingRules: isApplying},
 	}
+	if own.areLost {
+		rules.NoncurrentDays = 0
+		return rules, nil
+	}
 	if len(own.lifecycle) == 0 {
 		rules.Lifecycle, rules.Source, rules.DefaultsGeneration = defaults.Lifecycle, storageapi.SourceDefaultRules, defaults.GetGeneration()
 		rules.AreApplied = rules.AreApplied && defaults.AreApplied()
@@ -94,7 +99,7 @@ func (r *Request) loadBucketRules(bucketFlags CachedBucketFlags) (*bucketRules, 
 		if err != nil {
 			return nil, err
 		}
-		own = &bucketRules{user, config.CachedFlags, config.Lifecycle, config.GetRuleHistory(), config.stored.GraceEnd, config.Quota}
+		own = &bucketRules{user, config.CachedFlags, config.Lifecycle, config.GetRuleHistory(), config.stored.GraceEnd, config.Quota, config.AreRulesLost()}
 		if len(own.lifecycle) <= maxCachedRuleCount && !own.history.Replaced.HasRules() {
 			slot.Store(own)
 		}

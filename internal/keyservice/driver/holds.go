@@ -81,10 +81,13 @@ func (t *Term) updatePartitions(ctx context.Context, update holdUpdate, position
 		return nil
 	}
 	confirmation := &state.ConfirmHolds{Position: position}
+	recordsReleases := !update.isHeld && t.State.View().Version >= wire.ClusterVersion6
 	var unconfirmed []wire.StorageID
 	for index, failure := range t.setHolds(ctx, update.storageIDs, update.isHeld, position) {
 		if failure == nil {
-			confirmation.Subjects = append(confirmation.Subjects, update.subjects[index])
+			if confirmation.Subjects = append(confirmation.Subjects, update.subjects[index]); recordsReleases {
+				confirmation.Releases = append(confirmation.Releases, t.replica.Network.GetSeenPosition(update.storageIDs[index]))
+			}
 		} else if unconfirmed = append(unconfirmed, update.storageIDs[index]); err == nil {
 			err = fmt.Errorf("the change of a hold is pending, because a partition is %w: %v", wire.ErrUnavailable, failure) //nolint:errorlint // Only the class above may match.
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
 	"github.com/harbornote/shredstore/internal/keyservice/erasure"
@@ -70,6 +71,8 @@ type Network interface {
 	CommitFences(ctx context.Context, batch pending.FenceBatch) error
 	// SetHolds returns one error per user, which is nil once the partition has committed the change.
 	SetHolds(ctx context.Context, users []wire.StorageID, isHeld bool, sequence uint64) []error
+	// GetSeenPosition is that of storageclient.Client.
+	GetSeenPosition(user wire.StorageID) storageapi.PartitionPosition
 	// AddPeers makes peers reachable.
 	AddPeers(peers []wire.NamedAddress)
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/crypto/keymem"
 	"github.com/harbornote/shredstore/internal/crypto/seal"
@@ -162,3 +163,7 @@ func (p *process) SetHolds(_ context.Context, users []wire.StorageID, isHeld boo
 }
 
 func (*process) AddPeers([]wire.NamedAddress) {}
+
+func (*process) GetSeenPosition(wire.StorageID) storageapi.PartitionPosition {
+	return storageapi.PartitionPosition{Index: 1}
+}

@@ -78,6 +78,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RecordDivergedMirrors](),
 	reflect.TypeFor[RecordStoredUsers](),
 	reflect.TypeFor[KeepChecksums](),
+	reflect.TypeFor[RaiseRuleGeneration](),
 }
 
 // Encode returns the log entry of command: a format version, a kind and a body.

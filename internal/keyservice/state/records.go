@@ -92,6 +92,15 @@ func (s *State) scanIndexed(prefix byte, start uint64, limit int, visit func(ind
 	})
 }
 
+// scanUsers is scanRange for the records of prefix whose key is a storage ID in users.
+func (s *State) scanUsers(prefix byte, users wire.Range, limit int, visit func(user wire.StorageID, value []byte) error) error {
+	upper := []byte{prefix + 1}
+	if users.HasEnd() {
+		upper = encodeKey(prefix, users.End[:])
+	}
+	return s.scanRange(encodeKey(prefix, users.Start[:]), upper, limit, func(key, value []byte) error { return visit(wire.StorageID(key[1:]), value) })
+}
+
 // scanRange visits at most limit records, and at least one, from lower up to upper.
 func (s *State) scanRange(lower, upper []byte, limit int, visit func(key, value []byte) error) error {
 	err := s.store.Scan(lower, upper, func(key, value []byte) error {

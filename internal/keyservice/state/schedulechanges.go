@@ -8,6 +8,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/keyapi"
+	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/keyservice/events"
 	"github.com/harbornote/shredstore/internal/keyservice/schedule"
@@ -167,27 +168,40 @@ func (c *ChangeHolds) apply(tx *transaction) (any, error) {
 type ConfirmHolds struct {
 	Position uint64
 	Subjects []wire.Subject
+	// Releases, unless empty, has the keyapi.UserWatermark.Release of each subject. It needs wire.ClusterVersion6.
+	Releases []storageapi.PartitionPosition
 }
 
 func (c *ConfirmHolds) appendTo(buffer []byte) []byte {
-	return appendSubjects(wire.AppendUvarint(buffer, c.Position), c.Subjects)
+	buffer = appendSubjects(wire.AppendUvarint(buffer, c.Position), c.Subjects)
+	for _, release := range c.Releases {
+		buffer = appendPosition(buffer, release)
+	}
+	return buffer
 }
 
 func (c *ConfirmHolds) decodeFrom(decoder *wire.Decoder) error {
 	c.Position, c.Subjects = decoder.Uvarint(), decodeSubjects(decoder)
+	if decoder.Remaining() > 0 {
+		for range c.Subjects {
+			c.Releases = append(c.Releases, decodePosition(decoder))
+		}
+	}
 	return decoder.Err()
 }
 
 func (c *ConfirmHolds) apply(tx *transaction) (any, error) {
-	slices.SortFunc(c.Subjects, CompareSubjects)
-	for _, subject := range slices.Compact(c.Subjects) {
-		before, err := tx.GetActiveSchedule(subject)
+	for _, index := range slices.CompactFunc(OrderBySubject(c.Subjects), func(a, b int) bool { return c.Subjects[a] == c.Subjects[b] }) {
+		before, err := tx.GetActiveSchedule(c.Subjects[index])
+		if after := before; err == nil && before.HasUnconfirmedHold() && before.Hold.UnconfirmedPosition <= c.Position {
+			after.Hold.UnconfirmedPosition = 0
+			// No hold has followed the release, so the partition had none at its position.
+			if tx.updateSchedule(c.Subjects[index], &before, &after); len(c.Releases) > 0 && !before.IsHeld() {
+				err = tx.raiseWatermark(keyapi.UserWatermark{User: before.Hold.StorageID, Release: c.Releases[index]})
+			}
+		}
 		if err != nil {
 			return nil, err
-		}
-		if after := before; before.HasUnconfirmedHold() && before.Hold.UnconfirmedPosition <= c.Position {
-			after.Hold.UnconfirmedPosition = 0
-			tx.updateSchedule(subject, &before, &after)
 		}
 	}
 	return nil, nil

@@ -148,12 +148,8 @@ func (s *State) IsErased(storageID wire.StorageID) (bool, error) {
 
 // ListErased returns the first limit erased users of users, in order. limit must be positive.
 func (s *State) ListErased(users wire.Range, limit int) (erased []wire.StorageID, err error) {
-	upper := []byte{erasedPrefix + 1}
-	if users.HasEnd() {
-		upper = encodeKey(erasedPrefix, users.End[:])
-	}
-	err = s.scanRange(encodeKey(erasedPrefix, users.Start[:]), upper, limit, func(key, _ []byte) error {
-		erased = append(erased, wire.StorageID(key[1:]))
+	err = s.scanUsers(erasedPrefix, users, limit, func(user wire.StorageID, _ []byte) error {
+		erased = append(erased, user)
 		return nil
 	})
 	return erased, err

@@ -82,15 +82,20 @@ func (r *replica) compareUserStates() error {
 func (r *replica) fetchUserStates(query keyapi.UserStateQuery) error {
 	descriptor, _ := r.partition.GetDescriptor()
 	for query.Users = descriptor.Range; ; {
-		ctx, cancel := context.WithTimeout(r.ctx, userStateTimeout)
-		page, err := r.server.config.UserStates.ListUserStates(ctx, query)
-		if cancel(); err == nil {
+		page, err := r.fetchUserStatePage(r.ctx, query)
+		if err == nil {
 			err = r.commitUserStates(page)
 		}
 		if query.Users.Start = page.Next; err != nil || page.Next == (wire.StorageID{}) {
 			return err
 		}
 	}
+}
+
+func (r *replica) fetchUserStatePage(ctx context.Context, query keyapi.UserStateQuery) (keyapi.UserStatePage, error) {
+	ctx, cancel := context.WithTimeout(ctx, userStateTimeout)
+	defer cancel()
+	return r.server.config.UserStates.ListUserStates(ctx, query)
 }
 
 // commitUserStates commits those states of page that the replica lacks. That fails on a follower.

@@ -23,6 +23,7 @@ type batchSummary struct {
 	permittedRoles wire.Role
 	// hasPut means that the batch takes space, and hasOnlyPins that it changes no user.
 	hasPut, hasOnlyPins bool
+	endsRecovery        bool
 	commandCount        int
 	lastUser            wire.StorageID
 	legacy.Summary
@@ -38,6 +39,7 @@ func summarizeBatch(payload []byte, nodeClock *clock.Clock) (batchSummary, error
 		summary.permittedRoles &= decoder.Command.GetPermittedRoles()
 		summary.hasOnlyPins = summary.hasOnlyPins && decoder.Command.Kind.IsPin()
 		summary.hasPut = summary.hasPut || decoder.Command.HasPut()
+		summary.endsRecovery = summary.endsRecovery || decoder.Command.Kind == storageapi.CommandFinishRecovery
 		if isLegacy := summary.TimeMillis == 0 || decoder.Command.Deadline != 0; isLegacy {
 			summary.AddCommand(&decoder.Command, nodeClock)
 		}
@@ -72,6 +74,8 @@ func (s *Server) proposeBatch(request transport.Request, reservedBytes int64) {
 		request.Reply(nil, err)
 	case request.Peer.Role == wire.RoleGateway && s.config.Client != nil && s.needsAmendment(&batch):
 		go s.proposeAmendedBatch(request, batch)
+	case batch.endsRecovery:
+		go s.proposeEndOfRecovery(request, batch.Partition)
 	default:
 		r.proposeRequest(request, request.Payload)
 	}

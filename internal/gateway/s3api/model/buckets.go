@@ -29,6 +29,9 @@ type BucketConfig struct {
 	Quota      adminapi.Quota   `json:"quota,omitzero"`
 }
 
+// LifecycleSetting is the SettingChange.Setting of BucketConfig.Lifecycle.
+const LifecycleSetting = "lifecycle"
+
 // SettingChange is one attempt to change a field of a BucketConfig.
 type SettingChange struct {
 	// Setting is the field's name in JSON.

@@ -139,6 +139,8 @@ func (a *Applier) applyCommand(command *storageapi.Command, revision uint64) (st
 		return storageapi.StatusOK, nil
 	case storageapi.CommandSetDefaultsGeneration:
 		return a.setDefaultsGeneration(int64(command.Argument)), nil
+	case storageapi.CommandSuspendOutdatedRules:
+		return storageapi.StatusOK, a.suspendOutdatedRules(command.User, int64(command.Argument), revision)
 	case storageapi.CommandAddFeedMark:
 		a.transaction.GetState().AddFeedMark(command.Argument, a.entry.Index)
 		return storageapi.StatusOK, nil

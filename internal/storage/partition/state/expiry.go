@@ -18,6 +18,25 @@ func (a *Applier) setDefaultsGeneration(generation int64) storageapi.Status {
 	return storageapi.StatusOK
 }
 
+// suspendOutdatedRules keeps the config's stamps, and does not count as a write of user.
+func (a *Applier) suspendOutdatedRules(user wire.StorageID, generation int64, revision uint64) error {
+	if a.transaction.GetUser(user).IsFenced() {
+		return nil
+	}
+	value, stamps, err := a.transaction.GetConfigWithStamps(user)
+	// A config that a damaged backup has lost must keep failing requests.
+	isLost := len(value) == 0 && a.transaction.GetState().Fill.LostSpans.Overlaps(storageapi.NewConfigSpan(user))
+	config := export.ParseConfigValue(value)
+	if err != nil || isLost || !config.LacksRules(generation) {
+		return err
+	}
+	config.SuspendOutdatedRules(generation)
+	if a.transaction.SetConfig(user, revision, config.Encode()); len(value) > 0 {
+		a.transaction.SetConfigStamps(user, revision, stamps)
+	}
+	return nil
+}
+
 // isExpiryAfterLoss reports whether the command is a gateway's expiry in a re-created or recovered partition.
 // Unlike the leader, a gateway cannot wait until the restore has ended, because a client's read depends on it.
 func (a *Applier) isExpiryAfterLoss() bool {
