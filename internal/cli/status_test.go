@@ -15,3 +15,13 @@ func TestStatusShowsTheFilesystemUsageBesideTheLiveChunks(t *testing.T) {
 		t.Errorf("output = %q, expected 2 GiB of chunks in 6 GiB of filesystems", &output)
 	}
 }
+
+func TestStatusTellsAnUnknownRecoveryPointFromAMissingOne(t *testing.T) {
+	for expected, continuous := range map[string]client.ContinuousBackupStatus{"not known until": {}, "none": {Error: "no backup exists"}} {
+		var output strings.Builder
+		printBackupStatus(&output, client.BackupStatus{Continuous: &continuous})
+		if !strings.Contains(output.String(), "Recovery point:\t"+expected) {
+			t.Errorf("output for %+v = %q, expected the recovery point %q", continuous, &output, expected)
+		}
+	}
+}
