@@ -17,6 +17,7 @@ import (
 // HandleInput implements eventloop.Handler.
 func (c *connection) HandleInput() {
 	s := c.server.takeState(c)
+	s.prefetchForRequest()
 	switch {
 	case c.secure != nil && !c.secure.isHandshaken:
 		s.moveToWorker((*requestState).performHandshake)
@@ -36,6 +37,13 @@ func (c *connection) HandleInput() {
 
 // HandleResumption implements eventloop.Handler.
 func (c *connection) HandleResumption() { c.state.runStep() }
+
+// prefetchForRequest requests the memory that a new request writes, so that it arrives during the system call that reads
+// the request. A loop releases hundreds of states before it takes them again.
+func (s *requestState) prefetchForRequest() {
+	s.connection.Prefetch(0)
+	s.connection.Prefetch(1)
+}
 
 // Prefetch implements eventloop.Handler.
 func (c *connection) Prefetch(depth int) {
