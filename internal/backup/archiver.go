@@ -20,7 +20,8 @@ const (
 	DefaultRoundSeconds  = 15
 	defaultRoundInterval = DefaultRoundSeconds * time.Second
 	// deltaTimeout is how long a round waits for deltas. A later restore point takes those that arrive afterwards.
-	deltaTimeout = 20 * time.Second
+	// The recovery point ages by two rounds, or by three if a delta is late, so a lower value would exceed a minute sooner.
+	deltaTimeout = 30 * time.Second
 	// pointTimeout bounds the other steps of a round, so that a repository that hangs is reported.
 	pointTimeout = time.Minute
 	// keyArchiveTimeout is how long a restore point waits for the key archive, and for a key leader to answer that.
@@ -212,7 +213,7 @@ func (a *Archiver) runRound(ctx context.Context, coordinator *Coordinator, polic
 }
 
 func (a *Archiver) beginRound(ctx context.Context, coordinator *Coordinator, policy adminapi.Policy) (*round, error) {
-	r := &round{Archiver: a, queue: a.log.GetQueue(), allowsRebase: coordinator.Cluster.GetClusterVersion() >= wire.ClusterVersion6}
+	r := &round{Archiver: a, becameIdle: make(chan struct{}, 1), queue: a.log.GetQueue(), allowsRebase: coordinator.Cluster.GetClusterVersion() >= wire.ClusterVersion6}
 	r.run = &jobRun{Coordinator: coordinator, policy: policy, reportProgress: func(adminapi.BackupProgress) {}}
 	var err error
 	if r.state, err = a.refreshState(ctx, coordinator.Store, &r.queue); err != nil {
@@ -226,9 +227,10 @@ func (a *Archiver) beginRound(ctx context.Context, coordinator *Coordinator, pol
 	// Without a backup, each range begins with a rebase.
 	r.base = cmp.Or(r.state.base, &Manifest{Entries: []layers.Entry{{IsUnavailable: true}}})
 	r.id = generatePointID(r.startedAt, max(r.state.lastRoundID, r.queue.LastPointID, r.base.ID))
+	nodeCount := r.countTaskNodes()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.status.HasLateResult = false
+	a.status.HasLateResult, r.checkRate = false, getChainCheckRate(nodeCount, r.state.isLate || len(r.state.tasks) > 0)
 	if r.state.lastRoundID = r.id; len(r.state.entries) == 0 {
 		r.state.entries = slices.Clone(r.base.Entries)
 	}

@@ -19,6 +19,10 @@ const (
 	// A range is offered to maxDeltaAttemptCount nodes in a round. deltaRetryDelay precedes each attempt that follows no hint.
 	maxDeltaAttemptCount = 5
 	deltaRetryDelay      = 750 * time.Millisecond
+	// reofferInterval is the period at which a round starts tasks for the result of listIdleRanges.
+	reofferInterval = 2 * time.Second
+	// takeoverDelay is the age of a task from which a new leader repeats its work. A former leader can still finish its delta.
+	takeoverDelay = 20 * time.Second
 )
 
 // round collects one delta of each range.
@@ -33,38 +37,96 @@ type round struct {
 	id           string
 	startedAt    time.Time
 	allowsRebase bool
-	// pending counts the tasks of this round.
-	pending sync.WaitGroup
+	// checkRate is as Task.CheckRate.
+	checkRate float64
+	// startMutex is held from the choice of a node until its task is in state.tasks.
+	startMutex sync.Mutex
+	// becameIdle receives a value when pendingCount reaches zero.
+	becameIdle chan struct{}
 
-	// Archiver.mutex guards these. failure is why a range has got no delta.
-	failure               error
+	// Archiver.mutex guards these. pendingCount counts the tasks of this round.
+	pendingCount int
+	// failure is why the first of failedRanges has got no delta.
+	failure      error
+	failedRanges []wire.Range
+	// delayedRanges wait for their next attempt.
+	delayedRanges         []wire.Range
 	needsBackup, hasEnded bool
 }
 
 // deltaTask is a running task. Archiver.mutex guards ranges, the users for whom its result may still be of use.
 type deltaTask struct {
-	node   wire.NodeID
-	ranges []wire.Range
-	cancel context.CancelFunc
+	node      wire.NodeID
+	startedAt time.Time
+	ranges    []wire.Range
+	cancel    context.CancelFunc
 }
 
 // collectDeltas returns once every range has a delta or has failed, or after deltaTimeout. A later
 // restore point takes the results of the tasks that are then running, unless another node is faster.
 func (r *round) collectDeltas(ctx context.Context) {
+	startedAt, ticker := time.Now(), time.NewTicker(reofferInterval)
+	defer ticker.Stop()
 	r.startTasks([]wire.Range{{}}, 0)
-	finished := make(chan struct{})
-	go func() {
-		r.pending.Wait()
-		close(finished)
-	}()
-	select {
-	case <-finished:
-	case <-ctx.Done():
-	case <-time.After(deltaTimeout):
+	for r.addPendingTasks(0) > 0 && ctx.Err() == nil && time.Since(startedAt) < deltaTimeout {
+		select {
+		case <-r.becameIdle:
+		case <-ctx.Done():
+		case <-ticker.C:
+			if time.Since(startedAt) < deltaTimeout {
+				r.startTasks(r.listIdleRanges(), 0)
+			}
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.hasEnded = true
+	r.hasEnded, r.state.isLate = true, time.Since(startedAt) > defaultRoundInterval
+}
+
+// addPendingTasks returns the new pendingCount.
+func (r *round) addPendingTasks(count int) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.pendingCount += count; r.pendingCount == 0 && len(r.becameIdle) == 0 {
+		r.becameIdle <- struct{}{}
+	}
+	return r.pendingCount
+}
+
+// countTaskNodes returns the number of nodes that are expected to lead a partition.
+func (r *round) countTaskNodes() int {
+	nodes := map[wire.NodeID]bool{}
+	for _, partition := range r.run.Cluster.ListOverlapping(wire.Range{}) {
+		nodes[r.chooseNode(partition.ID, nil)] = true
+	}
+	return len(nodes)
+}
+
+// listIdleRanges returns the users who wait neither for an attempt, nor for a task below takeoverDelay. A task of an
+// earlier round may have ended, and a running one may have refused some of its ranges.
+func (r *round) listIdleRanges() []wire.Range {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	active := slices.Clone(r.delayedRanges)
+	for _, task := range r.state.tasks {
+		if time.Since(task.startedAt) < takeoverDelay {
+			active = append(active, task.ranges...)
+		}
+	}
+	return wire.Range{}.ListGaps(active)
+}
+
+// omitFinishedRanges returns the parts of ranges that have neither a delta of this round nor a failure.
+func (r *round) omitFinishedRanges(ranges []wire.Range) []wire.Range {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	finished := slices.Clone(r.failedRanges)
+	for index := range r.state.entries {
+		if entry := &r.state.entries[index]; entry.Chain.CopiedFrom == r.id {
+			finished = append(finished, entry.Range)
+		}
+	}
+	return wire.SubtractRanges(ranges, wire.JoinRanges(finished...))
 }
 
 // describeLag returns why point lacks a write from before the round, or nil. It needs the mutex.
@@ -96,8 +158,11 @@ func (r *round) findBusyNodes(users ...wire.Range) (nodes []wire.NodeID) {
 	return nodes
 }
 
-// startTasks sends each node one task for the parts of ranges that it is believed to lead.
+// startTasks sends each node one task for the unfinished parts of ranges that it is believed to lead.
 func (r *round) startTasks(ranges []wire.Range, attemptIndex int) {
+	r.startMutex.Lock()
+	defer r.startMutex.Unlock()
+	ranges = r.omitFinishedRanges(ranges)
 	byNode, unassigned := map[wire.NodeID][]PartitionDelta{}, ranges
 	for _, partition := range r.run.Cluster.ListOverlapping(wire.Range{}) {
 		parts := wire.SubtractRanges(ranges, wire.Range{}.ListGaps([]wire.Range{partition.Range}))
@@ -121,8 +186,28 @@ func (r *round) startTasks(ranges []wire.Range, attemptIndex int) {
 	}
 	r.recordFailure(unassigned, fmt.Errorf("no partition holds it: %w", wire.ErrUnavailable))
 	for node, deltas := range byNode {
-		r.pending.Go(func() { r.runTask(node, deltas, attemptIndex) })
+		ctx, running := r.registerTask(node, deltas)
+		r.addPendingTasks(1)
+		go func() {
+			defer r.addPendingTasks(-1)
+			defer running.cancel()
+			r.runTask(ctx, running, deltas, attemptIndex)
+		}()
 	}
+}
+
+// registerTask marks node as busy with deltas. The context ends once other nodes have written the deltas of all its ranges.
+func (r *round) registerTask(node wire.NodeID, deltas []PartitionDelta) (context.Context, *deltaTask) {
+	ctx, cancel := context.WithCancel(r.lifetime)
+	running := &deltaTask{node: node, startedAt: time.Now(), cancel: cancel}
+	for _, delta := range deltas {
+		running.ranges = append(running.ranges, delta.Base.Range)
+	}
+	running.ranges = wire.JoinRanges(running.ranges...)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.state.tasks = append(r.state.tasks, running)
+	return ctx, running
 }
 
 // chooseNode avoids busyNodes. Another node takes over if it has become the leader, and otherwise only names that.
@@ -156,46 +241,44 @@ func (r *round) getInterval() time.Duration {
 	return min(max(time.Duration(r.run.policy.ContinuousBackupSeconds)*time.Second, time.Second), defaultRoundInterval)
 }
 
-func (r *round) runTask(node wire.NodeID, deltas []PartitionDelta, attemptIndex int) {
-	task := &Task{
-		JobID: rand.Text(), Kind: TaskWriteDeltas, Repository: r.state.location, BytesPerSecond: r.run.policy.BackupBytesPerSecond,
-		StorageClass: r.run.policy.BackupStorageClass, RoundID: r.id, TimeLimit: r.getInterval(), Deltas: deltas,
-	}
-	result, taskErr := r.pollTask(node, task)
+func (r *round) runTask(ctx context.Context, running *deltaTask, deltas []PartitionDelta, attemptIndex int) {
 	defer r.reportLateResult()
+	outcomes, errs := r.writeDeltas(ctx, running, deltas)
 	var retried []wire.Range
 	var delay time.Duration
 	for index, delta := range deltas {
-		users, outcome, err := delta.Base.Range, DeltaOutcome{}, taskErr
-		if err == nil {
-			outcome = result.Deltas[index]
-			err = outcome.getError()
+		node, users, outcome := running.node, delta.Base.Range, &outcomes[index]
+		if errs[index] == nil || slices.Contains(r.findBusyNodes(users), outcome.Leader) {
+			continue
 		}
-		if err == nil {
-			err = r.run.checkLineage(&Task{Partition: delta.Partition, Lineage: delta.Lineage})
-		}
-		if err == nil {
-			err = r.recordDelta(&delta.Previous, outcome.DeltaResult)
-		} else if outcome.IsDamaged {
-			r.recordDamage(delta.Previous)
+		isSuperseded := r.isSuperseded(&delta.Previous)
+		if !isSuperseded && !outcome.NeedsBackup { // The next round needs the hint too.
+			r.taskNodes.Store(delta.Partition, cmp.Or(outcome.Leader, r.run.chooseNextNode(delta.Partition, node)))
 		}
 		switch {
-		case err == nil:
-			r.taskNodes.Store(delta.Partition, node)
-		case slices.Contains(r.findBusyNodes(users), outcome.Leader):
 		case outcome.NeedsBackup || attemptIndex == maxDeltaAttemptCount-1 || r.isOver():
-			r.recordFailure([]wire.Range{users}, err)
-		case outcome.Leader != 0 && outcome.Leader != node && attemptIndex == 0:
-			r.taskNodes.Store(delta.Partition, outcome.Leader)
+			r.recordFailure([]wire.Range{users}, errs[index])
+		case isSuperseded || outcome.Leader != 0 && outcome.Leader != node && attemptIndex == 0:
 			retried = append(retried, users)
 		default:
-			r.taskNodes.Store(delta.Partition, cmp.Or(outcome.Leader, r.run.chooseNextNode(delta.Partition, node)))
 			retried, delay = append(retried, users), max(delay, outcome.getRetryDelay(attemptIndex))
 		}
 	}
-	if len(retried) > 0 && wait.Sleep(r.lifetime, delay) == nil && !r.isOver() {
-		r.startTasks(wire.JoinRanges(retried...), attemptIndex+1)
+	if len(retried) > 0 {
+		r.retryRanges(wire.JoinRanges(retried...), delay, attemptIndex+1)
 	}
+}
+
+func (r *round) retryRanges(ranges []wire.Range, delay time.Duration, attemptIndex int) {
+	r.mutex.Lock()
+	r.delayedRanges = append(r.delayedRanges, ranges...)
+	r.mutex.Unlock()
+	if wait.Sleep(r.lifetime, delay) == nil && !r.isOver() {
+		r.startTasks(ranges, attemptIndex)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.delayedRanges = wire.SubtractRanges(r.delayedRanges, ranges)
 }
 
 // getRetryDelay begins lower for a rebase, because that of a small range takes milliseconds.
@@ -218,26 +301,52 @@ func (r *round) isOver() bool {
 	return r.hasEnded || r.lifetime.Err() != nil
 }
 
-// pollTask runs task on node, until other nodes have written the deltas of all its ranges.
-func (r *round) pollTask(node wire.NodeID, task *Task) (TaskResult, error) {
-	ctx, cancel := context.WithCancel(r.lifetime)
-	defer cancel()
-	running := &deltaTask{node: node, cancel: cancel}
-	for _, delta := range task.Deltas {
-		running.ranges = append(running.ranges, delta.Base.Range)
-	}
-	running.ranges = wire.JoinRanges(running.ranges...)
+// isSuperseded reports whether another task has extended previous.
+func (r *round) isSuperseded(previous *layers.Entry) bool {
 	r.mutex.Lock()
-	r.state.tasks = append(r.state.tasks, running)
-	r.mutex.Unlock()
-	result, err := r.run.pollTask(ctx, node, task)
-	if err == nil {
-		err = r.checkResult(task, &result)
+	defer r.mutex.Unlock()
+	return !r.state.isCurrent(previous)
+}
+
+// writeDeltas runs the task and records its results. It returns an outcome and an error for each of deltas. The node stays
+// busy until the results are recorded, because a task that started earlier would repeat its work.
+func (r *round) writeDeltas(ctx context.Context, running *deltaTask, deltas []PartitionDelta) ([]DeltaOutcome, []error) {
+	task := &Task{
+		JobID: rand.Text(), Kind: TaskWriteDeltas, Repository: r.state.location, BytesPerSecond: r.run.policy.BackupBytesPerSecond,
+		StorageClass: r.run.policy.BackupStorageClass, RoundID: r.id, TimeLimit: r.getInterval(), Deltas: deltas, CheckRate: r.checkRate,
+	}
+	task.reportRefusedRanges = func(ranges []wire.Range) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		running.ranges = wire.SubtractRanges(running.ranges, ranges)
+	}
+	result, taskErr := r.run.pollTask(ctx, running.node, task)
+	if taskErr == nil {
+		taskErr = r.checkResult(task, &result)
+	}
+	outcomes, errs := make([]DeltaOutcome, len(deltas)), make([]error, len(deltas))
+	for index, delta := range deltas {
+		err := taskErr
+		if err == nil {
+			outcomes[index] = result.Deltas[index]
+			err = outcomes[index].getError()
+		}
+		if err == nil {
+			err = r.run.checkLineage(&Task{Partition: delta.Partition, Lineage: delta.Lineage})
+		}
+		if err == nil {
+			err = r.recordDelta(&delta.Previous, outcomes[index].DeltaResult)
+		} else if outcomes[index].IsDamaged {
+			r.recordDamage(delta.Previous)
+		}
+		if errs[index] = err; err == nil {
+			r.taskNodes.Store(delta.Partition, running.node)
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.state.tasks = slices.DeleteFunc(r.state.tasks, func(other *deltaTask) bool { return other == running })
-	return result, err
+	return outcomes, errs
 }
 
 // checkResult reads back one new delta, since a node may write to another directory than the controller sees.
@@ -297,6 +406,7 @@ func (r *round) recordDamage(previous layers.Entry) {
 func (r *round) recordFailure(ranges []wire.Range, cause error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.failedRanges = append(r.failedRanges, ranges...)
 	for _, previous := range layers.ClipEntries(r.state.entries, ranges...) {
 		for _, base := range layers.ClipEntries(r.base.Entries, previous.Range) {
 			if base.Chain.CopiedFrom > previous.Chain.CopiedFrom && base.GetCompleteness(r.id).CompleteBefore >= previous.GetCompleteness(r.id).CompleteBefore {

@@ -32,6 +32,8 @@ type archiveState struct {
 	unconfirmed map[string]layers.ChainHead
 	// tasks are running. Some may be of earlier rounds.
 	tasks []*deltaTask
+	// isLate means that the last round has waited for deltas for longer than defaultRoundInterval.
+	isLate bool
 	// isDiscarded makes the next round read the state again.
 	isDiscarded bool
 }

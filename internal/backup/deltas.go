@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -60,7 +60,9 @@ type deltaWriters struct {
 	lifetime     context.Context
 	stop         context.CancelFunc
 	rebaseSlots  *semaphore.Weighted
-	checkLimiter *rate.Limiter
+	checkLimiter *checkLimiter
+	// taskCount counts the running calls of writeDeltas.
+	taskCount atomic.Int64
 
 	mutex sync.Mutex
 	// byRange describes the files of the repository at location.
@@ -82,9 +84,7 @@ type rangeWriter struct {
 }
 
 func newDeltaWriters() *deltaWriters {
-	d := &deltaWriters{
-		rebaseSlots: semaphore.NewWeighted(maxConcurrentRebaseCount), checkLimiter: rate.NewLimiter(chainCheckRequestsPerSecond, chainCheckBurstCount),
-	}
+	d := &deltaWriters{rebaseSlots: semaphore.NewWeighted(maxConcurrentRebaseCount), checkLimiter: newCheckLimiter()}
 	d.lifetime, d.stop = context.WithCancel(context.Background())
 	return d
 }
@@ -107,6 +107,9 @@ func (d *deltaWriters) getWriter(location string, users wire.Range) *rangeWriter
 
 // writeDeltas runs a TaskWriteDeltas. It opens all views at once, so that they share one flush.
 func (w *Worker) writeDeltas(ctx context.Context, files *taskRepository, task Task) (TaskResult, error) {
+	w.deltaWriters.taskCount.Add(1)
+	defer w.deltaWriters.taskCount.Add(-1)
+	w.deltaWriters.checkLimiter.setRate(task.CheckRate)
 	// The recovery point must not depend on how much a backup or a verification transfers.
 	prioritized := files.withPriority()
 	bundler, outcomes := layers.NewBundler(prioritized, task.RoundID), make([]DeltaOutcome, len(task.Deltas))
@@ -125,6 +128,9 @@ func (w *Worker) writeDeltas(ctx context.Context, files *taskRepository, task Ta
 				outcome.DeltaResult, err = writer.WriteDelta(ctx, view, bundler, delta.DeltaRequest)
 				return err
 			})
+			if errors.Is(err, wire.ErrNotLeader) || errors.Is(err, wire.ErrStale) {
+				files.refusedRanges.Store(delta.Base.Range, nil)
+			}
 			if outcome.IsDamaged = errors.Is(err, layers.ErrChainDamaged); outcome.IsDamaged {
 				delta.Previous.Chain.IsClosed = true
 			}

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/harbornote/shredstore/internal/api/export"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/layers"
-	"github.com/harbornote/shredstore/internal/backup/repository"
 )
 
 const (
@@ -20,11 +17,8 @@ const (
 	rollupRetryDelay = 2 * time.Minute
 	// maxConcurrentRebaseCount bounds the rebases of a node.
 	maxConcurrentRebaseCount = 4
-	// A node checks one chain at a time, and each at most once in chainCheckInterval. The repository may charge
-	// for the requests, so the checks of a node share a rate limit.
-	chainCheckInterval          = 20 * time.Second
-	chainCheckRequestsPerSecond = 4
-	chainCheckBurstCount        = 256
+	// A node checks one chain at a time, and each at most once in chainCheckInterval.
+	chainCheckInterval = 20 * time.Second
 )
 
 // startRollup does nothing while another rollup runs. The next round asks again.
@@ -39,7 +33,7 @@ func (w *Worker) startRollup(files *taskRepository, partition wire.PartitionID, 
 	w.goroutines.Go(func() {
 		files := files.copyWithNewProgress()
 		err := w.useLeaderView(d.lifetime, partition, rollupDuration, func(view export.View) error {
-			return writer.WriteRollup(d.lifetime, files, view, entry)
+			return writer.WriteRollup(d.lifetime, rollupRepository{files, d}, view, entry)
 		})
 		if err != nil && d.lifetime.Err() == nil {
 			w.config.Logger.Warn("writing a rollup of restore points failed", "partition", partition, "error", err)
@@ -103,7 +97,7 @@ func (w *Worker) startChainChecks(files *taskRepository, entries map[*rangeWrite
 	d.isChecking = true
 	w.goroutines.Go(func() {
 		for writer, entry := d.takeDueCheck(); writer != nil; writer, entry = d.takeDueCheck() {
-			if err := writer.CheckChain(d.lifetime, pacedRepository{files, d.checkLimiter}, entry); layers.IsDamage(err) {
+			if err := writer.CheckChain(d.lifetime, checkRepository{files, d}, entry); layers.IsDamage(err) {
 				w.config.Logger.Warn("a file of the restore points is damaged, so their range is copied again", "range", entry.Range, "error", err)
 			}
 		}
@@ -124,24 +118,4 @@ func (d *deltaWriters) takeDueCheck() (due *rangeWriter, entry layers.Entry) {
 	}
 	entry, due.lastEntry, due.checkedAt = due.lastEntry, layers.Entry{}, time.Now()
 	return due, entry
-}
-
-// pacedRepository limits the rate of reads.
-type pacedRepository struct {
-	repository.Repository
-	limiter *rate.Limiter
-}
-
-func (r pacedRepository) Get(ctx context.Context, name string) ([]byte, error) {
-	if err := r.limiter.Wait(ctx); err != nil {
-		return nil, err
-	}
-	return r.Repository.Get(ctx, name)
-}
-
-func (r pacedRepository) GetRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	if err := r.limiter.Wait(ctx); err != nil {
-		return nil, err
-	}
-	return r.Repository.GetRange(ctx, name, offset, length)
 }

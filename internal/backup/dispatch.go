@@ -146,6 +146,9 @@ func (r *jobRun) pollTask(ctx context.Context, node wire.NodeID, task *Task) (Ta
 					r.updatePercent()
 				}
 			})
+			if len(result.RefusedRanges) > 0 && task.reportRefusedRanges != nil {
+				task.reportRefusedRanges(result.RefusedRanges)
+			}
 			timeout := idleTimeout
 			// A node whose disk hangs still answers, while its partitions have other leaders.
 			if task.Kind == TaskCopy && !slices.Contains(r.Cluster.ListTaskNodes(task.Partition), node) {

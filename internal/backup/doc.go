@@ -55,8 +55,8 @@
 //     back the new files, since a copy of the repository may have been mounted.
 //   - The key archive lags or is unreachable: Restore points continue, and protect against the loss of storage nodes.
 //     The recovery point in `status` waits for the archive.
-//   - A partition is unavailable, or takes over 20 s: The restore point has its earlier state, and is partial. No
-//     prune deletes the files since then. A new leader of the partition takes over in the next round.
+//   - A partition is unavailable, or takes over 30 s: The restore point has its earlier state, and is partial. No
+//     prune deletes the files since then. A new leader of the partition takes over from a task that has run for 20 s.
 //   - A user's new chunks are not copied within 10 s (two thirds of the interval if they exceed 256 MiB), or one is
 //     unavailable: The same holds for that user alone. After 20 rounds an unavailable object is stored as damaged, so
 //     that the others are protected again. Each round retries it, and it holds back the recovery point.

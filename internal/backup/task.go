@@ -75,6 +75,8 @@ type Task struct {
 	// RoundID and Deltas are the arguments of a TaskWriteDeltas.
 	RoundID string           `json:"round_id,omitempty"`
 	Deltas  []PartitionDelta `json:"deltas,omitempty"`
+	// CheckRate is a result of getChainCheckRate. It is zero from release 0.6.0.
+	CheckRate float64 `json:"check_rate,omitempty"`
 	// IsRollback makes a TaskRestore change only the objects that differ, and delete those that the backup lacks.
 	IsRollback bool `json:"rollback,omitempty"`
 	// UndoEntries, of JobState.UndoID, make a rollback leave the users whose current objects those cannot restore.
@@ -124,6 +126,8 @@ type Task struct {
 
 	// excludedNode, unless zero, must not run the task.
 	excludedNode wire.NodeID
+	// reportRefusedRanges receives each TaskResult.RefusedRanges that is not empty.
+	reportRefusedRanges func([]wire.Range)
 	// The worker sets these for its imports, as in export.ImportOptions.
 	fillRevision     storageapi.Revision
 	includeUser      func(wire.StorageID) bool
@@ -156,6 +160,8 @@ type TaskResult struct {
 	IsQueued bool `json:"queued,omitempty"`
 	// DoneFraction is the part of all storage IDs that a running fill has completed.
 	DoneFraction *float64 `json:"done_fraction,omitempty"`
+	// RefusedRanges are those of a running TaskWriteDeltas that get no delta, because the node does not lead their partitions, or those were split.
+	RefusedRanges []wire.Range `json:"refused_ranges,omitempty"`
 	// Unneeded is the result of a TaskFindUnneeded.
 	Unneeded []repository.VersionedFile `json:"unneeded,omitempty"`
 	// DeniedDeletion is the error of a deletion that the repository denied, or empty.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,8 @@ type taskProgress struct {
 	// firstName is the first file that the task has written, and writeCount counts all.
 	firstName  atomic.Pointer[string]
 	writeCount atomic.Int64
+	// refusedRanges has a wire.Range as a key for each of TaskResult.RefusedRanges.
+	refusedRanges sync.Map
 }
 
 // copyWithNewProgress returns the repository for work that outlasts the task.

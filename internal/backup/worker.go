@@ -148,6 +148,9 @@ func (w *Worker) handleTask(_ context.Context, _ transport.Peer, task Task) (Tas
 		w.discardTask(key, run) // A later step of the job may have the same key.
 	case <-time.After(taskPollTimeout):
 		result.IsQueued, result.DoneFraction = run.files.isQueued.Load(), run.files.doneFraction.Load()
+		for users := range run.files.refusedRanges.Range {
+			result.RefusedRanges = append(result.RefusedRanges, users.(wire.Range))
+		}
 	}
 	result.TransferredBytes, result.RequestCount = run.files.transferredBytes.Load(), run.files.requestCount.Load()
 	return result, err

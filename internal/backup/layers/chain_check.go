@@ -13,7 +13,39 @@ const (
 	// CheckChain reads maxCheckedBlobCount random files of blobs, and only the last byte of one above maxCheckedBlobBytes.
 	maxCheckedBlobCount = 32
 	maxCheckedBlobBytes = 1 << 20
+	// maxCheckedSegmentBytes bounds one call of CheckChain, so that a long chain does not delay the checks of the others.
+	maxCheckedSegmentBytes = 16 << 20
 )
+
+// segmentKey identifies a segment in the repository.
+type segmentKey struct {
+	name   string
+	offset int64
+}
+
+// selectSegments returns about maxCheckedSegmentBytes of segments, at random among those that the
+// current cycle of checks has not selected. The call that selects the last of them ends the cycle.
+func (w *DeltaWriter) selectSegments(segments []Segment) (selected []Segment) {
+	var unchecked []Segment
+	checked := map[segmentKey]bool{}
+	for _, segment := range segments {
+		if key := (segmentKey{segment.Name, segment.Offset}); w.checkedSegments[key] {
+			checked[key] = true
+		} else {
+			unchecked = append(unchecked, segment)
+		}
+	}
+	rand.Shuffle(len(unchecked), func(a, b int) { unchecked[a], unchecked[b] = unchecked[b], unchecked[a] })
+	for selectedBytes := int64(0); selectedBytes < maxCheckedSegmentBytes && len(selected) < len(unchecked); {
+		next := unchecked[len(selected)]
+		selected, selectedBytes = append(selected, next), selectedBytes+next.SizeBytes
+		checked[segmentKey{next.Name, next.Offset}] = true
+	}
+	if w.checkedSegments = checked; len(selected) == len(unchecked) {
+		w.checkedSegments = nil
+	}
+	return selected
+}
 
 // listRoundSegments returns the segments of c that no backup has, and so no rolling verification reads.
 func (c *chain) listRoundSegments() []Segment {
@@ -40,10 +72,11 @@ func (c *chain) hasDamagedFile(damage DamageList) bool {
 }
 
 // CheckChain reads the files that rounds have written for entry, a durable result of WriteDelta, which itself extends
-// the chain from memory. After damage WriteDelta no longer continues that chain.
+// the chain from memory. After damage WriteDelta no longer continues that chain. One call reads the description of every
+// delta, and the segments of selectSegments. Calls must not overlap.
 func (w *DeltaWriter) CheckChain(ctx context.Context, files repository.Repository, entry Entry) error {
 	reader := NewReader(files)
-	err := reader.checkRoundFiles(ctx, entry)
+	err := w.checkRoundFiles(ctx, reader, entry)
 	if damage := reader.ListDamage(); len(damage) > 0 {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
@@ -78,14 +111,14 @@ func (w *DeltaWriter) isDamaged(c *chain, request *DeltaRequest) bool {
 		request.AllowsRebase && slices.ContainsFunc(w.damage, func(damage Damage) bool { return IsBlobFile(damage.File) })
 }
 
-func (r *Reader) checkRoundFiles(ctx context.Context, entry Entry) error {
+func (w *DeltaWriter) checkRoundFiles(ctx context.Context, r *Reader, entry Entry) error {
 	loaded, err := r.readChain(ctx, entry)
 	if err != nil {
 		return err
 	}
 	var sample []userPart
 	partCount := 0
-	for _, segment := range loaded.listRoundSegments() {
+	for _, segment := range w.selectSegments(loaded.listRoundSegments()) {
 		elements, err := r.readSegment(ctx, segment)
 		if err != nil {
 			return err

@@ -87,7 +87,7 @@ func (s *changeSet) copyBlobs(ctx context.Context) error {
 	}
 	s.preparePending(users)
 	for _, group := range s.orderTransfers(users) {
-		if err := s.transferBlobs(ctx, group.users, group.deadline); err != nil {
+		if err := s.transferBlobs(ctx, group); err != nil {
 			return err
 		}
 	}
@@ -130,6 +130,8 @@ func (s *changeSet) preparePending(users []*missingBlobs) {
 type transferGroup struct {
 	users    []*missingBlobs
 	deadline time.Time
+	// minWeight is the weight of the transfers that may start despite the deadline, in addition to the first one.
+	minWeight int64
 }
 
 // orderTransfers returns the users with few new chunks, those with many, and those with only retries. In
@@ -139,7 +141,8 @@ func (s *changeSet) orderTransfers(users []*missingBlobs) (groups [3]transferGro
 	if s.timeLimit > 0 {
 		large.deadline = s.startedAt.Add(s.timeLimit)
 		small.deadline = s.startedAt.Add(max(s.timeLimit, minSmallUserTimeLimit))
-		retried.deadline = large.deadline
+		// A delta may get its turn after the deadline. Transfers that run together take about as long as one.
+		small.minWeight, retried.deadline = maxTransferChunkCount, large.deadline
 	}
 	for _, missing := range slices.SortedStableFunc(slices.Values(users), func(a, b *missingBlobs) int { return cmp.Compare(a.sinceIndex, b.sinceIndex) }) {
 		switch {
@@ -269,18 +272,18 @@ func (s *changeSet) findInBase(ctx context.Context, users []*missingBlobs, isInc
 	return nil
 }
 
-// transferBlobs writes the parts that the pending copies of users lack. Unless deadline is zero, it starts
-// only one transfer after that. It fails only if the repository or the partition does.
-func (s *changeSet) transferBlobs(ctx context.Context, users []*missingBlobs, deadline time.Time) error {
+// transferBlobs writes the parts that the pending copies of the group's users lack, until its
+// deadline unless that is zero. It fails only if the repository or the partition does.
+func (s *changeSet) transferBlobs(ctx context.Context, group transferGroup) error {
 	transfers, ctx := errgroup.WithContext(ctx)
-	slots, hasStarted := semaphore.NewWeighted(maxTransferChunkCount), false
+	slots, startedWeight := semaphore.NewWeighted(maxTransferChunkCount), int64(0)
 	var mutex sync.Mutex
 	recordError := func(blob *missingBlob, err error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		blob.err = err
 	}
-	for _, missing := range users {
+	for _, missing := range group.users {
 		for _, blob := range missing.blobs {
 			copied := s.chain.blobs.pending[userBlob{missing.user, blob.ID}]
 			for partIndex := range copied.parts {
@@ -288,13 +291,13 @@ func (s *changeSet) transferBlobs(ctx context.Context, users []*missingBlobs, de
 					continue
 				}
 				weight := getTransferWeight(copied.countPartChunks(partIndex))
-				if hasStarted && !deadline.IsZero() && time.Now().After(deadline) {
+				if startedWeight > 0 && startedWeight+weight > group.minWeight && !group.deadline.IsZero() && time.Now().After(group.deadline) {
 					recordError(blob, errTimeLimit)
 					break
 				} else if err := slots.Acquire(ctx, weight); err != nil {
 					return errors.Join(transfers.Wait(), err)
 				}
-				hasStarted = true
+				startedWeight += weight
 				transfers.Go(func() error {
 					defer slots.Release(weight)
 					content, err := buildPart(ctx, s.view, missing.user, blob.BlobRef, partIndex)

@@ -80,6 +80,9 @@ type DeltaWriter struct {
 	rebasedAt time.Time
 	// damage is what CheckChain has found last.
 	damage DamageList
+
+	// checkedSegments holds those that CheckChain has selected in its current cycle. Only that uses it.
+	checkedSegments map[segmentKey]bool
 }
 
 type cachedChain struct {

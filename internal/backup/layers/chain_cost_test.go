@@ -1,0 +1,48 @@
+package layers
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harbornote/shredstore/internal/sys/testutil"
+)
+
+func TestChecksOfALongChainAreBoundedAndReadEverySegment(t *testing.T) {
+	const checkCount = 3
+	m := newPointModel(t, 1, 1)
+	m.createBase()
+	for index := range (checkCount*maxCheckedSegmentBytes)/recentSegmentBytes - checkCount {
+		m.putRecord(recordName{m.users[0], formatKey(index, 0)}, recentSegmentBytes)
+	}
+	entry := testutil.RequireValue(m.writeDeltas())[0]
+	segments := new(testutil.RequireValue(NewReader(m.files).readChain(t.Context(), entry))).listRoundSegments()
+	for _, segment := range []Segment{segments[0], segments[len(segments)-1]} {
+		m.files.files[segment.Name][segment.Offset+segment.SizeBytes/2]++
+		writer, errs := &DeltaWriter{}, make([]error, checkCount)
+		for index := range errs {
+			m.files.readBytes = 0
+			if errs[index] = writer.CheckChain(t.Context(), m.files, entry); m.files.readBytes > maxCheckedSegmentBytes+recentSegmentBytes {
+				t.Errorf("a check has read %d bytes, expected about %d", m.files.readBytes, maxCheckedSegmentBytes)
+			}
+		}
+		if !slices.ContainsFunc(errs, IsDamage) {
+			t.Errorf("errors = %v, expected the damage of %s", errs, segment.Name)
+		}
+		m.files.files[segment.Name][segment.Offset+segment.SizeBytes/2]--
+	}
+}
+
+// A task reads few partitions at a time, so the others may begin after its time limit.
+func TestDeltaThatBeginsLateDefersNoFewPhotos(t *testing.T) {
+	m := newPointModel(t, 1, 10)
+	base := m.createBase().entries[0]
+	for _, user := range m.users {
+		m.putRecord(recordName{user, formatKey(1, 0)}, 10, 3)
+	}
+	request := DeltaRequest{Base: base, Previous: base, Lineage: m.lineage, LastCreateID: m.lastID, TimeLimit: time.Second, StartedAt: time.Now().Add(-time.Minute)}
+	result := testutil.RequireValue(new(DeltaWriter).WriteDelta(t.Context(), modelView{model: m.model}, NewBundler(m.files, "000001P"), request))
+	if count := result.Entry.Chain.DeferredObjects; count != 0 {
+		t.Errorf("%d objects are deferred, expected none", count)
+	}
+}
