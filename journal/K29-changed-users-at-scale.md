@@ -30,7 +30,8 @@ The table sums five key nodes, in three alternating runs on a machine with a loa
 
 † Each node flushed about 100 MB, the rest of the creations, within the 30 s. In the other runs that flush came earlier.
 
-So a part of the cost has moved into the creation. The build wrote under 3 MB/s, and the profiles show no compaction, so **it does not explain a write p99 of 188 ms**, which that machine could not measure.
+So a part of the cost has moved into the creation. In three pairs that ran at the same time, creating 500,000 users took 32.6, 27.0 and 34.2 s of CPU instead of 29.6, 23.4 and 31.5, and 1, 13 and 14% longer.
+The background build wrote under 3 MB/s, and the profiles show no compaction, so **it does not explain a write p99 of 188 ms**, which that machine could not measure.
 The flush is another suspect: five nodes write 500 MB to one disk at once, at a time that depends on the length of their log.
 
 An upgraded cluster still indexes its earlier users in the background, once and at that cost.

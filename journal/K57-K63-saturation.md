@@ -35,3 +35,16 @@ The refusals at 150,000 writes/s come without a wave too: the one disk stalled i
 
 At 25 times the customer's wave, the key nodes had 12 cores of their own. The slow requests waited in the gateways' sockets, and the generator, which verifies each receipt, took 5 of the other 20 cores instead of 2.
 The gateways' own CPU time rose by 12 to 30%. Separate machines were not tried, and neither was the earlier run with 100 storage processes on 32 cores.
+
+### Which stage waits: still open
+
+Each row is one run. The real ones had 500 writes/s and a wave of 2,000/s on a machine with a load average of 55 to 80, which cannot measure the p99.
+
+| Probe | Result |
+|---|---|
+| The simulation, with 1,000 writes/s to uncached users and 14,000 erasures/s in batches of 50 | A write p99 of 3.4 ms, against 3.3 without the wave. Work is free there, so this excludes only a wait in the protocol. |
+| An execution trace of a key leader that kept up | Lookups were blocked for 0.11 s in all in 6 s. |
+| Profiles of storage nodes and gateways, while 800 erasures/s were accepted | Fences and revocations were each under 2% of the CPU time. |
+| The stages in that run, in which the key service fell behind for lack of CPU | The `key` stage was three quarters of the writes' time, and ca2231f3 beside it had the same. |
+
+So the suspect is competition for cores. A starved leader may also lose its lease, after which each lookup waits for a ReadIndex behind the epochs; that is read from the code, not measured.
