@@ -110,5 +110,5 @@ The open failures above have their causes in [K67](K67-wait-in-an-overload.md), 
 - **`TestConcurrentWritersLeaveTheReserve` found no space,** once. The cause is inferred: a process that a parallel test had forked still held deleted temporary files. Nodes do not fork. The test now runs before the parallel ones, with the same workload and checks.
 - **`TestTraceShowsASlowDiskAsTheSyncStage` saw 120.02 ms in `raft` and 120 in `sync`,** in 1 of 60 runs. The test was wrong: all disks take 120 ms, so a follower whose previous sync has just begun answers one sync and one round trip after the leader's sync. The test now deducts the simulated round trip, 0.4 ms, from `raft`.
 - **`TestLateDeleteBucketUndoesNoCancellation` got a 503,** once. The product was at fault: [OBJECT-110](OBJECT-110-lagging-date-header.md).
-- **`TestFloodOfOneUserCausesNoRefusalOfOthers` refused a few writes of the other users,** in 7 of 320 runs, and in 3 of 160 without the change of the shares for K67. The window of a lightly loaded partition shrinks to a cost of 4 behind the latency that the flood causes on the shared disks. A lower bound of twice `minActiveCost` on the window still failed once in 300 runs, and failed `TestOverloadAfterAHighLatencyIsControlled` and `TestStallsThatCanBeWorkedOffRefuseNothing`, so it was withdrawn. The fix is that of [K56](K56-K62-K64-admission.md). Its first version failed 1 of 79 runs, probably because a pause outlasted the others' wait of 80 ms in the flooded queue. With a longer wait, none of 186 failed. The test is unchanged. With seeds other than CI's, 12 and 16, it or its neighbor fails before and after the fix; that was not traced.
+- **`TestFloodOfOneUserCausesNoRefusalOfOthers` refused a few writes of the other users,** in 7 of 320 runs, and in 3 of 160 without the change of the shares for K67. The window of a lightly loaded partition shrinks to a cost of 4 behind the latency that the flood causes on the shared disks. A lower bound of twice `minActiveCost` on the window still failed once in 300 runs, and failed `TestOverloadAfterAHighLatencyIsControlled` and `TestStallsThatCanBeWorkedOffRefuseNothing`, so it was withdrawn. The fix is that of [K56](K56-K62-K64-admission.md). Its first version failed 1 of 79 runs, probably because a pause outlasted the others' wait of 80 ms in the flooded queue. With a longer wait, none of 186 failed. The test is unchanged. With seeds other than CI's, 12 and 16, it or its neighbor fails before and after the fix, [because of a large photo](log-stalls.md#the-overload-scenarios-with-seeds-12-and-16).
 - **`TestRetiredStoresResumeOnceTheirFilesAreComplete/empty_segment` left every partition unavailable,** once in CI and once in about 15 repetitions under load. The product was at fault, and lost data: if the clock ticked between the opening of an unfinished copy of a store and its refusal, retention found no group in the empty segment and retired it. The completed segment was then never replayed. A host now retires nothing before it has started a group or written a batch, unless it has found damage. An idle node without replicas thus keeps its few segments. Test: `TestUnusedHostRetiresNoSegment`.
