@@ -31,5 +31,30 @@ The patch includes `TestRestoreAfterARename`. Its backup has `note` and `photo`,
 The last row rejects it. Moving to the trash is the manual's own example of a rename, and a restore is how an operator undoes a mistaken move. The patch turns a duplicate into a loss after a successful restore.
 Skipping only destinations without an expiry would not help, because an app may empty its trash itself. The patch also stores up to 10 bytes for each renamed version, and scans a user's index once for each imported photo.
 
-No other algorithm can do better under the manual's rules. After a rename of A to B, a state without a split has only A or only B. Only B omits an object that is in the backup and missing now, which is the loss above.
-Only A deletes an acknowledged write that the backup lacks, and to which later writes may refer. That is `--rollback`, which the operator can choose, and which reverts those later writes too.
+After a rename of A to B, a state without a split has only A or only B. Only A is `--rollback`. Only B omits an object that is in the backup and missing now, so that restore must not report success.
+
+## The fix for restores
+
+Every option above assumed that the restore ends with 0. It now leaves the objects that it cannot restore without a split, counts them, and exits with 1. The operator then has `--rollback`, or `--split-batches` for the former result.
+
+- **Cause:** nothing remembered which objects one batch had changed.
+- **Fix:** a batch or rename that changes several objects adds one record for each, whose key names the set and the member. They have the form of a token's record, so backups, merges and expiry handle them already.
+  A restore compares these records with the backup's by their ciphertext, which needs no clock and no tombstone. It joins the batches that differ by their common objects, and changes such a group only if all of it ends up as in the backup.
+- Member records expire after 40 days. One permanent record for each user shows whether any batch has followed an older backup, and all objects are then one group.
+- **A wrong guess:** the first version joined batches only by objects that differ from the backup. After renames from A to B to C, B is absent on both sides, so A returned beside C.
+- **Tests:** `TestRestoreUndoesWholeBatchesOrNone` with 16 cases, `TestRestoreAppliesNoPartOfALostBatch`, `TestBatchWhoseMemberRecordsMayHaveExpiredPinsAllObjects`, and the model's step "rename an object".
+- **Cost:** none for a plain write or a batch that changes one object. A batch of N objects writes N + 1 more records without contents. N of them stay for 40 days, outside the quota, and a listing scans past them. A batch with the same objects overwrites them.
+  A restore reads one more index entry for each user. If the user has run a batch, it also scans that user, and reads the backup's records twice.
+  An app that saves each note with a shared index gets a deleted note back only with one of the two flags.
+
+| Rejected | Reason |
+|---|---|
+| Only the permanent record | One rename would block the restore of every other object of that user. |
+| A flag in the tombstone and in the record | A later PUT must carry it over, which changes the plain write path. It cannot tell that a whole batch of deletions may be undone. |
+
+## What remains
+
+- **A merge that leaves an object** still applies the rest of its batch: `TestKnownIssueMergeAppliesABatchWithoutItsLostPhoto` is expected to fail. If the photo's chunks are lost, no state has the whole batch, and the only one without a part lacks the acknowledged index too,
+  and every later batch that shares it. Withholding those is possible with the new records, and was not built: it turns one lost photo into many withheld writes. The merge exits with 1 and names the object.
+- Batches from before cluster version 6 have no records, and the restore of a backup of release 0.2.0 reads none.
+- Only batches that one of the backup and the cluster lacks are compared. If a rollback has undone a rename, a restore from a backup after that rename adds the new name beside the old one.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/client"
+	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/test/harness"
 )
@@ -65,5 +66,21 @@ func TestKnownIssueDelayedReleaseUndoesALaterHold(t *testing.T) {
 		c.holdAffectedUser()
 		status := sendRelease()
 		testutil.ExpectKnownIssue(c.t, "ERASE-25", !c.isAffectedUserHeld(), "the delayed release got %d", status)
+	})
+}
+
+func TestKnownIssueMergeAppliesABatchWithoutItsLostPhoto(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		backupID, returning := c.createQuietBackup(), c.listMachines(wire.RoleStorage)
+		testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), affectedUserID, "staged", renamedPhoto))
+		c.runOperations(affectedUserID, "rename:staged:photo put:index")
+		time.Sleep(time.Second) // The followers sync their logs meanwhile.
+		c.loseAndRestorePartitions(backupID)
+		c.remountWithoutChunks(returning[0])
+		job, err := c.admin.RunBackupJob(c.t.Context(), mergeRequest, nil)
+		if result := job.Result; err == nil || result.DamagedObjects != 1 {
+			c.t.Fatalf("the merge has the result %+v and the error %v, expected one unreadable object", result, err)
+		}
+		testutil.ExpectKnownIssue(c.t, "RESTORE-66", c.isObjectMissing("photo") && !c.isObjectMissing("index"), "expected both objects of the batch, or neither")
 	})
 }

@@ -77,7 +77,9 @@ type run struct {
 
 	daysPassedAt     time.Time
 	isRestoreRunning bool
-	lastNumber       int
+	// hasRunBatch means that some user has sent a batch or rename.
+	hasRunBatch bool
+	lastNumber  int
 	// stepCommands holds the arguments of each command of the current step.
 	stepCommands [][]string
 }

@@ -98,6 +98,9 @@ func (o restoreOptions) formatCommand(b backup) string {
 	if o.isLostOnly {
 		command += " --lost-only"
 	}
+	if o.splitsBatches {
+		command += " --split-batches"
+	}
 	if o.prefix != "" {
 		command += " --prefix " + o.prefix
 	}
@@ -106,6 +109,7 @@ func (o restoreOptions) formatCommand(b backup) string {
 
 // restoreUsers restores into intact partitions.
 func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, selection ...string) {
+	options.splitsBatches = r.hasRunBatch
 	r.logf("%s %s", options.formatCommand(b), strings.Join(selection, " "))
 	var result harness.Result
 	harness.WaitUntil(r.t, "the defaults have been applied to the restored users", func() error {
@@ -174,7 +178,8 @@ func countRestoredObjects(r *run) {
 	for _, u := range r.users {
 		expected = max(expected, u.getReadOutcome(nil))
 	}
-	r.requireOutcome("backup restore", r.tryCLI("backup restore --all --overwrite --dry-run", b.id), expected)
+	options := restoreOptions{overwrites: true, splitsBatches: r.hasRunBatch}
+	r.requireOutcome("backup restore", r.tryCLI(options.formatCommand(b), "--all", "--dry-run"), expected)
 }
 
 func restorePrefix(r *run) {
@@ -188,7 +193,7 @@ func restorePrefix(r *run) {
 }
 
 func sendRequestsDuringRestore(r *run) {
-	b, u, options := r.chooseBackup(), r.chooseUser((*user).isServed), restoreOptions{overwrites: r.random.IntN(2) == 0}
+	b, u, options := r.chooseBackup(), r.chooseUser((*user).isServed), restoreOptions{overwrites: r.random.IntN(2) == 0, splitsBatches: r.hasRunBatch}
 	abortUpload := r.beginUpload(u)
 	stalled, resume := r.stallRepository(0)
 	defer resume()

@@ -247,23 +247,26 @@ func (m *Merge) mergeItems(ctx context.Context, returned *object) (err error) {
 func (m *Merge) countOutcome(address storageapi.ObjectAddress, err error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isLeft := false
+	summary, isLeft := &m.summary, false
+	if storageapi.IsBatchKey(address.Object[:]) {
+		summary = new(Summary) // Batch records are no objects.
+	}
 	switch {
 	case err == nil, errors.Is(err, errRecovered):
-		m.summary.RecoveredObjects++
+		summary.RecoveredObjects++
 	case errors.Is(err, errNothingNew), errors.Is(err, wire.ErrErased):
 	case errors.Is(err, errChanged):
-		m.summary.ChangedObjects++
+		summary.ChangedObjects++
 	case errors.Is(err, export.ErrUnordered):
-		m.summary.UnorderedObjects, isLeft = m.summary.UnorderedObjects+1, true
+		summary.UnorderedObjects, isLeft = summary.UnorderedObjects+1, true
 	case errors.Is(err, errUnreadable), errors.Is(err, storageclient.ErrNotAdopted), errors.Is(err, wire.ErrInvalid):
-		m.summary.UnreadableObjects, isLeft = m.summary.UnreadableObjects+1, true
+		summary.UnreadableObjects, isLeft = summary.UnreadableObjects+1, true
 	default:
 		return err
 	}
 	span := storageapi.SpanSet{{First: address, Last: address}}
 	if isLeft {
-		m.summary.LeftSpans = m.summary.LeftSpans.JoinBounded(span, maxLeftSpanCount)
+		summary.LeftSpans = summary.LeftSpans.JoinBounded(span, maxLeftSpanCount)
 	}
 	if isLeft || err == nil && m.IsDryRun {
 		m.unmergedSpans = m.unmergedSpans.JoinBounded(span, maxLeftSpanCount)
