@@ -61,7 +61,29 @@ A rebuilt controller has lost its records, and refuses every position from befor
 
 Requiring a position for releases, cancellations and policies was rejected: it would refuse every request that follows the manual with plain HTTP, and the Go client of 0.5.0.
 
-**Remains:** requests without a position, and so all of S3. The proof above holds for them. `TestKnownIssueDelayedReleaseUndoesALaterHold` in test/simulation is expected to fail: it delays the release of a hold from a client whose clock is ahead.
+**Remains:** requests without a position, and so all of S3. The proof above holds for them.
 **Tests:** test/schedules/position_test.go.
 
 **Size of log positions:** 257 lines added and 35 deleted, without tests.
+
+## Signatures from the future
+
+The proof above was too wide. The test of the open bug delivered a release whose signature was 115 s in the future, and such a signature shows that the clock is wrong, so the server can tell that it orders nothing.
+
+- **Fix:** from cluster version 6, a release, erasure or DeleteBucket without a position that is signed over 10 s ahead counts as one with position 0, if a conflicting hold or cancellation arrived at most 15 minutes before its signing time.
+  It gets 409 `PositionOutdated`. A clock that is further ahead cannot sign a valid request. If the same access key signed that change ahead too, the two signatures decide, as before.
+- **Tests:** `TestClientWithAFastClockUndoesNoHoldOrCancellationOfAnother`, `TestSignatureFromTheFutureNeedsAPositionAfterAHoldOrCancellation`.
+  `TestClientWithAFastClockDoesNotUndoItsCancellation` accepted such an erasure under another key. That erasure now has an accurate signature, which the first key's record would refuse just as well.
+- **Cost:** no lookup and no record. A client with a fast clock and no positions gets 409 for up to 15 minutes after such a change.
+- **Not applied** to holds, cancellations and settings, although it could be. A refused cancellation loses the user's data, as the slow host above did, and an S3 client cannot send the position that would end the refusal of a setting.
+
+### Why the rest cannot be fixed
+
+A hold is set at time H. A release with the signing time S, where S >= H, arrives at about S. Two histories give the same bytes at the same time, after the same log:
+
+1. A client with an accurate clock sent it at S. It must be applied.
+2. A client whose clock is ahead by more than S - H sent it before H, and a proxy held it. It must be refused.
+
+With S in the second of H, history 2 needs no wrong clock. Any rule gives both one answer, so only something that the client learned after H can separate them, and that is a position.
+Refusing the first attempt and accepting a second does not help, since the proxy can hold both. Refusing every release without a position for 30 minutes after a hold is safe, but refuses history 1, and for S3 no client could comply.
+`TestKnownIssueDelayedReleaseUndoesALaterHold` now delays the release by the lead of its clock, which is history 2, and is expected to fail.

@@ -120,6 +120,31 @@ func TestClientWithAFastClockDoesNotUndoItsSetting(t *testing.T) {
 	})
 }
 
+func TestClientWithAFastClockUndoesNoHoldOrCancellationOfAnother(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		ctx, body, signedAt := c.t.Context(), `{"users": ["halina"]}`, time.Now().Add(2*time.Minute)
+		c.holdAffectedUser()
+		delayed := map[string]func() int{
+			"release":      c.signPost(0, client.PathPrefix+"hold-releases", body, signedAt),
+			"erasure":      c.signPost(0, client.PathPrefix+"erasures", body, signedAt),
+			"DeleteBucket": c.signRequest(testutil.RequireValue(http.NewRequest(http.MethodDelete, c.target.Gateways[0].URL+"/"+affectedUserID, nil)), "", signedAt),
+		}
+		c.deleteNote(affectedUserID, "note")
+		time.Sleep(5 * time.Second)
+		c.holdAffectedUser()
+		testutil.RequireValue(c.admin.CancelErasures(ctx, client.CancellationsRequest{Users: []string{affectedUserID}}))
+		for name, send := range delayed {
+			if status := send(); status != http.StatusConflict {
+				c.t.Errorf("the delayed %s got %d, expected 409", name, status)
+			}
+		}
+		if !c.isAffectedUserHeld() {
+			c.t.Error("the hold was released")
+		}
+		c.putNotes(affectedUserID, "note")
+	})
+}
+
 func TestAbandonedQuotaUndoesNoLaterOne(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
 		const expectedBytes = 5_000_000

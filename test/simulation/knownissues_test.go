@@ -60,10 +60,11 @@ func (c *cluster) countHeldVersions() (count int) {
 func TestKnownIssueDelayedReleaseUndoesALaterHold(t *testing.T) {
 	simulateWithUser(t, func(c *cluster) {
 		c.holdAffectedUser()
-		// The client's clock is ahead, and a proxy delivers its release late.
+		// The client's clock is ahead, and a proxy delays its release by that much.
 		sendRelease := c.signPost(0, client.PathPrefix+"hold-releases", `{"users": ["halina"]}`, time.Now().Add(2*time.Minute))
 		time.Sleep(5 * time.Second)
 		c.holdAffectedUser()
+		time.Sleep(2 * time.Minute)
 		status := sendRelease()
 		testutil.ExpectKnownIssue(c.t, "ERASE-25", !c.isAffectedUserHeld(), "the delayed release got %d", status)
 	})

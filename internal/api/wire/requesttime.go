@@ -64,6 +64,16 @@ func (t RequestTime) CheckOrder(latest RequestTime, nowMillis int64) error {
 	return nil
 }
 
+// MayPrecede reports whether t was signed by a clock that is ahead, and may therefore have been sent before latest, which
+// is a result of AddRequest. maxLead is the largest lead with which that clock could sign a valid request.
+func (t RequestTime) MayPrecede(latest RequestTime, nowMillis int64, maxLead time.Duration) bool {
+	return t.isSignedAhead(nowMillis) && t.SignedAtMillis-maxLead.Milliseconds() <= latest.ReceivedAtMillis
+}
+
+func (t RequestTime) isSignedAhead(nowMillis int64) bool {
+	return t.SignedAtMillis > nowMillis+accurateClockTolerance.Milliseconds()
+}
+
 // AddRequest returns the later times of t and of a request that is applied at nowMillis. It limits
 // the latter to nowMillis, so that a clock that is ahead delays no other client.
 func (t RequestTime) AddRequest(applied RequestTime, nowMillis int64) RequestTime {
@@ -79,7 +89,7 @@ func (t RequestTime) AddRequest(applied RequestTime, nowMillis int64) RequestTim
 // AddFutureSignature follows AddRequest, and keeps the signing time that it has limited. A client whose clock is ahead
 // could otherwise undo the request with a delayed earlier one.
 func (t RequestTime) AddFutureSignature(applied RequestTime, nowMillis int64) RequestTime {
-	if applied.SignedAtMillis > nowMillis+accurateClockTolerance.Milliseconds() {
+	if applied.isSignedAhead(nowMillis) {
 		t.FutureSignedAtMillis = max(t.FutureSignedAtMillis, time.UnixMilli(applied.SignedAtMillis).Truncate(time.Second).UnixMilli())
 	}
 	return t

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/harbornote/shredstore/internal/api/sigv4"
 	"github.com/harbornote/shredstore/internal/api/wire"
 )
 
@@ -108,13 +109,18 @@ func (c *ScheduleChange) encodeChangeIDs(kind changeKind) []wire.RequestID {
 // checkOrder fails with wire.ErrOutOfOrder if one of the conflicting changes was requested after c.Request.
 // The error has the latest of their signing times, so that one more attempt suffices for a batch.
 // If the times are in order, it checks the changes against the request's wire.SeenPosition.
+//
+// A signature from the future does not show that its request follows a hold or cancellation, unless the same access key
+// has signed that ahead too. Such a request counts as one with position 0, so its refusal supplies a position.
 func (c *ApplyOnce) checkOrder(tx *transaction, conflicting []wire.RequestID) (refusal error) {
 	var maxSignedAtMillis int64
 	var maxPosition uint64
+	seen := c.Request.SeenPosition
 	for _, changeID := range conflicting {
 		if !tx.cancellations.mayContain(changeID) {
 			continue
 		}
+		var unordered wire.RequestTime // That of the change, if the request may precede it.
 		for _, id := range []wire.RequestID{changeID, encodeSignerChangeID(changeID, c.Request.AccessKeyID)} {
 			outcome, found, err := tx.GetRequestOutcome(id)
 			if err != nil {
@@ -123,12 +129,20 @@ func (c *ApplyOnce) checkOrder(tx *transaction, conflicting []wire.RequestID) (r
 				break // The record of a signer exists only with that of its change.
 			}
 			maxPosition = max(maxPosition, outcome.Position)
+			if id == changeID && c.Request.MayPrecede(outcome.Latest, c.Now.UpcomingMillis, sigv4.MaxClockSkew) {
+				unordered = outcome.Latest
+			} else if outcome.Latest.ReceivedAtMillis >= unordered.ReceivedAtMillis {
+				unordered = wire.RequestTime{}
+			}
 			if err := c.Request.CheckOrder(outcome.Latest, c.Now.UpcomingMillis); err != nil && outcome.Latest.SignedAtMillis >= maxSignedAtMillis {
 				refusal, maxSignedAtMillis = err, outcome.Latest.SignedAtMillis
 			}
 		}
+		if unordered != (wire.RequestTime{}) && changeKind(changeID[0]).preventsErasure() && tx.next.Version >= wire.ClusterVersion6 {
+			seen.HasPosition = true
+		}
 	}
-	return cmp.Or(refusal, c.Request.CheckChange(maxPosition, tx.next.GetPosition()))
+	return cmp.Or(refusal, seen.CheckChange(maxPosition, tx.next.GetPosition()))
 }
 
 // addChangeTimes adds the records of the requested changes to outcomes. A change that had no effect

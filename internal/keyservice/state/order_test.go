@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
@@ -48,8 +49,39 @@ func TestClientWithAFastClockDoesNotUndoItsCancellation(t *testing.T) {
 	f.requireAccepted(cancellation)
 	f.reopenState()
 	f.requireRejected(erasure, wire.ErrOutOfOrder)
-	erasure.Request.AccessKeyID = "admin"
+	erasure.Request.AccessKeyID, erasure.Request.SignedAtMillis = "admin", 11_000
 	f.requireAccepted(erasure)
+}
+
+func TestSignatureFromTheFutureNeedsAPositionAfterAHoldOrCancellation(t *testing.T) {
+	const leadMillis, maxLeadMillis = 120_000, 15 * 60_000
+	f := newScheduleFixture(t)
+	f.requireAccepted(&state.RaiseVersion{Version: wire.ClusterVersion6})
+	requestCount := 0
+	signAhead := func(nowMillis int64, command state.Command) *state.ApplyOnce {
+		requestCount++
+		request := wrapCommand(100+requestCount, nowMillis, command)
+		request.Request.SignedAtMillis = nowMillis + leadMillis
+		return request
+	}
+	hold, release := &state.ChangeHolds{ScheduleChange: f.buildChange("hold"), IsHeld: true}, &state.ChangeHolds{ScheduleChange: f.buildChange("hold")}
+	f.requireAccepted(wrapCommand(1, 10_000, hold))
+	f.requireAccepted(wrapCommand(2, 10_000, &state.CancelErasures{ScheduleChange: f.buildChange("erase")}))
+	erasure := f.buildRequest(state.OriginCaller, schedule.Timing{}, 1, "halina")
+	f.requireRejected(signAhead(11_000, release), wire.ErrConflict)
+	f.requireRejected(signAhead(11_000, erasure), wire.ErrConflict)
+	positioned := signAhead(12_000, release)
+	positioned.Request.SeenPosition = wire.SeenPosition{HasPosition: true, Position: math.MaxUint64}
+	f.requireAccepted(positioned)
+	// A hold needs no position, and the record of its signer orders the next release.
+	f.requireAccepted(signAhead(13_000, hold))
+	f.requireAccepted(signAhead(14_000, release))
+	// That record does not order a release against the later hold of another clock.
+	accurateHold := wrapCommand(3, 16_000, hold)
+	accurateHold.Request.SignedAtMillis = 16_000
+	f.requireAccepted(accurateHold)
+	f.requireRejected(signAhead(17_000, release), wire.ErrConflict)
+	f.requireAccepted(signAhead(11_000+maxLeadMillis-leadMillis, erasure))
 }
 
 func TestWrongClockOfOneRequestDelaysNoOther(t *testing.T) {
