@@ -40,15 +40,17 @@ A fix must therefore bring the gateway something that was made after the real cl
 A node joined whichever key node answered first. One retired host, which has `key.token` and its own address, could therefore take over new gateways while the real cluster ran.
 The proof above does not cover that: the real key nodes are reachable, and can be asked.
 
-A gateway or storage node that still trusts generation 0 now opens one handshake to each key node of its token, each with credentials of its own, and adopts the authority of the majority.
+A gateway or storage node that still trusts generation 0 now opens one handshake to each key node of its token, each with credentials of its own, and adopts the only authority that it sees within 3 s.
 
 | Option | Result |
 |---|---|
 | Require a majority | Rejected. After key nodes have moved, few of the token's addresses answer, and a node may start before them. |
-| Refuse any disagreement | Rejected. One retired host could keep every gateway from starting. |
-| A majority, or else the only authority seen within 3 s | Chosen. Silent addresses delay the start by at most that long. |
+| A majority, or else the only authority seen | Built first, and replaced. A cluster with two of three addresses took over a gateway although a real key node had answered it. |
+| Prefer the cluster that has revoked `key.token`, or the older one | Rejected. The other cluster can revoke it too, and chooses its own dates. |
+| Refuse any disagreement | Chosen. A takeover gives away every request of the gateway's clients, whereas a refusal names the addresses and costs only time. |
 
-**Remains:** the other cluster has a majority of the addresses, or no real key node answers in those 3 s, as in the case in test/knownissues. So does a node that starts before any key node runs.
-**Test:** `TestNewNodeFollowsTheMajorityOfItsKeyNodes` in test/credentials.
+**Cost:** a host that poses as a key node keeps such nodes from starting, until it is stopped or they get a token from `token create`. One silent address now delays their start by 3 s, even if the others agree.
+**Test:** `TestNewNodeRefusesKeyNodesOfDifferentClusters` in test/credentials.
 
-**Size of the survey:** 98 lines added and 8 deleted, without tests.
+**Remains:** no real key node answers in those 3 s, as in the case in test/knownissues. That is history 2 above, so no rule can close it: the node has heard only from key nodes that an ordinary first start would have produced too.
+Waiting longer does not help, because the other cluster can answer at any time at which the real one does not.

@@ -22,11 +22,9 @@ type surveyAnswer struct {
 }
 
 // adoptSurveyedAuthority keeps a node that still trusts generation 0 from joining the first key node that answers,
-// which may belong to another cluster that was created from the key token. It asks every key node of the token:
-//
-//  1. If a majority presents one cluster's authority, the node adopts it.
-//  2. Otherwise it adopts the only authority that it has seen, since key nodes may have moved or may not run yet.
-//  3. It fails if it has seen several.
+// which may belong to another cluster that was created from the key token. It asks every key node of the token, and adopts
+// the only authority that it has seen, since key nodes may have moved or may not run yet. It fails if it has seen several,
+// because the other cluster may have most of the addresses.
 //
 // endpointConfig is that of the node's own endpoint.
 func (n *instance) adoptSurveyedAuthority(ctx context.Context, endpointConfig transport.Config) error {
@@ -53,12 +51,9 @@ func (n *instance) adoptSurveyedAuthority(ctx context.Context, endpointConfig tr
 		last = answer
 		cluster := string(answer.chain[1])
 		addressesByCluster[cluster] = append(addressesByCluster[cluster], answer.address)
-		if len(addressesByCluster[cluster]) > len(keyNodes)/2 {
-			return n.adoptAuthority(answer.chain)
-		}
 	}
 	if len(addressesByCluster) > 1 {
-		return fmt.Errorf("the key nodes at %v belong to different clusters that were created from one key token, and none has a majority; "+
+		return fmt.Errorf("the key nodes at %v belong to different clusters that were created from one key token; "+
 			"give this node a token from 'shredstore token create': %w", slices.Collect(maps.Values(addressesByCluster)), wire.ErrConflict)
 	}
 	return n.adoptAuthority(last.chain)

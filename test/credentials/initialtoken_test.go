@@ -48,7 +48,7 @@ func TestNewNodesRefuseAClusterFromTheRevokedKeyToken(t *testing.T) {
 	}
 }
 
-func TestNewNodeFollowsTheMajorityOfItsKeyNodes(t *testing.T) {
+func TestNewNodeRefusesKeyNodesOfDifferentClusters(t *testing.T) {
 	cluster, _ := startFromInit(t)
 	other := harness.New(t, harness.Options{KeyNodeCount: 3, GatewayCount: 1, PartitionCount: 2})
 	writeToken := func(token pki.Token) string {
@@ -81,13 +81,14 @@ func TestNewNodeFollowsTheMajorityOfItsKeyNodes(t *testing.T) {
 		return nil
 	})
 
-	// The other cluster has the first of the three addresses.
-	gatewayToken.Settings.KeyNodes = slices.Concat(copied.Settings.KeyNodes[:1], realAddresses[1:])
-	gateway, lastKeyNode := cluster.ListNodes(wire.RoleGateway)[0], cluster.ListNodes(wire.RoleKey)[2]
-	gateway.SetFlag("--token-file", writeToken(gatewayToken))
-	lastKeyNode.Stop()
-	gateway.RequireRefusedStart("belong to different clusters")
-	cluster.StartNodes(lastKeyNode)
+	gateway := cluster.ListNodes(wire.RoleGateway)[0]
+	for _, otherAddressCount := range []int{1, 2} {
+		gatewayToken.Settings.KeyNodes = slices.Concat(copied.Settings.KeyNodes[:otherAddressCount], realAddresses[otherAddressCount:])
+		gateway.SetFlag("--token-file", writeToken(gatewayToken))
+		gateway.RequireRefusedStart("belong to different clusters")
+	}
+	// One real key node suffices once the others are silent.
+	harness.ApplyToNodes(otherKeyNodes, (*harness.Node).Stop)
 	cluster.StartNodes(gateway)
 	requireNote(t, cluster, 0)
 }

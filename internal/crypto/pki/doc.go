@@ -45,7 +45,6 @@
 // cluster's own key. A node that can read it at its start joins no other cluster. One that cannot reach it logs a
 // warning. If the file is damaged, a storage node or gateway refuses to start.
 //
-// Without that file, a gateway or storage node asks all key nodes of its token for up to 3 s, and joins the cluster
-// that a majority presents. If there is none and they disagree, it exits. So the other cluster needs a majority of
-// those addresses, or must be the only one that answers.
+// Without that file, a gateway or storage node asks all key nodes of its token for up to 3 s, and exits if they
+// present different clusters. So the other cluster must be the only one that answers.
 package pki
