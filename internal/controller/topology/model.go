@@ -131,23 +131,28 @@ func (m *model) loadPartitions(records *Records, health map[wire.NodeID]Health, 
 		if !record.IsPlaced() {
 			continue
 		}
-		upCount := 0
+		upCount, upVoterCount := 0, 0
 		for replica := range record.Replicas() {
 			if m.getCandidate(replica.Node(), records, health).IsUp {
 				upCount++
+				if slices.Contains(record.Voters, replica) {
+					upVoterCount++
+				}
 			}
 		}
+		// Without a majority of its voters a group copies nothing, so it must not occupy the move slots of its nodes.
+		canCopy := upVoterCount >= record.GetMajority()
 		g := &group{record: record, leader: m.candidates[record.PreferredLeader], hasQuorum: upCount >= record.GetMajority()}
 		g.weight, g.isPinned = demand.getWeight(record, len(records.Partitions)), demand.Pinned[record.Partition]
 		for _, replica := range record.Target {
 			member := m.candidates[replica.Node()]
 			g.members, member.groups = append(g.members, member), append(member.groups, g)
-			if g.hasQuorum && !slices.Contains(record.Voters, replica) {
+			if canCopy && !slices.Contains(record.Voters, replica) {
 				member.incomingCount++
 			}
 		}
 		for _, replica := range record.Outgoing {
-			if g.hasQuorum {
+			if canCopy {
 				m.candidates[replica.Node()].outgoingCount++
 			}
 		}

@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/harbornote/shredstore/internal/api/placement"
 )
 
 func TestCreationSpreadsAndBalances(t *testing.T) {
@@ -120,6 +122,23 @@ func TestRebuildLeavesDiskThatBecameFull(t *testing.T) {
 	c.mustApply(Command{Moves: c.layout.PlanMoves(&c.Records, c.health, c.demand, len(c.Partitions))})
 	if count := c.buildModel().candidates[getNodeID(0)].incomingCount; count != 0 {
 		t.Fatalf("%d replicas still wait for the full node", count)
+	}
+}
+
+func TestLostPartitionsDoNotDelayARecovery(t *testing.T) {
+	c := newPlacedCluster(t, 3, 3, 2*testMovesPerNode)
+	c.registerEmptyStore(c.Nodes[getNodeID(1)].Node)
+	c.registerEmptyStore(c.Nodes[getNodeID(2)].Node)
+	recovered := c.Partitions[0].Partition
+	survivor := Survivor{Partition: recovered, BaseIndex: c.Partitions[0].ModifiedIndex, Node: getNodeID(0)}
+	c.mustApply(Command{Recover: &Recovery{Incarnation: placement.NewIncarnation(1, c.nextIndex), Survivors: []Survivor{survivor}}})
+	for range 2 * ReplicaCount {
+		record := c.GetPartition(recovered)
+		c.mustApply(Command{Memberships: []placement.MembershipReport{{Partition: recovered, Version: record.Version, Voters: record.Target}}})
+		c.mustApply(Command{Moves: c.layout.PlanMoves(&c.Records, c.health, c.demand, testMovesPerNode)})
+	}
+	if voters := c.GetPartition(recovered).Voters; len(voters) != ReplicaCount {
+		t.Fatalf("the recovered partition has voters %v beside %d lost partitions, expected %d voters", voters, len(c.Partitions)-1, ReplicaCount)
 	}
 }
 
