@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harbornote/shredstore/internal/api/placement"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup"
@@ -47,6 +49,7 @@ type leader struct {
 	// formerProbes measures the repositories to which backups no longer go.
 	formerProbes formerRepositoryProbes
 	stopLeases   stopLeases
+	probeLimiter *rate.Limiter
 	// lastInheritedJobID is the last job that an earlier leader may have started.
 	lastInheritedJobID string
 	// adminMutex keeps two removals from both relying on the other's node.
@@ -85,6 +88,7 @@ type planningInput struct {
 func newLeader(c *Controller) *leader {
 	l := &leader{Controller: c, heartbeats: newContactTable(time.Now()), splits: splitState{retryAt: map[wire.PartitionID]time.Time{}}}
 	l.stopLeases.grantedAt = map[string]time.Time{}
+	l.probeLimiter = rate.NewLimiter(probesPerSecond, maxProbeBurstCount)
 	l.recoveryStateLock = make(chan struct{}, 1)
 	l.splits.demand.Store(&topology.Demand{})
 	l.volumes = volumes.NewLeader(l)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,29 @@ import (
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
 
-const nodeProbeRetryDelay = 250 * time.Millisecond
+const (
+	nodeProbeRetryDelay = 250 * time.Millisecond
+	// With 600 storage nodes and 48 gateways, these limits allow one stop check in 3 s. See journal/stop-checks-at-full-size.md.
+	probesPerSecond, maxProbeBurstCount = 10_000, 60_000
+)
+
+// waitForProbeBudget paces the checks for stopping nodes of roles, because each calls all storage nodes, and may have every gateway do so.
+func (l *leader) waitForProbeBudget(ctx context.Context, roles wire.Role) error {
+	storageCount, callerCount := 0, 1
+	for _, node := range l.machine.takeSnapshot().Records.Nodes {
+		switch {
+		case node.IsRemoved:
+		case node.Role == wire.RoleStorage:
+			storageCount++
+		case node.Role == wire.RoleGateway && roles&wire.RoleStorage != 0:
+			callerCount++
+		}
+	}
+	if l.probeLimiter.WaitN(ctx, min(storageCount*callerCount, l.probeLimiter.Burst())) != nil {
+		return fmt.Errorf("earlier checks have used the limit of %d probes per second: %w", probesPerSecond, wire.ErrOverloaded)
+	}
+	return nil
+}
 
 // observeWithProbes is observeFresh for a decision to do without a node. Meanwhile it calls each
 // storage node, which calls its peers and writes to its blob disks.

@@ -35,6 +35,9 @@ func (l *leader) checkSafeToStop(ctx context.Context, request adminapi.SafeToSto
 	if err != nil {
 		return response, err
 	}
+	if err := l.waitForProbeBudget(ctx, roles); err != nil {
+		return response, err
+	}
 	earlierContacts := l.heartbeats.copyHeartbeats()
 	o, err := l.observeWithProbes(ctx)
 	if err != nil {
