@@ -125,6 +125,10 @@ func (w *Worker) writeDeltas(ctx context.Context, files *taskRepository, task Ta
 					return err
 				}
 				defer slots.Release(1)
+				delta.ReleaseSlot = func() func() {
+					slots.Release(1)
+					return func() { _ = slots.Acquire(context.WithoutCancel(ctx), 1) } // It cannot fail.
+				}
 				outcome.DeltaResult, err = writer.WriteDelta(ctx, view, bundler, delta.DeltaRequest)
 				return err
 			})

@@ -80,6 +80,8 @@ type delta struct {
 	Rollups     []link `json:"rollups,omitempty"`
 	RecentCount int    `json:"recent_count,omitempty"`
 	Recent      []link `json:"recent,omitempty"`
+	// HasNoOmissions means that the omissionSet of that chain is empty. Release 0.6.0 never sets it.
+	HasNoOmissions bool `json:"no_omissions,omitempty"`
 
 	// location is where the delta is stored.
 	location link
@@ -100,9 +102,28 @@ type chain struct {
 	entry           Entry
 	base            Index
 	rollups, recent []*delta
+	// hasStubs means that some of recent are results of listStubs. The last one never is.
+	hasStubs bool
 }
 
-func (r *Reader) readChain(ctx context.Context, entry Entry) (c chain, err error) {
+// listStubs returns a stub for each recent delta before d. A stub has firstRoundID as its RoundID and, if d names it, its location.
+func (d *delta) listStubs(firstRoundID string) []*delta {
+	stubs := make([]*delta, d.RecentCount)
+	for index := range stubs {
+		stubs[index] = &delta{RoundID: firstRoundID}
+		if linkIndex := index + len(d.Recent) - len(stubs); linkIndex >= 0 {
+			stubs[index].location = d.Recent[linkIndex]
+		}
+	}
+	return stubs
+}
+
+func (r *Reader) readChain(ctx context.Context, entry Entry) (chain, error) {
+	return r.readChainOrStubs(ctx, entry, false)
+}
+
+// readChainOrStubs reads only the last recent delta if allowsStubs is set and that is enough to append another.
+func (r *Reader) readChainOrStubs(ctx context.Context, entry Entry, allowsStubs bool) (c chain, err error) {
 	c.entry = entry
 	if c.base, err = r.readBaseIndex(ctx, entry); err != nil || !entry.Chain.HasDeltas() {
 		return c, err
@@ -111,7 +132,10 @@ func (r *Reader) readChain(ctx context.Context, entry Entry) (c chain, err error
 		return c, err
 	}
 	last := c.recent[0]
-	for missingCount := last.RecentCount; missingCount > 0; {
+	if c.hasStubs = allowsStubs && last.HasNoOmissions && last.RecentCount > 0; c.hasStubs {
+		c.recent = append(last.listStubs(entry.Chain.FirstRoundID), last)
+	}
+	for missingCount := last.RecentCount + 1 - len(c.recent); missingCount > 0; {
 		links := c.recent[0].Recent
 		if len(links) == 0 {
 			return c, newChecksumError(c.recent[0].location.Name)

@@ -46,3 +46,45 @@ func TestDeltaThatBeginsLateDefersNoFewPhotos(t *testing.T) {
 		t.Errorf("%d objects are deferred, expected none", count)
 	}
 }
+
+func TestNewLeaderReadsOnlyTheLastDeltaUntilItNeedsAnEarlierBlob(t *testing.T) {
+	m := newPointModel(t, 1, 1)
+	m.createBase()
+	addPhoto := func(index int) { m.putRecord(recordName{m.users[0], formatKey(index+1, 0)}, 10, 1) }
+	video := recordName{m.users[0], formatKey(0, 0)}
+	m.putRecord(video, 10, maxUncheckedChunkCount+1)
+	const deltaCount = 3 * linkedDeltaCount
+	for index := range deltaCount {
+		addPhoto(index)
+		m.addPoint()
+	}
+	clear(m.writers)
+	addPhoto(deltaCount)
+	m.files.readBytes = 0
+	entries := testutil.RequireValue(m.writeDeltas())
+	if maxBytes := 2 * int64(entries[0].Chain.Last.SizeBytes); m.files.readBytes > maxBytes {
+		t.Errorf("the first round of a new leader has read %d bytes, expected at most %d", m.files.readBytes, maxBytes)
+	}
+	m.checkBackup(m.addPoint())
+	fileCount := len(m.listFiles(blobDirectory))
+	m.renameRecord(video, formatKey(0, 1))
+	if m.checkBackup(m.addPoint()); len(m.listFiles(blobDirectory)) != fileCount {
+		t.Errorf("%d blob files after a rename, expected %d", len(m.listFiles(blobDirectory)), fileCount)
+	}
+}
+
+func TestCheckFindsADamagedDeltaThatANewLeaderHasNotRead(t *testing.T) {
+	m := newPointModel(t, 1, 1)
+	m.createBase()
+	for range 3 {
+		m.putRecord(m.drawName(), 10)
+		m.addPoint()
+	}
+	delete(m.files.files, m.points[0].entries[0].Chain.Last.Name)
+	clear(m.writers)
+	entry := testutil.RequireValue(m.writeDeltas())[0]
+	if err := m.getWriter(entry.Range).CheckChain(t.Context(), m.files, entry); !IsDamage(err) {
+		t.Fatalf("error = %v, expected damage", err)
+	}
+	m.requireCompletePoint()
+}

@@ -33,8 +33,9 @@ const (
 
 // chainBlobs holds the copies of blobs that a writer knows without reading the base.
 type chainBlobs struct {
-	// stored holds those of the deltas. It is nil until they are read.
-	stored map[userBlob]blobCopy
+	// stored holds those of all deltas if isLoaded is set, and otherwise of those that the writer has added.
+	stored   map[userBlob]blobCopy
+	isLoaded bool
 	// pending holds the copies that no delta may name yet. Some of their parts may be zero.
 	pending map[userBlob]blobCopy
 	// isAbsentFromBase marks those of pending that findInBase has looked for.
@@ -185,14 +186,14 @@ func (s *changeSet) checkInheritedParts(ctx context.Context, users []*missingBlo
 	return checks.Wait()
 }
 
-// loadStoredBlobs reads the blobs of the deltas of c, unless they are known.
+// loadStoredBlobs reads the blobs of the deltas of c, unless they are known or c has stubs.
 func (c *cachedChain) loadStoredBlobs(ctx context.Context, reader *Reader) error {
-	if c.blobs.stored != nil {
+	if c.blobs.isLoaded || c.hasStubs {
 		return nil
 	}
 	stored, err := reader.readDeltaBlobs(ctx, c.listDeltas(), c.entry.Range)
 	if err == nil {
-		c.blobs.stored = stored
+		c.blobs.stored, c.blobs.isLoaded = stored, true
 	}
 	return err
 }
@@ -232,20 +233,47 @@ func (s *changeSet) findMissingBlobs(ctx context.Context) (users []*missingBlobs
 	return users, err
 }
 
-// findInBase moves the blobs that the base has to s.blobs, from those of users that isIncluded accepts.
+// findInStubs adds those of needed that the unread deltas have to s.blobs. A new leader reads them only then, like the base.
+func (s *changeSet) findInStubs(ctx context.Context, needed map[userBlob]uint32) error {
+	if !s.chain.hasStubs || len(needed) == 0 {
+		return nil
+	} else if s.releaseSlot != nil {
+		defer s.releaseSlot()()
+	}
+	err := s.chain.replaceStubs(ctx, s.reader, nil)
+	if err == nil {
+		err = s.chain.loadStoredBlobs(ctx, s.reader)
+	}
+	for key, chunkCount := range needed {
+		if stored, exists := s.chain.blobs.stored[key]; exists && stored.chunkCount == chunkCount {
+			s.blobs[key] = stored
+			delete(needed, key)
+		}
+	}
+	return err
+}
+
+// findInBase moves the blobs that the base or an unread delta has to s.blobs, from those of users that isIncluded accepts.
 func (s *changeSet) findInBase(ctx context.Context, users []*missingBlobs, isIncluded func(*missingBlobs) bool) error {
 	isAbsent, needed := s.chain.blobs.isAbsentFromBase, map[userBlob]uint32{}
-	var ids []wire.StorageID
 	for _, missing := range users {
 		if !isIncluded(missing) {
 			continue
 		}
 		for _, blob := range missing.blobs {
 			if key := (userBlob{missing.user, blob.ID}); !isAbsent[key] {
-				needed[key], ids = blob.ChunkCount, append(ids, missing.user)
+				needed[key] = blob.ChunkCount
 			}
 		}
 	}
+	if err := s.findInStubs(ctx, needed); err != nil {
+		return err
+	}
+	var ids []wire.StorageID
+	for key := range needed {
+		ids = append(ids, key.user)
+	}
+	slices.SortFunc(ids, wire.StorageID.Compare)
 	readCatalog := func(users wire.Range) elementSequence { return s.reader.mergeCatalog(ctx, s.chain.base, users) }
 	err := s.reader.visitUsers(ctx, slices.Compact(ids), readCatalog, func(stored *item) {
 		for _, blob := range stored.blobs {

@@ -22,9 +22,10 @@ type changeSet struct {
 	bundler    *Bundler
 	chain      *cachedChain
 	sinceIndex uint64
-	// startedAt and timeLimit are as in DeltaRequest.
-	startedAt time.Time
-	timeLimit time.Duration
+	// startedAt, timeLimit and releaseSlot are as in DeltaRequest.
+	releaseSlot func() func()
+	startedAt   time.Time
+	timeLimit   time.Duration
 	// isRollup means that no user can be deferred.
 	isRollup bool
 

@@ -51,6 +51,8 @@ type DeltaRequest struct {
 	AllowsRebase bool `json:"allows_rebase,omitempty"`
 	// Damage lists the files of the range that jobs have found damaged.
 	Damage DamageList `json:"damage,omitempty"`
+	// ReleaseSlot, unless nil, precedes reads of the whole chain, so that other ranges proceed meanwhile. Its result follows them.
+	ReleaseSlot func() (reacquire func()) `json:"-"`
 }
 
 // DeltaResult describes the chain after a request.
@@ -78,7 +80,7 @@ type DeltaWriter struct {
 	// rebase, unless nil, is the result of the last WriteRebase, which ended at rebasedAt.
 	rebase    *finishedRebase
 	rebasedAt time.Time
-	// damage is what CheckChain has found last.
+	// damage is what CheckChain has found last, and what other reads have found since.
 	damage DamageList
 
 	// checkedSegments holds those that CheckChain has selected in its current cycle. Only that uses it.
@@ -119,6 +121,7 @@ func (w *DeltaWriter) WriteDelta(ctx context.Context, view export.View, bundler 
 	}
 	defer w.mutex.Unlock()
 	reader := NewReader(bundler.files)
+	defer func() { w.damage = w.damage.Add(reader.ListDamage()...) }()
 	newBase, err := w.selectChain(ctx, reader, view, &request)
 	if err != nil {
 		return DeltaResult{}, err
@@ -129,7 +132,7 @@ func (w *DeltaWriter) WriteDelta(ctx context.Context, view export.View, bundler 
 	}
 	changes := changeSet{
 		reader: reader, view: view, bundler: bundler, chain: current, sinceIndex: current.getLogIndex(),
-		startedAt: cmp.Or(request.StartedAt, time.Now()), timeLimit: request.TimeLimit,
+		startedAt: cmp.Or(request.StartedAt, time.Now()), timeLimit: request.TimeLimit, releaseSlot: request.ReleaseSlot,
 	}
 	added, err := changes.writeLayer(ctx)
 	if err != nil {
@@ -142,6 +145,7 @@ func (w *DeltaWriter) WriteDelta(ctx context.Context, view export.View, bundler 
 	head := &next.entry.Chain
 	head.LogIndex, head.CopiedFrom = view.GetIndex(), bundler.roundID
 	if isShortened || current.needsDelta(added) {
+		added.HasNoOmissions = !isShortened && len(next.omissions) == 0
 		if err := next.appendDelta(ctx, bundler, added); err != nil {
 			return DeltaResult{}, err
 		}
@@ -171,12 +175,34 @@ func (s *changeSet) describeOmissions(head *ChainHead) {
 func (c *cachedChain) loadOmissions(ctx context.Context, reader *Reader) error {
 	if c.omissions != nil {
 		return nil
+	} else if c.hasStubs {
+		c.omissions = omissionSet{}
+		return nil
 	}
 	omissions, err := reader.readOmissions(ctx, &c.chain)
 	if err == nil {
 		c.omissions = omissions
 	}
 	return err
+}
+
+// replaceStubs reads the whole chain if c has stubs. releaseSlot is as DeltaRequest.ReleaseSlot.
+func (c *cachedChain) replaceStubs(ctx context.Context, reader *Reader, releaseSlot func() func()) error {
+	if !c.hasStubs {
+		return nil
+	} else if releaseSlot != nil {
+		defer releaseSlot()()
+	}
+	loaded, err := reader.readChain(ctx, c.entry)
+	if err == nil {
+		c.chain = loaded
+	}
+	return err
+}
+
+// needsAllDeltas reports whether request may shorten its chain, or must search that for a damaged file.
+func (w *DeltaWriter) needsAllDeltas(request *DeltaRequest) bool {
+	return w.rollup != nil || w.rebase != nil || request.Previous.Chain.BaseID != request.Base.Chain.BaseID || len(w.damage)+len(request.Damage) > 0
 }
 
 // PrefetchChain reads what WriteDelta would read of entry, its Previous, so that the reads of many ranges can overlap.
@@ -187,18 +213,20 @@ func (w *DeltaWriter) PrefetchChain(ctx context.Context, files repository.Reposi
 	}
 	defer w.mutex.Unlock()
 	if reader := NewReader(files); !w.next.isOf(&entry) && !w.current.isOf(&entry) {
-		if loaded, err := reader.readChain(ctx, entry); err == nil {
-			w.setCurrent(&cachedChain{chain: loaded, blobs: &chainBlobs{}})
-			_ = w.current.loadStoredBlobs(ctx, reader)
+		if loaded, err := reader.readChainOrStubs(ctx, entry, true); err == nil {
+			if w.setCurrent(&cachedChain{chain: loaded, blobs: &chainBlobs{}}); !loaded.hasStubs {
+				_ = w.current.loadStoredBlobs(ctx, reader)
+			}
 			w.damage = w.damage.Add(reader.ListDamage()...)
 		}
 	}
 }
 
 func (w *DeltaWriter) setCurrent(c *cachedChain) {
-	if c.blobs.stored != nil {
-		maps.Copy(c.blobs.stored, c.addedBlobs)
+	if c.blobs.stored == nil {
+		c.blobs.stored = map[userBlob]blobCopy{}
 	}
+	maps.Copy(c.blobs.stored, c.addedBlobs)
 	w.current, w.next, c.addedBlobs = c, nil, nil
 }
 
@@ -262,9 +290,12 @@ func (w *DeltaWriter) loadChain(ctx context.Context, reader *Reader, view export
 	case w.current.isOf(&entry):
 		loaded = *w.current
 	default:
-		loaded.chain, err = reader.readChain(ctx, entry)
+		loaded.chain, err = reader.readChainOrStubs(ctx, entry, true)
 	}
-	if loaded.entry = entry; errors.Is(err, wire.ErrCorrupt) || err == nil && w.isDamaged(&loaded.chain, request) {
+	if loaded.entry = entry; err == nil && w.needsAllDeltas(request) {
+		err = loaded.replaceStubs(ctx, reader, request.ReleaseSlot)
+	}
+	if errors.Is(err, wire.ErrCorrupt) || err == nil && w.isDamaged(&loaded.chain, request) {
 		return nil, ErrChainDamaged
 	} else if err != nil {
 		return nil, err
@@ -378,6 +409,7 @@ func (w *DeltaWriter) WriteRollup(ctx context.Context, files repository.Reposito
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.current, w.next = nil, nil // The next request finds the damage too, and starts from the base.
+		w.damage = w.damage.Add(reader.ListDamage()...)
 	}
 	if err != nil {
 		return err
