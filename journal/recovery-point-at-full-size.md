@@ -8,6 +8,7 @@
 | A node named the new leader of a partition only at the end of its task. If the round had ended by then, the hint was dropped, and every round asked the same node. | The hint is always kept. A running task reports the ranges that it refuses, and the round offers them again within 2 s. |
 | A task that missed the round's 20 s got no successor until the round after the next, with twice the data. | A round waits 30 s, and starts a late node's next task as soon as the last has ended. |
 | A new leader read the description and the catalog of every delta, up to 480 requests for each partition. | It reads the last delta, which says that the chain stores no record as lost. It reads the others only for a moved or large blob, a report of damage, a rollup or a new base. |
+| While the key archive lagged, each round left the repository idle for 15 s. | After one failure, that wait overlaps the deltas. |
 | The fifth partition of a node could begin after the time limit for photos, and then copied one a round. | It may start 64 chunks, which run together. |
 
 **Measured** in virtual time, with 12 nodes, 36 partitions, and a repository whose reads and writes share 1.3 times the bandwidth of the new data (2.4 MB/s). The model has no photos.
@@ -17,6 +18,7 @@
 | Three minutes without a fault | 112 s | 31 s |
 | Every 47 s, a third of the leaders change and two partitions split | 223 s, and growing | 35 to 46 s |
 | A node whose tasks take 24 s loses a partition | 72 s | 48 s |
+| From 30 s after an outage of the key archive of 4 minutes | 114 s with all other fixes | 38 s in three runs |
 | Reads of the idle cluster | 9.5 MB/s | at most 2.1 MB/s |
 
 **A wrong attempt** offered every unfinished range to another replica every 5 s. New leaders then repeated deltas that the former ones were about to finish, and the recovery point reached 83 s. They now wait until the task is 20 s old.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
@@ -26,6 +27,8 @@ const (
 	pointTimeout = time.Minute
 	// keyArchiveTimeout is how long a restore point waits for the key archive, and for a key leader to answer that.
 	keyArchiveTimeout = 15 * time.Second
+	// minKeyArchiveTimeout applies if the key archive has been unavailable throughout the round.
+	minKeyArchiveTimeout = 2 * time.Second
 	// unknownListingChunkCount is the Manifest.ListingChunkCount of a restore point that may have any user.
 	unknownListingChunkCount = math.MaxUint64
 )
@@ -166,6 +169,7 @@ func (a *Archiver) runRound(ctx context.Context, coordinator *Coordinator, polic
 	if err != nil {
 		return nil, err
 	}
+	getKeyTimeout := r.startKeyArchiveProbe(ctx, coordinator.Keys)
 	r.collectDeltas(ctx)
 
 	a.mutex.Lock()
@@ -188,7 +192,7 @@ func (a *Archiver) runRound(ctx context.Context, coordinator *Coordinator, polic
 		return point, failure
 	}
 	point.FinishedAt = a.log.GetClusterTime()
-	if err := point.waitForKeys(ctx, coordinator.Keys); err != nil {
+	if err := point.waitForKeys(ctx, coordinator.Keys, getKeyTimeout()); err != nil {
 		if failure = errors.Join(failure, err); ctx.Err() != nil {
 			return nil, err
 		} else if isUnchanged {
@@ -248,10 +252,30 @@ func (m *Manifest) isChangedFrom(previous *Manifest) bool {
 	})
 }
 
+// startKeyArchiveProbe returns a function that returns the timeout of waitForKeys. During an outage of the key archive, the
+// time of the deltas counts towards keyArchiveTimeout. Otherwise each round would leave the repository idle for that long.
+func (r *round) startKeyArchiveProbe(ctx context.Context, keys KeyService) (getTimeout func() time.Duration) {
+	var isWaiting atomic.Bool
+	if point := r.state.point; point != nil && point.mayLackKeys() {
+		isWaiting.Store(true)
+		go func() {
+			_, err := keys.WaitForArchivedUsers(ctx)
+			isWaiting.Store(err != nil)
+		}()
+	}
+	startedAt := time.Now()
+	return func() time.Duration {
+		if isWaiting.Load() {
+			return max(keyArchiveTimeout-time.Since(startedAt), minKeyArchiveTimeout)
+		}
+		return keyArchiveTimeout
+	}
+}
+
 // waitForKeys sets the ListingChunkCount of a restore point. If it fails, the point is still worth writing, because the
 // live key service has the keys that a restore of lost storage needs.
-func (m *Manifest) waitForKeys(ctx context.Context, keys KeyService) error {
-	ctx, cancel := context.WithTimeout(ctx, keyArchiveTimeout)
+func (m *Manifest) waitForKeys(ctx context.Context, keys KeyService, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	archived, err := keys.WaitForArchivedUsers(ctx)
 	if m.ListingChunkCount = archived.ListingChunkCount; err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/adminapi"
 	"github.com/harbornote/shredstore/internal/api/export"
+	"github.com/harbornote/shredstore/internal/api/keyapi"
 	"github.com/harbornote/shredstore/internal/api/storageapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -89,6 +90,8 @@ type loadedCluster struct {
 	archiver *Archiver
 	logIndex atomic.Uint64
 	isIdle   atomic.Bool
+	// isKeyArchiveDown blocks WaitForArchivedUsers.
+	isKeyArchiveDown atomic.Bool
 	// leaderOffsets holds the position of each partition's leader in ListTaskNodes.
 	leaderOffsets [2 * loadedPartitionCount]atomic.Int64
 	// splitCount partitions have given their upper halves to the partitions from loadedPartitionCount on.
@@ -102,7 +105,7 @@ type loadedCluster struct {
 func startLoadedCluster(t *testing.T, bandwidthFactor float64) *loadedCluster {
 	c := &loadedCluster{testCluster: startTestCluster(t, wire.ClusterVersion6)}
 	c.files = &sharedRepository{Repository: c.coordinator.Files, bandwidth: rate.NewLimiter(rate.Limit(bandwidthFactor*loadedBytesPerSecond), 64<<10)}
-	c.coordinator.Cluster, c.coordinator.Files, c.nodes = c, c.files, nil
+	c.coordinator.Cluster, c.coordinator.Keys, c.coordinator.Files, c.nodes = c, c, c.files, nil
 	for index := range loadedNodeCount {
 		endpoint := c.network.AddEndpoint(fmt.Sprint("storage-", index), wire.RoleStorage)
 		repositories := ServeRepositories(endpoint, c.coordinator.Settings, nil)
@@ -151,6 +154,15 @@ func (c *loadedCluster) requireMaxAge(duration, maxAge time.Duration) {
 func (c *loadedCluster) GetQueue() Queue                                 { return Queue{} }
 func (c *loadedCluster) GetClusterTime() time.Time                       { return time.Now() }
 func (c *loadedCluster) CommitPointID(_ context.Context, _ string) error { return nil }
+
+func (c *loadedCluster) WaitForArchivedUsers(ctx context.Context) (keyapi.ArchivedUsers, error) {
+	for c.isKeyArchiveDown.Load() {
+		if err := wait.Sleep(ctx, time.Second); err != nil {
+			return keyapi.ArchivedUsers{}, err
+		}
+	}
+	return c.testCluster.WaitForArchivedUsers(ctx)
+}
 
 func getLoadedUser(index int) wire.StorageID { return wire.StorageID{byte(index*6 + 1)} }
 
@@ -236,6 +248,17 @@ func TestRecoveryPointStaysUnderAMinuteWithLittleSpareBandwidth(t *testing.T) {
 			c.splitCount.Add(2)
 			c.requireMaxAge(47*time.Second, time.Minute)
 		}
+	})
+}
+
+func TestRoundsKeepUpDuringAnOutageOfTheKeyArchive(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startLoadedCluster(t, 1.3)
+		c.isKeyArchiveDown.Store(true)
+		time.Sleep(4 * time.Minute)
+		c.isKeyArchiveDown.Store(false)
+		time.Sleep(deltaTimeout)
+		c.requireMaxAge(time.Minute, time.Minute)
 	})
 }
 
