@@ -44,7 +44,7 @@ def main() -> None:
         start = datetime.fromisoformat(report["start"]).timestamp()
         for second, interval in enumerate(report["series"]):
             if "write" in interval and not any(first < start + second + 1 and start + second < end for first, end in exempt_intervals):
-                write_count += interval["write"]["completed"]
+                write_count += sum(interval["write"][outcome] for outcome in ("succeeded", "erased", "rejected", "failed"))
                 missed_count += interval["write"]["rejected"] + interval["write"]["failed"]
 
     status_log = next(arguments.directory.glob("*/status.log")).read_text()

@@ -15,7 +15,7 @@ cd "$directory"
 	for zone in a b c; do printf '%s\n' "k$zone key $zone" "s$zone record $zone" "b$zone blob $zone" "g$zone gateway $zone"; done
 } >hosts.txt
 cat >settings.sh <<'SETTINGS'
-blob_nodes_per_host=1 user_count=2000 duration_seconds=40
+blob_nodes_per_host=1 user_count=2000 duration_seconds=40 fault_free_seconds=8
 load_flags=(--rate 200 --photo-rate 0.5 --photo-read-rate 1 --erasure-rate 10 --wave-delay 5s --wave-duration 30s)
 SETTINGS
 "$scripts/prepare.sh" bundle hosts.txt settings.sh
@@ -72,5 +72,5 @@ for step in restore reread; do
 	run_step wait "$step"
 done
 run_step collect
-python3 "$scripts/summarize.py" output main 0
+python3 "$scripts/summarize.py" output main 0 8
 python3 "$scripts/evaluate.py" output --faults "$fault_time" --archive-outage "$outage_start" "$outage_end" --key-leader-faults 1

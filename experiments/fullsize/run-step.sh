@@ -137,7 +137,7 @@ sleep_until() { sleep "$(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))"; }
 save_gateway_metrics() {
 	local part
 	for part in 0 1; do
-		sleep_until "$(($1 + part * duration_seconds))"
+		sleep_until "$(($1 + part * fault_free_seconds))"
 		curl -sS --max-time 20 http://127.0.0.1:8200/metrics | grep -v '^#' | gzip >"$output_directory/main.m$part.gz"
 	done
 }
@@ -155,7 +155,7 @@ sample_cluster() {
 
 measure_floor() {
 	sleep_until "$1"
-	networkfloor --next "$(list_hosts gateway | shuf -n 6 | sed 's/$/:7400/' | paste -sd ,)" --duration "${duration_seconds}s" >"$output_directory/main.floor"
+	networkfloor --next "$(list_hosts gateway | shuf -n 6 | sed 's/$/:7400/' | paste -sd ,)" --duration "${duration_seconds}s" | gzip >"$output_directory/main.floor.gz"
 }
 
 run_checker_at() {

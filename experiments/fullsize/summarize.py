@@ -23,7 +23,9 @@ def read_lines(path: Path) -> list[str]:
 
 
 def read_usage(host: Path, start: float, end: float) -> Counters:
-    samples = [sample for sample in map(json.loads, read_lines(host / "host.jsonl")) if start <= sample["time"] <= end]
+    # A full disk truncates the last line.
+    lines = [line for line in read_lines(host / "host.jsonl") if line.endswith("}")]
+    samples = [sample for sample in map(json.loads, lines) if start <= sample["time"] <= end]
     change = {name: samples[-1][name] - samples[0][name] for name in samples[0]}
     tick_count = sum(change[name] for name in ("busy", "idle", "iowait", "steal"))
     usage = {f"{name} %": 100 * change[name] / tick_count for name in ("shredstore", "busy", "steal")}
@@ -57,12 +59,12 @@ def print_mean_stages(gateways: list[Path], run: str) -> None:
             print(f"  {name[len(prefix) : -2]}: {1000 * seconds / request_count:.2f}, {100 * count / request_count:.1f}%, {1000 * seconds / count:.1f}")
 
 
-def print_slow_requests(path: Path, start: float, minimum_ms: float, usage: dict[str, Counters]) -> None:
+def print_slow_requests(path: Path, start: float, end: float, minimum_ms: float, usage: dict[str, Counters]) -> None:
     by_id = {trace["request_id"]: trace for trace in map(json.loads, read_lines(path))}
     traces = [
         trace
         for trace in by_id.values()
-        if trace["duration_ms"] >= minimum_ms and "chunks" not in trace["stages_ms"] and datetime.fromisoformat(trace["time"]).timestamp() >= start
+        if trace["duration_ms"] >= minimum_ms and "chunks" not in trace["stages_ms"] and start <= datetime.fromisoformat(trace["time"]).timestamp() < end
     ]
     totals: Counters = collections.defaultdict(float)
     for trace in traces:
@@ -78,23 +80,23 @@ def print_slow_requests(path: Path, start: float, minimum_ms: float, usage: dict
 
 def main() -> None:
     directory, run, minimum_ms = Path(sys.argv[1]), sys.argv[2], float(sys.argv[3])
+    duration_seconds = int(sys.argv[4])
     hosts = collections.defaultdict(list)
     for path in directory.glob("*/role"):
         hosts[path.read_text().split()[0]].append(path.parent)
     reports = [json.loads("".join(read_lines(path))) for path in directory.glob(f"*/{run}.json.gz")]
     start = datetime.fromisoformat(reports[0]["start"]).timestamp()
-    end = start + len(reports[0]["series"])
-    print("write p99 of the shards, ms (median; 90%; last):", format_spread([report["total"]["write"]["p99_ms"] for report in reports]))
-    floor = [float(line.split()[1]) for path in directory.glob(f"*/{run}.floor") for line in read_lines(path) if int(line.split()[0]) >= start]
+    end = start + duration_seconds
+    floor = [float(line.split()[1]) for path in directory.glob(f"*/{run}.floor.gz") for line in read_lines(path) if start <= int(line.split()[0]) < end]
     print(f"network floor, ms: p50 {get_percentile(floor, 0.5)}, p99 {get_percentile(floor, 0.99)}")
     usage: dict[str, Counters] = {}
     for role, members in hosts.items():
-        rows = {host.name: read_usage(host, start, end) for host in members if role != "blob" or end - start > 60}
+        rows = {host.name: read_usage(host, start, end) for host in members}
         usage |= rows
         for column in next(iter(rows.values()), {}):
             print(f"{role} {column}: {format_spread([row[column] for row in rows.values()])}")
     print_mean_stages(hosts["gateway"], run)
-    print_slow_requests(next(directory.glob(f"*/{run}.trace.gz")), start, minimum_ms, usage)
+    print_slow_requests(next(directory.glob(f"*/{run}.trace.gz")), start, end, minimum_ms, usage)
 
 
 if __name__ == "__main__":
