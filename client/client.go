@@ -37,6 +37,9 @@ const (
 	idleConnectionTimeout = 30 * time.Second
 	maxIdleConnections    = 256
 	maxResponseBytes      = 512 << 20
+	// maxFailoverCount bounds the 503 responses between two delays of a call. Their
+	// cause may be cluster-wide, and the load of retries must not grow with the number of endpoints.
+	maxFailoverCount = 3
 )
 
 var retryBackoff = wait.Backoff{MinDelay: 25 * time.Millisecond, MaxDelay: 1600 * time.Millisecond, Jitter: wait.EqualJitter}
@@ -114,8 +117,8 @@ type Request struct {
 }
 
 // Call sends request and decodes a 2xx answer into response, unless that is
-// nil. While the cluster is unavailable it tries every endpoint in rounds, with
-// backoff, until Config.RetryTimeout; the error then wraps ErrUnavailable and
+// nil. While the cluster is unavailable it tries the endpoints in turn, with backoff after
+// each round, each SlowDown and every third other 503, until Config.RetryTimeout; the error then wraps ErrUnavailable and
 // the outcome is unknown. Any other error response is returned as an *Error. If a change
 // may have reached the cluster and got no final answer, the error also wraps ErrOutcomeUnknown.
 // An endpoint with a wrong certificate or clock is skipped, unless all have one.
@@ -154,8 +157,12 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestBody []byte) ([]byte, error) {
 	startedAt := time.Now()
 	deadline := startedAt.Add(c.config.RetryTimeout)
-	firstIndex, overloadedRound := int(c.preferredIndex.Load()), -1
+	firstIndex := int(c.preferredIndex.Load())
 	var unavailableErr error
+	// refusalCount counts the 503 responses since the last of delayCount delays.
+	var refusalCount, delayCount int
+	// The call does not time out before this attempt.
+	minLastAttempt := min(len(c.endpoints), maxFailoverCount) - 1
 	for attempt := 0; ; attempt++ {
 		endpointIndex := (firstIndex + attempt) % len(c.endpoints)
 		responseBody, err := c.sendOnce(ctx, c.endpoints[endpointIndex], request, requestBody)
@@ -174,27 +181,30 @@ func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestB
 		if request.AtMostOnce && isUnavailable(err) && !isDialError(err) {
 			return nil, err
 		}
-		if refusal, ok := errors.AsType[*Error](err); ok && refusal.minSigningTime != "" {
-			request.header.Set(adminapi.MinSigningTimeHeader, refusal.minSigningTime)
+		if refusal, ok := errors.AsType[*Error](err); ok && isUnavailable(err) {
+			if refusalCount++; refusal.minSigningTime != "" {
+				request.header.Set(adminapi.MinSigningTimeHeader, refusal.minSigningTime)
+			}
 		}
 		if request.waitsForCapacity && isOverloaded(err) {
-			deadline, overloadedRound = time.Now().Add(c.config.RetryTimeout), attempt/len(c.endpoints)
+			deadline, minLastAttempt = time.Now().Add(c.config.RetryTimeout), attempt+len(c.endpoints)
 		}
 		if isJobNotAccepted(err) {
 			deadline = startedAt.Add(max(c.config.RetryTimeout, jobAcceptanceTimeout))
 		}
-		if isRoundComplete := (attempt+1)%len(c.endpoints) == 0; !isRoundComplete {
+		if isRoundComplete := (attempt+1)%len(c.endpoints) == 0; !isRoundComplete && !isOverloaded(err) && refusalCount < maxFailoverCount {
 			continue
 		}
 		if unavailableErr == nil {
 			return nil, err
 		}
-		if time.Now().After(deadline) && overloadedRound != attempt/len(c.endpoints) {
+		if time.Now().After(deadline) && attempt >= minLastAttempt {
 			return nil, unavailableErr
 		}
-		if waitErr := retryBackoff.Sleep(ctx, attempt/len(c.endpoints)); waitErr != nil {
+		if waitErr := retryBackoff.Sleep(ctx, delayCount); waitErr != nil {
 			return nil, fmt.Errorf("%w after %w", waitErr, unavailableErr)
 		}
+		refusalCount, delayCount = 0, delayCount+1
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -136,5 +137,22 @@ func TestHeldContentMayTakeLongerThanTheAttemptTimeout(t *testing.T) {
 	cluster := newTestClient(t, client.Config{AttemptTimeout: attemptTimeout, RetryTimeout: 20 * time.Second}, slow)
 	if err := cluster.WriteHeldVersion(t.Context(), "halina", client.HeldVersion{ID: "1", SizeBytes: 4}, &content); err != nil || content.String() != "note" {
 		t.Errorf("content = %q, error = %v", &content, err)
+	}
+}
+
+func TestRetryRateDoesNotGrowWithTheNumberOfEndpoints(t *testing.T) {
+	const endpointCount = 48
+	// The seven shortest delays add up to more than 1.5 s.
+	for code, maxRequestCount := range map[string]int64{"SlowDown": 7, "ServiceUnavailable": 21} {
+		t.Run(code, func(t *testing.T) {
+			t.Parallel()
+			refusal := &fixedResponse{statusCode: http.StatusServiceUnavailable, body: `{"code":"` + code + `"}`}
+			cluster := newTestClient(t, client.Config{}, slices.Repeat([]http.Handler{refusal}, endpointCount)...)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if _, err := cluster.RequestErasures(ctx, "halina"); err == nil || refusal.requestCount.Load() > maxRequestCount {
+				t.Errorf("%d requests in 1 s, error = %v, expected at most %d and an error", refusal.requestCount.Load(), err, maxRequestCount)
+			}
+		})
 	}
 }
