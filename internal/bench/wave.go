@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,11 +18,17 @@ import (
 )
 
 const (
-	// The wave erases users in groups, each of which waits for its receipts with one call. By default there is a
-	// group, and one request, every waveBatchInterval. With a batch size, a group has at least minGroupUserCount users.
+	// The wave erases users in groups. By default there is a group, and one request, every
+	// waveBatchInterval. With a batch size, a group has at least minGroupUserCount users.
 	waveBatchInterval  = 100 * time.Millisecond
 	minGroupUserCount  = 50
 	erasureClientCount = 32
+	// Without a batch size, the groups beyond maxRequestCount concurrent requests share the next request.
+	maxRequestCount = 32
+	// A poll ends with its last receipt or its timeout. Erasures that outlast their first poll
+	// move to separate calls, so that they do not lengthen the measured time of later receipts.
+	maxFirstPollCount, firstPollTimeout       = 64, 3 * time.Second
+	maxRepeatedPollCount, repeatedPollTimeout = 4, 10 * time.Second
 	// This fraction of erasures picks users in proportion to their traffic; the
 	// others pick uniformly.
 	activeErasureFraction = 0.05
@@ -43,11 +50,50 @@ type wave struct {
 	cancelReceipts context.CancelFunc
 	batches        sync.WaitGroup
 	remainingCount int
+
+	requests, firstPolls, repeatedPolls *batcher[*trackedErasure]
+}
+
+// trackedErasure follows one user from the scheduled time of the request to the receipt.
+type trackedErasure struct {
+	user      uint32
+	userID    string
+	scheduled time.Time
+	recorder  *report.Recorder
+	result    client.Erasure
+	status    client.ErasureStatus
+}
+
+func (e *trackedErasure) recordOutcome(kind report.Kind, completed time.Time, err error) {
+	sample := report.Sample{Kind: kind, Scheduled: e.scheduled, Completed: completed}
+	if err != nil {
+		sample.Outcome = report.Failed
+	}
+	e.recorder.RecordSamples(sample)
+}
+
+func listUserIDs(erasures []*trackedErasure) []string {
+	userIDs := make([]string, len(erasures))
+	for index, erasure := range erasures {
+		userIDs[index] = erasure.userID
+	}
+	return userIDs
 }
 
 func newWave(ctx context.Context, r *run) *wave {
 	w := &wave{run: r, remainingCount: int(float64(r.population.CountLiveUsers()) * (1 - survivorFraction))}
 	w.receiptCtx, w.cancelReceipts = context.WithCancel(ctx)
+	newBatcher := func(maxCallCount, maxUserCount int, minInterval time.Duration, call func([]*trackedErasure)) *batcher[*trackedErasure] {
+		return &batcher[*trackedErasure]{
+			ctx: w.receiptCtx, goroutines: &w.batches, slots: make(chan struct{}, maxCallCount),
+			maxItemCount: maxUserCount, minInterval: minInterval, call: call,
+		}
+	}
+	newPoller := func(maxCallCount int, timeout time.Duration) *batcher[*trackedErasure] {
+		return newBatcher(maxCallCount, client.MaxBatchReceipts, waveBatchInterval/2, func(erasures []*trackedErasure) { w.pollReceipts(erasures, timeout) })
+	}
+	w.requests = newBatcher(maxRequestCount, client.MaxBatchUsers, 0, w.eraseBatch)
+	w.firstPolls, w.repeatedPolls = newPoller(maxFirstPollCount, firstPollTimeout), newPoller(maxRepeatedPollCount, repeatedPollTimeout)
 	return w
 }
 
@@ -62,15 +108,17 @@ func (w *wave) requestErasures(ctx context.Context, p *phase) {
 	start, end := w.computeBounds(p)
 	credit := 0.0
 	for scheduled := start; perBatch > 0 && scheduled.Before(end) && sleepUntil(ctx, scheduled); scheduled = scheduled.Add(interval) {
-		var users []uint32
+		var group []*trackedErasure
 		for credit += perBatch; credit >= 1 && w.remainingCount > 0; credit-- {
 			w.remainingCount--
 			if user, found := w.run.population.BeginErasure(w.pickActiveRank(p)); found {
-				users = append(users, user)
+				group = append(group, &trackedErasure{user: user, userID: w.run.names.formatUserID(user), scheduled: scheduled, recorder: p.recorder})
 			}
 		}
-		if len(users) > 0 {
-			w.batches.Go(func() { w.eraseBatch(p.recorder, scheduled, users) })
+		if w.run.config.ErasureBatchCount == 0 {
+			w.requests.addItems(group)
+		} else if len(group) > 0 {
+			w.batches.Go(func() { w.eraseBatch(group) })
 		}
 		if credit >= 1 {
 			w.run.recordError(errWaveExhausted)
@@ -104,38 +152,52 @@ func (w *wave) pickActiveRank(p *phase) int {
 	return 0
 }
 
-func (w *wave) eraseBatch(recorder *report.Recorder, scheduled time.Time, users []uint32) {
-	r, ctx := w.run, w.receiptCtx
-	recordOutcome := func(kind report.Kind, err error) {
-		sample := report.Sample{Kind: kind, Scheduled: scheduled, Completed: time.Now()}
-		if err != nil {
-			sample.Outcome = report.Failed
-		}
-		for range users {
-			recorder.RecordSamples(sample)
+func (w *wave) eraseBatch(erasures []*trackedErasure) {
+	w.run.updateChecks(func(checks *report.Checks) { checks.ErasuresRequested += int64(len(erasures)) })
+	results, err := w.submitErasures(listUserIDs(erasures))
+	completed := time.Now()
+	for index, erasure := range erasures {
+		erasure.result = results[index]
+		if erasure.recordOutcome(report.Erasure, completed, err); err != nil {
+			erasure.recordOutcome(report.Receipt, completed, err)
 		}
 	}
-	userIDs := make([]string, len(users))
-	for index, user := range users {
-		userIDs[index] = r.names.formatUserID(user)
-	}
-	r.updateChecks(func(checks *report.Checks) { checks.ErasuresRequested += int64(len(users)) })
-	erasures, err := w.submitErasures(userIDs)
-	recordOutcome(report.Erasure, err)
-	var statuses []client.ErasureStatus
 	if err == nil {
-		statuses, err = callUntilAnswered(w, func() ([]client.ErasureStatus, error) {
-			return w.pickClient().WaitForErasures(ctx, client.ReceiptsRequest{Users: userIDs})
+		w.firstPolls.addItems(erasures)
+	}
+}
+
+// pollReceipts times and checks the receipts that are issued within timeout, and queues the other erasures again.
+func (w *wave) pollReceipts(erasures []*trackedErasure, timeout time.Duration) {
+	request := client.ReceiptsRequest{Users: listUserIDs(erasures)}
+	statuses, err := callUntilAnswered(w, func() ([]client.ErasureStatus, error) {
+		return w.pickClient().GetErasures(w.receiptCtx, request, timeout)
+	})
+	completed := time.Now()
+	var pending, complete []*trackedErasure
+	for index, erasure := range erasures {
+		switch {
+		case err != nil:
+			erasure.recordOutcome(report.Receipt, completed, err)
+		case statuses[index].State.AwaitsReceipt():
+			pending = append(pending, erasure)
+		case statuses[index].State == client.ErasureComplete:
+			erasure.status, complete = statuses[index], append(complete, erasure)
+			erasure.recordOutcome(report.Receipt, completed, nil)
+			w.run.population.EndErasure(erasure.user)
+		default:
+			w.run.recordWrongAnswer(fmt.Errorf("lost erasure request: user %s has state %q", erasure.userID, statuses[index].State))
+			erasure.recordOutcome(report.Receipt, completed, client.ErrNotFound)
+		}
+	}
+	w.repeatedPolls.addItems(pending)
+	for group := range slices.Chunk(complete, minGroupUserCount) {
+		w.batches.Go(func() {
+			for _, erasure := range group {
+				w.checkErasure(erasure.user, erasure.result, erasure.status)
+				erasure.status.Receipt = nil // A queue's array may still refer to erasure.
+			}
 		})
-	}
-	if recordOutcome(report.Receipt, err); err != nil {
-		return
-	}
-	for _, user := range users {
-		r.population.EndErasure(user)
-	}
-	for index, user := range users {
-		w.checkErasure(user, erasures[index], statuses[index])
 	}
 }
 
