@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/backup/repository"
 	"github.com/harbornote/shredstore/internal/keyservice/archive"
 	"github.com/harbornote/shredstore/internal/keyservice/driver"
 	"github.com/harbornote/shredstore/internal/keyservice/lookup"
@@ -44,7 +45,7 @@ type archiver struct {
 	findRecentUsers func() *lookup.RecentUsers
 
 	mutex sync.Mutex
-	// currentAt is the last time at which every applied command was archived.
+	// currentAt is the latest time up to which every applied command is archived.
 	currentAt time.Time
 	// checkedAt is the last time at which the repository was seen to have the archive's end.
 	checkedAt time.Time
@@ -102,10 +103,10 @@ func (a *archiver) run() {
 
 // writeArchive writes segments and bases until one fails or the term ends.
 func (a *archiver) writeArchive(followsFailure bool) error {
-	ctx, fail := context.WithCancelCause(a.term.ctx)
+	ctx, fail := context.WithCancelCause(repository.WithMaxRetryDelay(a.term.ctx, maxArchiveRetryDelay))
 	defer fail(nil)
 	source := a.term.newArchiveSource()
-	source.HasArchive, source.FollowsFailure = a.hadArchive, followsFailure
+	source.HasArchive, source.FollowsFailure, source.ListMirrors = a.hadArchive, followsFailure, a.term.mirrors.listWorkingMirrors
 	writer, err := a.term.archive.OpenWriter(ctx, source)
 	if errors.Is(err, archive.ErrDiverged) {
 		err = errors.Join(err, a.recordConflict(ctx, err))

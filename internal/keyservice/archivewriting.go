@@ -32,6 +32,8 @@ const (
 	minScrubFileBytes          = 16 << 10
 	// deletionGracePeriod lets a writer free space in a full location, where its first segment fails at once.
 	deletionGracePeriod = time.Second
+	// maxArchiveRetryDelay overrides a Retry-After header. Receipts wait for the repository, and its one writer adds little load.
+	maxArchiveRetryDelay = 2 * time.Second
 )
 
 func (t *term) newArchiveSource() archive.Source {
@@ -95,8 +97,14 @@ func (d *segmentDemand) waitUntilDue(ctx context.Context, writtenAt time.Time, w
 	return false
 }
 
+// archiveCheckpoint is the last applied command at one time.
+type archiveCheckpoint struct {
+	at       time.Time
+	sequence uint64
+}
+
 // writeSegments writes whenever demand is due. It calls beforeWrite before each write, publish after it,
-// and recordCurrent with a time at which writer had every applied command.
+// and recordCurrent with a time up to which writer has every applied command.
 func writeSegments(ctx context.Context, writer *archive.Writer, demand *segmentDemand, beforeWrite func(),
 	publish func() error, recordCurrent func(time.Time),
 ) error {
@@ -105,7 +113,10 @@ func writeSegments(ctx context.Context, writer *archive.Writer, demand *segmentD
 	for demand.waitUntilDue(ctx, writtenAt, writtenSequence) {
 		beforeWrite()
 		writtenAt = time.Now()
+		// A backlog may last while every command is archived within seconds.
+		var checkpoints []archiveCheckpoint
 		for isFull := true; isFull; {
+			checkpoints = append(checkpoints, archiveCheckpoint{at: time.Now(), sequence: writer.GetAppliedSequence()})
 			var err error
 			if writtenSequence, isFull, err = writer.WriteSegments(ctx); err == nil {
 				err = publish()
@@ -113,9 +124,12 @@ func writeSegments(ctx context.Context, writer *archive.Writer, demand *segmentD
 			if err != nil {
 				return err
 			}
-		}
-		if writer.GetArchivedSequence() >= writtenSequence {
-			recordCurrent(writtenAt)
+			if !isFull {
+				checkpoints[len(checkpoints)-1].sequence = writtenSequence // The buffer gets a command just after the state.
+			}
+			for ; len(checkpoints) > 0 && writer.GetArchivedSequence() >= checkpoints[0].sequence; checkpoints = checkpoints[1:] {
+				recordCurrent(checkpoints[0].at)
+			}
 		}
 	}
 	return nil

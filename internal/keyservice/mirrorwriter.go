@@ -39,6 +39,17 @@ func (s *mirrorSet) openMirror(node wire.NodeID) archive.Archive {
 	return archive.Archive{Repository: mirrors.NewClient(s.term.Endpoint, node), Cluster: s.term.Settings.ClusterID}
 }
 
+// listWorkingMirrors includes those that a new leader has yet to open.
+func (s *mirrorSet) listWorkingMirrors() (working []archive.Archive) {
+	for _, mirror := range s.term.state.View().Archive.Mirrors.Nodes {
+		if writer := s.findWriter(mirror.Node); writer == nil || writer.isWorking() {
+			s.registerPeer(mirror)
+			working = append(working, s.openMirror(mirror.Node))
+		}
+	}
+	return working
+}
+
 func (s *mirrorSet) startWriter(node wire.NodeID) *mirrorWriter {
 	ctx, stop := context.WithCancel(context.WithoutCancel(s.term.ctx))
 	w := &mirrorWriter{set: s, node: node, stop: stop}

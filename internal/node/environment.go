@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"net"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,6 +25,8 @@ type Environment struct {
 	Clock *clock.Clock
 	// Exit ends the process after a failure that a database cannot return. It must not return.
 	Exit func(status int)
+	// GetCPUTime returns the total of the node's process. Only RunProcess has a default, since nodes may share a process.
+	GetCPUTime func() time.Duration
 }
 
 func (e Environment) withDefaults() Environment {
@@ -31,6 +35,12 @@ func (e Environment) withDefaults() Environment {
 	}
 	e.FS = cmp.Or(e.FS, vfs.Default)
 	return e
+}
+
+func getProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Cannot fail with these arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // newDialer returns Dial or, by default, one that uses the listener's IP unless that is a wildcard.

@@ -122,6 +122,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.endpoint = transport.NewEndpoint(endpointConfig)
 	defer n.endpoint.Close()
+	n.endpoint.GetMonitor().SetCPUTimeReporter(n.Environment.GetCPUTime)
 	n.controller = placement.NewClient(n.endpoint)
 	n.endpoint.Serve(listener)
 	n.Logger.Info("node started", "address", n.self.Address, "node_id", n.self.ID().String())

@@ -22,6 +22,7 @@ const (
 // if the shutdown does not end, as when a system call blocks on a hung mount. A key node
 // starts its shutdown only once a restart would find its seal keys.
 func RunProcess(ctx context.Context, config Config) error {
+	config.Environment.GetCPUTime = getProcessCPUTime
 	if err := configureProcess(config); err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type machine struct {
 	disk    *simdisk.Disk
 	// config applies to the next start.
 	config node.Config
+	// cpuTime is the time.Duration that the node reports. Only a scenario raises it.
+	cpuTime atomic.Int64
 
 	mutex sync.Mutex
 	// process is nil while the node is down.
@@ -117,7 +119,8 @@ func (m *machine) start() {
 	config := m.config
 	config.Logger = slog.New(slog.NewTextHandler(logWriter{m.cluster, p}, nil))
 	config.Environment = node.Environment{
-		Listen: p.sockets.Listen, FS: p.files, Clock: m.clock,
+		GetCPUTime: func() time.Duration { return time.Duration(m.cpuTime.Load()) },
+		Listen:     p.sockets.Listen, FS: p.files, Clock: m.clock,
 		Dial: func(ctx context.Context, peer transport.PeerInfo) (net.Conn, error) {
 			return p.sockets.Dial(ctx, peer.Address)
 		},

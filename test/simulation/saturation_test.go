@@ -10,6 +10,7 @@ import (
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/sys/simdisk"
+	"github.com/harbornote/shredstore/internal/sys/simnet"
 	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/wait"
 )
@@ -130,6 +131,43 @@ func TestKeyLeadershipThatSlowsItsNodeLateStopsMoving(t *testing.T) {
 	simulate(t, grayLayout, func(c *cluster) {
 		c.requireFewKeyLeaderMoves(2, time.Minute, 16*time.Second, delayAllLinks(80*time.Millisecond))
 	})
+}
+
+// keepBusy makes m report the use of four cores until the scenario ends.
+func (c *cluster) keepBusy(m *machine) {
+	const coreCount, interval = 4, 100 * time.Millisecond
+	go func() {
+		for wait.Sleep(c.t.Context(), interval) == nil {
+			m.cpuTime.Add(int64(coreCount * interval))
+		}
+	}()
+}
+
+func TestBusyLeaderHandsOverOnlyForAFault(t *testing.T) {
+	for name, injectFault := range map[string]func(*cluster, *machine){
+		"delay": delayAllLinks(500 * time.Millisecond), "slow syncs": slowSyncs, "cut": degradeLinkToFirstGateway(simnet.Link{IsCut: true}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, grayLayout, func(c *cluster) {
+				time.Sleep(calmDuration)
+				keyLeader, controllerLeader := c.findLeaders()
+				c.keepBusy(keyLeader)
+				if controllerLeader != keyLeader {
+					c.keepBusy(controllerLeader)
+				}
+				time.Sleep(reactionTime)
+				c.degradeLinks([]*machine{keyLeader, controllerLeader}, c.listMachines(wire.RoleGateway), newDelayedLink(80*time.Millisecond))
+				time.Sleep(meteredDuration)
+				if key, controller := c.findLeaders(); key != keyLeader || controller != controllerLeader {
+					c.t.Fatalf("leaders = %s and %s, expected the busy %s and %s", key, controller, keyLeader, controllerLeader)
+				}
+				injectFault(c, keyLeader)
+				if time.Sleep(2 * reactionTime); c.findKeyLeader() == keyLeader {
+					c.t.Errorf("%s leads the key service %s after its fault, expected another node", keyLeader, 2*reactionTime)
+				}
+			})
+		})
+	}
 }
 
 // K60: the fault is far worse than the load that has started the backoff.

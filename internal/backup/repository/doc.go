@@ -11,7 +11,7 @@
 //   - 404 `NoSuchKey`, or 403 for a key that a listing lacks: Reports the file as missing.
 //   - 403 `InvalidObjectState`, from an archival storage class: Reports the file as damaged.
 //   - Throttling: 503, 429, or a code such as `SlowDown` or `ThrottlingException` with any status: Retries for 15
-//     minutes, and obeys `Retry-After` up to a minute.
+//     minutes, and obeys `Retry-After` up to a minute (the key archive's writer: 2 s).
 //   - No byte for 10 s: Retries, and doubles that timeout up to 80 s.
 //   - Another 5xx status, 307, 408, 409 `OperationAborted`, a reset, an error page with status 200, or a 404 without
 //     an S3 error document: Retries for 30 s.

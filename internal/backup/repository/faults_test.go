@@ -194,6 +194,15 @@ func TestRetryAfterDelaysTheNextAttempt(t *testing.T) {
 			t.Errorf("the read took %d requests, expected 2", mock.CountRequests(s3mock.OperationGet))
 		}
 	})
+	runWithMock(t, "limited by the caller", func(t *testing.T, mock *s3mock.Bucket, files Repository) {
+		const outageDuration, maxDelay = 20 * time.Second, 2 * time.Second
+		failKeys(mock, "", outageDuration, s3mock.Fault{StatusCode: 503, Header: http.Header{"Retry-After": {"60"}}})
+		startedAt := time.Now()
+		err := files.Put(WithMaxRetryDelay(t.Context(), maxDelay), photoName, photoContent)
+		if err != nil || time.Since(startedAt) > outageDuration+maxDelay {
+			t.Errorf("Put = %v after %s, expected success within %s", err, time.Since(startedAt), outageDuration+maxDelay)
+		}
+	})
 }
 
 func TestBrokenDownloadContinues(t *testing.T) {

@@ -35,12 +35,18 @@ var errStalled = errors.New("the transfer stalled")
 type (
 	progressCallbackKey struct{}
 	attemptMonitorKey   struct{}
+	maxRetryDelayKey    struct{}
 )
 
 // WithProgressCallback returns a context whose repository calls invoke reportProgress, from any
 // goroutine, each time that they advance. A timeout of the caller can then spare a long listing or transfer.
 func WithProgressCallback(ctx context.Context, reportProgress func()) context.Context {
 	return context.WithValue(ctx, progressCallbackKey{}, reportProgress)
+}
+
+// WithMaxRetryDelay returns a context whose repository calls wait at most maxDelay between attempts, whatever the server asks for.
+func WithMaxRetryDelay(ctx context.Context, maxDelay time.Duration) context.Context {
+	return context.WithValue(ctx, maxRetryDelayKey{}, maxDelay)
 }
 
 // attemptMonitor observes one attempt at a request. It is safe for concurrent use.
@@ -184,6 +190,9 @@ func retryRequest(ctx context.Context, attempt func(context.Context) error) erro
 			stallTimeout = min(2*stallTimeout, maxStallTimeout)
 		}
 		delay := max(retryBackoff.GetDelay(streak.attemptCount-1), time.Duration(monitor.retryAfter.Load()))
+		if maxDelay, isLimited := ctx.Value(maxRetryDelayKey{}).(time.Duration); isLimited {
+			delay = min(delay, maxDelay)
+		}
 		if sleepErr := wait.Sleep(ctx, delay); sleepErr != nil {
 			return errors.Join(err, sleepErr)
 		}

@@ -22,6 +22,9 @@ func (w *Writer) NeedsBackpressure() bool {
 	return time.Since(w.storedAt) < stallTimeout && w.source.Buffer.countBytesAfter(w.storedSequence) > maxBacklogBytes
 }
 
+// GetAppliedSequence returns that of the last command that the archive should hold.
+func (w *Writer) GetAppliedSequence() uint64 { return w.source.State.View().Mark.Sequence }
+
 // HasStoredSegments reports whether WriteSegments has stored a segment, or has found no command to store.
 func (w *Writer) HasStoredSegments() bool {
 	w.mutex.Lock()

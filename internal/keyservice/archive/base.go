@@ -41,6 +41,9 @@ const (
 	maxConcurrentPartCount = 12
 	// maxBackgroundPartCount applies to a mirror, and to a base for which nothing waits. Segments queue behind these parts.
 	maxBackgroundPartCount = 4
+	// A base for which nothing waits writes fewer parts at a time as the unarchived commands grow, and only one
+	// from yieldBacklogBytes on. Receipts wait for the segments, which share the repository's bandwidth with the parts.
+	yieldBacklogBytes = 2 * maxSegmentBytes
 )
 
 // NeedsBase reports whether the chain has a gap or damage, exceeds its limits, was
@@ -93,10 +96,10 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	}
 	signersHash := w.source.getSignersHash(view)
 	replacedBytes := w.getSegmentBytes()
-	partCount, baseBytes, err := w.writeParts(ctx, snapshot, view.Mark, func(partBytes int, totalBytes int64) bool {
+	partCount, baseBytes, err := w.writeParts(ctx, snapshot, view.Mark, func(partBytes int, totalBytes int64) int64 {
 		isBehind := w.IsOverdue() || totalBytes < minBaseLeadFactor*(w.getSegmentBytes()-replacedBytes)
 		pace(partBytes, isBehind)
-		return w.source.IsMirror || (!isBehind && w.IsContiguous() && w.CheckHealth() == nil)
+		return w.getSlotsPerPart(isBehind)
 	})
 	if err != nil {
 		return err
@@ -127,10 +130,24 @@ func (w *Writer) WriteBase(ctx context.Context, snapshot keytree.Store, pace fun
 	return nil
 }
 
+// getSlotsPerPart returns how many of the maxConcurrentPartCount slots the next part takes.
+func (w *Writer) getSlotsPerPart(isBehind bool) int64 {
+	slotCount, archivedSequence := int64(1), w.GetArchivedSequence()
+	isAwaited := !w.IsContiguous() || w.CheckHealth() != nil
+	if w.source.IsMirror || (!isBehind && !isAwaited) {
+		slotCount = maxConcurrentPartCount / maxBackgroundPartCount
+	}
+	if isAwaited || archivedSequence == 0 {
+		return slotCount
+	}
+	backlogSlotCount := w.source.Buffer.countBytesAfter(archivedSequence) * maxConcurrentPartCount / yieldBacklogBytes
+	return min(max(slotCount, backlogSlotCount), maxConcurrentPartCount)
+}
+
 // writeParts returns once no part is being written. Their order does not matter, because
 // only the manifest makes them a base.
 func (w *Writer) writeParts(ctx context.Context, snapshot keytree.Store, end state.HistoryPosition,
-	pace func(partBytes int, totalBytes int64) (isBackground bool),
+	pace func(partBytes int, totalBytes int64) (slotCount int64),
 ) (partCount int, baseBytes int64, _ error) {
 	writers, ctx := errgroup.WithContext(ctx)
 	slots, slotCount := semaphore.NewWeighted(maxConcurrentPartCount), int64(1)
@@ -151,9 +168,7 @@ func (w *Writer) writeParts(ctx context.Context, snapshot keytree.Store, end sta
 		writeLastPart = func() error { return w.writeFile(ctx, part, body) }
 		partCount++
 		baseBytes += int64(len(body))
-		if slotCount = 1; pace(len(body), baseBytes) {
-			slotCount = maxConcurrentPartCount / maxBackgroundPartCount
-		}
+		slotCount = pace(len(body), baseBytes)
 		return context.Cause(ctx)
 	})
 	if err == nil {

@@ -13,11 +13,13 @@
 //     recover` also wait until the archive is written.
 //   - While the repository works but is over 32 MiB behind, requests that create several users wait; those for one
 //     user do not. The wait ends if the repository fails or stores no segment for 10 s. A backlog over 128 MiB, or 12
-//     bytes for each user up to 512 MiB, leaves a gap.
+//     bytes for each user up to 512 MiB, is copied from the segments of a mirror, and so is one that a restart has
+//     dropped. It leaves a gap if no mirror has it, or if it exceeds the segments that demand a base.
 //   - The archive is one base, about the size of a key node's database, and segments of later changes. The leader
 //     writes a new base and deletes the old files when the segments exceed half of the base (at least 512 MiB; in a
 //     mirror, twice the base) or 50,000 files. It writes that base at 32 MiB/s, or four times as fast as the segments
 //     up to 200 MiB/s, which the repository and the mirrors share. Allow for four times the database.
+//     It writes fewer parts at a time while the segments are behind, and one from a backlog of 16 MiB on.
 //   - A mirror gets a base, or a new record of the mirrors, only after the repository has those commands, unless the
 //     repository has failed or is 5 s behind. A recovery would otherwise take the repository for an outdated copy.
 //   - The credentials may be append-only, if they can overwrite a file. The leader then logs how many replaced files

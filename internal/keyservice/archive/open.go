@@ -81,6 +81,8 @@ type Source struct {
 	FollowsFailure bool
 	// GetRepositorySequence is set for a mirror. It returns the sequence that the repository is known to reach.
 	GetRepositorySequence func() uint64
+	// ListMirrors, if set, returns those that may have the commands which Buffer has dropped.
+	ListMirrors func() []Archive
 	// ConfirmLeadership, if set, fails if a later leader may have opened the archive before the call.
 	ConfirmLeadership func(context.Context) error
 	// ReportUndeleted, if set, learns that replaced files or abandoned parts could not be deleted.

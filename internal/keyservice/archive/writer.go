@@ -28,6 +28,8 @@ type Writer struct {
 	// abandonedParts await DeleteAbandonedParts.
 	abandonedParts []file
 	isWritingBase  atomic.Bool
+	// backfill belongs to WriteSegments.
+	backfill backfill
 
 	// tailMutex is held while the tail is checked or moved.
 	tailMutex sync.Mutex
@@ -116,6 +118,8 @@ const maxPipelinedSegmentCount = 4
 type sizedSegment struct {
 	file
 	bodyBytes int
+	// isFull means that more commands may wait.
+	isFull bool
 }
 
 // WriteSegments archives the next buffered commands, if there are any. It returns
@@ -138,21 +142,24 @@ func (w *Writer) WriteSegments(ctx context.Context) (sequence uint64, isFull boo
 		w.recordSegment(segment)
 	}
 	last := segments[len(segments)-1]
-	return last.end.Sequence, last.bodyBytes >= maxSegmentBytes, nil
+	return last.end.Sequence, last.isFull, nil
 }
 
 // putSegments writes segments in order, since a crash would otherwise leave a gap that stops
 // a recovery. Each is read back by one of readers while the next is written.
 func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segments []sizedSegment, _ error) {
 	for runStart, sequence := w.runStart, w.runEnd; ; {
-		start, end, body := w.source.Buffer.readSegment(w.findResumeSequence(sequence), maxSegmentBytes)
+		start, end, body, isFull := w.readNextSegment(ctx, sequence)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 		if start.Sequence > sequence {
 			runStart = start.Sequence
 			w.recordGap(start.Sequence)
 		}
 		segment := file{kind: KindSegment, incarnation: w.incarnation, start: start, end: end}
 		segment.minBaseSequence = w.getMinBaseSequence(runStart, end)
-		segments, sequence = append(segments, sizedSegment{file: segment, bodyBytes: len(body)}), end.Sequence
+		segments, sequence = append(segments, sizedSegment{file: segment, bodyBytes: len(body), isFull: isFull}), end.Sequence
 		if len(body) == 0 {
 			w.recordStored(sequence)
 			return segments, nil
@@ -163,7 +170,7 @@ func (w *Writer) putSegments(ctx context.Context, readers *errgroup.Group) (segm
 		}
 		w.recordStored(sequence)
 		readers.Go(readBack)
-		if len(body) < maxSegmentBytes || len(segments) == maxPipelinedSegmentCount {
+		if !isFull || len(segments) == maxPipelinedSegmentCount {
 			return segments, nil
 		}
 	}

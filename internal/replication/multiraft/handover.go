@@ -20,7 +20,7 @@ type handover struct {
 	// stepDownTerm is the term in which the leader was asked to step down. It is asked in only one term,
 	// because it may be elected again if no other voter can lead.
 	stepDownTerm uint64
-	// wasPostponed means that the group's handoverBackoff has prevented an attempt.
+	// wasPostponed means that the node's work or the group's handoverBackoff has prevented an attempt.
 	wasPostponed bool
 }
 
@@ -35,13 +35,16 @@ func (h *Host) handOverIfSlow() (hasSuccessor bool) {
 	}
 	own, arePeersDelayed, mayBeLoad := monitor.GetOwnReport(), monitor.ArePeersDelayed(), monitor.MayBeSlowFromLoad()
 	roundTripTime := monitor.GetTypicalRoundTripTime(h.config.Endpoint.Role())
+	// The work of a key node follows its leaderships, so a successor would be as slow.
+	isSlowFromWork := h.config.Endpoint.Role() == wire.RoleKey && monitor.IsBusy() && roundTripTime <= faultyRoundTripMargin
 	h.visitGroups(func(group *Group) {
 		status := group.GetStatus()
 		if !status.IsLeader {
 			return
 		}
 		attempts := h.handovers[group.id]
-		if mayBeLoad && h.backoffs.isPostponed(group.id, h.nodeID, roundTripTime, time.Now()) || attempts.wasPostponed && own.HasRecovered() {
+		isPostponed := mayBeLoad && (isSlowFromWork || h.backoffs.isPostponed(group.id, h.nodeID, roundTripTime, time.Now()))
+		if isPostponed || attempts.wasPostponed && own.HasRecovered() {
 			attempts.wasPostponed = true
 			h.handovers[group.id] = attempts
 			return

@@ -36,7 +36,8 @@
 //     of over 100 ms add up to 0.6 s, and to four times as much as a typical peer's: its log syncs take much longer
 //     than those of its peers.
 //   - One gateway, or for a key node one storage node, cannot reach it but reaches most other nodes of its role. A
-//     peer passes that on: a gateway (a storage node) cannot reach it.
+//     peer passes that on: a gateway (a storage node) cannot reach it. A caller that was cut off from most of them
+//     has 20 s to reconnect to the last ones.
 //
 // A slow node transfers each partition, the key service and the controller to a caught-up voter that is less slow and
 // has no worse disk. If its peers answer it after 150 ms or more, or their answers stall, it steps down instead,
@@ -49,6 +50,9 @@
 // disk overrides that, and so does a caller that cannot reach the leader; for a key node it takes a quarter of the
 // gateways or of the storage nodes, or one of them that has complained for 3 s without interruption. So does a
 // round trip to its peers of 250 ms more than three times that to the leaders which recovered.
+//
+// A key node that has used two cores (at most half of its CPUs) within the last 3 s postpones its handovers too, since
+// that work would follow the leadership. The same faults override that, and so does a round trip to its peers of 250 ms.
 //
 // A verdict lasts 5 s longer than its cause. That time doubles, up to 160 s, if the cause returns within 3 minutes.
 //

@@ -78,6 +78,13 @@ func (g *probeGroup) measureGroupLocked(current round, latencies []time.Duration
 	if lacksMajority != g.lacksMajority || lacksMajority && silentCount < g.silentCount {
 		g.settlesAt = now.Add(settlingDuration)
 	}
+	for _, t := range g.targets {
+		if !t.peer.isSilent() {
+			t.reconnectionDeadline = time.Time{}
+		} else if g.lacksMajority && !lacksMajority {
+			t.reconnectionDeadline = now.Add(reconnectionTimeout)
+		}
+	}
 	g.lacksMajority, g.silentCount = lacksMajority, silentCount
 }
 
@@ -129,7 +136,7 @@ func (g *probeGroup) judgeTargetsLocked(current round, latencies []time.Duration
 		minRoundCount = minNoisyFailedRoundCount
 	}
 	for _, t := range g.targets {
-		if t.failedRoundCount >= minRoundCount && t.peer.isSilent() && len(g.unreachableNodes) < maxComplaintCount {
+		if t.failedRoundCount >= minRoundCount && t.peer.isSilent() && now.After(t.reconnectionDeadline) && len(g.unreachableNodes) < maxComplaintCount {
 			g.unreachableNodes = append(g.unreachableNodes, t.id)
 		}
 	}

@@ -55,13 +55,16 @@ type Monitor struct {
 	getDiskState func() DiskState
 	replicaSets  iter.Seq[[]wire.NodeID]
 	votes        voteTable
+	cpu          cpuMeter
 	// complaints holds what peers have passed on about this node.
 	complaints complaintTimers
 	// decisiveComplaintAt is the time of the latest complaint that load does not explain. A key leader has
 	// hundreds of callers, so under load the pings of a few time out by chance.
 	decisiveComplaintAt time.Time
-	verdict             verdict
-	readiness           impairmentTimer
+	// hasSlowSyncs is from the last assessment. The verdict may name a worse reason.
+	hasSlowSyncs bool
+	verdict      verdict
+	readiness    impairmentTimer
 	// reportedCounts is from the latest answer that a gateway has received.
 	reportedCounts gatewayCounts
 	// report, summary, hasSummary and gatewayCounts are the results of the last assessment.
@@ -150,7 +153,7 @@ func (m *Monitor) GetReport(node wire.NodeID) Report {
 func (m *Monitor) MayBeSlowFromLoad() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.report.Slowness.mayComeFromLoad() && time.Since(m.decisiveComplaintAt) >= complaintLifetime
+	return m.report.Slowness.mayComeFromLoad() && !m.hasSlowSyncs && time.Since(m.decisiveComplaintAt) >= complaintLifetime
 }
 
 // GetOwnReport returns what this node says about itself.
@@ -249,6 +252,7 @@ func (m *Monitor) AnswerProbe(node wire.NodeID, role wire.Role, payload []byte) 
 func (m *Monitor) assessLocked(now time.Time) {
 	role := m.config.Role
 	m.votes.deleteExpired(now)
+	m.cpu.takeSample(now)
 	evidence := m.votes.findSlowness(role)
 	syncs, hasSlowSyncs := m.syncs.assessSyncs(now)
 	switch complainants := m.complaints.getRoles(now); {
@@ -259,6 +263,7 @@ func (m *Monitor) assessLocked(now time.Time) {
 	case hasSlowSyncs:
 		evidence = max(evidence, SlowSyncs)
 	}
+	m.hasSlowSyncs = hasSlowSyncs
 	previous := m.report
 	m.report = Report{Slowness: m.verdict.update(evidence, now), syncs: syncs, proberCount: len(m.votes), isDoubted: m.votes.isDoubted()}
 	m.report.IsRecovering = m.report.Slowness != NotSlow && evidence == NotSlow

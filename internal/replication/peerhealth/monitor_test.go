@@ -450,3 +450,19 @@ func TestOnlyALastingComplaintOfOneCallerIsDecisive(t *testing.T) {
 		})
 	}
 }
+
+func TestCallerThatWasCutOffComplainsOnlyAfterItsReconnectionTimeout(t *testing.T) {
+	virtualtime.RunInProcess(t, func(t *testing.T) {
+		c := startTestCluster(t, 6, 3)
+		caller, lastReached := c.storageNodes[0], c.keyNodes[0]
+		c.degradeLinks(cutLatency, func(a, _ *testNode) bool { return a == caller })
+		time.Sleep(30 * time.Second)
+		c.degradeLinks(cutLatency, func(a, b *testNode) bool { return a == caller && b == lastReached })
+		if time.Sleep(reconnectionTimeout); lastReached.verdictCount.Load() != 0 {
+			t.Errorf("the key node was blamed within %s after the caller's outage", reconnectionTimeout)
+		}
+		if time.Sleep(4 * idleInterval); lastReached.GetSlowness() != UnreachableFromStorage {
+			t.Errorf("slowness = %q during a lasting cut, expected %q", lastReached.GetSlowness(), UnreachableFromStorage)
+		}
+	})
+}

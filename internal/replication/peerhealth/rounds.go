@@ -43,6 +43,9 @@ const (
 	// settlingDuration is how long a prober blames no node after it has lost or regained a majority
 	// of them. Its connections fail and recover at different times within it.
 	settlingDuration = 5 * time.Second
+	// reconnectionTimeout is how long a prober that has regained a majority complains about no node that is still
+	// silent from that outage. A busy node is the last to accept the connections of a whole zone.
+	reconnectionTimeout = 20 * time.Second
 )
 
 // probeGroup probes the watched nodes of one role. The monitor's mutex guards it.

@@ -24,6 +24,8 @@ type target struct {
 
 	failedRoundCount int
 	failedAt         time.Time
+	// reconnectionDeadline is zero once the node has answered after an outage of the prober.
+	reconnectionDeadline time.Time
 	// complaints holds what callers have reported about the node, and this peer of it passes on.
 	complaints complaintTimers
 }
