@@ -1,8 +1,6 @@
 package keyservice
 
 import (
-	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,14 +10,6 @@ import (
 	"github.com/harbornote/shredstore/internal/keyservice/state"
 	"github.com/harbornote/shredstore/receipt"
 )
-
-// receiptCoreDivisor limits the building of receipts to a share of the cores. The end
-// of a seal round wakes all waiting calls at once, and they would delay key lookups.
-const receiptCoreDivisor = 4
-
-func newReceiptSlots() chan struct{} {
-	return make(chan struct{}, max(runtime.GOMAXPROCS(0)/receiptCoreDivisor, 1))
-}
 
 // observedErasure is an erasure with the inputs of its receipt.
 type observedErasure struct {
@@ -42,23 +32,31 @@ func (c leaderCall) getErasureStates(payload []byte) (reply []byte, err error) {
 var replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (c leaderCall) getCompressedErasures(payload []byte) ([]byte, error) {
+	if err := c.receiptQueue.checkCapacity(); err != nil {
+		return nil, err
+	}
 	erasures, err := c.waitForErasures(payload)
 	if err != nil {
 		return nil, err
 	}
+	receiptCount, logSize := 0, uint64(0)
+	for index := range erasures {
+		if erasure := &erasures[index]; erasure.State == keyapi.ErasureComplete {
+			receiptCount, logSize = receiptCount+1, max(logSize, erasure.tombstone.RemovalIndex+1)
+		}
+	}
 	// A recovery that lacks the end of the round would issue its receipts again, with other cosignatures.
-	hasReceipt := slices.ContainsFunc(erasures, func(erasure observedErasure) bool { return erasure.State == keyapi.ErasureComplete })
-	if view := c.state.View(); hasReceipt && view.CosignedLogSize > c.archiver.archivedLogSize.Load() {
+	if view := c.state.View(); logSize > c.archiver.archivedLogSize.Load() {
 		if c.archiver.waitForWorkingCopies(c.ctx, view.Mark.Sequence); c.ctx.Err() != nil {
 			return nil, driver.NewCanceledError(c.ctx)
 		}
 		c.archiver.archivedLogSize.raise(view.CosignedLogSize)
 	}
-	select {
-	case c.receiptSlots <- struct{}{}:
-		defer func() { <-c.receiptSlots }()
-	case <-c.ctx.Done():
-		return nil, driver.NewCanceledError(c.ctx)
+	if receiptCount > 0 {
+		if err := c.receiptQueue.acquireSlot(c.ctx, receiptCount); err != nil {
+			return nil, err
+		}
+		defer c.receiptQueue.releaseSlot()
 	}
 	reply := replyBuffers.Get().(*[]byte)
 	defer replyBuffers.Put(reply)
@@ -80,6 +78,9 @@ func (c leaderCall) waitForErasures(payload []byte) ([]observedErasure, error) {
 	isConfirmed := false
 	return mapUntilError(userIDs, func(userID string) (observedErasure, error) {
 		observed := observedErasure{userID: userID}
+		if c.ctx.Err() != nil {
+			return observed, driver.NewCanceledError(c.ctx)
+		}
 		observed.subject, observed.salt = c.unlocked.DeriveSubject(userID)
 		err := c.waitForErasure(&observed, deadline)
 		if !isConfirmed && (err != nil || observed.State != keyapi.ErasureComplete) {

@@ -39,8 +39,7 @@ type term struct {
 	undeletedLoggedAt atomic.Pointer[time.Time]
 	// mirrorComparison precedes the writes of archiver and mirrors.
 	mirrorComparison mirrorComparison
-	// receiptSlots holds one element for each call that is building receipts.
-	receiptSlots chan struct{}
+	receiptQueue     *receiptQueue
 
 	adminKeyApprovals                approvalTable
 	authorityFile                    authorityFile
@@ -51,7 +50,7 @@ type term struct {
 }
 
 func (r *replica) prepareTerm(logic *driver.Term) (driver.Services, driver.EpochSchedule) {
-	t := &term{replica: r, logic: logic, ctx: logic.Context, state: logic.State, receiptSlots: newReceiptSlots(), electedAt: time.Now()}
+	t := &term{replica: r, logic: logic, ctx: logic.Context, state: logic.State, receiptQueue: newReceiptQueue(), electedAt: time.Now()}
 	t.mirrors.term, t.mirrorComparison.term = t, t
 	t.basePacingSlot = make(chan struct{}, 1)
 	t.archiver.initialize(t)
