@@ -76,6 +76,8 @@ The proof above was too wide. The test of the open bug delivered a release whose
   `TestClientWithAFastClockDoesNotUndoItsCancellation` accepted such an erasure under another key. That erasure now has an accurate signature, which the first key's record would refuse just as well.
 - **Cost:** no lookup and no record. A client with a fast clock and no positions gets 409 for up to 15 minutes after such a change.
 - **Not applied** to holds, cancellations and settings, although it could be. A refused cancellation loses the user's data, as the slow host above did, and an S3 client cannot send the position that would end the refusal of a setting.
+- **A bug of this fix,** found by an independent tester of restores: after the new 409, every write to the bucket got 503 for 10 s, in 3 of 3 runs. DeleteBucket aborted its closure only after the kinds of error that it listed, and the test's last write retried.
+  It now aborts the closure after every failure, which is safe because an abort never cancels a scheduled erasure. The 409's message names the clock too. Test: `TestRefusedDeleteBucketBlocksNoWrite`.
 
 ### Why the rest cannot be fixed
 

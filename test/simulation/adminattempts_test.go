@@ -145,6 +145,28 @@ func TestClientWithAFastClockUndoesNoHoldOrCancellationOfAnother(t *testing.T) {
 	})
 }
 
+func TestRefusedDeleteBucketBlocksNoWrite(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		sendRequest := func(method, path string, clockLead time.Duration) int {
+			request := testutil.RequireValue(http.NewRequest(method, c.target.Gateways[0].URL+"/"+affectedUserID+path, nil))
+			return c.signRequest(request, "", time.Now().Add(clockLead))()
+		}
+		testutil.RequireValue(c.admin.CancelErasures(c.t.Context(), client.CancellationsRequest{Users: []string{affectedUserID}}))
+		for _, refusal := range []struct {
+			clockLead      time.Duration
+			expectedStatus int
+		}{{-30 * time.Second, http.StatusServiceUnavailable}, {30 * time.Second, http.StatusConflict}} {
+			c.deleteNote(affectedUserID, "note")
+			if status := sendRequest(http.MethodDelete, "", refusal.clockLead); status != refusal.expectedStatus {
+				c.t.Fatalf("DeleteBucket with a clock lead of %v got %d, expected %d", refusal.clockLead, status, refusal.expectedStatus)
+			}
+			if status := sendRequest(http.MethodPut, "/note", 0); status != http.StatusOK {
+				c.t.Errorf("the first write after the %d got %d, expected 200", refusal.expectedStatus, status)
+			}
+		}
+	})
+}
+
 func TestAbandonedQuotaUndoesNoLaterOne(t *testing.T) {
 	simulate(t, layout{keyNodeCount: 3}, func(c *cluster) {
 		const expectedBytes = 5_000_000

@@ -8,7 +8,7 @@ type OutdatedPositionError struct {
 }
 
 func (e *OutdatedPositionError) Error() string {
-	return "a conflicting change follows the log position that the request names; nothing was changed"
+	return "a conflicting change follows the request's log position, or the request has none and its client's clock is ahead; nothing was changed"
 }
 
 func (e *OutdatedPositionError) Unwrap() error { return ErrConflict }

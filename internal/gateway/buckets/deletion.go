@@ -48,11 +48,12 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket string, request *mode
 		_ = s.RunForUser(ctx, bucket, func(r *userdata.Request) error { return abortAllUploads(r, closure) })
 	case errors.Is(err, wire.ErrQuota), errors.Is(err, wire.ErrDenied):
 		return cmp.Or(s.RunForUser(ctx, bucket, func(r *userdata.Request) error { return removeClosure(r, closure) }), err)
-	case errors.Is(err, wire.ErrStale):
-		// A superseded attempt must not block writes. If this call fails, a write repeats it after closureTimeout.
+	default:
+		// A failed attempt must not block writes. The abort keeps an erasure that was accepted despite err, and the bucket
+		// then stays closed. If this call fails, a write repeats it after closureTimeout.
 		_ = s.KeyService.AbortClosure(ctx, keyapi.AbandonedClosure{User: bucket, Closure: closure})
 	}
-	return err // After another error the erasure may have been accepted, so the bucket stays closed.
+	return err
 }
 
 // waitUntilDeletionArchived fails if the key archive lacks an earlier DeleteBucket of bucket, which a recovery of the
