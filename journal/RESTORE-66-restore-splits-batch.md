@@ -31,30 +31,43 @@ The patch includes `TestRestoreAfterARename`. Its backup has `note` and `photo`,
 The last row rejects it. Moving to the trash is the manual's own example of a rename, and a restore is how an operator undoes a mistaken move. The patch turns a duplicate into a loss after a successful restore.
 Skipping only destinations without an expiry would not help, because an app may empty its trash itself. The patch also stores up to 10 bytes for each renamed version, and scans a user's index once for each imported photo.
 
-After a rename of A to B, a state without a split has only A or only B. Only A is `--rollback`. Only B omits an object that is in the backup and missing now, so that restore must not report success.
+No other algorithm can do better under the manual's rules. After a rename of A to B, a state without a split has only A or only B. Only B omits an object that is in the backup and missing now, which is the loss above.
+Only A deletes an acknowledged write that the backup lacks, and to which later writes may refer. That is `--rollback`, which the operator can choose, and which reverts those later writes too.
 
-## The fix for restores
+## The attempt with batch records, which was reverted
 
-Every option above assumed that the restore ends with 0. It now leaves the objects that it cannot restore without a split, counts them, and exits with 1. The operator then has `--rollback`, or `--split-batches` for the former result.
+Commit 0ef249bd let a restore leave the objects that it could not restore without a split, count them, and exit with 1. The operator then had `--rollback`, or `--split-batches` for today's result.
+A batch or rename of N >= 2 objects wrote N member records for 40 days, and overwrote one permanent record of its user. They had the form of a token's record, so backups, merges and expiry needed no change.
+A restore compared them with the backup's, joined the batches that differed by their common objects, and changed a group only if all of it ended up as in the backup.
 
-- **Cause:** nothing remembered which objects one batch had changed.
-- **Fix:** a batch or rename that changes several objects adds one record for each, whose key names the set and the member. They have the form of a token's record, so backups, merges and expiry handle them already.
-  A restore compares these records with the backup's by their ciphertext, which needs no clock and no tombstone. It joins the batches that differ by their common objects, and changes such a group only if all of it ends up as in the backup.
-- Member records expire after 40 days. One permanent record for each user shows whether any batch has followed an older backup, and all objects are then one group.
-- **A wrong guess:** the first version joined batches only by objects that differ from the backup. After renames from A to B to C, B is absent on both sides, so A returned beside C.
-- **Tests:** `TestRestoreUndoesWholeBatchesOrNone` with 16 cases, `TestRestoreAppliesNoPartOfALostBatch`, `TestBatchWhoseMemberRecordsMayHaveExpiredPinsAllObjects`, and the model's step "rename an object".
-- **Cost:** none for a plain write or a batch that changes one object. A batch of N objects writes N + 1 more records without contents. N of them stay for 40 days, outside the quota, and a listing scans past them. A batch with the same objects overwrites them.
-  A restore reads one more index entry for each user. If the user has run a batch, it also scans that user, and reads the backup's records twice.
-  An app that saves each note with a shared index gets a deleted note back only with one of the two flags.
+It passed 16 cases in the simulation and the model test. Its first version joined batches only by objects that differ from the backup, so after renames from A to B to C, A returned beside C.
+An independent tester of restores then found three bugs on real processes:
 
-| Rejected | Reason |
-|---|---|
-| Only the permanent record | One rename would block the restore of every other object of that user. |
-| A flag in the tombstone and in the record | A later PUT must carry it over, which changes the plain write path. It cannot tell that a whole batch of deletions may be undone. |
+| Bug | Cause | Test |
+|---|---|---|
+| After a restore had undone a batch, plain changes of its objects made later restores exit with 1 and omit a deleted note. 4 of 4 runs. | An import only adds records of that form, so the undone batch counted for 40 days. | `TestUndoneBatchBlocksNoLaterRestore` |
+| While the app kept saving notes, `--overwrite` and `--rollback` split an earlier batch and exited with 0. 3 of 3 runs. | The plan expected to revert the index, but an import keeps every object that changes after the job's start. | `TestKnownIssueWriteDuringARestoreSplitsAnEarlierBatch`, expected to fail |
+| The records grew outside the quota, and slowed every scan of the bucket. | Each new set of objects added records in the range of the user's objects, even for deletions of absent keys. | `TestBatchesLeaveOnlyTheirObjectsAndTokens` |
 
-## What remains
+The tester ran 3,000 batches of 100 deletions of absent keys, in a bucket of 2 objects with 6 B, once for each build on a loaded machine:
 
-- **A merge that leaves an object** still applies the rest of its batch: `TestKnownIssueMergeAppliesABatchWithoutItsLostPhoto` is expected to fail. If the photo's chunks are lost, no state has the whole batch, and the only one without a part lacks the acknowledged index too,
-  and every later batch that shares it. Withholding those is possible with the new records, and was not built: it turns one lost photo into many withheld writes. The merge exits with 1 and names the object.
-- Batches from before cluster version 6 have no records, and the restore of a backup of release 0.2.0 reads none.
-- Only batches that one of the backup and the cluster lacks are compared. If a rollback has undone a rename, a restore from a backup after that rename adds the new name beside the old one.
+| | Without the records | With them |
+|---|---|---|
+| Partition | 500 B | 44 MiB |
+| Written by a backup | 492 B | 69 MiB |
+| First listing after a gateway's restart | 0.06 s | 2.9 s |
+| Each listing of versions or uploads | 0.03 to 0.25 s | 0.7 to 1.3 s |
+| Restore | 0.3 s | 4.8 s |
+| DeleteBucket | 0.4 s | 10.1 s |
+
+Ignoring absent keys would not have been enough. The test saves and deletes 200 notes with a shared index, which is the manual's example, and left 804 records instead of 402. Of both, 400 are the Go client's tokens, which last 24 hours and not 40 days.
+The old bug needs a restore and loses no write. The new ones burdened every user of batches, and left the new promise false, so the commit was reverted before any release had it.
+
+A right design needs all of these, and none is built:
+
+- **A range of its own,** which no listing, feed or DeleteBucket scans. That is a new kind of record for storage, splits, backups and merges.
+- **A bound for each user,** with a summary beyond it. The summary must count all objects as one group, so an app with a shared index soon gets a deleted note back only with a flag.
+- **Records that a restore reverts** in the commit that reverts their objects.
+- **One commit for each group, or a pause of the user's writes.** A restore keeps later writes and commits each object alone, so a write between two of its commits splits any plan. A group can exceed the largest commit.
+
+It would still leave merges. If a photo's chunks are lost, no state has its whole batch, and withholding the rest turns one lost photo into many withheld writes. `TestKnownIssueMergeAppliesABatchWithoutItsLostPhoto` is expected to fail.

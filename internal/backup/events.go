@@ -34,9 +34,6 @@ func NewSubmissionEvent(job adminapi.BackupJob) keyapi.Event {
 		if request.Rollback {
 			details["rollback"] = "true"
 		}
-		if request.SplitBatches {
-			details["split_batches"] = "true"
-		}
 		if len(request.Ranges) > 0 {
 			details["ranges"] = strings.Join(request.Ranges, ",")
 		}

@@ -71,9 +71,9 @@ func (r *jobRun) restoreBackup(ctx context.Context) error {
 		return errors.Join(err, r.getDivergenceError())
 	}
 	if len(result.IncompleteRanges) > 0 {
-		return errors.Join(r.getIncompletenessError(), cmp.Or(r.getRepairError(), r.getDamageError()), r.getDivergenceError(), r.getBatchError())
+		return errors.Join(r.getIncompletenessError(), cmp.Or(r.getRepairError(), r.getDamageError()), r.getDivergenceError())
 	}
-	return errors.Join(r.getRepairError(), r.getDivergenceError(), r.getUnorderedError(), r.getBatchError())
+	return errors.Join(r.getRepairError(), r.getDivergenceError(), r.getUnorderedError())
 }
 
 // prepareSource returns the backup to restore, once the job may replace data with it.
@@ -241,7 +241,6 @@ func (r *jobRun) importUsers(ctx context.Context, manifest *Manifest, ranges []w
 		r.setCopyTimes(task, manifest)
 		task.BackupID, task.ObjectIDs, task.HasUnsweptUsers = manifest.getSourceID(task.Range), r.job.ObjectIDs, r.job.HasUnsweptUsers
 		task.Overwrite, task.DryRun, task.IsLost = request.Overwrite, request.DryRun, request.DryRun && slices.Contains(lost, task.Partition)
-		task.SplitBatches = request.SplitBatches
 		if users, index := findByUser(r.state.StartIndexes, task.Range.Start); index != 0 {
 			task.Range, task.StartIndex = task.Range.Intersect(users), index
 		}

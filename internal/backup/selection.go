@@ -44,16 +44,16 @@ func (s *Selection) listUsersIn(users wire.Range) []wire.StorageID {
 
 // selectObjects returns the records of source that belong to objectIDs.
 func selectObjects(source export.Source, objectIDs []byte) export.Source {
-	return &filteredSource{Source: source, isIncluded: func(item *export.Item) bool {
-		return item.Kind == export.KindRecord && containsObjectID(objectIDs, item.Record.Key[:storageapi.ObjectIDBytes])
-	}}
-}
-
-// containsObjectID searches objectIDs, which is as in Selection.
-func containsObjectID(objectIDs, id []byte) bool {
 	const idBytes = storageapi.ObjectIDBytes
-	_, isFound := sort.Find(len(objectIDs)/idBytes, func(index int) int { return bytes.Compare(id, objectIDs[index*idBytes:][:idBytes]) })
-	return isFound
+	return &filteredSource{Source: source, isIncluded: func(item *export.Item) bool {
+		if item.Kind != export.KindRecord {
+			return false
+		}
+		_, isSelected := sort.Find(len(objectIDs)/idBytes, func(index int) int {
+			return bytes.Compare(item.Record.Key[:idBytes], objectIDs[index*idBytes:][:idBytes])
+		})
+		return isSelected
+	}}
 }
 
 // RecordsRequest asks for the records that a backup has of User, from the first key after After.

@@ -128,7 +128,6 @@ func (r *jobRun) addResult(covered wire.Range, result *TaskResult) {
 	total.RepairedVersions += result.RepairedVersions
 	total.UnrepairedVersions += result.UnrepairedVersions
 	total.UnorderedObjects += result.UnorderedObjects
-	total.BatchedObjects += result.BatchedObjects
 	total.AddedVersionCount += result.AddedVersionCount
 	total.AddedVersions = slices.Concat(total.AddedVersions, result.AddedVersions[:min(len(result.AddedVersions), maxReportedVersionCount-len(total.AddedVersions))])
 	addLeftSpans(total, result.LeftSpans)

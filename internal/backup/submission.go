@@ -62,8 +62,6 @@ func (s *Submission) Validate() error {
 		problem = "rollback needs the operation restore"
 	case request.Rollback && (request.LostOnly || request.DiscardMinority):
 		problem = "rollback excludes lost_only and discard_minority"
-	case request.SplitBatches && (request.Operation != adminapi.BackupRestore || request.Rollback):
-		problem = "split_batches needs the operation restore, and excludes rollback"
 	case request.LostOnly && !request.All:
 		problem = "lost_only needs all"
 	case request.User != "" || len(request.Users) > 0:

@@ -103,8 +103,6 @@ type Task struct {
 	User      wire.StorageID `json:"user,omitzero"`
 	Overwrite bool           `json:"overwrite,omitempty"`
 	DryRun    bool           `json:"dry_run,omitempty"`
-	// SplitBatches is as in adminapi.BackupRequest. It needs wire.ClusterVersion6.
-	SplitBatches bool `json:"split_batches,omitempty"`
 	// HasUnsweptUsers is as in export.ImportOptions.
 	HasUnsweptUsers bool `json:"has_unswept_users,omitempty"`
 	// ObjectIDs is as in Selection.
@@ -327,7 +325,7 @@ func (w *Worker) restoreServedUsers(ctx context.Context, files *taskRepository, 
 		if w.config.Storage.StoresStamps() { // An earlier controller would refuse these fields in the job's result.
 			result.AddedVersionCount, result.AddedVersions = added.AddedVersionCount, added.AddedVersions
 		}
-		if err != nil || len(task.lostSpans) == 0 || task.DryRun || task.IsRollback || len(task.ObjectIDs) > 0 || result.UnorderedObjects+result.BatchedObjects > 0 {
+		if err != nil || len(task.lostSpans) == 0 || task.DryRun || task.IsRollback || len(task.ObjectIDs) > 0 || result.UnorderedObjects > 0 {
 			return err
 		}
 		unresolved := storageapi.JoinSpans(append(incomplete, result.lostSpans...)...)
@@ -371,8 +369,6 @@ func (w *Worker) restoreEntry(ctx context.Context, reader *layers.Reader, task T
 	}
 	if task.setReleases(&index); task.IsRollback {
 		return w.rollBackUsers(ctx, reader, task, entry, index)
-	} else if !task.SplitBatches && !task.IsLost {
-		return w.restoreWholeBatches(ctx, reader, task, entry, index)
 	}
 	return reader.RestoreIndex(ctx, index, task.TimeLimit, w.newImporter(task, entry.Range))
 }
@@ -435,16 +431,12 @@ func (w *Worker) importItems(ctx context.Context, source export.Source, task Tas
 		SkipsRetained: task.skipsRetained, IsReleased: task.isReleased, MayPredateBackup: task.mayPredateBackup,
 		FindDeletion: task.findDeletion, ReportAddedVersion: task.reportAddedVersion,
 	})
-	return summary, convertImportError(err)
-}
-
-// convertImportError handles the refusal of a leader, which accepts no requests from other storage nodes. That stops an import
-// on a node that was paused while another node finished the task.
-func convertImportError(err error) error {
+	// A leader accepts no commits from other storage nodes. That stops an import
+	// on a node that was paused while another node finished the task.
 	if errors.Is(err, wire.ErrDenied) || errors.Is(err, wire.ErrWrongRange) {
-		return fmt.Errorf("only the leader may import: %w", wire.ErrNotLeader)
+		err = fmt.Errorf("only the leader may import: %w", wire.ErrNotLeader)
 	}
-	return err
+	return summary, err
 }
 
 func countObjects(source export.Source) (export.ImportSummary, error) {

@@ -35,7 +35,6 @@ func newBackupRestoreCommand() *cobra.Command {
 	idFile.Register(command)
 	flags.StringSliceVar(&request.Ranges, "range", nil, "restore the ranges of storage IDs that the restore of a damaged backup has named")
 	flags.BoolVar(&request.Overwrite, "overwrite", false, "also replace objects that exist, losing their newer contents")
-	flags.BoolVar(&request.SplitBatches, "split-batches", false, "also restore an object if that undoes only part of a batch or rename")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "count, but change nothing")
 	flags.BoolVar(&request.LostOnly, "lost-only", false, "with --all, restore only the lost partitions, and the lost chunks of the others")
 	flags.BoolVar(&request.DiscardMinority, "discard-minority", false, "with --all, also re-create partitions of which only a minority of replicas survives; those become returned replicas")
@@ -95,8 +94,8 @@ func checkRestoreSource(request *client.BackupRequest, arguments []string, momen
 	if !hasMoment && arguments[0] == "" {
 		return newUsageError("the ID is empty")
 	}
-	if request.Rollback && (request.Prefix != "" || request.LostOnly || request.DiscardMinority || request.SplitBatches) {
-		return newUsageError("--rollback excludes --prefix, --lost-only, --discard-minority and --split-batches")
+	if request.Rollback && (request.Prefix != "" || request.LostOnly || request.DiscardMinority) {
+		return newUsageError("--rollback excludes --prefix, --lost-only and --discard-minority")
 	}
 	return nil
 }

@@ -74,7 +74,7 @@ func TestKnownIssueMergeAppliesABatchWithoutItsLostPhoto(t *testing.T) {
 	simulateWithUser(t, func(c *cluster) {
 		backupID, returning := c.createQuietBackup(), c.listMachines(wire.RoleStorage)
 		testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), affectedUserID, "staged", renamedPhoto))
-		c.runOperations(affectedUserID, "rename:staged:photo put:index")
+		c.runBatchOperations("rename:staged:photo put:index")
 		time.Sleep(time.Second) // The followers sync their logs meanwhile.
 		c.loseAndRestorePartitions(backupID)
 		c.remountWithoutChunks(returning[0])
@@ -83,5 +83,23 @@ func TestKnownIssueMergeAppliesABatchWithoutItsLostPhoto(t *testing.T) {
 			c.t.Fatalf("the merge has the result %+v and the error %v, expected one unreadable object", result, err)
 		}
 		testutil.ExpectKnownIssue(c.t, "RESTORE-66", c.isObjectMissing("photo") && !c.isObjectMissing("index"), "expected both objects of the batch, or neither")
+	})
+}
+
+func TestKnownIssueWriteDuringARestoreSplitsAnEarlierBatch(t *testing.T) {
+	simulateWithUser(t, func(c *cluster) {
+		c.putNotes(affectedUserID, "index", "other")
+		request := client.BackupRequest{Operation: client.BackupRestore, BackupID: c.createQuietBackup(), User: affectedUserID, Overwrite: true}
+		c.runBatchOperations("delete:note put:index")
+		finished := make(chan error, 1)
+		go func() {
+			_, err := c.admin.RunBackupJob(c.t.Context(), request, nil)
+			finished <- err
+		}()
+		for len(finished) == 0 {
+			c.runBatchOperations("put:other put:index")
+		}
+		err := <-finished
+		testutil.ExpectKnownIssue(c.t, "RESTORE-66", err == nil && !c.isObjectMissing("note"), "the restore has succeeded with the old note and the new index")
 	})
 }

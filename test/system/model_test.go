@@ -339,8 +339,6 @@ func (u *user) getOmissionOutcome(isOmitted func(version) bool) outcome {
 type restoreOptions struct {
 	overwrites, isLostOnly bool
 	prefix                 string
-	// splitsBatches is set after the first batch, because restoreBucket decides for each object.
-	splitsBatches bool
 	// changedKeys are those that requests change while the restore runs.
 	changedKeys []string
 }

@@ -77,9 +77,7 @@ type run struct {
 
 	daysPassedAt     time.Time
 	isRestoreRunning bool
-	// hasRunBatch means that some user has sent a batch or rename.
-	hasRunBatch bool
-	lastNumber  int
+	lastNumber       int
 	// stepCommands holds the arguments of each command of the current step.
 	stepCommands [][]string
 }

@@ -30,7 +30,6 @@ func (r *run) chooseRename(u *user) (source version, otherKeys []string) {
 }
 
 func (r *run) recordRename(u *user, source version, key string) {
-	r.hasRunBatch = true
 	r.recordWrite(u, version{key: source.key})
 	r.recordWrite(u, version{key: key, content: source.content, isTagged: source.isTagged, blobNumber: source.getBlobNumber()})
 }
@@ -47,21 +46,6 @@ func renameObject(r *run) {
 		})
 	}
 	r.recordRename(u, source, otherKeys[0])
-	if hasBackup(r) && !r.hasUnreadableBlobs() {
-		r.restoreRenameSource(u, source.key)
-	}
-}
-
-// restoreRenameSource requires that a restore of only the source of the last rename fails, and so changes nothing in the model.
-func (r *run) restoreRenameSource(u *user, key string) {
-	b := r.backups[len(r.backups)-1]
-	if b.isAmbiguous || b.getOutcome([]*user{u}) != mustSucceed || len(b.getBucket(u).objects[key]) == 0 {
-		return
-	}
-	command := restoreOptions{overwrites: true, prefix: key}.formatCommand(b)
-	r.logf("%s --user %s", command, u.id)
-	r.requireOutcome("backup restore", r.tryCLI(command, "--user", u.id), mustFail)
-	r.eventCounts["restore_requested"]++
 }
 
 func runBatch(r *run) {

@@ -98,9 +98,6 @@ func (o restoreOptions) formatCommand(b backup) string {
 	if o.isLostOnly {
 		command += " --lost-only"
 	}
-	if o.splitsBatches {
-		command += " --split-batches"
-	}
 	if o.prefix != "" {
 		command += " --prefix " + o.prefix
 	}
@@ -109,7 +106,6 @@ func (o restoreOptions) formatCommand(b backup) string {
 
 // restoreUsers restores into intact partitions.
 func (r *run) restoreUsers(b backup, users []*user, options restoreOptions, selection ...string) {
-	options.splitsBatches = r.hasRunBatch
 	r.logf("%s %s", options.formatCommand(b), strings.Join(selection, " "))
 	var result harness.Result
 	harness.WaitUntil(r.t, "the defaults have been applied to the restored users", func() error {
@@ -178,8 +174,7 @@ func countRestoredObjects(r *run) {
 	for _, u := range r.users {
 		expected = max(expected, u.getReadOutcome(nil))
 	}
-	options := restoreOptions{overwrites: true, splitsBatches: r.hasRunBatch}
-	r.requireOutcome("backup restore", r.tryCLI(options.formatCommand(b), "--all", "--dry-run"), expected)
+	r.requireOutcome("backup restore", r.tryCLI("backup restore --all --overwrite --dry-run", b.id), expected)
 }
 
 func restorePrefix(r *run) {
@@ -193,7 +188,7 @@ func restorePrefix(r *run) {
 }
 
 func sendRequestsDuringRestore(r *run) {
-	b, u, options := r.chooseBackup(), r.chooseUser((*user).isServed), restoreOptions{overwrites: r.random.IntN(2) == 0, splitsBatches: r.hasRunBatch}
+	b, u, options := r.chooseBackup(), r.chooseUser((*user).isServed), restoreOptions{overwrites: r.random.IntN(2) == 0}
 	abortUpload := r.beginUpload(u)
 	stalled, resume := r.stallRepository(0)
 	defer resume()

@@ -60,8 +60,6 @@ type BackupRequest struct {
 	Overwrite bool `json:"overwrite,omitempty"`
 	// Rollback implies Overwrite, and also deletes the objects that the backup lacks. It needs cluster version 5.
 	Rollback bool `json:"rollback,omitempty"`
-	// SplitBatches makes a restore also change the objects that BackupResult.BatchedObjects would count. It needs cluster version 6.
-	SplitBatches bool `json:"split_batches,omitempty"`
 	// DiscardMinority lets a restore of all users re-create partitions that lost
 	// their majority for good although some replica may survive.
 	DiscardMinority bool `json:"discard_minority,omitempty"`
@@ -107,8 +105,6 @@ type BackupResult struct {
 	// UnorderedObjects counts the objects that were not restored or recovered, because
 	// the cluster cannot tell whether they were changed or deleted later, or have expired.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
-	// BatchedObjects counts the objects that were not restored, because that would have undone only part of a batch or rename.
-	BatchedObjects uint64 `json:"batched_objects,omitempty"`
 	// AddedVersionCount counts the older versions that a restore has added to existing objects within lost spans. A client may have
 	// deleted them after the backup. AddedVersions names the first 1,000 as STORAGE_ID/VERSION_ID, in hexadecimal.
 	AddedVersionCount uint64   `json:"added_version_count,omitempty"`

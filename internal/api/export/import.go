@@ -86,8 +86,6 @@ type ImportSummary struct {
 	RemovedObjects uint64 `json:"removed_objects,omitempty"`
 	// UnorderedObjects were skipped because they may have been changed, or may have expired.
 	UnorderedObjects uint64 `json:"unordered_objects,omitempty"`
-	// BatchedObjects were omitted by the caller of Import, because they would have split a batch.
-	BatchedObjects uint64 `json:"batched_objects,omitempty"`
 }
 
 // Add adds other to s.
@@ -98,7 +96,6 @@ func (s *ImportSummary) Add(other ImportSummary) {
 	s.RemovedObjects += other.RemovedObjects
 	s.Fences += other.Fences
 	s.UnorderedObjects += other.UnorderedObjects
-	s.BatchedObjects += other.BatchedObjects
 }
 
 // Import restores source, a full stream or the result of Merge, through Raft.

@@ -247,26 +247,23 @@ func (m *Merge) mergeItems(ctx context.Context, returned *object) (err error) {
 func (m *Merge) countOutcome(address storageapi.ObjectAddress, err error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	summary, isLeft := &m.summary, false
-	if storageapi.IsBatchKey(address.Object[:]) {
-		summary = new(Summary) // Batch records are no objects.
-	}
+	isLeft := false
 	switch {
 	case err == nil, errors.Is(err, errRecovered):
-		summary.RecoveredObjects++
+		m.summary.RecoveredObjects++
 	case errors.Is(err, errNothingNew), errors.Is(err, wire.ErrErased):
 	case errors.Is(err, errChanged):
-		summary.ChangedObjects++
+		m.summary.ChangedObjects++
 	case errors.Is(err, export.ErrUnordered):
-		summary.UnorderedObjects, isLeft = summary.UnorderedObjects+1, true
+		m.summary.UnorderedObjects, isLeft = m.summary.UnorderedObjects+1, true
 	case errors.Is(err, errUnreadable), errors.Is(err, storageclient.ErrNotAdopted), errors.Is(err, wire.ErrInvalid):
-		summary.UnreadableObjects, isLeft = summary.UnreadableObjects+1, true
+		m.summary.UnreadableObjects, isLeft = m.summary.UnreadableObjects+1, true
 	default:
 		return err
 	}
 	span := storageapi.SpanSet{{First: address, Last: address}}
 	if isLeft {
-		summary.LeftSpans = summary.LeftSpans.JoinBounded(span, maxLeftSpanCount)
+		m.summary.LeftSpans = m.summary.LeftSpans.JoinBounded(span, maxLeftSpanCount)
 	}
 	if isLeft || err == nil && m.IsDryRun {
 		m.unmergedSpans = m.unmergedSpans.JoinBounded(span, maxLeftSpanCount)

@@ -70,9 +70,7 @@ var routeRules = map[string]routeRule{
 	"POST partitions/returned/discard": {emptyLists: []string{"ids"}},
 	"POST partitions/returned/owners":  {emptyLists: []string{"storage_ids"}, emptyMembers: []string{"cursor"}},
 
-	"POST backup-jobs": {minVersionByMember: map[string]wire.ClusterVersion{
-		"rollback": wire.ClusterVersion5, "discarded_ids": wire.ClusterVersion5, "split_batches": wire.ClusterVersion6,
-	}},
+	"POST backup-jobs": {minVersionByMember: map[string]wire.ClusterVersion{"rollback": wire.ClusterVersion5, "discarded_ids": wire.ClusterVersion5}},
 	"POST backup-repository": {
 		emptyMembers:       []string{"storage_class"},
 		minVersionByMember: map[string]wire.ClusterVersion{"storage_class": wire.ClusterVersion5, "forgotten_location": wire.ClusterVersion5},

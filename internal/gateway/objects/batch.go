@@ -190,25 +190,10 @@ func (b *batch) planCommit(t *userdata.Transaction) (err error) {
 	if err := b.planOperations(b.input.Token != ""); err != nil {
 		return err
 	}
-	if err := b.request.PutBatchRecords(b.listChangedIDs()); err != nil {
-		return err
-	}
 	if _, err := t.Commit.Validate(); err != nil {
 		return errCommitTooLarge
 	}
 	return nil
-}
-
-// listChangedIDs returns the IDs of the objects that the batch writes or deletes.
-func (b *batch) listChangedIDs() (ids [][]byte) {
-	for index := range b.input.Operations {
-		if operationType := b.input.Operations[index].Type; operationType == model.BatchRename {
-			ids = append(ids, b.keys[index].Object[:], b.sourceKeys[index].Object[:])
-		} else if operationType.IsWrite() {
-			ids = append(ids, b.keys[index].Object[:])
-		}
-	}
-	return ids
 }
 
 // findTokenRecord returns nil unless the batch has read a record at key, which is tokenKey or refusalKey.

@@ -33,7 +33,7 @@ func isTokenRecord(stored *storageapi.Record) bool {
 	return err == nil && isTokenKey(key)
 }
 
-// isTokenKey reports whether key is a result of DeriveTokenKey, or that of a batch record.
+// isTokenKey reports whether key is a result of DeriveTokenKey.
 func isTokenKey(key envelope.RecordKey) bool {
 	return key.Kind == envelope.KindPart && key.PartNumber == 0
 }
