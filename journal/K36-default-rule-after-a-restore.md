@@ -29,6 +29,7 @@ The backup's rules then applied, and destroyed objects that the lost rules had k
 | A change is acknowledged only once a restore point has it | An older backup would still apply the old rule. |
 
 **Test.** `TestReplacedRuleOfABackupExpiresNothing`, `TestReplacedRuleOfASurvivingReplicaExpiresNothing` and `TestMergeEndsTheSuspensionOfLostRules`. The model test has the rule. The tests of the grace period and of undone expiries now lose a change that the key service has no record of, with their assertions unchanged.
+An independent tester of restores found that no simulation then merged a lagging replica under a watermark. The two tests of `checkMergeOfALaggingReplica` now lose both kinds of change, and `TestWriteAfterARestoreOutlivesTheRuleOfALaggingReplica` fails if the merge suspends nothing.
 
 **Cost.** A change of a bucket's rules needs a key majority and the key archive, and waits for both. The key database has a record of about 26 bytes for each user who has changed rules, which an erasure leaves. A lost rule that was stricter than the backup's suspends expiry too. There is a new key command, storage command and part of a config, all at cluster version 6.
 

@@ -40,7 +40,7 @@ Commit 0ef249bd let a restore leave the objects that it could not restore withou
 A batch or rename of N >= 2 objects wrote N member records for 40 days, and overwrote one permanent record of its user. They had the form of a token's record, so backups, merges and expiry needed no change.
 A restore compared them with the backup's, joined the batches that differed by their common objects, and changed a group only if all of it ended up as in the backup.
 
-It passed 16 cases in the simulation and the model test. Its first version joined batches only by objects that differ from the backup, so after renames from A to B to C, A returned beside C.
+It passed 16 cases in the simulation and the model test, which however passed `--split-batches` to most restores after a batch. Its first version joined batches only by objects that differ from the backup, so after renames from A to B to C, A returned beside C.
 An independent tester of restores then found three bugs on real processes:
 
 | Bug | Cause | Test |
@@ -60,6 +60,7 @@ The tester ran 3,000 batches of 100 deletions of absent keys, in a bucket of 2 o
 | Restore | 0.3 s | 4.8 s |
 | DeleteBucket | 0.4 s | 10.1 s |
 
+After 20,000 such batches, DeleteBucket of the empty bucket got 503 in 3 of 3 attempts, where it took 0.27 s without the records.
 Ignoring absent keys would not have been enough. The test saves and deletes 200 notes with a shared index, which is the manual's example, and left 804 records instead of 402. Of both, 400 are the Go client's tokens, which last 24 hours and not 40 days.
 The old bug needs a restore and loses no write. The new ones burdened every user of batches, and left the new promise false, so the commit was reverted before any release had it.
 

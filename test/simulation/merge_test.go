@@ -196,7 +196,8 @@ var (
 
 // checkMergeOfALaggingReplica lets one replica miss the request that postpones the rule of userID for firstMidnight, and loses all partitions.
 // It merges that replica before a newer one, and expects the object name, which either callback writes, after each merge.
-func (c *cluster) checkMergeOfALaggingReplica(backupID, userID, name string, runBeforeLag, runAfterRestore func()) {
+// isRecorded means that the key service has a record of that request, so the merge must suspend the lagging replica's rule.
+func (c *cluster) checkMergeOfALaggingReplica(backupID, userID, name string, isRecorded bool, runBeforeLag, runAfterRestore func()) {
 	c.waitForRepair()
 	nodes := c.listMachines(wire.RoleStorage)
 	if nodes[0].name == c.listPartitions()[0].PreferredLeader {
@@ -205,7 +206,11 @@ func (c *cluster) checkMergeOfALaggingReplica(backupID, userID, name string, run
 	runBeforeLag()
 	time.Sleep(time.Second) // The follower syncs its log meanwhile.
 	nodes[0].kill()
-	c.postponeExpirationUnrecorded(userID)
+	if isRecorded {
+		c.setExpirationYear(userID, futureYear)
+	} else {
+		c.postponeExpirationUnrecorded(userID)
+	}
 	forEach(nodes[1:], (*machine).losePower)
 	c.restoreOnEmptyDirectories(backupID)
 	runAfterRestore()
@@ -217,6 +222,11 @@ func (c *cluster) checkMergeOfALaggingReplica(backupID, userID, name string, run
 		if _, err := c.newS3Client(0).Get(c.t.Context(), userID, name); err != nil {
 			c.t.Fatalf("GET after the merge of the replica of %s = %v, expected the object", m.name, err)
 		}
+		if isRecorded && m == nodes[0] {
+			if head := testutil.RequireValue(c.newS3Client(0).HeadObject(c.t.Context(), &s3.HeadObjectInput{Bucket: &userID, Key: &name})); head.Expiration != nil {
+				c.t.Errorf("expiration after the merge of the lagging replica = %s, expected none", *head.Expiration)
+			}
+		}
 	}
 	head, err := c.newS3Client(0).HeadObject(c.t.Context(), &s3.HeadObjectInput{Bucket: &userID, Key: &name})
 	if expected := fmt.Sprint(futureYear); err != nil || head.Expiration == nil || !strings.Contains(*head.Expiration, expected) {
@@ -224,26 +234,35 @@ func (c *cluster) checkMergeOfALaggingReplica(backupID, userID, name string, run
 	}
 }
 
+// simulateLaggingReplica runs scenario with each value of checkMergeOfALaggingReplica's isRecorded.
+func simulateLaggingReplica(t *testing.T, scenario func(c *cluster, isRecorded bool)) {
+	for _, isRecorded := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRecorded=%t", isRecorded), func(t *testing.T) {
+			simulate(t, laggingLayout, func(c *cluster) { scenario(c, isRecorded) })
+		})
+	}
+}
+
 func TestVersionOfALaggingReplicaOutlivesTheRuleOfTheBackup(t *testing.T) {
 	const userID, name = "halina", "thesis"
-	simulate(t, laggingLayout, func(c *cluster) {
+	simulateLaggingReplica(t, func(c *cluster, isRecorded bool) {
 		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), userID))
 		c.setExpirationDate(userID, firstMidnight)
 		putObject := func() {
 			testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), userID, name, []byte("text")))
 		}
-		c.checkMergeOfALaggingReplica(c.createQuietBackup(), userID, name, putObject, func() {})
+		c.checkMergeOfALaggingReplica(c.createQuietBackup(), userID, name, isRecorded, putObject, func() {})
 	})
 }
 
 func TestWriteAfterARestoreOutlivesTheRuleOfALaggingReplica(t *testing.T) {
 	const userID, name = "halina", "thesis"
-	simulate(t, laggingLayout, func(c *cluster) {
+	simulateLaggingReplica(t, func(c *cluster, isRecorded bool) {
 		testutil.RequireValue(c.admin.CreateUsers(c.t.Context(), userID))
 		putObject := func() {
 			testutil.RequireNoError(c.t, c.newS3Client(0).Put(c.t.Context(), userID, name, []byte("text")))
 		}
-		c.checkMergeOfALaggingReplica(c.createQuietBackup(), userID, name, func() { c.setExpirationDate(userID, firstMidnight) }, putObject)
+		c.checkMergeOfALaggingReplica(c.createQuietBackup(), userID, name, isRecorded, func() { c.setExpirationDate(userID, firstMidnight) }, putObject)
 	})
 }
 
