@@ -27,8 +27,9 @@ const (
 	// minRequestBytes is the least size that a request counts as in that limit, which bounds the goroutines that
 	// wait.
 	minRequestBytes = 16 << 10
-	// maxYieldingQueuedBytes is a few photos. A longer queue means that small steps cannot keep up with the uploads.
-	maxYieldingQueuedBytes = 24 << 20
+	// Chunks get only the bandwidth that a slow log leaves. Behind one that has waited for maxYieldingDelay, another
+	// would be written after its caller's timeout of 10 s.
+	maxYieldingDelay = 5 * time.Second
 )
 
 var batchBuffers = sync.Pool{New: func() any { return new(directio.AllocateBuffer(maxBatchBytes)) }}
@@ -54,6 +55,7 @@ type appendRequest struct {
 	data      []byte
 	class     iosched.Class
 	decisions []blobapi.Decision
+	queuedAt  time.Time
 	result    chan error
 }
 
@@ -61,6 +63,9 @@ type appendRequest struct {
 func (r *replica) storeChunk(header blobapi.ChunkHeader, data []byte, class iosched.Class) error {
 	if r.disk.availableBytes.Load() < int64(len(data)) {
 		return fmt.Errorf("blob directory %s: %w", r.disk.directory, wire.ErrDiskFull)
+	}
+	if r.disk.scheduler.IsLogSlow() && r.writer.getChunkDelay() > maxYieldingDelay {
+		return fmt.Errorf("chunks have waited for over %s beside a slow log in blob directory %s: %w", maxYieldingDelay, r.disk.directory, wire.ErrOverloaded)
 	}
 	return r.submit(&r.writer.chunks, &appendRequest{header: header, data: data, class: class})
 }
@@ -71,7 +76,7 @@ func (r *replica) submit(queue *[]*appendRequest, request *appendRequest) error 
 	if maxQueuedBytes := int64(max(maxNodeQueuedBytes/max(len(r.disk.store.directories), 1), minDiskQueuedBytes)); r.disk.queuedBytes.Add(sizeBytes) > maxQueuedBytes {
 		return fmt.Errorf("more than %d bytes wait for blob directory %s: %w", maxQueuedBytes, r.disk.directory, wire.ErrOverloaded)
 	}
-	request.result = make(chan error, 1)
+	request.queuedAt, request.result = time.Now(), make(chan error, 1)
 	w.mutex.Lock()
 	if !w.isRunning && !w.isClosed {
 		w.running.Add(1)
@@ -94,6 +99,16 @@ func (w *writer) close() {
 	w.isClosed = true
 	w.mutex.Unlock()
 	w.running.Wait()
+}
+
+// getChunkDelay returns for how long the oldest chunk that is not being written has waited.
+func (w *writer) getChunkDelay() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.chunks) == 0 {
+		return 0
+	}
+	return time.Since(w.chunks[0].queuedAt)
 }
 
 func (w *writer) isIdleFor(duration time.Duration) bool {
@@ -192,27 +207,24 @@ func writeAndSync(file vfs.File, content []byte, offset int64) error {
 }
 
 // writeBatch writes and syncs the records of entries. Where a write can only be freed as a whole, each record gets its own.
-func (d *disk) writeBatch(file vfs.File, batch []byte, entries []protocol.Entry) error {
-	for ; d.freesWholeExtents && len(entries) > 1; entries = entries[1:] {
-		recordBytes := entries[0].GetRange().GetSize()
-		if err := d.writeRecords(file, batch[:recordBytes], entries[0].Offset); err != nil {
-			return err
+// It yields to a busy log on the same device, the less the earlier queuedAt is.
+func (d *disk) writeBatch(file vfs.File, batch []byte, entries []protocol.Entry, class iosched.Class, queuedAt time.Time) error {
+	return d.scheduler.RunInSteps(d.ctx, class, len(batch), queuedAt, func(start, end int) error {
+		for start < end {
+			offset, writeEnd := entries[0].Offset+int64(start), end
+			if index := slices.IndexFunc(entries, func(entry protocol.Entry) bool { return entry.Offset > offset }); d.freesWholeExtents && index >= 0 {
+				writeEnd = min(end, int(entries[index].Offset-entries[0].Offset))
+			}
+			if _, err := file.WriteAt(batch[start:writeEnd], offset); err != nil {
+				return err
+			}
+			start = writeEnd
 		}
-		batch = batch[recordBytes:]
-	}
-	if err := d.writeRecords(file, batch, entries[0].Offset); err != nil {
-		return err
-	}
-	return file.SyncData()
-}
-
-// writeRecords yields to a busy log on the same device, unless more than maxYieldingQueuedBytes wait.
-func (d *disk) writeRecords(file vfs.File, records []byte, offset int64) error {
-	if d.queuedBytes.Load() <= maxYieldingQueuedBytes {
-		return d.scheduler.WriteInSteps(file, records, offset)
-	}
-	_, err := file.WriteAt(records, offset)
-	return err
+		if end < len(batch) {
+			return nil
+		}
+		return file.SyncData()
+	})
 }
 
 // appendChunks leaves the end offset unchanged if it fails, so the next batch overwrites this one.
@@ -239,7 +251,7 @@ func (r *replica) appendChunks(requests []*appendRequest) error {
 		entries[index] = protocol.NewEntry(request.header.ChunkID, blobapi.ChunkIntact, location)
 	}
 	r.files.maxChunksBytes.Store(max(r.files.maxChunksBytes.Load(), start+int64(len(batch))))
-	if err := r.disk.scheduler.Run(r.disk.ctx, class, len(batch), func() error { return r.disk.writeBatch(file, batch, entries) }); err != nil {
+	if err := r.disk.writeBatch(file, batch, entries, class, requests[0].queuedAt); err != nil {
 		return err
 	}
 	r.extendSyncedRange(protocol.Range{Start: start, End: start + int64(len(batch))})

@@ -10,12 +10,15 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harbornote/shredstore/internal/api/mirrorapi"
 	"github.com/harbornote/shredstore/internal/api/wire"
+	"github.com/harbornote/shredstore/internal/storage/engine/fileio"
 	"github.com/harbornote/shredstore/internal/sys/durable"
+	"github.com/harbornote/shredstore/internal/sys/iosched"
 )
 
 const (
@@ -24,6 +27,8 @@ const (
 	// A write leaves the smaller of these reserves to the node's partitions.
 	maxReserveBytes = 1 << 30
 	reserveDivisor  = 10
+	// maxWriteDeferral bounds the delay of each part of a base, so that the base ends on a device that stays congested.
+	maxWriteDeferral = 3 * time.Second
 )
 
 // directory holds files with slash-separated relative names. It is safe for concurrent use.
@@ -62,7 +67,8 @@ func (d *directory) prepareWrite(parent string, sizeBytes int) error {
 }
 
 // writeFile returns nil once content has been read back, and has atomically and durably replaced the file.
-func (d *directory) writeFile(name string, content []byte) error {
+// If isDeferrable is set, it yields to a slow log on the same device for up to maxWriteDeferral.
+func (d *directory) writeFile(name string, content []byte, isDeferrable bool) error {
 	temporaryName := temporaryPrefix + rand.Text()
 	parent, temporaryPath := d.getPath(path.Dir(name)), d.getPath(temporaryName)
 	if err := d.prepareWrite(parent, len(content)); err != nil {
@@ -72,7 +78,13 @@ func (d *directory) writeFile(name string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(bytes.Clone(content)) // A vfs.File may change its argument.
+	scheduler, startedAt := iosched.FindScheduler(d.filesystem, d.root), time.Now()
+	var pacer *iosched.Pacer
+	if isDeferrable {
+		pacer = scheduler.NewDeferringPacer(func() float64 { return time.Since(startedAt).Seconds() / maxWriteDeferral.Seconds() }, 1)
+	}
+	file = fileio.ScheduleWrites(file, scheduler, fileio.FixClass(iosched.Foreground), pacer)
+	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = d.checkContent(temporaryName, content)
 	}

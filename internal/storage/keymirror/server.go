@@ -47,7 +47,8 @@ func Serve(endpoint *transport.Endpoint, filesystem vfs.FS, dataDirectory string
 		if err := s.checkRequiredFile(request.RequiredName); err != nil {
 			return nil, err
 		}
-		if err := s.files.writeFile(request.Name, request.Content); err != nil {
+		// Requests wait only for files that continue another one. The other large ones are the parts of a base.
+		if err := s.files.writeFile(request.Name, request.Content, request.RequiredName == ""); err != nil {
 			return nil, err
 		}
 		// If the directory was emptied or replaced during the write, the new file follows a gap.

@@ -53,7 +53,7 @@ func TestOnlyKeyNodesAndMembersReadTheMirror(t *testing.T) {
 
 func TestWrittenFileSurvivesAPowerLoss(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
-	testutil.RequireNoError(t, (&directory{filesystem: filesystem, root: "/data/mirror"}).writeFile("keys/1/segment", []byte("content")))
+	testutil.RequireNoError(t, (&directory{filesystem: filesystem, root: "/data/mirror"}).writeFile("keys/1/segment", []byte("content"), false))
 	restarted := &directory{filesystem: filesystem.CrashClone(vfs.CrashCloneCfg{}), root: "/data/mirror"}
 	expected := []mirrorapi.File{{Name: "keys/1/segment", SizeBytes: int64(len("content"))}}
 	if files := testutil.RequireValue(restarted.listFiles("", "keys/")); !slices.Equal(files, expected) {
@@ -77,7 +77,7 @@ func (f corruptingFile) Write(data []byte) (int, error) {
 
 func TestFileThatReadsBackDifferentlyIsNotStored(t *testing.T) {
 	files := &directory{filesystem: corruptingFS{vfs.NewMem()}, root: "/data/mirror"}
-	testutil.RequireError(t, files.writeFile("keys/1/segment", []byte("content")), wire.ErrCorrupt)
+	testutil.RequireError(t, files.writeFile("keys/1/segment", []byte("content"), false), wire.ErrCorrupt)
 	if listed := testutil.RequireValue(files.listFiles("", "")); len(listed) > 0 {
 		t.Errorf("files = %v, expected none", listed)
 	}

@@ -2,7 +2,7 @@ package iosched
 
 import (
 	"cmp"
-	"io"
+	"context"
 	"math"
 	"time"
 )
@@ -24,8 +24,8 @@ const (
 	minBusyBytesPerSecond = 16 << 20
 	// bulkStepBytes delays a sync by about half a millisecond at 500 MB/s.
 	bulkStepBytes = 256 << 10
-	// On a congested device each such step is followed by a pause of bulkPauseFactor times its duration.
-	bulkPauseFactor = 3
+	// A bulk write waits for faster syncs until it has been due for maxBulkDeferral.
+	maxBulkDeferral = 1500 * time.Millisecond
 )
 
 // syncMeter detects congestion. The logMeter's mutex guards it.
@@ -75,22 +75,65 @@ func (s *Scheduler) getDeferral() time.Duration {
 	if !s.IsLogBusy() {
 		return 0
 	}
+	slowSyncDeferral := s.getSlowSyncDeferral()
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
-	return max(time.Until(s.log.syncs.congestionEnd), time.Until(s.log.burstEnd), 0)
+	return max(slowSyncDeferral, time.Until(s.log.burstEnd))
 }
 
-// WriteInSteps writes data, which a client waits for, at offset. Beside a busy log it writes bulkStepBytes at a time, so that
-// a sync waits for no more than that. While the log is slow, it also pauses after each step.
-func (s *Scheduler) WriteInSteps(file io.WriterAt, data []byte, offset int64) error {
-	for len(data) > bulkStepBytes && s.IsLogBusy() {
-		startedAt := time.Now()
-		if _, err := file.WriteAt(data[:bulkStepBytes], offset); err != nil {
-			return err
-		}
-		data, offset = data[bulkStepBytes:], offset+bulkStepBytes
-		time.Sleep(min(bulkPauseFactor*time.Since(startedAt), s.getDeferral()))
+// getSlowSyncDeferral is getDeferral without bursts. It is the longer, the slower the recent syncs were.
+func (s *Scheduler) getSlowSyncDeferral() time.Duration {
+	if !s.IsLogBusy() {
+		return 0
 	}
-	_, err := file.WriteAt(data, offset)
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	return max(time.Until(s.log.syncs.congestionEnd), 0)
+}
+
+// IsLogSlow reports whether the log is busy, and one of its recent syncs was slow.
+func (s *Scheduler) IsLogSlow() bool { return s.getSlowSyncDeferral() > 0 }
+
+// waitWhileLogIsSlow returns once the deferral is at most getUrgency times maxDeferral. Work with a backlog therefore
+// uses the moments in which the log is least slow, and from an urgency of 1 it does not wait.
+func (s *Scheduler) waitWhileLogIsSlow(getUrgency func() float64) {
+	for {
+		excess := s.getSlowSyncDeferral() - time.Duration(min(getUrgency(), 1)*float64(maxDeferral))
+		if excess <= 0 {
+			return
+		}
+		time.Sleep(max(excess, time.Millisecond))
+	}
+}
+
+// RunInSteps is Run for a write of sizeBytes that has been due since queuedAt. It calls write for consecutive ranges. Beside a
+// busy log those have bulkStepBytes, so that a sync waits for no more than that. While the log is slow, the steps of all callers
+// run one at a time, which leaves them the bandwidth that the log does not need.
+func (s *Scheduler) RunInSteps(ctx context.Context, class Class, sizeBytes int, queuedAt time.Time, write func(start, end int) error) (err error) {
+	getUrgency := func() float64 { return time.Since(queuedAt).Seconds() / maxBulkDeferral.Seconds() }
+	for start, end := 0, 0; start < sizeBytes && err == nil; start = end {
+		s.waitWhileLogIsSlow(getUrgency)
+		isSerial := s.IsLogSlow()
+		if end = sizeBytes; isSerial || (s.IsLogBusy() && getUrgency() < 1) {
+			end = min(start+bulkStepBytes, sizeBytes)
+		}
+		err = s.Run(ctx, class, end-start, func() error {
+			if isSerial {
+				s.getStepSlot() <- struct{}{}
+				defer func() { <-s.getStepSlot() }()
+			}
+			return write(start, end)
+		})
+	}
 	return err
+}
+
+// getStepSlot returns a semaphore of one, which serves its waiters in order.
+func (s *Scheduler) getStepSlot() chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stepSlot == nil {
+		s.stepSlot = make(chan struct{}, 1)
+	}
+	return s.stepSlot
 }

@@ -1,14 +1,15 @@
 package iosched
 
 import (
-	"bytes"
+	"context"
+	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/harbornote/shredstore/internal/sys/testutil"
 	"github.com/harbornote/shredstore/internal/sys/virtualtime"
 )
 
@@ -69,60 +70,66 @@ func TestDeferringPacerYieldsToSlowLog(t *testing.T) {
 	}
 }
 
-func TestPacerSpreadsOperationsBesideSlowLog(t *testing.T) {
-	for urgency, expected := range map[float64]time.Duration{0: maxDeferral, 0.5: maxDeferral / 2, 1: 0} {
-		runBesideLog(t, busyLogBatchBytes, 50*time.Millisecond, congestionStart+time.Second, func(scheduler *Scheduler) {
+func TestPacerWaitsForFasterSyncsUntilItIsUrgent(t *testing.T) {
+	const urgencyPerSecond = 0.1
+	for syncDuration, expectedSeconds := range map[time.Duration]float64{3 * time.Millisecond: 0, 10 * time.Millisecond: 4.6, 50 * time.Millisecond: 9.8} {
+		runBesideLog(t, busyLogBatchBytes, syncDuration, congestionStart+time.Second, func(scheduler *Scheduler) {
 			startedAt := time.Now()
-			_ = scheduler.NewPacer(func() float64 { return urgency }).Exclude(func() error { return nil })
-			if elapsed := time.Since(startedAt); (elapsed - expected).Abs() > 5*time.Millisecond {
-				t.Errorf("at urgency %.1f the operation waited %v, expected %v", urgency, elapsed, expected)
+			getUrgency := func() float64 { return urgencyPerSecond * time.Since(startedAt).Seconds() }
+			_ = scheduler.NewPacer(getUrgency).Exclude(func() error { return nil })
+			if seconds := time.Since(startedAt).Seconds(); math.Abs(seconds-expectedSeconds) > 0.35 {
+				t.Errorf("beside syncs of %v the operation waited %.1f s, expected %.1f s", syncDuration, seconds, expectedSeconds)
 			}
 		})
 	}
 }
 
-// timedFile takes 1 ms for each write.
-type timedFile struct {
-	content    []byte
-	writeSizes []int
-}
-
-func (f *timedFile) WriteAt(data []byte, offset int64) (int, error) {
-	time.Sleep(time.Millisecond)
-	f.writeSizes = append(f.writeSizes, len(data))
-	return copy(f.content[offset:], data), nil
-}
-
-func TestBulkWriteTakesStepsBesideBusyLog(t *testing.T) {
-	const offset, remainderBytes = 4096, 8192
-	data := make([]byte, 2*bulkStepBytes+remainderBytes)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	stepSizes := []int{bulkStepBytes, bulkStepBytes, remainderBytes}
+func TestBulkWritesTakeStepsBesideBusyLog(t *testing.T) {
+	const writerCount, sizeBytes, stepDuration = 3, 2*bulkStepBytes + 8192, time.Millisecond
+	steps, whole := []int{bulkStepBytes, 2 * bulkStepBytes, sizeBytes}, []int{sizeBytes}
 	for _, scenario := range []struct {
-		name                           string
-		batchBytes                     int
-		syncDuration, expectedDuration time.Duration
-		expectedSizes                  []int
+		name                                  string
+		batchBytes                            int
+		syncDuration, delay, expectedDuration time.Duration
+		expectedEnds                          []int
+		expectedConcurrency                   int64
 	}{
-		{"log with little load", 4 << 10, 10 * time.Millisecond, time.Millisecond, []int{len(data)}},
-		{"busy log", busyLogBatchBytes, time.Millisecond, 3 * time.Millisecond, stepSizes},
-		{"slow log", busyLogBatchBytes, 10 * time.Millisecond, 9 * time.Millisecond, stepSizes},
+		{"log with little load", 4 << 10, 50 * time.Millisecond, 0, 0, whole, writerCount},
+		{"busy log", busyLogBatchBytes, time.Millisecond, 0, 0, steps, writerCount},
+		{"busy log and a backlog", busyLogBatchBytes, time.Millisecond, maxBulkDeferral, 0, whole, writerCount},
+		{"slow log", busyLogBatchBytes, 50 * time.Millisecond, 0, maxBulkDeferral, steps, 1},
+		{"slow log and a backlog", busyLogBatchBytes, 50 * time.Millisecond, time.Minute, 0, steps, 1},
 	} {
-		file := &timedFile{content: make([]byte, offset+len(data))}
-		var duration time.Duration
-		var err error
 		runBesideLog(t, scenario.batchBytes, scenario.syncDuration, congestionStart+time.Second, func(scheduler *Scheduler) {
+			var writers sync.WaitGroup
+			var runningCount, concurrency atomic.Int64
 			startedAt := time.Now()
-			err = scheduler.WriteInSteps(file, data, offset)
-			duration = time.Since(startedAt)
+			for range writerCount {
+				writers.Go(func() {
+					ends := []int{0}
+					err := scheduler.RunInSteps(context.Background(), Foreground, sizeBytes, startedAt.Add(-scenario.delay), func(start, end int) error {
+						if start != ends[len(ends)-1] {
+							return fmt.Errorf("a step starts at %d after the ends %v", start, ends)
+						}
+						ends = append(ends, end)
+						runningCount.Add(1)
+						time.Sleep(stepDuration / 2)
+						if count := runningCount.Load(); count > concurrency.Load() {
+							concurrency.Store(count)
+						}
+						time.Sleep(stepDuration / 2)
+						runningCount.Add(-1)
+						return nil
+					})
+					if err != nil || !slices.Equal(ends[1:], scenario.expectedEnds) {
+						t.Errorf("%s: steps end at %v, error = %v, expected %v", scenario.name, ends[1:], err, scenario.expectedEnds)
+					}
+				})
+			}
+			writers.Wait()
+			if duration := time.Since(startedAt); (duration-scenario.expectedDuration).Abs() > 50*time.Millisecond || concurrency.Load() != scenario.expectedConcurrency {
+				t.Errorf("%s: %d concurrent steps in %v, expected %d in %v", scenario.name, concurrency.Load(), duration, scenario.expectedConcurrency, scenario.expectedDuration)
+			}
 		})
-		testutil.RequireNoError(t, err)
-		if !slices.Equal(file.writeSizes, scenario.expectedSizes) || duration != scenario.expectedDuration {
-			t.Errorf("%s: writes of %v bytes took %v, expected %v bytes in %v",
-				scenario.name, file.writeSizes, duration, scenario.expectedSizes, scenario.expectedDuration)
-		}
-		if !bytes.Equal(file.content[offset:], data) {
-			t.Errorf("%s: the file differs from the written data", scenario.name)
-		}
 	}
 }

@@ -32,8 +32,12 @@
 //     has grown by three times the amount that ends its pauses.
 //   - Compaction of the index. Beside the log: the usual pauses. While the device is congested: no writes. That lasts
 //     until twelve flushes are uncompacted.
-//   - Flush. Beside the log: the usual pauses. While the device is congested: up to 100 ms before each 512 KiB. That
-//     lasts until it runs without pauses.
-//   - Chunks. Beside the log: written 256 KiB at a time. While the device is congested: a pause after each write,
-//     three times as long as that took. That lasts until 24 MiB wait for the disk.
+//   - Parts of a base in a mirror of the key archive. While the device is congested: no writes, for up to 3 s each.
+//
+// Flushes and chunks ignore bursts. A slow sync stops them for 16 times its excess, up to 200 ms. That time shrinks to
+// nothing as their backlog grows, so they use the moments in which the log is least slow:
+//
+//   - Flush: it waits for up to 100 ms after each slow sync, until it runs without pauses.
+//   - Chunks: they wait for up to 1.5 s in all, and are written 256 KiB at a time. While the log is slow, one such step
+//     of the device runs at a time, however long the queue is. A volume whose queue is then 5 s long refuses more.
 package iosched

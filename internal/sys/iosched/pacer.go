@@ -136,15 +136,12 @@ func (p *Pacer) measureUrgency() float64 {
 	return max(p.getUrgency(), 0)
 }
 
-// waitWhileDeferred stops a deferring task, and spreads the I/O of any other one by waiting for a part of one deferral.
+// waitWhileDeferred stops a deferring task, and any other one while the log is slower than its urgency tolerates.
 func (p *Pacer) waitWhileDeferred() {
-	deferral := p.scheduler.getDeferral()
-	for ; deferral > 0 && p.measureUrgency() < p.maxDeferredUrgency; deferral = p.scheduler.getDeferral() {
+	for deferral := p.scheduler.getDeferral(); deferral > 0 && p.measureUrgency() < p.maxDeferredUrgency; deferral = p.scheduler.getDeferral() {
 		time.Sleep(deferral)
 	}
-	if urgency := p.measureUrgency(); deferral > 0 && urgency < 1 {
-		time.Sleep(time.Duration((1 - urgency) * float64(deferral)))
-	}
+	p.scheduler.waitWhileLogIsSlow(p.measureUrgency)
 }
 
 // Exclude calls operation, which waits for I/O, once that is no longer deferred, and does not charge its duration to the task.

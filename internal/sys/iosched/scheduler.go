@@ -58,6 +58,7 @@ type Scheduler struct {
 	// virtualTime is the start tag of the operation that was admitted last.
 	virtualTime int64
 	classes     [classCount]classState
+	stepSlot    chan struct{}
 }
 
 type classState struct {
