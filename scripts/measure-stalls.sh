@@ -31,7 +31,8 @@ print_series() {
 }
 
 print_rates() {
-	print_counter_rates "$report" "$directory/counters.txt" | awk -v generator="$(jq .generator_cores "$report")" '
+	print_counter_rates "$report" "$directory/counters.txt" | awk -v generator="$(jq .generator_cores "$report")" \
+		-v served_rate="$(jq '[.total | del(.erasure) | .[].per_second] | add' "$report")" '
 		{ rate[$1] = $2 }
 		function format_role(role) { return sprintf("%s %.1f (%.1f, %.1f)", role, rate[role "_cpu"], rate[role "_kernel_cpu"], rate[role "_run_queue"]) }
 		END {
@@ -46,6 +47,12 @@ print_rates() {
 				rate["disk_bytes"] / 1e6, rate["storage_wal_written_bytes_total"] / 1e6, rate["storage_storage_compaction_copied_bytes_total"] / 1e6,
 				rate["key_wal_written_bytes_total"] / 1e6, 100 * rate["disk_busy"], rate["disk_writes"], rate["disk_flushes"],
 				rate["storage_wal_sync_duration_seconds_count"]
+			chunk_bytes = rate["storage_blob_written_bytes_total"]
+			replicated_note_bytes = 3 * rate["gateway_s3_body_bytes_total{direction=\"received\"}"] - chunk_bytes
+			if (served_rate > 0 && replicated_note_bytes > 0)
+				printf "%.0f us of CPU per request; %.2f disk bytes per byte of notes and replica, without chunks\n",
+					1e6 * (rate["gateway_cpu"] + rate["storage_cpu"] + rate["key_cpu"] + generator) / served_rate,
+					(rate["disk_bytes"] - chunk_bytes) / replicated_note_bytes
 		}'
 }
 
@@ -74,6 +81,7 @@ print_rates
 "$binary" trace --slower-than 50ms --limit 10000 2>/dev/null | { grep ' PutObject 200 ' || true; } | sum_stages "time of the latest writes above 50 ms"
 print_collections gateway
 print_collections storage
-echo "disk use: $(du --summarize --block-size 1M "$directory" | cut -f 1) MiB"
-jq -r '.total | [("write", "read") as $kind | .[$kind] // empty | "\($kind) p50 \(.p50_ms) ms, \(.rejected) rejected"] | join("; ")' "$report"
+echo "disk use: $(du --summarize --block-size 1M "$directory" 2>/dev/null | cut -f 1) MiB"
+jq -r '.total | [("write", "read", "photo") as $kind | .[$kind] // empty
+	| "\($kind) p50 \(.p50_ms | round), p99 \(.p99_ms | round) ms, \(.late) late, \(.rejected) rejected, \(.failed) failed"] | join("; ")' "$report"
 tail -n 1 "$directory/bench.txt"

@@ -3,6 +3,7 @@
 #
 #   SHREDSTORE_BINARY        the cluster's binary (default: bin/shredstore)
 #   SHREDSTORE_BENCH_BINARY  the load generator's binary (default: the same)
+#   SHREDSTORE_BASE_PORT     the first port of the cluster (default: 19400)
 #   SHREDSTORE_DEV_FLAGS     more flags for `shredstore dev`, such as "--gateways 4"
 #   SHREDSTORE_CONTINUOUS_BACKUP  an interval such as 15s, which enables restore points
 #   SHREDSTORE_BACKUP_REPOSITORY  their location, best on another device (default: the cluster's directory)
@@ -37,7 +38,7 @@ start_cluster() {
 		exit 1
 	fi
 
-	"$binary" dev --dir "$directory/cluster" --seal-dir "$directory/seals" --base-port 19400 "${dev_flags[@]}" \
+	"$binary" dev --dir "$directory/cluster" --seal-dir "$directory/seals" --base-port "${SHREDSTORE_BASE_PORT:-19400}" "${dev_flags[@]}" \
 		>"$directory/dev.log" 2>&1 &
 	cluster_pid=$!
 	until [[ -f $directory/cluster/cluster.json ]]; do

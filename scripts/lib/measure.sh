@@ -67,7 +67,7 @@ sample_counters() {
 			while read -r role pid url; do
 				awk -v role="$role" '{ print role "_cpu", ($14 + $15) / 100; print role "_kernel_cpu", $15 / 100 }' "/proc/$pid/stat"
 				cat "/proc/$pid"/task/*/schedstat | awk -v role="$role" '{ sum += $2 } END { print role "_run_queue", sum / 1e9 }'
-				curl --silent "$url/metrics" | sed -En "s/^shredstore_(wal_|s3_stage_|storage_compaction_)/${role}_\1/p" | grep -v _bucket
+				curl --silent "$url/metrics" | sed -En "s/^shredstore_(wal_|s3_stage_|s3_body_|blob_written_|storage_compaction_)/${role}_\1/p" | grep -v _bucket
 			done <<<"$nodes"
 			[[ -z ${haproxy_pid:-} ]] || awk '{ print "haproxy_cpu", ($14 + $15) / 100 }' "/proc/$haproxy_pid/stat"
 			awk '$1 == "cpu" { print "idle", ($5 + $6) / 100; print "stolen", $9 / 100 }' /proc/stat
