@@ -66,3 +66,42 @@ at least 19% of the log: a tenth of the writes create a note, and a tenth go to 
 | Pooled frames, and one worker pass for each round | In a storage node's profile at 27,000 writes/s, allocating frames was 2.9% and the scheduler 6.5%. All storage nodes take 5 of the 22 busy cores, and the disk is the limit. |
 | Fewer bytes in the log | It holds 1,847 bytes for a mean note of 1,688. |
 | Pacing the key database | It is paced already, and the five key logs write 7 MB/s. |
+
+## Only what the log leaves (0.7.0)
+
+A trace of the device's requests showed that chunks did not yield when it mattered. Their queue reached 24 MiB within seconds of an episode, which ended their pauses, and three volumes then had up to 4 MiB in flight on each node.
+Now the steps of a device run one at a time while its log is slow, and chunks and flushes wait the longer, the slower the syncs are (package `iosched`). Each node infers that from its own log.
+
+The runs are on 32 EPYC cores, with the host's own episodes. Those differ between runs, so **only the first two rows of each table alternated**, and no row has three pairs. The changes were not timed singly.
+
+| `app-many-photos`, 29,000 writes/s for 48 s | Write p99, ms | Notes refused | Mean sync in an episode, ms | Photos failed, of 2,400 | Photo median, ms |
+|---|---|---|---|---|---|
+| Before | Over 1% refused, twice | 113,767; 31,579 | 48 to 87 | 18; 0 | 307; 68 |
+| Chunks stop yielding after 5 s | 434; 1,122 | 0; 9,282 | 12 to 15, then up to 46 | 29; 43 | 78; 148 |
+| **They always yield, and a queue of 5 s refuses more (kept)** | 73; 60; over 1% refused | 17; 0; 20,194 | 10 to 14; once 35 | 442; 33; 261 | 4,555; 79; 1,868 |
+
+**Photos pay for it.** In an episode they get 160 to 240 of the 280 MB/s that they offer, wait for 5 to 14 s, and up to 18% time out or are refused. They never stopped: the least was 74 MB/s, when the whole device took 252.
+Ending the yielding after 5 s raised the device's rate by a tenth and ruined the notes. A first attempt, with pauses of three times each step, collapsed in the same way at its limit of 4 s.
+After an episode more chunk bytes are written than were missing. Volumes that are sealed with a queue are the suspected cause; that was not traced.
+
+| App workload | Writes/s; seconds | Write p99, ms | Writes above 50 ms | Refused | Photo p99, ms |
+|---|---|---|---|---|---|
+| Before | 40,200; 160 | 80 | 2.0% | 0 | 506 |
+| After | 40,200; 160 | 34 | 0.2% | 0 | 905 |
+| The first attempt | 40,200; 300 | 1,942 | 3.0% | 71,993 | 1,303 |
+| After, with a slow flush of the key database | 40,200; 170 | 199 | 2.1% | 11,568, in the first 8 s | 1,020 |
+| The same | 45,200; 130 | 90 | 1.9% | 0 | 934 |
+
+A deferred flush lengthens the replay after a crash, up to a full write buffer. The bases of the archive's mirrors, which took 50 MB/s for 15 s, now yield too; no run isolated that. Backups and the repository's base are unchanged.
+
+| Not kept | Result |
+|---|---|
+| The key database's flush at 8 MiB/s instead of 64 (`experiments/diskbytes/slow-key-flush.patch`, also in the last row of the photos) | All five members flush together. Their share of the saturated time rose from 20 to 47 MB/s, because the flush overlaps more bursts. |
+| Sign-ups share an archive file every 40 ms instead of 10 | Archive files fell by half and metadata writes by a third, but the bytes by only 1%, and the median sign-up took 36 ms instead of 15. |
+
+### What stands in the way
+
+- **Bursts in episodes.** A saturated device took 260 to 360 MB/s, with stalls of 20 to 90 ms. A burst at 40,200 writes/s needs 330 for the logs alone, and about 25 more cannot wait. By that count the limit is 28,000 to 40,000 writes/s.
+- **Refusals.** In the first attempt's run, the device took only 70 to 96 MB/s for 3 s, of which the logs had 33 to 79, and requests took up to 264 ms. Gateways refuse writes in such an overload. No pacing helps there. The refusals of 0.6.0 fit that.
+- **The host's CPU.** While it took 4 to 5 cores, reads and writes alike took 1.3 to 10 s, and one such run refused 47,480 writes.
+- **Ten times the photos** offer 460 MB/s, and episodes last 16 s or more. Either photos or notes must then be refused.

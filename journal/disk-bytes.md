@@ -69,3 +69,25 @@ Keeping more garbage mostly postpones the first copy. It would save 2 to 3% of t
 
 **The target of 1.2 is missed, at 1.5.** The log and one copy of each value that outlives its segment take 1.30 without any index. Only a format that never moves a lasting value could reach the target.
 Copies and compactions already pause while the disk is slow, so fewer of them make [its episodes](device-congestion.md) a little rarer, and do not raise the rate that an episode admits.
+
+## Measured at the full rate (0.7.0)
+
+`experiments/diskbytes` attributes each request of the device to a kind of file. These are seconds 150 to 300 of one run at 40,200 writes/s, whose notes are 203 MB/s with their replicas.
+
+| Process | Files | MB/s | Requests/s | For each byte of notes and replica |
+|---|---|---|---|---|
+| Storage | Log | 222.4 | 685 | 1.10 |
+| | Reclamation's packs (about 41) and flushes of the index | 47.2 | 93 | 0.23 |
+| | Compactions of the index | 20.3 | 39 | 0.10 |
+| | Mirrors of the key archive; 4.0 without their one base | 10.7 | 219 | 0.05 |
+| Key | Logs | 7.5 | 571 | 0.04 |
+| | Databases and seal stores | 4.2 | 45 | 0.02 |
+| | Archive; 1.3 without its one base | 3.5 | 71 | 0.02 |
+| All | Inodes, directories and bitmaps | 13.0 | 3,087 | 0.06 |
+| | **Sum** | **328.8** | | **1.62** |
+| Storage | Photos | 26.0 | 125 | |
+
+The device also got 1,515 flushes a second, 36 MB/s of reads, mostly of photos, and discards of 106 MB/s.
+
+**No share was removed.** The key service's 0.13 depends on the erasures and sign-ups, not on the notes. The metadata is an inode block for each sync of a log and several blocks for each archive file, and
+[fewer files saved 1%](device-congestion.md#only-what-the-log-leaves-070). The packs and compactions have only the trade-offs above, and write nearly nothing while the device is saturated.
