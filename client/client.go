@@ -162,7 +162,7 @@ func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestB
 	// refusalCount counts the 503 responses since the last of delayCount delays.
 	var refusalCount, delayCount int
 	// The call does not time out before this attempt.
-	minLastAttempt := min(len(c.endpoints), maxFailoverCount) - 1
+	minLastAttempt := len(c.endpoints) - 1
 	for attempt := 0; ; attempt++ {
 		endpointIndex := (firstIndex + attempt) % len(c.endpoints)
 		responseBody, err := c.sendOnce(ctx, c.endpoints[endpointIndex], request, requestBody)
@@ -198,8 +198,13 @@ func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestB
 		if unavailableErr == nil {
 			return nil, err
 		}
-		if time.Now().After(deadline) && attempt >= minLastAttempt {
-			return nil, unavailableErr
+		if time.Now().After(deadline) {
+			if attempt >= minLastAttempt {
+				return nil, unavailableErr
+			}
+			if !request.waitsForCapacity || !isOverloaded(err) {
+				continue
+			}
 		}
 		if waitErr := retryBackoff.Sleep(ctx, delayCount); waitErr != nil {
 			return nil, fmt.Errorf("%w after %w", waitErr, unavailableErr)

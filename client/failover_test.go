@@ -156,3 +156,14 @@ func TestRetryRateDoesNotGrowWithTheNumberOfEndpoints(t *testing.T) {
 		})
 	}
 }
+
+func TestCallTriesEveryEndpointBeforeItTimesOut(t *testing.T) {
+	for _, code := range []string{"SlowDown", "ServiceUnavailable"} {
+		refusal := &fixedResponse{statusCode: http.StatusServiceUnavailable, body: `{"code":"` + code + `"}`}
+		const endpointCount = 12
+		cluster := newTestClient(t, client.Config{RetryTimeout: time.Nanosecond}, slices.Repeat([]http.Handler{refusal}, endpointCount)...)
+		if _, err := cluster.GetStatus(t.Context()); !errors.Is(err, client.ErrUnavailable) || refusal.requestCount.Load() != endpointCount {
+			t.Errorf("%s: %d requests, error = %v, expected %d and ErrUnavailable", code, refusal.requestCount.Load(), err, endpointCount)
+		}
+	}
+}

@@ -37,3 +37,6 @@ The receipt rates are noise. This shows the queue that outlasts its callers, but
 - The transport passes a call's timeout, but no cancellation. The leader may still build the receipts of a caller who left during the last poll of 10 s.
 - A waiting poll reads one tombstone for each seal round.
 - A full admission queue of 4,096 calls also refuses a request for a single user.
+
+**A regression.** An independent tester of the key service found that the new backoff let a call time out after three endpoints, although later ones were healthy: 13 of 32 commands failed beside six cut-off gateways.
+A call now tries every endpoint once, without further delays after its timeout (`TestCallTriesEveryEndpointBeforeItTimesOut`).
