@@ -29,6 +29,16 @@ def check_exit_statuses(directory: Path) -> bool:
     return report_criterion(not missed, f"steps that failed or did not end: {missed}")
 
 
+def list_recovery_point_ages(status_log: str) -> list[float]:
+    """A sample without a recovery point, as after a change of the controller's leader, keeps the previous one."""
+    ages, recovery_point = [], float("-inf")
+    for sample in re.split(r"^time ", status_log, flags=re.MULTILINE)[1:]:
+        if match := re.search(r"Recovery point:.*?(\d{4}-\S+Z)", sample):
+            recovery_point = datetime.fromisoformat(match[1]).timestamp()
+        ages.append(int(sample.split()[0]) - recovery_point)
+    return ages
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
@@ -50,12 +60,7 @@ def main() -> None:
     status_log = next(arguments.directory.glob("*/status.log")).read_text()
     leaders = re.findall(r"Key service:\s+leader (key-[^,]+),", status_log)
     change_count = sum(before != after for before, after in pairwise(leaders))
-    ages = [
-        int(sample.split()[0]) - datetime.fromisoformat(match[1]).timestamp() if match else float("inf")
-        for sample in re.split(r"^time ", status_log, flags=re.MULTILINE)
-        if "Partitions:" in sample
-        for match in [re.search(r"Recovery point:.*?(\d{4}-\S+Z)", sample)]
-    ]
+    ages = list_recovery_point_ages(status_log)
     results = [
         check_exit_statuses(arguments.directory),
         report_criterion(missed_count < MAX_MISSED_FRACTION * write_count, f"{missed_count} of {write_count} writes missed"),
