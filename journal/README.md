@@ -151,7 +151,16 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The runs of 0.4.0 on many machines](scale-0.4.0.md)
 - [Why leaderships and gateways flapped at full size](flapping-at-full-size.md)
 - [Bases of the key archive at 40 million users](key-archive-bases-at-full-size.md)
-- [The plan for the next run at full size](full-size-plan-0.7.0.md)
+- [The plan for the runs at full size for 0.7.0](full-size-plan-0.7.0.md)
+- [The runs at full size for 0.7.0](full-size-0.7.0.md)
+- [Stop checks flooded a large cluster with probes](stop-checks-at-full-size.md)
+- [A backlog of receipts outlasted its cause](receipt-backlog-at-full-size.md)
+- [The key leader moved under load, and its archive needed a base](key-leader-at-full-size.md)
+- [The recovery point passed a minute at full size](recovery-point-at-full-size.md)
+- [A recovery waited behind lost partitions](recovery-behind-lost-partitions.md)
+- [A write waits for the two fastest logs](log-stalls.md)
+- [Why single reads of receipts stopped at 3,200/s](single-receipts.md)
+- [A second look at the cost of a request](request-cost-0.7.0.md)
 - [Every fault on real processes](fault-measurements.md)
 
 ## Checks and releases

@@ -1,4 +1,4 @@
-# The plan for the next run at full size
+# The plan for the runs at full size for 0.7.0
 
 [The last run](faults-at-full-size.md) collapsed, and its fixes have run at a quarter of the size at most.
 
