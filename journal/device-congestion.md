@@ -81,13 +81,14 @@ The runs are on 32 EPYC cores, with the host's own episodes. Those differ betwee
 | **They always yield, and a queue of 5 s refuses more (kept)** | 73; 60; over 1% refused | 17; 0; 20,194 | 10 to 14; once 35 | 442; 33; 261 | 4,555; 79; 1,868 |
 
 **Photos pay for it.** In an episode they get 160 to 240 of the 280 MB/s that they offer, wait for 5 to 14 s, and up to 18% time out or are refused. They never stopped: the least was 74 MB/s, when the whole device took 252.
-Ending the yielding after 5 s raised the device's rate by a tenth and ruined the notes. A first attempt, with pauses of three times each step, collapsed in the same way at its limit of 4 s.
+Ending the yielding after 5 s raised the device's rate by a tenth and ruined the notes. A first attempt, with pauses of up to three times each step, collapsed in the same way at its limit of 4 s.
 After an episode more chunk bytes are written than were missing. Volumes that are sealed with a queue are the suspected cause; that was not traced.
 
 | App workload | Writes/s; seconds | Write p99, ms | Writes above 50 ms | Refused | Photo p99, ms |
 |---|---|---|---|---|---|
 | Before | 40,200; 160 | 80 | 2.0% | 0 | 506 |
 | After | 40,200; 160 | 34 | 0.2% | 0 | 905 |
+| After | 31,400; 220 | 28 | 0.3% | 0 | 440 |
 | The first attempt | 40,200; 300 | 1,942 | 3.0% | 71,993 | 1,303 |
 | After, with a slow flush of the key database | 40,200; 170 | 199 | 2.1% | 11,568, in the first 8 s | 1,020 |
 | The same | 45,200; 130 | 90 | 1.9% | 0 | 934 |

@@ -170,8 +170,8 @@ func traceRequests(ctx context.Context) (*account, error) {
 func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	a, err := traceRequests(ctx)
+	stop()
 	var monotonic unix.Timespec
 	if err := errors.Join(err, unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic)); err != nil {
 		log.Fatal(err)
