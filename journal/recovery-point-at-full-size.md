@@ -7,7 +7,7 @@
 | Each node reread its chains at four requests a second of any size: 144 reads of 500 KB a second in all, which kept the idle repository 50 to 70% busy. | All nodes share 16 tokens a second, each for one request or 128 KiB. They get a 32nd of that while rounds take over 15 s. A check or a rollup waits while its node writes deltas. One check reads 16 MiB of a chain, and the next continues. |
 | A node named the new leader of a partition only at the end of its task. If the round had ended by then, the hint was dropped, and every round asked the same node. | The hint is always kept. A running task reports the ranges that it refuses, and the round offers them again within 2 s. |
 | A task that missed the round's 20 s got no successor until the round after the next, with twice the data. | A round waits 30 s, and starts a late node's next task as soon as the last has ended. |
-| A new leader read the description and the catalog of every delta, up to 480 requests for each partition. | It reads the last delta, which says that the chain stores no record as lost. It reads the others only for a moved or large blob, a report of damage, a rollup or a new base. |
+| A new leader read the description and the catalog of every delta, up to 480 requests for each partition. | It reads the last delta, which says that the chain stores no record as lost. It reads the others only for a moved or large blob, a report of damage, a rollup or a new base. It still [checks the descriptions of a short chain](new-leader-extends-damaged-chain.md). |
 | While the key archive lagged, each round left the repository idle for 15 s. | After one failure, that wait overlaps the deltas. |
 | The fifth partition of a node could begin after the time limit for photos, and then copied one a round. | It may start 64 chunks, which run together. |
 

@@ -232,6 +232,7 @@ func (a *Archiver) beginRound(ctx context.Context, coordinator *Coordinator, pol
 	r.base = cmp.Or(r.state.base, &Manifest{Entries: []layers.Entry{{IsUnavailable: true}}})
 	r.id = generatePointID(r.startedAt, max(r.state.lastRoundID, r.queue.LastPointID, r.base.ID))
 	nodeCount := r.countTaskNodes()
+	r.maxTakeoverDeltaCount = getMaxTakeoverDeltaCount(nodeCount)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.status.HasLateResult, r.checkRate = false, getChainCheckRate(nodeCount, r.state.isLate || len(r.state.tasks) > 0)

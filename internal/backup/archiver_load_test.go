@@ -294,3 +294,58 @@ func TestNewLeaderTakesOverFromANodeWithASlowTask(t *testing.T) {
 		})
 	}
 }
+
+// deleteEarlyBundle lets the chains grow for roundCount rounds, deletes an early bundle of the first node, and returns the ranges that it had.
+func (c *loadedCluster) deleteEarlyBundle(roundCount int) (ranges []wire.Range) {
+	time.Sleep(2*defaultRoundInterval + defaultRoundInterval/2)
+	entries := c.archiver.listEntries(c.coordinator.Location, wire.Range{})
+	for _, entry := range entries {
+		if entry.Chain.Last.Name == entries[0].Chain.Last.Name {
+			ranges = append(ranges, entry.Range)
+		}
+	}
+	if len(ranges) < 2 {
+		c.t.Fatalf("the bundle has %d ranges, expected several", len(ranges))
+	}
+	time.Sleep(time.Duration(roundCount) * defaultRoundInterval)
+	c.files.pagesByName.Delete(entries[0].Chain.Last.Name)
+	return ranges
+}
+
+// countReplacedChains returns how many of ranges have a chain that begins after deletedAt.
+func (c *loadedCluster) countReplacedChains(ranges []wire.Range, deletedAt time.Time) (count int) {
+	for _, users := range ranges {
+		if parseID(c.archiver.listEntries(c.coordinator.Location, users)[0].Chain.FirstRoundID).After(deletedAt) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNewLeaderReplacesAShortChainThatHasALostBundle(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startLoadedCluster(t, 100)
+		ranges, deletedAt := c.deleteEarlyBundle(8), time.Now()
+		for partition := range loadedPartitionCount {
+			c.leaderOffsets[partition].Add(1)
+		}
+		time.Sleep(defaultRoundInterval + defaultRoundInterval/2)
+		if count := c.countReplacedChains(ranges, deletedAt); count != len(ranges) {
+			t.Errorf("%d chains are replaced after the first round of their new leader, expected %d", count, len(ranges))
+		}
+	})
+}
+
+func TestOneCheckReplacesAllChainsOfALostBundle(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		c := startLoadedCluster(t, 100)
+		ranges, deletedAt := c.deleteEarlyBundle(8), time.Now()
+		for c.countReplacedChains(ranges, deletedAt) == 0 && time.Since(deletedAt) < 10*time.Minute {
+			time.Sleep(time.Second)
+		}
+		time.Sleep(defaultRoundInterval / 2)
+		if count := c.countReplacedChains(ranges, deletedAt); count != len(ranges) {
+			t.Errorf("%d chains are replaced in the round that replaces the first, expected %d", count, len(ranges))
+		}
+	})
+}

@@ -37,8 +37,9 @@ type round struct {
 	id           string
 	startedAt    time.Time
 	allowsRebase bool
-	// checkRate is as Task.CheckRate.
-	checkRate float64
+	// checkRate and maxTakeoverDeltaCount are as in Task.
+	checkRate             float64
+	maxTakeoverDeltaCount int
 	// startMutex is held from the choice of a node until its task is in state.tasks.
 	startMutex sync.Mutex
 	// becameIdle receives a value when pendingCount reaches zero.
@@ -313,7 +314,8 @@ func (r *round) isSuperseded(previous *layers.Entry) bool {
 func (r *round) writeDeltas(ctx context.Context, running *deltaTask, deltas []PartitionDelta) ([]DeltaOutcome, []error) {
 	task := &Task{
 		JobID: rand.Text(), Kind: TaskWriteDeltas, Repository: r.state.location, BytesPerSecond: r.run.policy.BackupBytesPerSecond,
-		StorageClass: r.run.policy.BackupStorageClass, RoundID: r.id, TimeLimit: r.getInterval(), Deltas: deltas, CheckRate: r.checkRate,
+		StorageClass: r.run.policy.BackupStorageClass, RoundID: r.id, TimeLimit: r.getInterval(), Deltas: deltas,
+		CheckRate: r.checkRate, MaxTakeoverDeltaCount: r.maxTakeoverDeltaCount,
 	}
 	task.reportRefusedRanges = func(ranges []wire.Range) {
 		r.mutex.Lock()

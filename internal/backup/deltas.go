@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,8 @@ type deltaWriters struct {
 	location                string
 	byRange                 map[wire.Range]*rangeWriter
 	isRollingUp, isChecking bool
+	// lostBundles holds when a check has found each bundle missing. A bundle has the deltas of several ranges.
+	lostBundles map[string]time.Time
 }
 
 type rangeWriter struct {
@@ -93,7 +96,7 @@ func (d *deltaWriters) getWriter(location string, users wire.Range) *rangeWriter
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.byRange == nil || d.location != location {
-		d.byRange, d.location = map[wire.Range]*rangeWriter{}, location
+		d.byRange, d.lostBundles, d.location = map[wire.Range]*rangeWriter{}, map[string]time.Time{}, location
 	}
 	if d.byRange[users] == nil {
 		d.byRange[users] = &rangeWriter{checkedAt: time.Now()}
@@ -118,9 +121,10 @@ func (w *Worker) writeDeltas(ctx context.Context, files *taskRepository, task Ta
 	for index, delta := range task.Deltas {
 		outcome, writer := &outcomes[index], w.deltaWriters.getWriter(task.Repository, delta.Base.Range)
 		writers[index], delta.StartedAt = writer, task.startedAt
+		delta.Damage = delta.Damage.Add(w.deltaWriters.listLostBundles(delta.Base.Range)...)
 		deltas.Go(func() {
 			err := w.useLeaderView(ctx, delta.Partition, task.TimeLimit*2/3, func(view export.View) (err error) {
-				writer.PrefetchChain(ctx, prioritized, delta.Previous)
+				writer.PrefetchChain(ctx, prioritized, delta.Previous, cmp.Or(task.MaxTakeoverDeltaCount, getMaxTakeoverDeltaCount(1)))
 				if err := slots.Acquire(ctx, 1); err != nil {
 					return err
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/harbornote/shredstore/internal/api/export"
@@ -99,9 +100,29 @@ func (w *Worker) startChainChecks(files *taskRepository, entries map[*rangeWrite
 		for writer, entry := d.takeDueCheck(); writer != nil; writer, entry = d.takeDueCheck() {
 			if err := writer.CheckChain(d.lifetime, checkRepository{files, d}, entry); layers.IsDamage(err) {
 				w.config.Logger.Warn("a file of the restore points is damaged, so their range is copied again", "range", entry.Range, "error", err)
+				d.recordLostBundles(writer.FindLostBundles(d.lifetime, checkRepository{files, d}))
 			}
 		}
 	})
+}
+
+func (d *deltaWriters) recordLostBundles(names []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, name := range names {
+		d.lostBundles[name] = time.Now()
+	}
+}
+
+// listLostBundles returns the recently lost bundles as damage of users. That affects only a chain which needs one of them.
+func (d *deltaWriters) listLostBundles(users wire.Range) (damage []layers.Damage) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.DeleteFunc(d.lostBundles, func(_ string, foundAt time.Time) bool { return time.Since(foundAt) > deltaWriterLifetime })
+	for name := range d.lostBundles {
+		damage = append(damage, layers.Damage{File: name, Range: users})
+	}
+	return damage
 }
 
 // takeDueCheck returns the writer whose last check is the oldest, and its entry. If none is due, it ends isChecking and returns nil.

@@ -36,6 +36,12 @@ func getChainCheckRate(nodeCount int, isLate bool) float64 {
 	return nodeRate
 }
 
+// getMaxTakeoverDeltaCount returns the length up to which a new leader reads every description of a chain before it
+// extends that: one burst of checks. It ignores late rounds, because a failover causes those.
+func getMaxTakeoverDeltaCount(nodeCount int) int {
+	return max(1, int(getChainCheckRate(nodeCount, false)*checkBurstSeconds))
+}
+
 // checkLimiter has the tokens of a node's chain checks. Only the holder of turn reserves one, so a new rate applies at once.
 type checkLimiter struct {
 	tokens *rate.Limiter

@@ -77,6 +77,8 @@ type Task struct {
 	Deltas  []PartitionDelta `json:"deltas,omitempty"`
 	// CheckRate is a result of getChainCheckRate. It is zero from release 0.6.0.
 	CheckRate float64 `json:"check_rate,omitempty"`
+	// MaxTakeoverDeltaCount is a result of getMaxTakeoverDeltaCount. It is zero from release 0.6.0.
+	MaxTakeoverDeltaCount int `json:"max_takeover_delta_count,omitempty"`
 	// IsRollback makes a TaskRestore change only the objects that differ, and delete those that the backup lacks.
 	IsRollback bool `json:"rollback,omitempty"`
 	// UndoEntries, of JobState.UndoID, make a rollback leave the users whose current objects those cannot restore.

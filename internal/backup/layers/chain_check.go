@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/harbornote/shredstore/internal/api/wire"
 	"github.com/harbornote/shredstore/internal/backup/repository"
@@ -86,6 +87,22 @@ func (w *DeltaWriter) CheckChain(ctx context.Context, files repository.Repositor
 		return newChecksumError(damage[0].File)
 	}
 	return err
+}
+
+// FindLostBundles returns the bundles that w has found damaged and whose first byte is unreadable too. Unlike a
+// wrong checksum, that concerns every range of the bundle.
+func (w *DeltaWriter) FindLostBundles(ctx context.Context, files repository.Repository) (names []string) {
+	w.mutex.Lock()
+	damage := w.damage
+	w.mutex.Unlock()
+	for _, damaged := range damage {
+		if strings.HasSuffix(damaged.File, bundleSuffix) && !slices.Contains(names, damaged.File) {
+			if _, err := files.GetRange(ctx, damaged.File, 0, 1); IsDamage(err) {
+				names = append(names, damaged.File)
+			}
+		}
+	}
+	return names
 }
 
 type userPart struct {

@@ -88,3 +88,21 @@ func TestCheckFindsADamagedDeltaThatANewLeaderHasNotRead(t *testing.T) {
 	}
 	m.requireCompletePoint()
 }
+
+func TestNewLeaderChecksOnlyAShortChain(t *testing.T) {
+	const deltaCount = 3
+	m := newPointModel(t, 1, 1)
+	m.createBase()
+	for range deltaCount {
+		m.putRecord(m.drawName(), 10)
+		m.addPoint()
+	}
+	delete(m.files.files, m.points[0].entries[0].Chain.Last.Name)
+	for maxCheckedDeltaCount, expectedCount := range map[int]int{deltaCount - 1: 0, deltaCount: 1} {
+		writer := &DeltaWriter{}
+		writer.PrefetchChain(t.Context(), m.files, m.points[deltaCount-1].entries[0], maxCheckedDeltaCount)
+		if names := writer.FindLostBundles(t.Context(), m.files); len(names) != expectedCount {
+			t.Errorf("maxCheckedDeltaCount %d: lost bundles = %v, expected %d", maxCheckedDeltaCount, names, expectedCount)
+		}
+	}
+}

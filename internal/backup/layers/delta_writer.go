@@ -206,8 +206,9 @@ func (w *DeltaWriter) needsAllDeltas(request *DeltaRequest) bool {
 }
 
 // PrefetchChain reads what WriteDelta would read of entry, its Previous, so that the reads of many ranges can overlap.
-// WriteDelta repeats a read that has failed, and reports its error.
-func (w *DeltaWriter) PrefetchChain(ctx context.Context, files repository.Repository, entry Entry) {
+// WriteDelta repeats a read that has failed, and reports its error. If the chain has at most maxCheckedDeltaCount recent
+// deltas, it also checks the description of each, so that WriteDelta does not extend a chain that has lost a bundle.
+func (w *DeltaWriter) PrefetchChain(ctx context.Context, files repository.Repository, entry Entry, maxCheckedDeltaCount int) {
 	if entry.IsMissing() || entry.Chain.IsClosed || !w.mutex.TryLock() {
 		return
 	}
@@ -216,6 +217,8 @@ func (w *DeltaWriter) PrefetchChain(ctx context.Context, files repository.Reposi
 		if loaded, err := reader.readChainOrStubs(ctx, entry, true); err == nil {
 			if w.setCurrent(&cachedChain{chain: loaded, blobs: &chainBlobs{}}); !loaded.hasStubs {
 				_ = w.current.loadStoredBlobs(ctx, reader)
+			} else if len(loaded.recent) <= maxCheckedDeltaCount {
+				_, _ = reader.readChain(ctx, entry) // The reader records the damage. The stubs remain, so the catalogs stay unread.
 			}
 			w.damage = w.damage.Add(reader.ListDamage()...)
 		}
