@@ -154,6 +154,18 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 	return nil
 }
 
+// recordRefusal reports whether err is a 503 response, and keeps its signing time for the next attempt.
+func (r *Request) recordRefusal(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	if !ok || !isUnavailable(err) {
+		return false
+	}
+	if refusal.minSigningTime != "" {
+		r.header.Set(adminapi.MinSigningTimeHeader, refusal.minSigningTime)
+	}
+	return true
+}
+
 func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestBody []byte) ([]byte, error) {
 	startedAt := time.Now()
 	deadline := startedAt.Add(c.config.RetryTimeout)
@@ -181,12 +193,11 @@ func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestB
 		if request.AtMostOnce && isUnavailable(err) && !isDialError(err) {
 			return nil, err
 		}
-		if refusal, ok := errors.AsType[*Error](err); ok && isUnavailable(err) {
-			if refusalCount++; refusal.minSigningTime != "" {
-				request.header.Set(adminapi.MinSigningTimeHeader, refusal.minSigningTime)
-			}
+		if request.recordRefusal(err) {
+			refusalCount++
 		}
-		if request.waitsForCapacity && isOverloaded(err) {
+		hasRenewedDeadline := request.waitsForCapacity && isOverloaded(err)
+		if hasRenewedDeadline {
 			deadline, minLastAttempt = time.Now().Add(c.config.RetryTimeout), attempt+len(c.endpoints)
 		}
 		if isJobNotAccepted(err) {
@@ -198,13 +209,11 @@ func (c *Client) sendWithRetries(ctx context.Context, request *Request, requestB
 		if unavailableErr == nil {
 			return nil, err
 		}
-		if time.Now().After(deadline) {
-			if attempt >= minLastAttempt {
-				return nil, unavailableErr
-			}
-			if !request.waitsForCapacity || !isOverloaded(err) {
-				continue
-			}
+		isExpired := time.Now().After(deadline)
+		if isExpired && attempt >= minLastAttempt {
+			return nil, unavailableErr
+		} else if isExpired && !hasRenewedDeadline {
+			continue
 		}
 		if waitErr := retryBackoff.Sleep(ctx, delayCount); waitErr != nil {
 			return nil, fmt.Errorf("%w after %w", waitErr, unavailableErr)

@@ -157,6 +157,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A backlog of receipts outlasted its cause](receipt-backlog-at-full-size.md)
 - [The key leader moved under load, and its archive needed a base](key-leader-at-full-size.md)
 - [The recovery point passed a minute at full size](recovery-point-at-full-size.md)
+- [A new leader extended a damaged chain](new-leader-extends-damaged-chain.md)
 - [A recovery waited behind lost partitions](recovery-behind-lost-partitions.md)
 - [A write waits for the two fastest logs](log-stalls.md)
 - [Why single reads of receipts stopped at 3,200/s](single-receipts.md)
