@@ -32,7 +32,7 @@ The receipt rates are noise. This shows the queue that outlasts its callers, but
 
 ## Costs and limits
 
-- A failover past many gateways that all answer 503 now includes delays, and may reach the retry timeout before it has tried each one.
+- A failover past many gateways that all answer 503 now includes delays.
 - The generator times a receipt when its poll returns. If another erasure of that poll is stuck, the time is up to 3 s too long. After the first poll it is up to 10 s too long, plus the wait for one of the four calls.
 - The transport passes a call's timeout, but no cancellation. The leader may still build the receipts of a caller who left during the last poll of 10 s.
 - A waiting poll reads one tombstone for each seal round.
