@@ -63,3 +63,5 @@ Two tests of package core assumed a flush that precedes the log's sync, and now 
 
 In each of the three failing runs, the standard load drew a photo of 1 to 2 MiB. That takes all three disks of 2 MiB/s for 0.5 to 1 s, and the notes queue behind it.
 With that photo shrunk and the same random numbers, all pass. The cause is the order of writes on the disk, not admission. The scenarios are unchanged.
+
+Yielding to the log did not end them: of the seeds 101 to 140, the same four fail before and after this release's speed changes (101, 104, 106 and 134), with a p99 of up to 2.7 s. Seed 1, which CI uses, passed 96 of 96 runs.
