@@ -1,7 +1,7 @@
 # Where the time goes on one machine
 
 The main job is the app workload: the most writes/s at a p99 of 50 ms. The cluster and the generator share 32 EPYC cores and one virtual disk. Every column is one run of
-`scripts/measure-stalls.sh --workload app --rate RATE --warmup 9s --photo-lifetime 60s`, without touching memory beforehand. No answer was wrong. **Nothing ran for more than 120 s.**
+`scripts/measure-stalls.sh --workload app --rate RATE --warmup 9s --photo-lifetime 60s`, without touching memory beforehand. No answer was wrong. **Only the sections on ten minutes have runs of more than 120 s.**
 
 ## The limit
 
@@ -148,3 +148,26 @@ The last row is now the shipped configuration.
 
 NATS met 50 ms only up to 10,500 to 14,600 writes/s in an open loop with overwrites, far below the 50,000 of an earlier closed loop with new keys. Its closed loop reached 44,400 to 49,200 at a p99 of 113 to 179 ms,
 and the checks counted 18, 2 and 0 wrong answers, presumably stale reads from followers.
+
+## Ten minutes of 0.7.0
+
+`scripts/measure-stalls.sh` ran the [app workload](../docs/performance.md#the-app-workload) on 6180895c for 600 s, with the continuous backup off. All checks passed, and no request was refused.
+The disk's [limit](device-congestion.md#what-stands-in-the-way) is now counted at 28,000 to 40,000 writes/s, and that of one write is still 1.4 ms.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Writes/s | 31,416 | 31,429 | 31,413 |
+| **Typical write; p99, ms** | 10; 26.6 | 10; 31.5 | 10; 22.7 |
+| Typical read; p99, ms | 7; 12.1 | 7; 12.2 | 7; 11.7 |
+| Seconds with a write p99 above 50 ms; the worst, ms | 29; 281 | 21; 1,704 | 14; 383 |
+| *The mean request, ms* | | | |
+| Computing: `queue`, `gateway`, `apply`, `read` | 0.16 | 0.16 | 0.14 |
+| Waiting for a gateway's core: `socket`, `reply` | 0.41 | 0.39 | 0.41 |
+| Waiting for a key, or for chunks | 0.06 | 0.06 | 0.06 |
+| Waiting for the next batch: `batch` | 1.77 | 2.31 | 1.80 |
+| Sending, and the reply's round: `network` | 1.23 | 1.23 | 1.22 |
+| The followers' round and disk: `raft` | 2.84 | 2.91 | 2.86 |
+| On the leader's disk: `sync` | 1.20 | 1.57 | 1.21 |
+| Requests above 50 ms whose longest stage is `sync`; `batch` | 86; 7% | 47; 51% | 86; 11% |
+| Cores of gateways; storage; keys; generator; idle | 6.9; 4.7; 2.1; 2.5; 14.9 | 6.9; 4.4; 2.1; 2.4; 15.2 | 6.7; 4.4; 2.1; 2.4; 15.5 |
+| Disk, MB/s; busy | 293; 59% | 293; 58% | 294; 59% |
