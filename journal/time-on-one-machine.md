@@ -151,23 +151,44 @@ and the checks counted 18, 2 and 0 wrong answers, presumably stale reads from fo
 
 ## Ten minutes of 0.7.0
 
-`scripts/measure-stalls.sh` ran the [app workload](../docs/performance.md#the-app-workload) on 6180895c for 600 s, with the continuous backup off. All checks passed, and no request was refused.
-The disk's [limit](device-congestion.md#what-stands-in-the-way) is now counted at 28,000 to 40,000 writes/s, and that of one write is still 1.4 ms.
+`scripts/measure-stalls.sh` ran the [app workload](../docs/performance.md#the-app-workload) on 6180895c for 600 s, with the continuous backup off. All checks passed, and no write, read or upload was refused. The last column is from another machine.
+The disk's [limit](device-congestion.md#what-stands-in-the-way) is now counted at 28,000 to 40,000 writes/s, and that of one write is still 1.4 ms. So the rate that held lies within the limit's range, and the typical write takes seven times its limit.
 
-| | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| Writes/s | 31,416 | 31,429 | 31,413 |
-| **Typical write; p99, ms** | 10; 26.6 | 10; 31.5 | 10; 22.7 |
-| Typical read; p99, ms | 7; 12.1 | 7; 12.2 | 7; 11.7 |
-| Seconds with a write p99 above 50 ms; the worst, ms | 29; 281 | 21; 1,704 | 14; 383 |
-| *The mean request, ms* | | | |
-| Computing: `queue`, `gateway`, `apply`, `read` | 0.16 | 0.16 | 0.14 |
-| Waiting for a gateway's core: `socket`, `reply` | 0.41 | 0.39 | 0.41 |
-| Waiting for a key, or for chunks | 0.06 | 0.06 | 0.06 |
-| Waiting for the next batch: `batch` | 1.77 | 2.31 | 1.80 |
-| Sending, and the reply's round: `network` | 1.23 | 1.23 | 1.22 |
-| The followers' round and disk: `raft` | 2.84 | 2.91 | 2.86 |
-| On the leader's disk: `sync` | 1.20 | 1.57 | 1.21 |
-| Requests above 50 ms whose longest stage is `sync`; `batch` | 86; 7% | 47; 51% | 86; 11% |
-| Cores of gateways; storage; keys; generator; idle | 6.9; 4.7; 2.1; 2.5; 14.9 | 6.9; 4.4; 2.1; 2.4; 15.2 | 6.7; 4.4; 2.1; 2.4; 15.5 |
-| Disk, MB/s; busy | 293; 59% | 293; 58% | 294; 59% |
+| | Run 1 | Run 2 | Run 3 | Higher rate |
+|---|---|---|---|---|
+| Writes/s | 31,416 | 31,429 | 31,413 | 40,252 |
+| Cores that the host took | 0.0 | 0.0 | 0.0 | 0.7 |
+| **Typical write; p99, ms** | 10; 26.6 | 10; 31.5 | 10; 22.7 | 12; **60.7** |
+| Typical read; p99, ms | 7; 12.1 | 7; 12.2 | 7; 11.7 | 7; 16.9 |
+| Writes above 50 ms | 55,396 | 132,988 | 35,879 | 325,744 |
+| Seconds with a write p99 above 50 ms; the worst, ms | 29; 281 | 21; 1,704 | 14; 383 | 58; 811 |
+| *The mean request, ms* | | | | |
+| Computing: `queue`, `gateway`, `apply`, `read` | 0.16 | 0.16 | 0.14 | 0.21 |
+| Waiting for a gateway's core: `socket`, `reply` | 0.41 | 0.39 | 0.41 | 0.65 |
+| Waiting for a key, or for chunks | 0.06 | 0.06 | 0.06 | 0.05 |
+| Waiting for the next batch: `batch` | 1.77 | 2.31 | 1.80 | 2.06 |
+| Sending, and the reply's round: `network` | 1.23 | 1.23 | 1.22 | 1.33 |
+| The followers' round and disk: `raft` | 2.84 | 2.91 | 2.86 | 3.02 |
+| On the leader's disk: `sync` | 1.20 | 1.57 | 1.21 | 2.55 |
+| *Requests above 50 ms, by longest stage* | | | | |
+| `sync`; `batch` | 86; 7% | 47; 51% | 86; 11% | 85; 10% |
+| *The machine* | | | | |
+| Cores of gateways; storage; keys; generator | 6.9; 4.7; 2.1; 2.5 | 6.9; 4.4; 2.1; 2.4 | 6.7; 4.4; 2.1; 2.4 | 8.6; 5.7; 2.3; 3.5 |
+| Idle cores | 14.9 | 15.2 | 15.5 | 10.8 |
+| CPU per request at this open-loop rate, µs | 244 | 239 | 235 | 237 |
+| Disk, MB/s; busy | 293; 59% | 293; 58% | 294; 59% | 349; 73% |
+| Disk bytes per byte of notes and replica | 1.68 | 1.67 | 1.67 | 1.60 |
+
+In run 1, the mean request spends 2% of its time computing, 16% on the leader's disk, 5% waiting for a core, and 76% waiting for batches and rounds, which includes sending and the followers' disks.
+
+**The slowest waited for the disk**, while a third to a half of the cores were idle. From 31,400 to 40,200 writes/s, `sync` doubles, and the other large stages grow by less than a fifth.
+In run 2, one period of 25 s had a second of 1.7 s, and 47,452 reads were late in that run, against 1,105 and 128 in the others. That event was not traced.
+These runs do not show how much 0.7.0 gained: 0.6.0 never ran for ten minutes at 31,400, and its runs at 39,300 were on other hosts.
+
+### Short runs on the second machine
+
+| Run | Result |
+|---|---|
+| CPU per request in a closed loop, alternating with 0.6.0 | 151, 141 and 145 µs, against 198 (the machine's first run), 143 and 136. **The 133 that was extrapolated from [the gateway's 3%](request-cost-0.7.0.md) was wrong.** |
+| 14,000 erasures/s in batches of 50, for 10 s with 400,000 users, once | The write p99 was 32 ms at 27,000 writes/s, so [the 717 ms of K63](K57-K63-saturation.md) did not recur. The set-ups differ, and no cause was isolated. The `key` stage took 1.05 ms, the key nodes 7.1 cores, and their logs 117 of the disk's 497 MB/s, which exceeds its rate in an episode. |
+| [Stalls of one disk](log-stalls.md) at 9,800 writes/s, for 30 s, once | 29 freezes took 20.1 s in all, with the set-up and the time to freeze. The write p99 was 19.6 ms, against 21.4 without them. 0.6.0 was not run. |
